@@ -1,0 +1,179 @@
+// Package control defines the calls that the metadata server (MDS) makes to a
+// data server (DS), and their client. Calls are ONC RPC over mutual TLS.
+package control
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Header starts every call that reads or changes objects. The DS refuses the
+// call unless Boot is its current run and Term is the term that last admitted
+// it, so a deposed MDS can neither fence, copy nor delete.
+type Header struct {
+	Term uint64
+	Boot object.BootID
+}
+
+// HistoryPosition is a committed position in the metadata log. Nonce is drawn
+// at random at the start of Term, which tells apart two histories that reuse a term.
+type HistoryPosition struct {
+	Term  uint64 `json:"term"`
+	Nonce uint64 `json:"nonce"`
+	Index uint64 `json:"index"`
+}
+
+// Identity describes a DS. It is the reply to Identify and the body of an announcement.
+type Identity struct {
+	Name           string `json:"name"`
+	FailureDomain  string `json:"failure_domain"`
+	NFSAddress     string `json:"nfs_address"`
+	ControlAddress string `json:"control_address"`
+	// ClusterID is zero until the first admission.
+	ClusterID uint64         `json:"cluster_id"`
+	Store     object.StoreID `json:"store"`
+	Boot      object.BootID  `json:"boot"`
+	// BootSequence is the store's durable sequence number when this run started.
+	// A value below one that the MDS has seen reveals a rollback.
+	BootSequence uint64 `json:"boot_sequence"`
+	// History is the latest position that the DS has persisted.
+	History HistoryPosition `json:"history"`
+}
+
+// AdmitRequest lets a DS serve. The DS persists ClusterID and History before it
+// replies. It refuses another cluster's ID and a term below the persisted one.
+type AdmitRequest struct {
+	Boot      object.BootID
+	ClusterID uint64
+	History   HistoryPosition
+}
+
+// ProbeRequest checks a DS's health. The reply never waits for the disk.
+type ProbeRequest struct {
+	Header Header
+	// History is persisted in the background.
+	History HistoryPosition
+	// Watermark expires older read handles, and older handles of absent
+	// objects, so that the DS may drop tombstones below it.
+	Watermark object.Epoch
+}
+
+// ProbeReply is the health of a DS. Counters start at zero in each run.
+type ProbeReply struct {
+	// Sequence is the store's durable sequence number.
+	Sequence      uint64
+	CapacityBytes uint64
+	FreeBytes     uint64
+	UsedBytes     uint64
+	ObjectCount   uint64
+	// IsFull is true while the DS refuses writes for lack of space.
+	IsFull bool
+	// SyncLatency is the recent duration of a disk sync, or the age of the
+	// sync in progress if that is longer.
+	SyncLatency  time.Duration
+	BytesRead    uint64
+	BytesWritten uint64
+	BytesCopied  uint64
+	// Damaged lists some of the objects that have blocks with a wrong checksum.
+	Damaged []object.ID
+}
+
+// FencePurpose tells the DS's event log why an object is fenced.
+type FencePurpose uint32
+
+const (
+	// FenceToVerify precedes a comparison after a clean close, or applies a truncate.
+	FenceToVerify FencePurpose = iota
+	// FenceToRepair precedes a repair of a file that has failure evidence.
+	FenceToRepair
+	// FenceToDelete also deletes the object's data and leaves a tombstone.
+	FenceToDelete
+)
+
+// NoCut is the Fence.Cut that leaves an object's length unchanged.
+const NoCut = ^uint64(0)
+
+// Fence raises the minimum epoch of one object, which may be absent, to Epoch.
+type Fence struct {
+	Object  object.ID
+	Epoch   object.Epoch
+	Purpose FencePurpose
+	// Cut shortens a longer object to this length, atomically with the fence.
+	// It applies only if Epoch exceeds the object's minimum epoch, so a
+	// replayed fence never cuts newer data.
+	Cut uint64
+}
+
+// FenceRequest is a batch of at most MaxFenceCount fences.
+type FenceRequest struct {
+	Header Header
+	Fences []Fence
+}
+
+// MaxFenceCount limits FenceRequest.Fences.
+const MaxFenceCount = 4096
+
+// FenceReply is sent once the fences, and all writes admitted before them, are durable.
+type FenceReply struct {
+	// Sequence is a durable sequence number that covers Statuses.
+	Sequence uint64
+	// Statuses has one entry for each fence, in order.
+	Statuses []object.Status
+}
+
+// CopyMode selects the bytes that a copy transfers.
+type CopyMode uint32
+
+const (
+	// CopyDifferences makes the target identical to the source. It compares
+	// range digests, transfers only differing blocks, keeps holes, and sets the
+	// length last. Blocks that are damaged on the source stay as they are.
+	CopyDifferences CopyMode = iota
+	// CopyWrittenRanges writes over the target the byte ranges that clients
+	// wrote to the source while it was a partial mirror.
+	CopyWrittenRanges
+	// CopyDamagedBlocks replaces only the target's damaged blocks.
+	CopyDamagedBlocks
+)
+
+// CopyRequest is sent to the target's DS, which reads from the source's DS.
+// Both objects must have exactly Epoch as their minimum epoch, at the start and
+// for every block. An interrupted copy resumes when it is repeated.
+type CopyRequest struct {
+	Header        Header
+	Mode          CopyMode
+	Epoch         object.Epoch
+	Target        object.ID
+	Source        object.ID
+	SourceAddress string
+	SourceBoot    object.BootID
+	// Budget limits the duration of the copy. Every call makes some progress.
+	Budget time.Duration
+	// IsUrgent disables throttling, because a client waits for the file.
+	IsUrgent bool
+}
+
+// CopyReply is sent once the copied bytes are durable and the copy has stopped.
+type CopyReply struct {
+	// IsFinished is false if the budget ran out.
+	IsFinished  bool
+	BytesCopied uint64
+	// Sequence is a durable sequence number of the target's store that covers Target.
+	Sequence uint64
+	// Source and Target are the statuses after the copy.
+	Source object.Status
+	Target object.Status
+}
+
+// ListRequest asks for up to Limit objects with IDs above After, in ID order.
+type ListRequest struct {
+	Header Header
+	After  object.ID
+	Limit  uint32
+}
+
+// ListReply holds no tombstones. It is empty after the last object.
+type ListReply struct {
+	Objects []object.ID
+}

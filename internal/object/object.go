@@ -1,0 +1,65 @@
+// Package object defines the identifiers and summaries of the objects that
+// data servers store. One object is one mirror of one file.
+package object
+
+import "fmt"
+
+// BlockSize is the unit of checksums, digests and delta copies, in bytes.
+const BlockSize = 4096
+
+// MaxLength is the largest length of an object, and so of a file, in bytes.
+const MaxLength uint64 = 1 << 50
+
+// FileID is the inode number of a file. It is never reused.
+type FileID uint64
+
+// Epoch orders the grants, fences and copies of a cluster. The metadata server
+// allocates epochs in increasing order, across restarts and failovers too.
+type Epoch uint64
+
+// StoreID is the random identity of a data server's disk. A wiped disk gets a new one.
+type StoreID uint64
+
+// BootID is the random identity of one run of a data server. Filehandles and
+// control calls are valid for one run.
+type BootID uint64
+
+// ID names an object. Serial is the epoch at which the mirror was created, so
+// an ID is never reused.
+type ID struct {
+	File   FileID `json:"file"`
+	Serial Epoch  `json:"serial"`
+}
+
+func (id ID) String() string { return fmt.Sprintf("%x.%x", uint64(id.File), uint64(id.Serial)) }
+
+// Digest summarizes the bytes in a block-aligned range of an object. It depends
+// only on those bytes and their offsets, not on the writes that produced them.
+// A hole and a block of zeros have the zero Digest.
+type Digest [2]uint64
+
+// Range is the byte range [Offset, Offset+Length).
+type Range struct {
+	Offset uint64
+	Length uint64
+}
+
+// Status describes an object. An absent object has the zero Status.
+type Status struct {
+	// Length is the offset after the last byte.
+	Length uint64
+	// Digest covers the whole object.
+	Digest Digest
+	// DamagedBlockCount is the number of blocks known to fail their checksum.
+	DamagedBlockCount uint64
+	// WriteEpoch is the epoch of the last client write, and WriteCount the
+	// number of client writes with that epoch. Copies change neither.
+	WriteEpoch Epoch
+	WriteCount uint64
+}
+
+// HasSameContent reports whether both objects are undamaged and hold the same bytes.
+func (s Status) HasSameContent(other Status) bool {
+	return s.Length == other.Length && s.Digest == other.Digest &&
+		s.DamagedBlockCount == 0 && other.DamagedBlockCount == 0
+}
