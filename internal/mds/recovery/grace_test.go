@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGrace(t *testing.T) {
+	const period = 90 * time.Second
+	start := time.Unix(1000, 0)
+
+	t.Run("ends at once without recorded clients", func(t *testing.T) {
+		grace := NewGrace(start, period, nil)
+		require.False(t, grace.IsActive())
+		require.Zero(t, grace.GetDuration(start.Add(time.Hour)))
+	})
+
+	t.Run("ends for each client separately", func(t *testing.T) {
+		grace := NewGrace(start, period, []ClientKey{3, 1, 2})
+		require.True(t, grace.RemoveClient(start, 2))
+		require.False(t, grace.HasClient(2))
+		require.Equal(t, []ClientKey{1, 3}, grace.ListMissingClients())
+		require.Equal(t, period-time.Second, grace.GetRemainingTime(start.Add(time.Second)))
+	})
+
+	t.Run("ends early when every client has completed", func(t *testing.T) {
+		grace := NewGrace(start, period, []ClientKey{1})
+		require.True(t, grace.RemoveClient(start.Add(time.Second), 1))
+		require.False(t, grace.RemoveClient(start.Add(time.Minute), 1))
+		require.False(t, grace.IsActive())
+		require.Zero(t, grace.GetRemainingTime(start.Add(time.Second)))
+		require.Equal(t, time.Second, grace.GetDuration(start.Add(time.Hour)))
+	})
+
+	t.Run("keeps an expired client in grace until it is removed", func(t *testing.T) {
+		grace := NewGrace(start, period, []ClientKey{1})
+		require.Empty(t, grace.ListExpiredClients(start.Add(period-1)))
+		require.Equal(t, []ClientKey{1}, grace.ListExpiredClients(start.Add(period)))
+		require.True(t, grace.HasClient(1))
+	})
+}
