@@ -1,0 +1,183 @@
+package metastore
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxBacklogCost bounds the submitted writes that the database does not hold yet. It limits
+	// the overlay's memory and is part of the log tail that a restart replays.
+	maxBacklogCost = 8 << 20
+	// writeOverheadCost is what a write costs in a memtable or the overlay beyond its bytes.
+	writeOverheadCost = 64
+)
+
+// group is the unit of commit. A group with data becomes one log entry. A group without data
+// stands for one round of leadership confirmation.
+type group struct {
+	sequence uint64
+	data     []byte
+	cost     int64
+	// finished is closed after err is set.
+	finished chan struct{}
+	err      error
+}
+
+// commitQueue collects submitted batches and WaitDurable callers into groups.
+//
+// Invariants: groups finish in sequence order. A caller joins only the open group, whose entry or
+// confirmation round starts after the call, unless needsConfirmation is false.
+type commitQueue struct {
+	// needsConfirmation is false in a one-member cluster, where no successor can exist.
+	needsConfirmation bool
+	// ready receives a signal when a group opens.
+	ready     chan<- struct{}
+	done      chan struct{}
+	isStopped atomic.Bool
+	_         [64]byte // Separates the read-mostly fields from those that every Submit writes.
+
+	// newest is the unfinished group with the highest sequence, or nil.
+	newest      atomic.Pointer[group]
+	backlogCost atomic.Int64
+
+	mutex           sync.Mutex
+	capacityChanged sync.Cond
+	open            *group
+	sealed          []*group
+	lastSequence    uint64
+	lastDataLength  int
+}
+
+func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
+	q := &commitQueue{needsConfirmation: needsConfirmation, ready: ready, done: make(chan struct{})}
+	q.capacityChanged.L = &q.mutex
+	return q
+}
+
+// sendSignal wakes the receiver of a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// waitForCapacity blocks while the backlog is full. It returns false if the queue has stopped.
+func (q *commitQueue) waitForCapacity() bool {
+	if q.backlogCost.Load() >= maxBacklogCost {
+		q.mutex.Lock()
+		for q.backlogCost.Load() >= maxBacklogCost && !q.isStopped.Load() {
+			q.capacityChanged.Wait()
+		}
+		q.mutex.Unlock()
+	}
+	return !q.isStopped.Load()
+}
+
+// enqueue appends an encoded batch to the open group and returns that group's sequence.
+func (q *commitQueue) enqueue(data []byte, writeCount int) uint64 {
+	cost := int64(len(data) + writeCount*writeOverheadCost)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	open := q.getOpenGroupLocked()
+	if open.data == nil {
+		open.data = make([]byte, 0, q.lastDataLength+q.lastDataLength/4)
+	}
+	open.data = append(open.data, data...)
+	open.cost += cost
+	q.backlogCost.Add(cost)
+	return open.sequence
+}
+
+func (q *commitQueue) getOpenGroupLocked() *group {
+	if q.open == nil {
+		q.lastSequence++
+		q.open = &group{sequence: q.lastSequence, finished: make(chan struct{})}
+		q.newest.Store(q.open)
+		if q.isStopped.Load() {
+			q.open.finish(ErrNotLeader)
+		}
+		sendSignal(q.ready)
+	}
+	return q.open
+}
+
+func (g *group) finish(err error) {
+	g.err = err
+	close(g.finished)
+}
+
+func (q *commitQueue) waitDurable(ctx context.Context) error {
+	target := q.newest.Load()
+	if q.needsConfirmation {
+		q.mutex.Lock()
+		target = q.getOpenGroupLocked()
+		q.mutex.Unlock()
+	}
+	if q.isStopped.Load() {
+		return ErrNotLeader
+	}
+	if target == nil {
+		return nil
+	}
+	select {
+	case <-target.finished:
+		return target.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// seal closes the open group to new batches and returns it. It returns nil if there is none, or
+// if the caller does not accept a group of its kind now.
+func (q *commitQueue) seal(acceptsData, acceptsEmpty bool) *group {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	open := q.open
+	if open == nil || len(open.data) > 0 && !acceptsData || len(open.data) == 0 && !acceptsEmpty {
+		return nil
+	}
+	if len(open.data) > 0 {
+		q.lastDataLength = min(len(open.data), maxBacklogCost)
+	}
+	q.open = nil
+	q.sealed = append(q.sealed, open)
+	return open
+}
+
+// finishOldest reports the oldest sealed group as durable and wakes its waiters.
+func (q *commitQueue) finishOldest() {
+	q.mutex.Lock()
+	oldest := q.sealed[0]
+	q.sealed[0] = nil
+	q.sealed = q.sealed[1:]
+	q.newest.CompareAndSwap(oldest, nil)
+	q.mutex.Unlock()
+	oldest.finish(nil)
+}
+
+// releaseCapacity removes applied writes from the backlog.
+func (q *commitQueue) releaseCapacity(cost int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.backlogCost.Add(-cost)
+	q.capacityChanged.Broadcast()
+}
+
+// stop fails all unfinished and future groups. The caller must not seal or finish afterwards.
+func (q *commitQueue) stop() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isStopped.Store(true)
+	close(q.done)
+	for _, sealed := range q.sealed {
+		sealed.finish(ErrNotLeader)
+	}
+	if q.open != nil {
+		q.open.finish(ErrNotLeader)
+	}
+	q.sealed = nil
+	q.capacityChanged.Broadcast()
+}

@@ -1,0 +1,150 @@
+package metastore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	idCounterBits = 40
+	// MaxTerm is the highest term for which AllocateID is unique.
+	MaxTerm = 1<<(64-idCounterBits) - 1
+)
+
+// Leader reads and writes the metadata for one leadership term. It is safe for concurrent use.
+//
+// A Leader starts with every entry of earlier terms applied. When its term ends, reads and
+// WaitDurable return ErrNotLeader and Submit has no effect. A prefix of its batches is committed,
+// and that prefix is final before any later Leader exists.
+type Leader struct {
+	term           uint64
+	database       *database
+	queue          *commitQueue
+	committedIndex atomic.Uint64
+	overlay        overlay
+	idCounter      atomic.Uint64
+}
+
+// Term returns the leadership term, which is higher than that of every earlier Leader.
+func (l *Leader) Term() uint64 { return l.term }
+
+// AllocateID returns term<<40 | counter, which is higher than every ID allocated before.
+func (l *Leader) AllocateID() uint64 {
+	counter := l.idCounter.Add(1)
+	if counter>>idCounterBits != 0 {
+		panic(fmt.Sprintf("metastore: ID counter %d of term %d exceeds %d bits", counter, l.term, idCounterBits))
+	}
+	return l.term<<idCounterBits | counter
+}
+
+// Done returns a channel that is closed when the term ends.
+func (l *Leader) Done() <-chan struct{} { return l.queue.done }
+
+// GetCommittedIndex returns the index of the latest committed log entry. It covers every batch
+// for which WaitDurable has returned nil.
+func (l *Leader) GetCommittedIndex() uint64 { return l.committedIndex.Load() }
+
+// Submit makes batch visible to Get and Scan atomically and queues it for commit. Batches commit
+// in submission order. Submit blocks only while the backlog is full. It copies batch, which may
+// be nil and must not exceed MaxBatchBytes.
+func (l *Leader) Submit(batch *Batch) {
+	if batch.IsEmpty() {
+		return
+	}
+	if len(batch.data) > MaxBatchBytes {
+		panic(fmt.Sprintf("metastore: batch of %d bytes exceeds the limit of %d", len(batch.data), MaxBatchBytes))
+	}
+	data := bytes.Clone(batch.data)
+	var buffer [16]write
+	writes, err := decodeWrites(buffer[:0], data)
+	if err != nil {
+		panic(fmt.Sprintf("metastore: decode submitted batch: %v", err))
+	}
+	if l.queue.waitForCapacity() {
+		l.overlay.insert(writes, func() uint64 { return l.queue.enqueue(data, len(writes)) })
+	}
+}
+
+// WaitDurable returns nil once all batches submitted before the call are committed and a quorum
+// has confirmed, after the call began, that no later term exists. Otherwise it returns
+// ErrNotLeader or the error of ctx.
+func (l *Leader) WaitDurable(ctx context.Context) error {
+	return l.queue.waitDurable(ctx)
+}
+
+// Get returns the value of key after all submitted batches. The caller owns the result.
+func (l *Leader) Get(key []byte) (value []byte, found bool, err error) {
+	if pending, isPending := l.overlay.get(key); isPending {
+		value, found = bytes.Clone(pending.value), !pending.isDelete
+	} else if string(key) >= minimumKey {
+		value, found, err = l.database.get(key)
+	}
+	// The check follows the read, because the database can hold writes of a later term.
+	if l.queue.isStopped.Load() {
+		return nil, false, ErrNotLeader
+	}
+	return value, found, err
+}
+
+// Scan calls visit for each key in [lower, upper), in order, until it returns false. A nil upper
+// is unbounded. Scan sees exactly the batches submitted before one instant during the call. The
+// arguments of visit are read-only and valid until it returns; visit may use the Leader.
+//
+// A range whose keys share their first 9 bytes is cheaper than a wider one.
+func (l *Leader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if string(lower) < minimumKey {
+		lower = []byte(minimumKey)
+	}
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	if !l.database.acquire() {
+		return ErrNotLeader
+	}
+	defer l.database.release()
+	var iterator *pebble.Iterator
+	var err error
+	pending := l.overlay.collectRange(lower, upper, func() {
+		iterator, err = l.database.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	})
+	if err != nil {
+		return fmt.Errorf("scan from key %q: %w", lower, err)
+	}
+	if l.queue.isStopped.Load() {
+		return errors.Join(ErrNotLeader, iterator.Close())
+	}
+	visitMerged(pending, iterator, visit)
+	if err := iterator.Close(); err != nil {
+		return fmt.Errorf("scan from key %q: %w", lower, err)
+	}
+	return nil
+}
+
+// visitMerged visits the union of pending and iterator in key order; pending takes precedence.
+// It stops at an iterator error, which Close then returns.
+func visitMerged(pending []write, iterator *pebble.Iterator, visit func(key, value []byte) bool) {
+	isValid := iterator.First()
+	for (isValid || len(pending) > 0) && iterator.Error() == nil {
+		if len(pending) == 0 || isValid && bytes.Compare(iterator.Key(), pending[0].key) < 0 {
+			value, err := iterator.ValueAndErr()
+			if err != nil || !visit(iterator.Key(), value) {
+				return
+			}
+			isValid = iterator.Next()
+			continue
+		}
+		next := pending[0]
+		pending = pending[1:]
+		if !next.isDelete && !visit(next.key, next.value) {
+			return
+		}
+		if isValid && bytes.Equal(iterator.Key(), next.key) {
+			isValid = iterator.Next()
+		}
+	}
+}
