@@ -1,0 +1,182 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// connectTimeout limits the TCP handshake and the TLS handshake, each.
+	connectTimeout = 2 * time.Second
+	// attemptTimeout limits one call to one member.
+	attemptTimeout         = 5 * time.Second
+	retryInterval          = 20 * time.Millisecond
+	maxIdleConnectionCount = 64
+)
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	// Addresses has the host:port of the operator API of every MDS member.
+	Addresses []string
+	TLS       *tls.Config
+	// RetryTimeout is how long a call is repeated while no member is
+	// available. Each member is tried at least once.
+	RetryTimeout time.Duration
+}
+
+// Client calls the operator API. It is safe for concurrent use.
+type Client struct {
+	config     ClientConfig
+	httpClient *http.Client
+	// memberIndex selects the address to try first. It advances on each failure.
+	memberIndex atomic.Int32
+}
+
+var _ Backend = (*Client)(nil)
+
+// NewClient returns a Client, which connects at its first call.
+func NewClient(config ClientConfig) *Client {
+	return &Client{config: config, httpClient: &http.Client{
+		Timeout: attemptTimeout,
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			TLSClientConfig:     config.TLS,
+			TLSHandshakeTimeout: connectTimeout,
+			MaxIdleConnsPerHost: maxIdleConnectionCount,
+			IdleConnTimeout:     time.Minute,
+		},
+	}}
+}
+
+// Close closes the idle connections. The Client remains usable.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// Announce implements Backend.
+func (c *Client) Announce(ctx context.Context, identity control.Identity) error {
+	return c.call(ctx, announcePath, identity, &emptyReply{})
+}
+
+// GetStatus implements Backend.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.call(ctx, getStatusPath, request{}, &status)
+	return status, err
+}
+
+// ExplainFile implements Backend.
+func (c *Client) ExplainFile(ctx context.Context, path string) (Explanation, error) {
+	var explanation Explanation
+	err := c.call(ctx, explainFilePath, request{Path: []byte(path)}, &explanation)
+	return explanation, err
+}
+
+// GetMirrors implements Backend.
+func (c *Client) GetMirrors(ctx context.Context, file object.FileID) (MirrorSet, error) {
+	var mirrors MirrorSet
+	err := c.call(ctx, getMirrorsPath, request{File: file}, &mirrors)
+	return mirrors, err
+}
+
+// MoveMirror implements Backend.
+func (c *Client) MoveMirror(ctx context.Context, path, serverName string) error {
+	return c.call(ctx, moveMirrorPath, request{Path: []byte(path), ServerName: serverName}, &emptyReply{})
+}
+
+// SetMirrorCount implements Backend.
+func (c *Client) SetMirrorCount(ctx context.Context, path string, count uint32) error {
+	return c.call(ctx, setMirrorCountPath, request{Path: []byte(path), MirrorCount: count}, &emptyReply{})
+}
+
+// SetServerState implements Backend.
+func (c *Client) SetServerState(ctx context.Context, serverName string, state ServerState) error {
+	return c.call(ctx, setServerStatePath, request{ServerName: serverName, ServerState: state}, &emptyReply{})
+}
+
+// EvictClient implements Backend.
+func (c *Client) EvictClient(ctx context.Context, clientName string) error {
+	return c.call(ctx, evictClientPath, request{ClientName: []byte(clientName)}, &emptyReply{})
+}
+
+// call tries the members in turn, until one is available or RetryTimeout has elapsed.
+func (c *Client) call(ctx context.Context, path string, parameters, reply any) error {
+	memberCount := len(c.config.Addresses)
+	if memberCount == 0 {
+		return fmt.Errorf("ClientConfig.Addresses is empty: %w", ErrBadRequest)
+	}
+	body, err := json.Marshal(parameters)
+	if err != nil {
+		return fmt.Errorf("encode the body of %s: %w", path, err)
+	}
+	deadline := time.Now().Add(c.config.RetryTimeout)
+	index := int(c.memberIndex.Load())
+	for attemptCount := 1; ; attemptCount++ {
+		err := c.callMember(ctx, c.config.Addresses[index], path, body, reply)
+		if !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		index = (index + 1) % memberCount
+		c.memberIndex.Store(int32(index))
+		if ctx.Err() != nil || attemptCount >= memberCount && !time.Now().Before(deadline) {
+			return err
+		}
+		if attemptCount%memberCount == 0 {
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("%w: %w", err, ctx.Err())
+			case <-time.After(retryInterval):
+			}
+		}
+	}
+}
+
+func (c *Client) callMember(ctx context.Context, address, path string, body []byte, reply any) error {
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return fmt.Errorf("metadata server address %q: %w", address, err)
+	}
+	httpRequest.Header.Set("Content-Type", "application/json")
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return classifyTransportError(address, err)
+	}
+	defer response.Body.Close()
+	replyBody, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return classifyTransportError(address, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		var failure errorReply
+		if json.Unmarshal(replyBody, &failure) != nil {
+			return fmt.Errorf("%s at %s: unexpected HTTP status %s", path, address, response.Status)
+		}
+		return &remoteError{message: failure.Message, cause: causeByHTTPStatus[response.StatusCode]}
+	}
+	if err := json.Unmarshal(replyBody, reply); err != nil {
+		return fmt.Errorf("decode the reply to %s from %s: %w", path, address, err)
+	}
+	return nil
+}
+
+// classifyTransportError wraps ErrUnavailable unless a retry cannot succeed.
+func classifyTransportError(address string, err error) error {
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		err = urlError.Err
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return fmt.Errorf("the server at %s does not have this cluster key: %w", address, err)
+	}
+	return fmt.Errorf("%w at %s: %w", ErrUnavailable, address, err)
+}

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+)
+
+// NewHandler returns the HTTP handler of the operator API. It authenticates
+// nothing: the caller must serve it behind the cluster key's mutual TLS.
+func NewHandler(backend Backend) http.Handler {
+	mux := http.NewServeMux()
+	registerCall(mux, announcePath, func(ctx context.Context, identity control.Identity) (emptyReply, error) {
+		return emptyReply{}, backend.Announce(ctx, identity)
+	})
+	registerCall(mux, getStatusPath, func(ctx context.Context, _ request) (Status, error) {
+		return backend.GetStatus(ctx)
+	})
+	registerCall(mux, explainFilePath, func(ctx context.Context, r request) (Explanation, error) {
+		return backend.ExplainFile(ctx, string(r.Path))
+	})
+	registerCall(mux, getMirrorsPath, func(ctx context.Context, r request) (MirrorSet, error) {
+		return backend.GetMirrors(ctx, r.File)
+	})
+	registerCall(mux, moveMirrorPath, func(ctx context.Context, r request) (emptyReply, error) {
+		return emptyReply{}, backend.MoveMirror(ctx, string(r.Path), r.ServerName)
+	})
+	registerCall(mux, setMirrorCountPath, func(ctx context.Context, r request) (emptyReply, error) {
+		return emptyReply{}, backend.SetMirrorCount(ctx, string(r.Path), r.MirrorCount)
+	})
+	registerCall(mux, setServerStatePath, func(ctx context.Context, r request) (emptyReply, error) {
+		if err := r.ServerState.Validate(); err != nil {
+			return emptyReply{}, err
+		}
+		return emptyReply{}, backend.SetServerState(ctx, r.ServerName, r.ServerState)
+	})
+	registerCall(mux, evictClientPath, func(ctx context.Context, r request) (emptyReply, error) {
+		return emptyReply{}, backend.EvictClient(ctx, string(r.ClientName))
+	})
+	return mux
+}
+
+func registerCall[Request, Reply any](mux *http.ServeMux, path string, execute func(context.Context, Request) (Reply, error)) {
+	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var parameters Request
+		body := http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)
+		if err := json.NewDecoder(body).Decode(&parameters); err != nil {
+			writeError(writer, fmt.Errorf("decode the body of %s: %w: %w", path, err, ErrBadRequest))
+			return
+		}
+		reply, err := execute(httpRequest.Context(), parameters)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writeJSON(writer, http.StatusOK, reply)
+	})
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	writeJSON(writer, getHTTPStatus(err), errorReply{Message: err.Error()})
+}
+
+func writeJSON(writer http.ResponseWriter, status int, reply any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	// A write fails only if the caller has disconnected.
+	_ = json.NewEncoder(writer).Encode(reply)
+}

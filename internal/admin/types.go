@@ -1,0 +1,162 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Status is the health of a cluster, as its active MDS member sees it.
+type Status struct {
+	// MDSAddress is the host:port at which the active member serves NFS.
+	MDSAddress string `json:"mds_address"`
+	// LeaderID is the member ID of the active member.
+	LeaderID    uint64      `json:"leader_id"`
+	Term        uint64      `json:"term"`
+	Grace       GraceStatus `json:"grace"`
+	ClientCount int         `json:"client_count"`
+
+	WriteIntentCount         int    `json:"write_intent_count"`
+	PendingVerificationCount int    `json:"pending_verification_count"`
+	PendingRepairCount       int    `json:"pending_repair_count"`
+	PendingDeletionCount     int    `json:"pending_deletion_count"`
+	RepairBytesCopied        uint64 `json:"repair_bytes_copied"`
+
+	// These counters start at zero in each term.
+	ReclaimedIntentCount   uint64 `json:"reclaimed_intent_count"`
+	UnreclaimedIntentCount uint64 `json:"unreclaimed_intent_count"`
+	AcceptedReportCount    uint64 `json:"accepted_report_count"`
+	RejectedReportCount    uint64 `json:"rejected_report_count"`
+	CompletedRepairCount   uint64 `json:"completed_repair_count"`
+	// ReclaimDurationMS is the time from the start of the term to its latest
+	// RECLAIM_COMPLETE from a client in grace, in milliseconds.
+	ReclaimDurationMS float64 `json:"reclaim_duration_ms"`
+
+	// BlockedRepairs lists some of the pending repairs that cannot proceed.
+	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`
+	DataServers    []DataServer    `json:"data_servers"`
+}
+
+// IsSettled reports whether grace has ended and no verification or repair is pending.
+func (s Status) IsSettled() bool {
+	return !s.Grace.IsActive && s.PendingVerificationCount == 0 && s.PendingRepairCount == 0
+}
+
+// CountOnlineServers returns the number of data servers that serve I/O.
+func (s Status) CountOnlineServers() int {
+	count := 0
+	for _, server := range s.DataServers {
+		if server.IsOnline {
+			count++
+		}
+	}
+	return count
+}
+
+// GraceStatus describes the grace period after an MDS restart.
+type GraceStatus struct {
+	// IsActive is true while some client may still reclaim.
+	IsActive    bool  `json:"active"`
+	RemainingMS int64 `json:"remaining_ms"`
+	// MissingClients names the clients that have not sent RECLAIM_COMPLETE.
+	MissingClients []string `json:"missing_clients"`
+}
+
+// BlockedRepair is a pending repair and the reason why it cannot proceed.
+type BlockedRepair struct {
+	File object.FileID `json:"file_id"`
+	// Path is empty if the file has no name.
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// ServerState is the administrative state of a data server. It is independent
+// of whether the server is online.
+type ServerState string
+
+const (
+	// ServerActive servers receive new mirrors.
+	ServerActive ServerState = "active"
+	// ServerDraining servers receive no new mirrors, and their mirrors are moved off.
+	ServerDraining ServerState = "draining"
+	// ServerDead servers count as lost, so their files are mirrored again elsewhere.
+	ServerDead ServerState = "dead"
+)
+
+// Validate returns an error that wraps ErrBadRequest if the state is unknown.
+func (s ServerState) Validate() error {
+	switch s {
+	case ServerActive, ServerDraining, ServerDead:
+		return nil
+	}
+	return fmt.Errorf("server state %q, expected %s, %s or %s: %w",
+		s, ServerActive, ServerDraining, ServerDead, ErrBadRequest)
+}
+
+// DataServer describes one data server.
+type DataServer struct {
+	Name  string      `json:"name"`
+	State ServerState `json:"state"`
+	// IsOnline is true while the server is admitted and answers probes.
+	IsOnline       bool           `json:"online"`
+	FailureDomain  string         `json:"failure_domain"`
+	NFSAddress     string         `json:"nfs_address"`
+	ControlAddress string         `json:"control_address"`
+	Store          object.StoreID `json:"store_id,string"`
+	Boot           object.BootID  `json:"boot_id,string"`
+	CapacityBytes  uint64         `json:"capacity_bytes"`
+	FreeBytes      uint64         `json:"free_bytes"`
+	ObjectCount    uint64         `json:"object_count"`
+}
+
+// Explanation is the recovery state and history of one regular file.
+type Explanation struct {
+	File object.FileID `json:"file_id"`
+	Size uint64        `json:"size"`
+	// State is the file's step in the sequence from a write intent to clean.
+	State   string   `json:"state"`
+	Mirrors []Mirror `json:"mirrors"`
+	// IntentHolder names the client that has the write intent, if there is one.
+	IntentHolder string `json:"intent_holder"`
+	// Evidence lists the reasons for a pending repair.
+	Evidence []string `json:"evidence"`
+	// History is ordered from oldest to newest.
+	History []HistoryEvent `json:"history"`
+}
+
+// Mirror is one copy of a file.
+type Mirror struct {
+	ServerName string    `json:"server_name"`
+	Object     object.ID `json:"object"`
+	// Role describes what the mirror is known to hold.
+	Role string `json:"role"`
+}
+
+// HistoryEvent is one step in the repair history of a file.
+type HistoryEvent struct {
+	Time   time.Time `json:"time"`
+	Kind   string    `json:"kind"`
+	Detail string    `json:"detail"`
+}
+
+// MirrorSet lets a checker read every mirror of a file over NFSv3. Bytes
+// between the end of an object and Size are zeros.
+type MirrorSet struct {
+	Size                uint64 `json:"size"`
+	RequiredMirrorCount uint32 `json:"required_mirror_count"`
+	// IsSettled is true if the file has no write intent and no pending
+	// verification or repair, so that its mirrors must be identical.
+	IsSettled bool `json:"settled"`
+	// Mirrors is empty if the file has never had a read-write layout.
+	Mirrors []MirrorHandle `json:"mirrors"`
+}
+
+// MirrorHandle locates one mirror.
+type MirrorHandle struct {
+	ServerName string    `json:"server_name"`
+	NFSAddress string    `json:"nfs_address"`
+	Object     object.ID `json:"object"`
+	// Handle is a signed NFSv3 read filehandle. It is empty if the server is offline.
+	Handle []byte `json:"handle"`
+}

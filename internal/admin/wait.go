@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+const pollInterval = 20 * time.Millisecond
+
+// WaitForStatus polls the status, through MDS restarts too, until check returns
+// nil. If ctx ends first, the error includes the last error from check.
+func (c *Client) WaitForStatus(ctx context.Context, check func(Status) error) (Status, error) {
+	var lastError error
+	for {
+		status, err := c.GetStatus(ctx)
+		if err == nil {
+			if err = check(status); err == nil {
+				return status, nil
+			}
+		} else if !errors.Is(err, ErrUnavailable) {
+			return Status{}, err
+		}
+		// A call that ctx interrupted says less than the previous result.
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		select {
+		case <-ctx.Done():
+			return status, fmt.Errorf("%w: %w", context.Cause(ctx), lastError)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// WaitUntilSettled returns once grace has ended and no verification or repair is pending.
+func (c *Client) WaitUntilSettled(ctx context.Context) (Status, error) {
+	return c.WaitForStatus(ctx, checkSettled)
+}
+
+func checkSettled(status Status) error {
+	if status.IsSettled() {
+		return nil
+	}
+	var reasons []string
+	if status.Grace.IsActive {
+		reasons = append(reasons, fmt.Sprintf("%d clients in grace", len(status.Grace.MissingClients)))
+	}
+	reasons = append(reasons, fmt.Sprintf("%d verifications and %d repairs pending",
+		status.PendingVerificationCount, status.PendingRepairCount))
+	if len(status.BlockedRepairs) > 0 {
+		blocked := status.BlockedRepairs[0]
+		reasons = append(reasons, fmt.Sprintf("the repair of file %d (%q) is blocked: %s",
+			blocked.File, blocked.Path, blocked.Reason))
+	}
+	return errors.New(strings.Join(reasons, "; "))
+}
