@@ -1,0 +1,142 @@
+// Package filehandle signs and verifies the NFSv3 filehandles of data servers.
+// A filehandle is a capability: it names one object and grants one kind of
+// access, on one store, for one run of its data server.
+package filehandle
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Access is the kind of I/O that a filehandle permits.
+type Access uint8
+
+const (
+	// AccessRead permits READ only. Fences do not affect it.
+	AccessRead Access = iota + 1
+	// AccessReadWrite permits READ, WRITE and COMMIT until the epoch is fenced.
+	AccessReadWrite
+	// AccessPartial permits WRITE and COMMIT on a partial mirror, which records the written ranges.
+	AccessPartial
+)
+
+// Handle is the signed content of a filehandle.
+type Handle struct {
+	Object object.ID
+	Epoch  object.Epoch
+	Boot   object.BootID
+	// MinimumLength is the length below which the object has lost data. If it
+	// is zero, the object may be absent.
+	MinimumLength uint64
+	Access        Access
+}
+
+// Byte offsets in a filehandle. Integers are big-endian, and byte 3 is zero.
+const (
+	versionOffset       = 0
+	keyIDOffset         = 1
+	accessOffset        = 2
+	fileOffset          = 4
+	serialOffset        = 12
+	epochOffset         = 20
+	bootOffset          = 28
+	minimumLengthOffset = 36
+	macOffset           = 44
+	macSize             = 16
+
+	// Size is the length of every filehandle, in bytes. NFSv3 allows 64.
+	Size = macOffset + macSize
+
+	formatVersion = 1
+)
+
+// Errors of Verify. They are constants, so that refusing a filehandle allocates nothing.
+var (
+	ErrMalformed    = errors.New("filehandle has an unknown length, version or access mode")
+	ErrUnknownKey   = errors.New("filehandle names another cluster key")
+	ErrBadSignature = errors.New("filehandle signature is not valid for this store")
+)
+
+// Signer signs and verifies filehandles under one cluster key. It is safe for concurrent use.
+type Signer struct {
+	// keyID is derived from the key. It lets a verifier that holds two keys
+	// during a rotation select one without a change of format.
+	keyID     byte
+	macStates sync.Pool
+}
+
+// macState holds the buffers that would otherwise escape to the heap through hash.Hash.
+type macState struct {
+	hash    hash.Hash
+	message [8 + macOffset]byte
+	sum     [sha256.Size]byte
+}
+
+// NewSigner returns the Signer for key.
+func NewSigner(key clusterkey.Key) *Signer {
+	secret := key.DeriveSecret("filehandle")
+	signer := &Signer{keyID: key.DeriveSecret("key identifier")[0]}
+	signer.macStates.New = func() any { return &macState{hash: hmac.New(sha256.New, secret)} }
+	return signer
+}
+
+// Sign returns the filehandle that grants handle on store.
+func (s *Signer) Sign(store object.StoreID, handle Handle) []byte {
+	encoded := make([]byte, Size)
+	encoded[versionOffset] = formatVersion
+	encoded[keyIDOffset] = s.keyID
+	encoded[accessOffset] = byte(handle.Access)
+	binary.BigEndian.PutUint64(encoded[fileOffset:], uint64(handle.Object.File))
+	binary.BigEndian.PutUint64(encoded[serialOffset:], uint64(handle.Object.Serial))
+	binary.BigEndian.PutUint64(encoded[epochOffset:], uint64(handle.Epoch))
+	binary.BigEndian.PutUint64(encoded[bootOffset:], uint64(handle.Boot))
+	binary.BigEndian.PutUint64(encoded[minimumLengthOffset:], handle.MinimumLength)
+	mac := s.computeMAC(store, encoded[:macOffset])
+	copy(encoded[macOffset:], mac[:])
+	return encoded
+}
+
+// Verify returns the content of a filehandle that Sign produced for store.
+func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
+	if len(encoded) != Size || encoded[versionOffset] != formatVersion {
+		return Handle{}, ErrMalformed
+	}
+	access := Access(encoded[accessOffset])
+	if access < AccessRead || access > AccessPartial {
+		return Handle{}, ErrMalformed
+	}
+	if encoded[keyIDOffset] != s.keyID {
+		return Handle{}, ErrUnknownKey
+	}
+	if mac := s.computeMAC(store, encoded[:macOffset]); !hmac.Equal(mac[:], encoded[macOffset:]) {
+		return Handle{}, ErrBadSignature
+	}
+	return Handle{
+		Object: object.ID{
+			File:   object.FileID(binary.BigEndian.Uint64(encoded[fileOffset:])),
+			Serial: object.Epoch(binary.BigEndian.Uint64(encoded[serialOffset:])),
+		},
+		Epoch:         object.Epoch(binary.BigEndian.Uint64(encoded[epochOffset:])),
+		Boot:          object.BootID(binary.BigEndian.Uint64(encoded[bootOffset:])),
+		MinimumLength: binary.BigEndian.Uint64(encoded[minimumLengthOffset:]),
+		Access:        access,
+	}, nil
+}
+
+// computeMAC returns the truncated HMAC-SHA-256 of store and body.
+func (s *Signer) computeMAC(store object.StoreID, body []byte) [macSize]byte {
+	state := s.macStates.Get().(*macState)
+	defer s.macStates.Put(state)
+	binary.BigEndian.PutUint64(state.message[:], uint64(store))
+	copy(state.message[8:], body)
+	state.hash.Reset()
+	state.hash.Write(state.message[:])
+	return [macSize]byte(state.hash.Sum(state.sum[:0]))
+}
