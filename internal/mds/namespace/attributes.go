@@ -1,0 +1,127 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Timestamp is a new value for a timestamp. The zero value selects the server's time.
+type Timestamp struct {
+	IsExplicit  bool
+	Nanoseconds int64
+}
+
+func (t *Timestamp) isExplicit() bool { return t != nil && t.IsExplicit }
+
+// assignTo stores the timestamp in field, unless t is nil.
+func (t *Timestamp) assignTo(field *int64, now int64) {
+	if t.isExplicit() {
+		*field = t.Nanoseconds
+	} else if t != nil {
+		*field = now
+	}
+}
+
+// Attributes is a change of attributes. A nil field is left unchanged.
+type Attributes struct {
+	Mode, UID, GID         *uint32
+	AccessTime, ModifyTime *Timestamp
+	// IsTruncation states that the caller also sets the size. That needs write permission, updates
+	// ModifyTime, and clears the setuid and setgid bits as a write does.
+	IsTruncation bool
+	// HasWriteOpen states that the caller has the file open for writing, which replaces the check of
+	// write permission.
+	HasWriteOpen bool
+}
+
+// CheckAttributes returns nil if c may apply changes to inode, by the POSIX rules for truncate,
+// chown, chmod and utimensat.
+func (c Credentials) CheckAttributes(inode *Inode, changes Attributes) error {
+	isOwner := c.canActAsOwner(inode)
+	canWrite := changes.HasWriteOpen || c.CheckPermission(inode, PermissionWrite) == nil
+	switch {
+	case changes.Mode != nil && *changes.Mode&^ModeMask != 0:
+		return syscall.EINVAL
+	case changes.IsTruncation && inode.Type == TypeDirectory:
+		return syscall.EISDIR
+	case changes.IsTruncation && inode.Type != TypeRegular:
+		return syscall.EINVAL
+	case changes.IsTruncation && !canWrite:
+		return syscall.EACCES
+	case changes.UID != nil && (!isOwner || *changes.UID != inode.UID && !c.isSuperuser()),
+		changes.GID != nil && (!isOwner || *changes.GID != inode.GID && !c.canActAsGroup(*changes.GID)),
+		changes.Mode != nil && !isOwner && (!canWrite || !c.isSetIDRemoval(inode, *changes.Mode)),
+		(changes.AccessTime.isExplicit() || changes.ModifyTime.isExplicit()) && !isOwner:
+		return syscall.EPERM
+	case (changes.AccessTime != nil || changes.ModifyTime != nil) && !isOwner && !canWrite:
+		return syscall.EACCES
+	}
+	return nil
+}
+
+// isSetIDRemoval reports whether mode differs from inode.Mode only by bits that a write by c would
+// clear. A FUSE kernel sends that change with the credentials of the writer.
+func (c Credentials) isSetIDRemoval(inode *Inode, mode uint32) bool {
+	difference := inode.Mode ^ mode
+	return difference != 0 && difference&^c.getBitsClearedByWrite(inode) == 0
+}
+
+// ApplyAttributes checks changes and applies them to inode, in memory only. It is meant for the
+// change function of Update.
+func (n *Namespace) ApplyAttributes(caller Credentials, inode *Inode, changes Attributes) error {
+	if err := caller.CheckAttributes(inode, changes); err != nil {
+		return err
+	}
+	now := n.Now()
+	inode.ChangeTime = now
+	if changes.IsTruncation {
+		inode.Mode &^= caller.getBitsClearedByWrite(inode)
+		inode.ModifyTime = now
+	}
+	if changes.UID != nil || changes.GID != nil {
+		inode.Mode &^= caller.getSetIDBits(inode)
+	}
+	changes.assignTo(inode, now)
+	if changes.Mode != nil && !caller.canActAsGroup(inode.GID) {
+		inode.Mode &^= ModeSetGID
+	}
+	return nil
+}
+
+// assignTo stores the given attributes in inode. The mode of a symbolic link never changes.
+func (a Attributes) assignTo(inode *Inode, now int64) {
+	if a.UID != nil {
+		inode.UID = *a.UID
+	}
+	if a.GID != nil {
+		inode.GID = *a.GID
+	}
+	if a.Mode != nil && inode.Type != TypeSymlink {
+		inode.Mode = *a.Mode
+	}
+	a.AccessTime.assignTo(&inode.AccessTime, now)
+	a.ModifyTime.assignTo(&inode.ModifyTime, now)
+}
+
+// SetAttributes applies changes to inode id.
+func (n *Namespace) SetAttributes(caller Credentials, id object.FileID, changes Attributes) (Inode, error) {
+	return n.Update(id, nil, func(inode *Inode) error { return n.ApplyAttributes(caller, inode, changes) })
+}
+
+// ClearSetIDBits clears the setuid and setgid bits of inode id as a write by caller does.
+func (n *Namespace) ClearSetIDBits(caller Credentials, id object.FileID) error {
+	if caller.isSuperuser() {
+		return nil
+	}
+	inode, err := n.GetInode(id)
+	if err != nil || caller.getBitsClearedByWrite(&inode) == 0 {
+		return err
+	}
+	_, err = n.Update(id, nil, func(inode *Inode) error {
+		inode.Mode &^= caller.getBitsClearedByWrite(inode)
+		inode.ChangeTime = n.Now()
+		return nil
+	})
+	return err
+}

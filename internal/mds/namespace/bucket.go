@@ -1,0 +1,103 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// A cookie is firstCookie + (name hash << slotBitCount | slot), which fits a signed 64-bit offset.
+const (
+	nameHashBitCount = 55
+	slotBitCount     = 7
+	slotsPerBucket   = 1 << slotBitCount
+	// firstCookie follows the values that NFS reserves (RFC 8881 section 18.23.3).
+	firstCookie = 3
+	lastCookie  = firstCookie + 1<<(nameHashBitCount+slotBitCount) - 1
+)
+
+// Entry is a directory entry.
+type Entry struct {
+	Name string
+	// Cookie is the position of the entry in its directory. It is constant while the name exists.
+	Cookie uint64
+	ID     object.FileID
+	Type   FileType
+}
+
+// bucket holds the entries of one directory whose names have the same hash, almost always one.
+//
+// Invariant: entries are sorted by Cookie, and cookies are distinct. An empty bucket is not stored.
+type bucket struct {
+	nameHash uint64
+	entries  []Entry
+}
+
+func makeCookie(nameHash uint64, slot uint32) uint64 {
+	return firstCookie + (nameHash<<slotBitCount | uint64(slot))
+}
+
+func splitCookie(cookie uint64) (nameHash uint64, slot uint32) {
+	return (cookie - firstCookie) >> slotBitCount, uint32((cookie - firstCookie) % slotsPerBucket)
+}
+
+func (b *bucket) CodeXDR(c *xdr.Codec) {
+	xdr.SliceFunc(c, &b.entries, slotsPerBucket, func(c *xdr.Codec, entry *Entry) {
+		_, slot := splitCookie(entry.Cookie)
+		xdr.Uint32(c, &slot)
+		if c.IsDecoding() {
+			entry.Cookie = makeCookie(b.nameHash, slot)
+		}
+		xdr.Uint64(c, &entry.ID)
+		xdr.Uint32(c, &entry.Type)
+		xdr.String(c, &entry.Name, MaxNameLength)
+	})
+}
+
+func (b *bucket) findIndex(name string) int {
+	return slices.IndexFunc(b.entries, func(entry Entry) bool { return entry.Name == name })
+}
+
+// findFile returns the ID that name refers to, or 0.
+func (b *bucket) findFile(name string) object.FileID {
+	if index := b.findIndex(name); index >= 0 {
+		return b.entries[index].ID
+	}
+	return 0
+}
+
+// insertEntry adds name in the lowest free slot and returns its cookie.
+func (b *bucket) insertEntry(name string, file *Inode) (cookie uint64, err error) {
+	if len(b.entries) == slotsPerBucket {
+		return 0, syscall.ENOSPC
+	}
+	index, cookie := 0, makeCookie(b.nameHash, 0)
+	for index < len(b.entries) && b.entries[index].Cookie == cookie {
+		index++
+		cookie++
+	}
+	b.entries = slices.Insert(b.entries, index, Entry{Name: name, Cookie: cookie, ID: file.ID, Type: file.Type})
+	return cookie, nil
+}
+
+func (n *Namespace) hashName(name string) uint64 {
+	return xxh3.HashStringSeed(name, n.hashSeed) >> (64 - n.hashBitCount)
+}
+
+func (n *Namespace) readBucket(directory object.FileID, nameHash uint64) (*bucket, error) {
+	result := &bucket{nameHash: nameHash}
+	_, err := readRecord(n.leader, makeBucketKey(directory, nameHash), result)
+	return result, err
+}
+
+func (t *transaction) writeBucket(directory object.FileID, b *bucket) {
+	if key := makeBucketKey(directory, b.nameHash); len(b.entries) == 0 {
+		t.batch.Delete(key)
+	} else {
+		t.setRecord(key, b)
+	}
+}

@@ -1,0 +1,142 @@
+package namespace
+
+import (
+	"sync"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const cacheShardCount = 256
+
+// cacheNode holds the lock and the latest submitted value of one inode.
+//
+// Invariant: only the holder of a pin loads, locks or changes a node, and a pinned node is never
+// evicted. So an ID has at most one node, and a load cannot overlap a change of its inode.
+type cacheNode struct {
+	id        object.FileID
+	loadOnce  sync.Once
+	loadError error
+
+	// mutex is the inode lock. It guards inode and exists.
+	mutex  sync.RWMutex
+	inode  Inode
+	exists bool
+
+	// The shard's mutex guards the remaining fields. A node is in the idle list if pinCount is 0.
+	pinCount     int32
+	older, newer *cacheNode
+}
+
+func (node *cacheNode) copyInode() (Inode, error) {
+	node.mutex.RLock()
+	defer node.mutex.RUnlock()
+	if !node.exists {
+		return Inode{}, syscall.ESTALE
+	}
+	return node.inode, nil
+}
+
+// inodeCache holds all pinned nodes and a bounded number of the most recently used idle ones.
+type inodeCache struct {
+	shardCapacity int
+	shards        [cacheShardCount]cacheShard
+}
+
+type cacheShard struct {
+	mutex     sync.Mutex
+	nodesByID map[object.FileID]*cacheNode
+	// idleList is the sentinel of a circular list; idleList.newer is the least recently used node.
+	idleList  cacheNode
+	idleCount int
+}
+
+func (c *inodeCache) initialize(capacity int) {
+	c.shardCapacity = capacity / cacheShardCount
+	for i := range c.shards {
+		shard := &c.shards[i]
+		shard.nodesByID = make(map[object.FileID]*cacheNode)
+		shard.idleList.older, shard.idleList.newer = &shard.idleList, &shard.idleList
+	}
+}
+
+func (c *inodeCache) getShard(id object.FileID) *cacheShard {
+	// Fibonacci hashing, because IDs share a counter with epochs and can have any stride.
+	const multiplier = 0x9e3779b97f4a7c15
+	return &c.shards[(uint64(id)*multiplier>>56)%cacheShardCount]
+}
+
+// pin returns the node of id, which may not be loaded yet.
+func (c *inodeCache) pin(id object.FileID) *cacheNode {
+	shard := c.getShard(id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	node := shard.nodesByID[id]
+	if node == nil {
+		node = &cacheNode{id: id}
+		shard.nodesByID[id] = node
+	} else if node.pinCount == 0 {
+		shard.removeIdleNode(node)
+	}
+	node.pinCount++
+	return node
+}
+
+func (c *inodeCache) unpin(node *cacheNode) {
+	shard := c.getShard(node.id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if node.pinCount--; node.pinCount > 0 {
+		return
+	}
+	if !node.exists {
+		delete(shard.nodesByID, node.id)
+		return
+	}
+	node.older, node.newer = shard.idleList.older, &shard.idleList
+	node.older.newer, node.newer.older = node, node
+	if shard.idleCount++; shard.idleCount > c.shardCapacity {
+		oldest := shard.idleList.newer
+		shard.removeIdleNode(oldest)
+		delete(shard.nodesByID, oldest.id)
+	}
+}
+
+// copyIdleInode returns inode id if its node is idle, and leaves the eviction order unchanged.
+func (c *inodeCache) copyIdleInode(id object.FileID) (inode Inode, found bool) {
+	shard := c.getShard(id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if node := shard.nodesByID[id]; node != nil && node.pinCount == 0 {
+		return node.inode, true
+	}
+	return Inode{}, false
+}
+
+func (s *cacheShard) removeIdleNode(node *cacheNode) {
+	node.older.newer, node.newer.older = node.newer, node.older
+	node.older, node.newer = nil, nil
+	s.idleCount--
+}
+
+// pinInode returns the loaded node of id. The caller must unpin it, and must hold no inode lock,
+// because a load can read the disk.
+func (n *Namespace) pinInode(id object.FileID) (*cacheNode, error) {
+	node := n.cache.pin(id)
+	node.loadOnce.Do(func() {
+		found, err := n.readInode(id, &node.inode)
+		node.exists, node.loadError = found && err == nil, err
+	})
+	if node.loadError != nil {
+		n.cache.unpin(node)
+		return nil, node.loadError
+	}
+	return node, nil
+}
+
+// pinNewInode is pinInode for an ID that has never been stored.
+func (n *Namespace) pinNewInode(id object.FileID) *cacheNode {
+	node := n.cache.pin(id)
+	node.loadOnce.Do(func() {})
+	return node
+}

@@ -1,0 +1,124 @@
+package namespace
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// FileType is the type of an inode. The values equal those of nfs_ftype4.
+type FileType uint32
+
+// The file types.
+const (
+	TypeRegular FileType = iota + 1
+	TypeDirectory
+	TypeBlockDevice
+	TypeCharacterDevice
+	TypeSymlink
+	TypeSocket
+	TypeFIFO
+)
+
+// IsDevice reports whether t is a block or character device.
+func (t FileType) IsDevice() bool { return t == TypeBlockDevice || t == TypeCharacterDevice }
+
+// Bits of Inode.Mode.
+const (
+	ModeSetUID uint32 = 0o4000
+	ModeSetGID uint32 = 0o2000
+	ModeSticky uint32 = 0o1000
+	// ModeMask covers all valid bits.
+	ModeMask uint32 = 0o7777
+
+	modeGroupExecute uint32 = 0o010
+	modeAnyExecute   uint32 = 0o111
+)
+
+const (
+	// MaxLinkCount is the largest LinkCount.
+	MaxLinkCount = 1<<31 - 1
+	// directorySize is the Size of every directory.
+	directorySize = 4096
+)
+
+// Device is the number of a device node.
+type Device struct {
+	Major, Minor uint32
+}
+
+// Inode holds the attributes of a file. Timestamps are nanoseconds since the Unix epoch.
+//
+// Invariants: LinkCount is the number of directory entries that name the inode, or for a directory
+// 2 plus its subdirectories. Only a regular file exists with LinkCount 0, and it then has an orphan
+// record. Change grows with every change to the inode, its entries or its extended attributes.
+type Inode struct {
+	ID        object.FileID
+	Type      FileType
+	Mode      uint32
+	UID       uint32
+	GID       uint32
+	LinkCount uint32
+	// MirrorCount is the required number of mirrors of a regular file. New children inherit the
+	// value of a directory, where 0 selects Config.DefaultMirrorCount.
+	MirrorCount uint32
+	Size        uint64
+	Change      uint64
+	AccessTime  int64
+	ModifyTime  int64
+	ChangeTime  int64
+	Device      Device
+	// Verifier identifies the exclusive create that made a regular file, if HasVerifier is set.
+	Verifier    [8]byte
+	HasVerifier bool
+	// Parent is the directory of one link, and cookie that link's position in it. Parent is 0 after
+	// that link is removed, so it is always set only for a directory.
+	Parent object.FileID
+	cookie uint64
+	// entryCount is the number of entries of a directory.
+	entryCount uint64
+	// xattrCount is the number of extended attributes, and xattrBytes the sum of their value lengths.
+	xattrCount uint32
+	xattrBytes uint32
+}
+
+// inodeRecord is the stored form of an Inode. The ID is in the key.
+type inodeRecord Inode
+
+func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
+	xdr.Uint32(c, &r.Type)
+	xdr.Uint32(c, &r.Mode)
+	xdr.Uint32(c, &r.UID)
+	xdr.Uint32(c, &r.GID)
+	xdr.Uint32(c, &r.LinkCount)
+	xdr.Uint32(c, &r.MirrorCount)
+	xdr.Uint64(c, &r.Size)
+	xdr.Uint64(c, &r.Change)
+	xdr.Int64(c, &r.AccessTime)
+	xdr.Int64(c, &r.ModifyTime)
+	xdr.Int64(c, &r.ChangeTime)
+	xdr.Uint64(c, &r.Parent)
+	xdr.Uint64(c, &r.cookie)
+	xdr.Uint32(c, &r.xattrCount)
+	xdr.Uint32(c, &r.xattrBytes)
+	switch r.Type {
+	case TypeRegular:
+		xdr.Bool(c, &r.HasVerifier)
+		if r.HasVerifier {
+			xdr.FixedOpaque(c, r.Verifier[:])
+		}
+	case TypeDirectory:
+		xdr.Uint64(c, &r.entryCount)
+	case TypeBlockDevice, TypeCharacterDevice:
+		xdr.Uint32(c, &r.Device.Major)
+		xdr.Uint32(c, &r.Device.Minor)
+	case TypeSymlink, TypeSocket, TypeFIFO:
+	default:
+		c.FailInvalid("file type", uint32(r.Type))
+	}
+}
+
+// readInode reads inode id from the metastore, which is never behind the cache.
+func (n *Namespace) readInode(id object.FileID, inode *Inode) (found bool, err error) {
+	inode.ID = id
+	return readRecord(n.leader, makeFileKey(inodeTable, id), (*inodeRecord)(inode))
+}

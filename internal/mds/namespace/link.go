@@ -1,0 +1,150 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Link adds name in directory as a hard link to file.
+func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name string, hook BatchHook) (ChangeInfo, error) {
+	target := resolution{Location: Location{directory, name}}
+	t, err := n.lockLocations(caller, 0, file, &target)
+	if err != nil {
+		return ChangeInfo{}, err
+	}
+	defer t.release()
+	inode, err := t.getInode(file)
+	switch {
+	case err != nil:
+		return ChangeInfo{}, err
+	case target.file != nil:
+		return ChangeInfo{}, syscall.EEXIST
+	case inode.Type == TypeDirectory:
+		return ChangeInfo{}, syscall.EISDIR
+	case inode.LinkCount == 0:
+		return ChangeInfo{}, syscall.ENOENT
+	case inode.LinkCount >= MaxLinkCount:
+		return ChangeInfo{}, syscall.EMLINK
+	}
+	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
+		return ChangeInfo{}, err
+	}
+	now := n.Now()
+	if err := t.setEntry(&target, inode, now); err != nil {
+		return ChangeInfo{}, err
+	}
+	inode.LinkCount++
+	change := t.writeDirectory(&target, now)
+	t.commit(hook, file)
+	return change, nil
+}
+
+// RemoveResult is the outcome of Remove.
+type RemoveResult struct {
+	Change ChangeInfo
+	// Orphan is the regular file that lost its last link, or 0. It exists until Destroy.
+	Orphan object.FileID
+}
+
+// Remove removes name, which may be an empty directory, from directory.
+func (n *Namespace) Remove(caller Credentials, directory object.FileID, name string, hook BatchHook) (RemoveResult, error) {
+	target := resolution{Location: Location{directory, name}}
+	t, err := n.lockLocations(caller, 0, 0, &target)
+	if err != nil {
+		return RemoveResult{}, err
+	}
+	defer t.release()
+	if target.file == nil {
+		return RemoveResult{}, syscall.ENOENT
+	}
+	if err := caller.checkUnlink(target.directory, target.file); err != nil {
+		return RemoveResult{}, err
+	}
+	now := n.Now()
+	orphan, err := t.decrementLinkCount(target.file, now)
+	if err != nil {
+		return RemoveResult{}, err
+	}
+	t.removeEntry(&target)
+	result := RemoveResult{Change: t.writeDirectory(&target, now), Orphan: orphan}
+	t.commit(hook, target.fileID)
+	return result, nil
+}
+
+// setEntry makes the name of r refer to file. An existing entry keeps its cookie, so that a listing
+// in progress returns the name exactly once. The caller adjusts the link counts of both files.
+func (t *transaction) setEntry(r *resolution, file *Inode, now int64) (err error) {
+	var cookie uint64
+	if r.file == nil {
+		if cookie, err = r.bucket.insertEntry(r.Name, file); err != nil {
+			return err
+		}
+	} else {
+		entry := &r.bucket.entries[r.bucket.findIndex(r.Name)]
+		t.detachFile(r.directory, r.file, entry.Cookie)
+		entry.ID, entry.Type, cookie = file.ID, file.Type, entry.Cookie
+	}
+	r.directory.entryCount++
+	if file.Type == TypeDirectory {
+		if r.directory.LinkCount >= MaxLinkCount {
+			return syscall.EMLINK
+		}
+		r.directory.LinkCount++
+	}
+	if file.Parent == 0 {
+		file.Parent, file.cookie = r.Directory, cookie
+	} else {
+		t.batch.Set(makeHardLinkKey(file.ID, r.Directory, cookie), nil)
+	}
+	file.ChangeTime = now
+	t.markChanged(file)
+	return nil
+}
+
+// removeEntry removes the name of r. The caller adjusts the link count of the file.
+func (t *transaction) removeEntry(r *resolution) {
+	index := r.bucket.findIndex(r.Name)
+	t.detachFile(r.directory, r.file, r.bucket.entries[index].Cookie)
+	r.bucket.entries = slices.Delete(r.bucket.entries, index, index+1)
+}
+
+// detachFile reverts the counts and the back reference that setEntry recorded.
+func (t *transaction) detachFile(directory, file *Inode, cookie uint64) {
+	directory.entryCount--
+	if file.Type == TypeDirectory {
+		directory.LinkCount--
+	}
+	if file.Parent == directory.ID && file.cookie == cookie {
+		file.Parent, file.cookie = 0, 0
+	} else {
+		t.batch.Delete(makeHardLinkKey(file.ID, directory.ID, cookie))
+	}
+}
+
+// writeDirectory stores the bucket of r and marks its directory as modified.
+func (t *transaction) writeDirectory(r *resolution, now int64) ChangeInfo {
+	t.writeBucket(r.Directory, r.bucket)
+	r.directory.ModifyTime, r.directory.ChangeTime = now, now
+	return t.markChanged(r.directory)
+}
+
+// decrementLinkCount accounts for the loss of one name of file. After the last one, a regular file
+// becomes an orphan and any other file is deleted.
+func (t *transaction) decrementLinkCount(file *Inode, now int64) (orphan object.FileID, err error) {
+	switch {
+	case file.entryCount > 0:
+		return 0, syscall.ENOTEMPTY
+	case file.Type == TypeDirectory, file.Type != TypeRegular && file.LinkCount == 1:
+		return 0, t.deleteInode(file)
+	}
+	file.LinkCount--
+	file.ChangeTime = now
+	t.markChanged(file)
+	if file.LinkCount > 0 {
+		return 0, nil
+	}
+	t.batch.Set(makeFileKey(orphanTable, file.ID), nil)
+	return file.ID, nil
+}

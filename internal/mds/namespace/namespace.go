@@ -1,0 +1,167 @@
+// Package namespace stores the POSIX namespace of the metadata server: inodes, directories,
+// symbolic links and extended attributes.
+//
+// Each change is one atomic metastore batch, submitted under the locks of the inodes that it
+// touches. No method waits for a commit, so the caller must call Leader.WaitDurable before it
+// reveals any result, errors and reads included.
+//
+// A refused operation returns a syscall.Errno, and ESTALE means that no inode has the given ID.
+// Any other error comes from the metastore or reports a corrupt record.
+//
+// Lock order: the directory move mutex, inode locks by ascending ID, then the leaf locks of the
+// clock, the file counter and the cache.
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+const (
+	// RootID is the ID of the root directory.
+	RootID object.FileID = 1
+
+	formatVersion        = 1
+	defaultMirrorCount   = 2
+	defaultCacheCapacity = 1 << 19
+	// rootMode lets every user of a new cluster create files, but not remove those of others.
+	rootMode = ModeSticky | 0o777
+)
+
+// Config holds the settings of a Namespace. A zero field selects the default.
+type Config struct {
+	// DefaultMirrorCount applies to new files in a directory whose MirrorCount is 0. Default: 2.
+	DefaultMirrorCount uint32
+	// CacheCapacity limits the number of idle inodes in memory. Default: 524,288.
+	CacheCapacity int
+	// ReadClock returns the wall time. Default: time.Now.
+	ReadClock func() time.Time
+}
+
+// ChangeInfo holds an inode's change attribute immediately before and after an operation.
+type ChangeInfo struct {
+	Before, After uint64
+}
+
+// BatchHook adds the caller's records to the batch of an operation that is certain to succeed.
+// file is the inode that the operation acts on. A hook runs under inode locks and must not call
+// the Namespace. It may be nil.
+type BatchHook func(batch *metastore.Batch, file object.FileID)
+
+// Namespace is the file tree for one leadership term. It is safe for concurrent use.
+type Namespace struct {
+	leader             *metastore.Leader
+	defaultMirrorCount uint32
+	hashSeed           uint64
+	// hashBitCount is the width of a name hash. Tests lower it to force collisions.
+	hashBitCount uint
+	cache        inodeCache
+	clock        clock
+	fileCounter  fileCounter
+	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
+	// ancestors that the holder reads cannot change.
+	directoryMoveMutex sync.Mutex
+}
+
+// superblock is the record that describes all other records of the package.
+type superblock struct {
+	version  uint32
+	hashSeed uint64
+}
+
+func (s *superblock) CodeXDR(c *xdr.Codec) {
+	xdr.Uint32(c, &s.version)
+	if s.version != formatVersion {
+		c.Fail(fmt.Errorf("namespace format version %d is not the supported version %d", s.version, formatVersion))
+	}
+	xdr.Uint64(c, &s.hashSeed)
+}
+
+// New opens the namespace in leader, and creates the root directory in an empty store. It reads a
+// fixed number of records.
+func New(leader *metastore.Leader, config Config) (*Namespace, error) {
+	n := &Namespace{
+		leader:             leader,
+		defaultMirrorCount: cmp.Or(config.DefaultMirrorCount, defaultMirrorCount),
+		hashBitCount:       nameHashBitCount,
+	}
+	var stored superblock
+	isFormatted, err := readRecord(leader, []byte(superblockKey), &stored)
+	if err != nil {
+		return nil, err
+	}
+	if config.ReadClock == nil {
+		config.ReadClock = time.Now
+	}
+	n.cache.initialize(cmp.Or(config.CacheCapacity, defaultCacheCapacity))
+	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.fileCounter.load(leader)); err != nil {
+		return nil, err
+	}
+	if !isFormatted {
+		stored = superblock{version: formatVersion, hashSeed: rand.Uint64()}
+		if err := n.createRoot(&stored); err != nil {
+			return nil, err
+		}
+	}
+	n.hashSeed = stored.hashSeed
+	return n, nil
+}
+
+func (n *Namespace) createRoot(stored *superblock) error {
+	t, err := n.beginTransaction(RootID)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	now := n.Now()
+	t.insertInode(Inode{
+		ID: RootID, Type: TypeDirectory, Mode: rootMode, LinkCount: 2, Size: directorySize,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, Parent: RootID,
+	})
+	t.setRecord([]byte(superblockKey), stored)
+	t.commit(nil, RootID)
+	return nil
+}
+
+// Now returns the time in nanoseconds since the Unix epoch. Each result is greater than all earlier
+// results of this term and all durable results of earlier terms, even if the wall clock steps back.
+func (n *Namespace) Now() int64 { return n.clock.getNext() }
+
+// GetFileCount returns the number of inodes, including directories and orphans.
+func (n *Namespace) GetFileCount() uint64 { return n.fileCounter.getTotal() }
+
+// GetInode returns the inode id.
+func (n *Namespace) GetInode(id object.FileID) (Inode, error) {
+	node, err := n.pinInode(id)
+	if err != nil {
+		return Inode{}, err
+	}
+	defer n.cache.unpin(node)
+	return node.copyInode()
+}
+
+// Update calls change under the lock of inode id, increments Change, and submits the inode together
+// with batch, which may be nil. It sets no timestamp. If change fails, nothing is submitted. change
+// may call Now, but no other method of n.
+func (n *Namespace) Update(id object.FileID, batch *metastore.Batch, change func(*Inode) error) (Inode, error) {
+	t, inode, err := n.lockInode(id)
+	if err != nil {
+		return Inode{}, err
+	}
+	defer t.release()
+	if err := change(inode); err != nil {
+		return Inode{}, err
+	}
+	t.useBatch(batch)
+	t.markChanged(inode)
+	t.commit(nil, id)
+	return *inode, nil
+}

@@ -1,0 +1,56 @@
+package namespace
+
+import (
+	"encoding/binary"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const orphanPageLength = 1024
+
+// ScanOrphans calls visit for each regular file without a link, in ID order, until it returns
+// false. visit may block and may call the Namespace.
+func (n *Namespace) ScanOrphans(visit func(object.FileID) bool) error {
+	var next object.FileID
+	for {
+		var page []object.FileID
+		err := n.leader.Scan(makeFileKey(orphanTable, next), []byte{orphanTable + 1}, func(key, _ []byte) bool {
+			page = append(page, object.FileID(binary.BigEndian.Uint64(key[1:])))
+			return len(page) < orphanPageLength
+		})
+		if err != nil {
+			return err
+		}
+		for _, id := range page {
+			if !visit(id) {
+				return nil
+			}
+			next = id + 1
+		}
+		if len(page) < orphanPageLength {
+			return nil
+		}
+	}
+}
+
+// Destroy deletes the orphan id with its extended attributes, together with batch, which may be
+// nil. It returns EBUSY if the file has a link. After an error, nothing is submitted.
+func (n *Namespace) Destroy(id object.FileID, batch *metastore.Batch) error {
+	t, inode, err := n.lockInode(id)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	if inode.LinkCount > 0 {
+		return syscall.EBUSY
+	}
+	t.useBatch(batch)
+	if err := t.deleteInode(inode); err != nil {
+		return err
+	}
+	t.batch.Delete(makeFileKey(orphanTable, id))
+	t.commit(nil, id)
+	return nil
+}

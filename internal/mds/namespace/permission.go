@@ -1,0 +1,102 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+)
+
+// Credentials identify the caller. UID 0 is the superuser.
+type Credentials struct {
+	UID, GID uint32
+	// Groups holds the supplementary groups.
+	Groups []uint32
+}
+
+// Permission is a set of the permission bits of one user class.
+type Permission uint32
+
+// The permission bits. PermissionExecute on a directory permits search.
+const (
+	PermissionExecute Permission = 1 << iota
+	PermissionWrite
+	PermissionRead
+)
+
+func (c Credentials) isSuperuser() bool { return c.UID == 0 }
+
+func (c Credentials) canActAsOwner(inode *Inode) bool { return c.isSuperuser() || c.UID == inode.UID }
+
+func (c Credentials) isInGroup(gid uint32) bool {
+	return c.GID == gid || slices.Contains(c.Groups, gid)
+}
+
+func (c Credentials) canActAsGroup(gid uint32) bool { return c.isSuperuser() || c.isInGroup(gid) }
+
+// GetPermissions returns all permissions that c has on inode.
+func (c Credentials) GetPermissions(inode *Inode) Permission {
+	const all = PermissionRead | PermissionWrite | PermissionExecute
+	switch {
+	case c.isSuperuser() && inode.Type != TypeDirectory && inode.Mode&modeAnyExecute == 0:
+		return PermissionRead | PermissionWrite
+	case c.isSuperuser():
+		return all
+	case c.UID == inode.UID:
+		return Permission(inode.Mode>>6) & all
+	case c.isInGroup(inode.GID):
+		return Permission(inode.Mode>>3) & all
+	default:
+		return Permission(inode.Mode) & all
+	}
+}
+
+// CheckPermission returns EACCES unless c has all of the required permissions on inode.
+func (c Credentials) CheckPermission(inode *Inode, required Permission) error {
+	if c.GetPermissions(inode)&required != required {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+// checkDirectory is CheckPermission for an inode that must be a directory. It returns ELOOP for a
+// symbolic link and ENOTDIR for the other types.
+func (c Credentials) checkDirectory(inode *Inode, required Permission) error {
+	switch inode.Type {
+	case TypeDirectory:
+		return c.CheckPermission(inode, required)
+	case TypeSymlink:
+		return syscall.ELOOP
+	default:
+		return syscall.ENOTDIR
+	}
+}
+
+// checkUnlink checks that c may remove an entry of file from directory.
+func (c Credentials) checkUnlink(directory, file *Inode) error {
+	if err := c.CheckPermission(directory, PermissionWrite); err != nil {
+		return err
+	}
+	if directory.Mode&ModeSticky != 0 && !c.canActAsOwner(directory) && !c.canActAsOwner(file) {
+		return syscall.EPERM
+	}
+	return nil
+}
+
+// getSetIDBits returns the bits of inode.Mode that a write or an owner change by c clears. As on
+// Linux, a member of the group keeps a setgid bit that has no group execute bit.
+func (c Credentials) getSetIDBits(inode *Inode) uint32 {
+	if inode.Type == TypeDirectory {
+		return 0
+	}
+	if inode.Mode&modeGroupExecute == 0 && c.canActAsGroup(inode.GID) {
+		return inode.Mode & ModeSetUID
+	}
+	return inode.Mode & (ModeSetUID | ModeSetGID)
+}
+
+// getBitsClearedByWrite returns the bits of inode.Mode that a write or truncation by c clears.
+func (c Credentials) getBitsClearedByWrite(inode *Inode) uint32 {
+	if c.isSuperuser() || inode.Type != TypeRegular {
+		return 0
+	}
+	return c.getSetIDBits(inode)
+}

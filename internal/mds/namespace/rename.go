@@ -1,0 +1,123 @@
+package namespace
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// RenameResult is the outcome of Rename.
+type RenameResult struct {
+	// Source and Target describe the two directories.
+	Source, Target ChangeInfo
+	// Orphan is the replaced regular file if it lost its last link, or 0. It exists until Destroy.
+	Orphan object.FileID
+}
+
+// errAncestorsRequired means that a rename moves a directory to another parent.
+var errAncestorsRequired = errors.New("rename requires the ancestors of the target directory")
+
+// Rename atomically moves the file at source to target and replaces any file there. It does nothing
+// if both names refer to one file.
+func (n *Namespace) Rename(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
+	result, err := n.tryRename(caller, source, target, nil, hook)
+	if !errors.Is(err, errAncestorsRequired) {
+		return result, err
+	}
+	n.directoryMoveMutex.Lock()
+	defer n.directoryMoveMutex.Unlock()
+	ancestors, err := n.listAncestors(target.Directory)
+	if err != nil {
+		return RenameResult{}, err
+	}
+	return n.tryRename(caller, source, target, ancestors, hook)
+}
+
+// listAncestors returns directory and all directories above it. The caller holds directoryMoveMutex.
+func (n *Namespace) listAncestors(directory object.FileID) ([]object.FileID, error) {
+	ancestors := []object.FileID{directory}
+	for directory != RootID {
+		inode, err := n.GetInode(directory)
+		if err != nil {
+			return nil, err
+		}
+		directory = inode.Parent
+		ancestors = append(ancestors, directory)
+	}
+	return ancestors, nil
+}
+
+// tryRename returns errAncestorsRequired if it needs targetAncestors and that is nil.
+func (n *Namespace) tryRename(
+	caller Credentials, from, to Location, targetAncestors []object.FileID, hook BatchHook,
+) (result RenameResult, err error) {
+	source, target := resolution{Location: from}, resolution{Location: to}
+	t, err := n.lockLocations(caller, 0, 0, &source, &target)
+	if err != nil {
+		return RenameResult{}, err
+	}
+	defer t.release()
+	if source.file == nil {
+		return RenameResult{}, syscall.ENOENT
+	}
+	if source.fileID == target.fileID {
+		t.commit(hook, source.fileID)
+		return RenameResult{
+			Source: ChangeInfo{Before: source.directory.Change, After: source.directory.Change},
+			Target: ChangeInfo{Before: target.directory.Change, After: target.directory.Change},
+		}, nil
+	}
+	if err := checkRename(caller, &source, &target, targetAncestors); err != nil {
+		return RenameResult{}, err
+	}
+	if source.Directory == target.Directory && source.bucket.nameHash == target.bucket.nameHash {
+		target.bucket = source.bucket
+	}
+	now := n.Now()
+	if target.file != nil {
+		if result.Orphan, err = t.decrementLinkCount(target.file, now); err != nil {
+			return RenameResult{}, err
+		}
+	}
+	t.removeEntry(&source)
+	if err := t.setEntry(&target, source.file, now); err != nil {
+		return RenameResult{}, err
+	}
+	result.Source, result.Target = t.writeDirectory(&source, now), t.writeDirectory(&target, now)
+	t.commit(hook, source.fileID)
+	return result, nil
+}
+
+func checkRename(caller Credentials, source, target *resolution, targetAncestors []object.FileID) error {
+	isDirectory := source.file.Type == TypeDirectory
+	changesParent := isDirectory && source.Directory != target.Directory
+	if changesParent && targetAncestors == nil {
+		return errAncestorsRequired
+	}
+	if changesParent && slices.Contains(targetAncestors, source.fileID) {
+		return syscall.EINVAL
+	}
+	if err := caller.checkUnlink(source.directory, source.file); err != nil {
+		return err
+	}
+	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
+		return err
+	}
+	if target.file != nil {
+		switch err := caller.checkUnlink(target.directory, target.file); {
+		case err != nil:
+			return err
+		case isDirectory && target.file.Type != TypeDirectory:
+			return syscall.ENOTDIR
+		case !isDirectory && target.file.Type == TypeDirectory:
+			return syscall.EISDIR
+		}
+	}
+	if changesParent {
+		// The move changes the directory's ".." entry.
+		return caller.CheckPermission(source.file, PermissionWrite)
+	}
+	return nil
+}
