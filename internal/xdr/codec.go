@@ -46,6 +46,12 @@ type Codec struct {
 	referenceEnabled bool
 	payload          []byte
 	payloadOffset    int
+
+	// A decoder may store one payload in a destination. The last missingLength
+	// bytes of the message are not part of buffer.
+	destination   []byte
+	missingLength int
+	unfilled      []byte
 }
 
 // NewEncoder returns an encoder that appends to buffer.

@@ -1,12 +1,6 @@
 package xdr
 
-import (
-	"fmt"
-	"slices"
-)
-
-// minimumReferenceLength is the length below which Payload copies its data.
-const minimumReferenceLength = 8 << 10
+import "fmt"
 
 var zeroPadding [unitSize]byte
 
@@ -103,35 +97,4 @@ func Nested(c *Codec, limit int, body func(*Codec)) {
 	if c.err != nil {
 		c.offset = len(input)
 	}
-}
-
-// Payload has the format of Opaque. After EnablePayloadReference, an encoder
-// references the first large payload instead of copying it, so data must stay
-// unchanged until the output has been sent.
-func Payload(c *Codec, data *[]byte, limit int) {
-	if !c.referenceEnabled || c.payload != nil || len(*data) < minimumReferenceLength {
-		Opaque(c, data, limit)
-		return
-	}
-	if length := c.codeLength(len(*data), limit); length > 0 {
-		c.payload, c.payloadOffset = *data, len(c.buffer)
-		c.codePadding(length)
-	}
-}
-
-// EnablePayloadReference allows Payload to reference its data in an encoder.
-func (c *Codec) EnablePayloadReference() { c.referenceEnabled = true }
-
-// Segments returns the output of an encoder in three consecutive parts, for a
-// vectored write. Without a referenced payload, head is the whole output.
-func (c *Codec) Segments() (head, payload, tail []byte) {
-	if c.payload == nil {
-		return c.buffer, nil, nil
-	}
-	return c.buffer[:c.payloadOffset], c.payload, c.buffer[c.payloadOffset:]
-}
-
-func (c *Codec) inlinePayload() {
-	c.buffer = slices.Insert(c.buffer, c.payloadOffset, c.payload...)
-	c.payload = nil
 }

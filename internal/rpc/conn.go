@@ -1,0 +1,177 @@
+// Package rpc implements ONC RPC (RFC 5531) over a stream connection. Both ends
+// of a Conn can call and serve, as the NFSv4.1 backchannel requires.
+//
+// An idle Conn holds one goroutine, which reads, and no pooled buffer. On a
+// *net.TCPConn or *net.UnixConn the sender writes without a goroutine switch,
+// and payloads (xdr.Payload) move between the socket and the memory of the
+// application without a copy. Any other net.Conn works, with copies.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxMessageSize   = 1<<20 + 64<<10
+	DefaultMaxInFlightCalls = 1024
+	DefaultMaxInFlightBytes = 64 << 20
+	DefaultOverloadTimeout  = 10 * time.Second
+)
+
+// Errors of a connection. Every error that results from the end of a connection
+// wraps ErrClosed and the cause.
+var (
+	ErrClosed          = errors.New("rpc: connection closed")
+	ErrMessageTooLarge = errors.New("rpc: message too large")
+	ErrMalformed       = errors.New("rpc: malformed message")
+	ErrOverloaded      = errors.New("rpc: too many unanswered calls from the peer")
+)
+
+// Handler serves one call, concurrently with other calls. It may block. It must
+// complete request exactly once, before it returns or later from any goroutine.
+// The context ends with the connection.
+type Handler func(ctx context.Context, request *Request)
+
+// Program is one version of an RPC program. The connection itself answers
+// procedure 0 (NULL).
+type Program struct {
+	Number  uint32
+	Version uint32
+	Handler Handler
+}
+
+// Config configures a Conn. A zero limit selects the default.
+type Config struct {
+	Programs []Program
+	// MaxMessageSize limits a received message. A larger one ends the connection.
+	MaxMessageSize int
+	// MaxInFlightCalls limits the calls that have been passed to a handler and
+	// whose replies have not been written.
+	MaxInFlightCalls int
+	// MaxInFlightBytes limits the arguments of those calls and, separately, the
+	// buffers of Request.AllocatePayload. A single call may exceed it.
+	MaxInFlightBytes int
+	// OverloadTimeout ends a connection on which replies have been unreachable
+	// for this long behind calls that exceed the limits.
+	OverloadTimeout time.Duration
+}
+
+// Conn is one end of an RPC connection. Its methods are safe for concurrent use.
+//
+// Lock order: writer.ioMutex, then writer.mutex or Conn.mutex.
+type Conn struct {
+	transport net.Conn
+	config    Config
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	reader    reader
+	writer    writer
+	handlers  sync.WaitGroup
+
+	mutex     sync.Mutex
+	closed    bool
+	nextXID   uint32
+	callByXID map[uint32]*pendingCall
+	admission admission
+}
+
+// NewConn returns a connection that owns transport. It receives nothing, not
+// even replies, until Serve runs.
+func NewConn(transport net.Conn, config Config) *Conn {
+	config.MaxMessageSize = cmp.Or(config.MaxMessageSize, DefaultMaxMessageSize)
+	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, DefaultMaxInFlightCalls)
+	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
+	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, DefaultOverloadTimeout)
+	c := &Conn{transport: transport, config: config, nextXID: rand.Uint32()}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.admission.changed.L = &c.mutex
+	socket := getSocket(transport)
+	c.reader.initialize(transport, socket)
+	c.writer.initialize(c, socket)
+	return c
+}
+
+// getSocket returns the descriptor of transport, or nil if transport may be a
+// wrapper whose Read and Write must not be bypassed.
+func getSocket(transport net.Conn) syscall.RawConn {
+	switch transport.(type) {
+	case *net.TCPConn, *net.UnixConn:
+		if socket, err := transport.(syscall.Conn).SyscallConn(); err == nil {
+			return socket
+		}
+	}
+	return nil
+}
+
+// Start returns a connection that is served by a new goroutine until it ends.
+func Start(transport net.Conn, config Config) *Conn {
+	c := NewConn(transport, config)
+	go c.receiveMessages()
+	return c
+}
+
+// Dial connects to a TCP address and calls Start. The context limits only the
+// connection attempt.
+func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
+	transport, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return Start(transport, config), nil
+}
+
+// Serve receives messages until the connection or ctx ends, waits until every
+// handler has returned, and returns Err. It wraps io.EOF if the peer closed the
+// connection between messages.
+func (c *Conn) Serve(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })()
+	c.receiveMessages()
+	c.handlers.Wait()
+	return c.Err()
+}
+
+// Close ends the connection and fails its pending calls. Unsent replies are
+// lost. It does not wait for handlers, so a handler may call it.
+func (c *Conn) Close() error {
+	c.fail(net.ErrClosed)
+	return nil
+}
+
+// Done returns a channel that is closed when the connection has ended.
+func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
+
+// Err returns nil until the connection has ended, and then the reason.
+func (c *Conn) Err() error { return context.Cause(c.ctx) }
+
+// RemoteAddr returns the address of the peer.
+func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }
+
+// fail ends the connection. Only the first cause is kept.
+func (c *Conn) fail(cause error) {
+	c.mutex.Lock()
+	if c.closed {
+		c.mutex.Unlock()
+		return
+	}
+	c.closed = true
+	c.cancel(fmt.Errorf("%w: %w", ErrClosed, cause))
+	calls := c.callByXID
+	c.callByXID, c.admission.backlog = nil, nil
+	c.admission.changed.Broadcast()
+	c.mutex.Unlock()
+
+	for _, call := range calls {
+		call.err = c.Err()
+		close(call.done)
+	}
+	_ = c.transport.Close() // cause is the error that callers need
+}

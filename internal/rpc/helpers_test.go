@@ -1,0 +1,85 @@
+package rpc
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+const (
+	testProgram = 200001
+	testVersion = 3
+	testTimeout = 30 * time.Second
+)
+
+type payload struct{ data []byte }
+
+func (p *payload) CodeXDR(c *xdr.Codec) { xdr.Payload(c, &p.data, 64<<20) }
+
+func generateBytes(seed uint64, length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
+	return data
+}
+
+func newCall(args, result xdr.Value) Call {
+	return Call{Program: testProgram, Version: testVersion, Procedure: 1, Args: args, Result: result}
+}
+
+func newConfig(handler Handler) Config {
+	return Config{Programs: []Program{{Number: testProgram, Version: testVersion, Handler: handler}}}
+}
+
+func handleEcho(_ context.Context, request *Request) {
+	var args payload
+	if request.Decode(&args) {
+		result := payload{data: request.AllocatePayload(len(args.data))}
+		copy(result.data, args.data)
+		request.Reply(&result)
+	}
+}
+
+type transportFactory func(testing.TB) (net.Conn, net.Conn)
+
+func newSocketPair(t testing.TB) (net.Conn, net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	return closeOnCleanup(t, dialed), closeOnCleanup(t, accepted)
+}
+
+func newPipePair(t testing.TB) (net.Conn, net.Conn) {
+	first, second := net.Pipe()
+	return closeOnCleanup(t, first), closeOnCleanup(t, second)
+}
+
+func closeOnCleanup(t testing.TB, transport net.Conn) net.Conn {
+	t.Cleanup(func() { _ = transport.Close() })
+	return transport
+}
+
+func runOnEachTransport(t *testing.T, test func(*testing.T, transportFactory)) {
+	t.Run("socket", func(t *testing.T) { test(t, newSocketPair) })
+	t.Run("pipe", func(t *testing.T) { test(t, newPipePair) })
+}
+
+func startPair(t testing.TB, newPair transportFactory, clientConfig, serverConfig Config) (client, server *Conn) {
+	first, second := newPair(t)
+	return Start(first, clientConfig), Start(second, serverConfig)
+}
+
+func newContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}

@@ -1,0 +1,143 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// replyPrefixSize is the part of a reply that is decoded before its payload is
+// read directly into Call.PayloadBuffer.
+const replyPrefixSize = 256
+
+// receiveMessages runs until the connection has ended.
+func (c *Conn) receiveMessages() {
+	for {
+		c.reader.inMessage = false
+		err := c.receiveMessage()
+		if errors.Is(err, io.EOF) && (c.reader.inMessage || len(c.reader.unread) > 0) {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			c.fail(err)
+			return
+		}
+	}
+}
+
+func (c *Conn) receiveMessage() error {
+	length, isLast, err := c.readRecordMark(0)
+	if err != nil {
+		return err
+	}
+	if !isLast || length < messagePrefixSize {
+		return c.receiveFragments(length, isLast)
+	}
+	if err := c.reader.fill(min(length, replyPrefixSize)); err != nil {
+		return err
+	}
+	xid, isCall, err := parseMessagePrefix(c.reader.unread)
+	if err != nil {
+		return err
+	}
+	if !isCall {
+		return c.receiveReply(xid, length)
+	}
+	storage := allocateBuffer(length)
+	if err := c.reader.readFull(storage.data); err != nil {
+		return err
+	}
+	return c.admitRequest(&Request{conn: c, XID: xid, record: storage.data, recordStorage: storage})
+}
+
+// readRecordMark reads the header of a fragment that follows receivedLength
+// bytes of the same message.
+func (c *Conn) readRecordMark(receivedLength int) (length int, isLast bool, err error) {
+	if err := c.reader.fill(recordMarkSize); err != nil {
+		return 0, false, err
+	}
+	mark := binary.BigEndian.Uint32(c.reader.unread)
+	c.reader.unread, c.reader.inMessage = c.reader.unread[recordMarkSize:], true
+	length = int(mark &^ lastFragmentFlag)
+	if length > c.config.MaxMessageSize-receivedLength {
+		return 0, false, fmt.Errorf("%w: fragment of %d bytes after %d bytes, limit %d",
+			ErrMessageTooLarge, length, receivedLength, c.config.MaxMessageSize)
+	}
+	return length, mark&lastFragmentFlag != 0, nil
+}
+
+func parseMessagePrefix(record []byte) (xid uint32, isCall bool, err error) {
+	if len(record) < messagePrefixSize {
+		return 0, false, fmt.Errorf("%w: length %d", ErrMalformed, len(record))
+	}
+	messageType := binary.BigEndian.Uint32(record[4:])
+	if messageType != messageTypeCall && messageType != messageTypeReply {
+		return 0, false, fmt.Errorf("%w: message type %d", ErrMalformed, messageType)
+	}
+	return binary.BigEndian.Uint32(record), messageType == messageTypeCall, nil
+}
+
+// receiveFragments assembles a message whose first record mark has been read.
+func (c *Conn) receiveFragments(length int, isLast bool) error {
+	var record []byte
+	for {
+		start := len(record)
+		record = slices.Grow(record, length)[:start+length]
+		err := c.reader.readFull(record[start:])
+		if err != nil {
+			return err
+		}
+		if isLast {
+			break
+		}
+		if length, isLast, err = c.readRecordMark(len(record)); err != nil {
+			return err
+		}
+	}
+	xid, isCall, err := parseMessagePrefix(record)
+	if err != nil {
+		return err
+	}
+	if isCall {
+		return c.admitRequest(&Request{conn: c, XID: xid, record: record})
+	}
+	c.completeCall(xid, record)
+	return nil
+}
+
+// receiveReply reads a reply of one fragment whose prefix is buffered.
+func (c *Conn) receiveReply(xid uint32, length int) error {
+	if length > replyPrefixSize {
+		c.mutex.Lock()
+		call := c.callByXID[xid]
+		c.mutex.Unlock()
+		if call == nil {
+			return c.reader.discard(length)
+		}
+		if unfilled := call.decodePrefix(c.reader.unread[:replyPrefixSize], length); len(unfilled) > 0 {
+			return c.receivePayload(xid, call, unfilled, length)
+		}
+	}
+	record := make([]byte, length)
+	if err := c.reader.readFull(record); err != nil {
+		return err
+	}
+	c.completeCall(xid, record)
+	return nil
+}
+
+// receivePayload reads the remainder of a reply whose prefix has been decoded.
+func (c *Conn) receivePayload(xid uint32, call *pendingCall, unfilled []byte, length int) error {
+	c.reader.unread = c.reader.unread[replyPrefixSize:]
+	consumed, err := c.reader.readPayload(call, unfilled)
+	if err != nil {
+		return err
+	}
+	if err := c.reader.discard(length - replyPrefixSize - consumed); err != nil {
+		return err
+	}
+	c.completeCall(xid, nil)
+	return nil
+}

@@ -1,0 +1,197 @@
+package rpc
+
+import (
+	"bufio"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSegmentsPerWrite is below IOV_MAX by more than one message.
+	maxSegmentsPerWrite = 1000
+	streamBufferSize    = 32 << 10
+)
+
+var streamWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, streamBufferSize) }}
+
+// writer sends messages in order without blocking the sender.
+//
+// At most one goroutine flushes at a time. A sender that finds no flush running
+// attempts one non-blocking write itself and leaves any remainder to a new
+// goroutine. Messages that arrive during a write share the next system call.
+//
+// The queue is bounded by its producers: a reply counts as in flight until it is
+// written, and a call is withdrawn when its caller returns.
+type writer struct {
+	conn   *Conn
+	socket syscall.RawConn // nil if the transport is not a plain socket
+
+	mutex    sync.Mutex
+	queue    []*message
+	flushing bool
+
+	// ioMutex guards batch and is held during a write to socket, but never
+	// while waiting for the socket. Only batch[0] can be partly written.
+	ioMutex sync.Mutex
+	batch   []*message
+
+	// Fields of the flushing goroutine.
+	mayWait       bool
+	socketErr     error
+	writeCallback func(uintptr) bool // writeSocket, bound once to avoid an allocation per write
+}
+
+func (w *writer) initialize(conn *Conn, socket syscall.RawConn) {
+	w.conn, w.socket, w.writeCallback = conn, socket, w.writeSocket
+}
+
+func (w *writer) send(m *message) {
+	m.seal()
+	w.mutex.Lock()
+	w.queue = append(w.queue, m)
+	wasFlushing := w.flushing
+	w.flushing = true
+	w.mutex.Unlock()
+	if wasFlushing {
+		return
+	}
+	if w.socket == nil || !w.flushOnce(false) {
+		go w.flushAll()
+	}
+}
+
+func (w *writer) flushAll() {
+	for !w.flushOnce(true) {
+	}
+}
+
+// flushOnce writes once and reports whether the flush has ended.
+func (w *writer) flushOnce(mayWait bool) (isFinished bool) {
+	var err error
+	if w.socket == nil {
+		err = w.writeStream()
+	} else {
+		w.mayWait = mayWait
+		if err = w.socket.Write(w.writeCallback); err == nil {
+			err = w.socketErr
+		}
+	}
+	if err != nil {
+		w.conn.fail(err)
+	}
+
+	w.ioMutex.Lock()
+	defer w.ioMutex.Unlock()
+	if err != nil {
+		w.extendBatch()
+		w.releaseBatch(len(w.batch))
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.flushing = len(w.batch)+len(w.queue) > 0
+	return !w.flushing
+}
+
+// extendBatch moves the queue to the batch. The caller holds ioMutex.
+func (w *writer) extendBatch() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.batch = append(w.batch, w.queue...)
+	clear(w.queue)
+	w.queue = w.queue[:0]
+}
+
+// releaseBatch releases the first count messages. The caller holds ioMutex.
+func (w *writer) releaseBatch(count int) {
+	for _, m := range w.batch[:count] {
+		m.release()
+	}
+	w.batch = slices.Delete(w.batch, 0, count)
+}
+
+// writeSocket performs one non-blocking vectored write. It returns false to be
+// called again when the socket is writable.
+func (w *writer) writeSocket(descriptor uintptr) bool {
+	w.ioMutex.Lock()
+	defer w.ioMutex.Unlock()
+	if w.extendBatch(); len(w.batch) == 0 {
+		return true
+	}
+	segments := make([][]byte, 0, 16)
+	for index := 0; index < len(w.batch) && len(segments) < maxSegmentsPerWrite; index++ {
+		for _, segment := range w.batch[index].segments {
+			if len(segment) > 0 {
+				segments = append(segments, segment)
+			}
+		}
+	}
+	byteCount, err := unix.Writev(int(descriptor), segments)
+	switch {
+	case err == nil:
+		w.advanceBatch(byteCount)
+	case errors.Is(err, unix.EAGAIN):
+		return !w.mayWait
+	case !errors.Is(err, unix.EINTR):
+		w.socketErr = os.NewSyscallError("writev", err)
+	}
+	return true
+}
+
+func (w *writer) advanceBatch(byteCount int) {
+	completeCount := 0
+	for isComplete := true; isComplete && completeCount < len(w.batch); {
+		if byteCount, isComplete = w.batch[completeCount].advance(byteCount); isComplete {
+			completeCount++
+		}
+	}
+	w.releaseBatch(completeCount)
+}
+
+// writeStream writes the queue to a transport that only has a blocking Write.
+// Calls on such a transport reference no memory of their callers, so they can
+// leave the batch before they are written.
+func (w *writer) writeStream() error {
+	w.mutex.Lock()
+	messages := w.queue
+	w.queue = nil
+	w.mutex.Unlock()
+
+	stream := streamWriterPool.Get().(*bufio.Writer)
+	stream.Reset(w.conn.transport)
+	for _, m := range messages {
+		for _, segment := range m.segments {
+			_, _ = stream.Write(segment) // the error is sticky, and Flush returns it
+		}
+		m.release()
+	}
+	err := stream.Flush()
+	stream.Reset(nil)
+	streamWriterPool.Put(stream)
+	return err
+}
+
+// withdrawCall ends all use of the arguments of call. An unsent message is
+// dropped. A partly written one is completed from a copy, to keep the framing.
+func (w *writer) withdrawCall(call *pendingCall) {
+	w.ioMutex.Lock()
+	defer w.ioMutex.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, messages := range []*[]*message{&w.batch, &w.queue} {
+		index := slices.IndexFunc(*messages, func(m *message) bool { return m.call == call })
+		if index < 0 {
+			continue
+		}
+		if m := (*messages)[index]; m.started {
+			m.detachCall()
+		} else {
+			m.release()
+			*messages = slices.Delete(*messages, index, index+1)
+		}
+	}
+}
