@@ -16,6 +16,10 @@ type RenameResult struct {
 	Orphan object.FileID
 }
 
+// ErrTypeMismatch means that exactly one of the two files of a rename is a directory. The error also
+// wraps ENOTDIR or EISDIR.
+var ErrTypeMismatch = errors.New("rename source and target have incompatible types")
+
 // errAncestorsRequired means that a rename moves a directory to another parent.
 var errAncestorsRequired = errors.New("rename requires the ancestors of the target directory")
 
@@ -110,9 +114,9 @@ func checkRename(caller Credentials, source, target *resolution, targetAncestors
 		case err != nil:
 			return err
 		case isDirectory && target.file.Type != TypeDirectory:
-			return syscall.ENOTDIR
+			return errors.Join(ErrTypeMismatch, syscall.ENOTDIR)
 		case !isDirectory && target.file.Type == TypeDirectory:
-			return syscall.EISDIR
+			return errors.Join(ErrTypeMismatch, syscall.EISDIR)
 		}
 	}
 	if changesParent {
