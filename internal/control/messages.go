@@ -3,6 +3,7 @@
 package control
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -42,7 +43,9 @@ type Identity struct {
 }
 
 // AdmitRequest lets a DS serve. The DS persists ClusterID and History before it
-// replies. It refuses another cluster's ID and a term below the persisted one.
+// replies. It refuses another cluster's ID, a term below the persisted one, and
+// the persisted term with another nonce. It replies once the copies and fences
+// of the previous admission have stopped.
 type AdmitRequest struct {
 	Boot      object.BootID
 	ClusterID uint64
@@ -131,9 +134,11 @@ const (
 	// length last. Blocks that are damaged on the source stay as they are.
 	CopyDifferences CopyMode = iota
 	// CopyWrittenRanges writes over the target the byte ranges that clients
-	// wrote to the source while it was a partial mirror.
+	// wrote to the source while it was a partial mirror. It fails with
+	// ErrDamaged if one of them is damaged on the source.
 	CopyWrittenRanges
-	// CopyDamagedBlocks replaces only the target's damaged blocks.
+	// CopyDamagedBlocks replaces only the target's damaged blocks, except those
+	// that are damaged on the source too or lie beyond its length.
 	CopyDamagedBlocks
 )
 
@@ -148,7 +153,8 @@ type CopyRequest struct {
 	Source        object.ID
 	SourceAddress string
 	SourceBoot    object.BootID
-	// Budget limits the duration of the copy. Every call makes some progress.
+	// Budget limits the duration of the copy. Every call makes some progress,
+	// and exceeds Budget if that is necessary.
 	Budget time.Duration
 	// IsUrgent disables throttling, because a client waits for the file.
 	IsUrgent bool
@@ -176,4 +182,20 @@ type ListRequest struct {
 // ListReply holds no tombstones. It is empty after the last object.
 type ListReply struct {
 	Objects []object.ID
+}
+
+// MaxListCount limits ListReply.Objects, whatever ListRequest.Limit is.
+const MaxListCount = 65536
+
+// String returns the name that the event log uses for the mode.
+func (m CopyMode) String() string {
+	switch m {
+	case CopyDifferences:
+		return "differences"
+	case CopyWrittenRanges:
+		return "written_ranges"
+	case CopyDamagedBlocks:
+		return "damaged_blocks"
+	}
+	return fmt.Sprintf("mode %d", uint32(m))
 }
