@@ -1,0 +1,89 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// ActionKind is the I/O that Plan asks for.
+type ActionKind uint8
+
+const (
+	// ActionNone means that nothing can be done until the file or a server changes.
+	ActionNone ActionKind = iota
+	// ActionWait asks for another Plan at Action.Until, or at an earlier change.
+	ActionWait
+	// ActionSync asks to wait until the record is durable, then for ApplySync.
+	ActionSync
+	// ActionFence asks to send Action.Fences, then for ApplyFences.
+	ActionFence
+	// ActionCopy asks for StartCopy, then to send Action.Copy, then for ApplyCopy.
+	ActionCopy
+)
+
+// Action is the next step of a verification or a repair.
+type Action struct {
+	Kind    ActionKind
+	Until   time.Time
+	Version uint64
+	Fences  []Fence
+	Copy    Copy
+	// Blocker says why a due repair or verification makes no progress.
+	Blocker Blocker
+}
+
+// Fence is a fence for one run of one server.
+type Fence struct {
+	control.Fence
+	Store object.StoreID
+	Boot  object.BootID
+}
+
+// FenceResult is the outcome of a Fence.
+type FenceResult struct {
+	Status object.Status
+	Err    error
+}
+
+// Copy is a copy between two fenced mirrors.
+type Copy struct {
+	Mode           control.CopyMode
+	Epoch          object.Epoch
+	Source, Target Location
+	Budget         time.Duration
+	// IsUrgent means that a client waits for the copy.
+	IsUrgent bool
+}
+
+// BlockerCause is the reason for which a repair or a verification waits.
+type BlockerCause uint8
+
+const (
+	// NotBlocked is the zero BlockerCause.
+	NotBlocked BlockerCause = iota
+	// BlockedByGrace waits for Blocker.Client to complete its reclaim or miss its grace period.
+	BlockedByGrace
+	// BlockedByRecall waits for Blocker.Client to return its layout.
+	BlockedByRecall
+	// BlockedByServer waits for Blocker.Store to become reachable.
+	BlockedByServer
+	// BlockedByNoSource means that no reachable mirror holds all saved data.
+	BlockedByNoSource
+	// BlockedByNoTarget means that no data server can take another mirror.
+	BlockedByNoTarget
+	// BlockedByDamage means that some blocks are damaged on every complete mirror.
+	BlockedByDamage
+)
+
+// Blocker names what a repair or a verification waits for.
+type Blocker struct {
+	Cause  BlockerCause
+	Client ClientKey
+	Store  object.StoreID
+}
+
+func blockOnServer(mirror *Mirror) Action {
+	return Action{Blocker: Blocker{Cause: BlockedByServer, Store: mirror.Store}}
+}

@@ -1,0 +1,45 @@
+package recovery
+
+import "github.com/marrick-sequencing/mirrorfs/internal/xdr"
+
+// maxStoredMirrorCount limits a decoded record. A file has at most one mirror on each server.
+const maxStoredMirrorCount = 4096
+
+// CodeXDR implements xdr.Value.
+func (r *Record) CodeXDR(c *xdr.Codec) {
+	xdr.Uint32(c, &r.MirrorCount)
+	xdr.Slice(c, &r.Mirrors, maxStoredMirrorCount)
+	xdr.Uint64(c, &r.Source)
+	xdr.Uint64(c, &r.Intent.Client)
+	xdr.Uint64(c, &r.Intent.LayoutID)
+	xdr.Uint64(c, &r.GrantEpoch)
+	xdr.Bool(c, &r.IsUnverified)
+	xdr.Uint32(c, &r.Evidence)
+	xdr.Uint64(c, &r.Length)
+	xdr.Uint64(c, &r.Digest[0])
+	xdr.Uint64(c, &r.Digest[1])
+	xdr.Slice(c, &r.History, maxHistoryLength)
+}
+
+// CodeXDR implements xdr.Value.
+func (m *Mirror) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &m.Store)
+	xdr.Uint64(c, &m.Serial)
+	xdr.Uint32(c, &m.Coverage)
+	xdr.Uint64(c, &m.From)
+	xdr.Uint64(c, &m.Until)
+	xdr.Uint64(c, &m.Cut)
+	xdr.Uint64(c, &m.Boot)
+	xdr.Uint64(c, &m.RollbackEpoch)
+	xdr.Bool(c, &m.IsSuspect)
+	xdr.Bool(c, &m.HasError)
+	xdr.Bool(c, &m.IsLeaving)
+}
+
+// CodeXDR implements xdr.Value.
+func (e *Event) CodeXDR(c *xdr.Codec) {
+	xdr.Int64(c, &e.UnixNanoseconds)
+	xdr.Uint32(c, &e.Kind)
+	xdr.Uint64(c, &e.Store)
+	xdr.Uint64(c, &e.Value)
+}

@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// ServerState is the reachability of a data server.
+type ServerState uint32
+
+const (
+	// ServerConnecting means that the first contact of this term is in progress.
+	ServerConnecting ServerState = iota
+	// ServerUp means that the server is admitted and answers probes.
+	ServerUp
+	// ServerDown means that the server is unreachable. Idle files wait for it.
+	ServerDown
+	// ServerDead means that the server is not expected back. Its files are re-mirrored.
+	ServerDead
+)
+
+func (s ServerState) String() string { return [...]string{"connecting", "up", "down", "dead"}[s] }
+
+// Server is what recovery knows about one data server.
+type Server struct {
+	State ServerState
+	// Boot is the run that was admitted last.
+	Boot object.BootID
+	// RollbackEpoch is when the store was last found to have lost durable writes.
+	RollbackEpoch object.Epoch
+	IsFull        bool
+	IsSlow        bool
+	IsDraining    bool
+}
+
+func (s Server) isWritable() bool { return s.State == ServerUp && !s.IsFull }
+
+// Placement constrains the choice of a server for a new mirror.
+type Placement struct {
+	// Peers hold the file's other lasting mirrors. Their failure domains are excluded.
+	Peers []object.StoreID
+	// Excluded servers are not chosen.
+	Excluded []object.StoreID
+	// Length is the number of bytes that the mirror is known to need.
+	Length uint64
+}
+
+// Environment is a File's view of the clock and of the data servers. No method blocks.
+type Environment interface {
+	Now() time.Time
+	// AllocateEpoch returns an epoch above every earlier one, those of earlier terms included.
+	AllocateEpoch() object.Epoch
+	GetServer(object.StoreID) Server
+	// ChooseServer returns a writable server that is not draining, if there is one.
+	ChooseServer(Placement) (object.StoreID, bool)
+	// IsOutOfSpace reports whether a lack of space, not an outage, limits ChooseServer.
+	IsOutOfSpace() bool
+	// GetFleetVersion returns a number that grows whenever a Server changes.
+	GetFleetVersion() uint64
+}
+
+// Timing holds the durations that recovery uses.
+type Timing struct {
+	// RecallTimeout is how long a writer has to return a recalled layout.
+	RecallTimeout time.Duration
+	// MinimumHold is how long a writer keeps a layout that another client waits for.
+	MinimumHold time.Duration
+	// VerificationDelay postpones verification, which a quick reopen or delete makes unnecessary.
+	VerificationDelay time.Duration
+	// PauseBudget limits the copying that a waiting writer sits through.
+	PauseBudget time.Duration
+	// WriteTurn is how long a writer runs between two pauses of one repair.
+	WriteTurn time.Duration
+	// RetryDelay follows a failed fence or copy.
+	RetryDelay time.Duration
+}
+
+// DefaultTiming is the Timing of a production cluster.
+var DefaultTiming = Timing{
+	RecallTimeout:     5 * time.Second,
+	MinimumHold:       2 * time.Millisecond,
+	VerificationDelay: 200 * time.Millisecond,
+	PauseBudget:       400 * time.Millisecond,
+	WriteTurn:         time.Second,
+	RetryDelay:        50 * time.Millisecond,
+}

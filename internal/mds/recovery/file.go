@@ -1,0 +1,291 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// MinimumMirrorCount is the fewest mirrors that a read-write layout lists.
+const MinimumMirrorCount = 2
+
+// Record is the durable state of a file's mirrors.
+type Record struct {
+	// MirrorCount is the number of mirrors that the file must have.
+	MirrorCount uint32
+	// Mirrors has at most one entry for each server. A replaced mirror stays
+	// until the repair completes.
+	Mirrors []Mirror
+	// Source is the Serial of the mirror that is read while the mirrors may differ.
+	Source object.Epoch
+	Intent Intent
+	// GrantEpoch is the epoch of the latest read-write layout.
+	GrantEpoch object.Epoch
+	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
+	IsUnverified bool
+	Evidence     Evidence
+	// Length is a lower bound of the length of every complete mirror. Unless
+	// IsUnverified, Length and Digest describe their content exactly.
+	Length  uint64
+	Digest  object.Digest
+	History []Event
+}
+
+// Effects is what the caller must do after a group of calls. It submits the
+// record, the mirror changes and the inode changes as one atomic batch.
+type Effects struct {
+	IsRecordChanged bool
+	Added           []Mirror
+	// Dropped mirrors must be deleted from their servers.
+	Dropped []Mirror
+	// MinimumSize is the size that the inode must at least have.
+	MinimumSize uint64
+	// IsContentChanged requires a new change attribute, but no new mtime.
+	IsContentChanged bool
+	// AreReadersStale means that existing read layouts must be recalled, and that
+	// their holders may learn no newer attributes until they return them.
+	AreReadersStale bool
+	// RecalledWriter must be sent a recall.
+	RecalledWriter ClientKey
+	// RevokedWriter has been fenced and has lost its intent.
+	RevokedWriter    ClientKey
+	IsRepairComplete bool
+}
+
+// File is the state machine of one file. Everything outside Record is lost in a
+// restart, and its zero value is the safe assumption after one.
+type File struct {
+	ID object.FileID
+	Record
+
+	environment Environment
+	timing      *Timing
+	effects     Effects
+	// version counts changes of Record; the changes up to durableVersion are durable.
+	version, durableVersion uint64
+
+	holder holderState
+	// holderTime is the time of the grant, or the deadline of the recall.
+	holderTime time.Time
+	// hasSeenOutage means that evidence covers an outage during the current intent.
+	hasSeenOutage bool
+	waiters       []ClientKey
+	// avoided lists the servers that the latest writer cannot reach.
+	avoided []object.StoreID
+
+	round round
+	// isCopying is true from StartCopy to ApplyCopy.
+	isCopying bool
+	// pauseAt is when the repair next recalls the writer.
+	pauseAt time.Time
+	// notBefore postpones the next verification, or the retry of a failed call.
+	notBefore time.Time
+	// stalledVersion is the fleet version at which the repair ran out of work, or zero.
+	stalledVersion uint64
+}
+
+// round is one attempt to fence, compare and copy. All its fences share an epoch.
+type round struct {
+	epoch object.Epoch
+	// recordedSize is the inode's size at the latest fence.
+	recordedSize uint64
+	// copyStart is the time of the first copy.
+	copyStart time.Time
+	hasSource bool
+	// isPauseOver means that a waiting writer may be granted a layout.
+	isPauseOver bool
+}
+
+// NewFile returns the state machine of a file with the given stored record,
+// which is the zero Record if the file has none.
+func NewFile(id object.FileID, record Record, environment Environment, timing *Timing) *File {
+	return &File{ID: id, Record: record, environment: environment, timing: timing, version: 1}
+}
+
+// TakeEffects returns and clears the effects of the calls since the last TakeEffects.
+func (f *File) TakeEffects() Effects {
+	effects := f.effects
+	f.effects = Effects{}
+	return effects
+}
+
+// NeedsWork reports whether a verification or a repair is due, now or after a recall.
+func (f *File) NeedsWork() bool {
+	return f.Evidence != 0 || f.IsUnverified && (!f.HasIntent() || f.holder == holderRevoked)
+}
+
+// NeedsPlan reports whether Plan may have anything to do.
+func (f *File) NeedsPlan() bool {
+	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter()
+}
+
+// IsSettled reports whether the mirrors are known to be identical and nobody writes to them.
+func (f *File) IsSettled() bool { return f.Evidence == 0 && !f.IsUnverified }
+
+// CountAvailableCopies returns the number of complete mirrors on reachable servers.
+func (f *File) CountAvailableCopies() int {
+	return len(f.selectMirrors(func(mirror *Mirror) bool {
+		return mirror.IsComplete() && f.getServer(mirror).State == ServerUp
+	}))
+}
+
+// Truncate records a cut to size on every mirror. The file must have no intent.
+// The caller commits the new size in the same batch.
+func (f *File) Truncate(size uint64) {
+	f.ObserveFleet()
+	switch {
+	case len(f.Mirrors) == 0 || f.IsSettled() && size >= f.Length:
+		return
+	case size == 0:
+		f.DropAllMirrors()
+		return
+	}
+	for index := range f.Mirrors {
+		f.Mirrors[index].Cut = min(f.Mirrors[index].Cut, size)
+	}
+	f.Length = min(f.Length, size)
+	f.IsUnverified = true
+	f.notBefore = time.Time{}
+	f.resetRound()
+	f.invalidateReaders()
+	f.markChanged()
+}
+
+// DropAllMirrors discards the file's data. Deleting an object also fences it.
+func (f *File) DropAllMirrors() {
+	if f.HasIntent() {
+		f.effects.RevokedWriter = f.Intent.Client
+	}
+	f.dropMirrors(func(*Mirror) bool { return true })
+	f.Record = Record{MirrorCount: f.MirrorCount}
+	f.holder = holderUnreclaimed
+	f.resetRound()
+	f.markChanged()
+}
+
+func (f *File) markChanged() {
+	f.version++
+	f.effects.IsRecordChanged = true
+}
+
+func (f *File) invalidateReaders() { f.effects.AreReadersStale = true }
+
+// resetRound discards what fences and copies have learned. Results of calls that
+// are still in flight are ignored, because their epoch no longer matches.
+func (f *File) resetRound() {
+	f.round = round{}
+	f.stalledVersion = 0
+	for index := range f.Mirrors {
+		f.Mirrors[index].round = mirrorRound{}
+	}
+}
+
+func (f *File) getServer(mirror *Mirror) Server { return f.environment.GetServer(mirror.Store) }
+
+func (f *File) findMirror(isMatch func(*Mirror) bool) *Mirror {
+	for index := range f.Mirrors {
+		if isMatch(&f.Mirrors[index]) {
+			return &f.Mirrors[index]
+		}
+	}
+	return nil
+}
+
+func (f *File) findMirrorOnStore(store object.StoreID) *Mirror {
+	return f.findMirror(func(mirror *Mirror) bool { return mirror.Store == store })
+}
+
+func (f *File) findMirrorBySerial(serial object.Epoch) *Mirror {
+	return f.findMirror(func(mirror *Mirror) bool { return mirror.Serial == serial })
+}
+
+// selectMirrors returns pointers that are valid until a mirror is added or dropped.
+func (f *File) selectMirrors(isMatch func(*Mirror) bool) []*Mirror {
+	var selected []*Mirror
+	for index := range f.Mirrors {
+		if isMatch(&f.Mirrors[index]) {
+			selected = append(selected, &f.Mirrors[index])
+		}
+	}
+	return selected
+}
+
+// isLasting reports whether mirror can still belong to the file after the repair.
+func (f *File) isLasting(mirror *Mirror) bool {
+	server := f.getServer(mirror)
+	return server.State == ServerUp && !server.IsDraining && !mirror.IsLeaving
+}
+
+// chooseServer picks a server for one more mirror, outside avoided.
+func (f *File) chooseServer(avoided []object.StoreID) (object.StoreID, bool) {
+	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize)}
+	if source := f.findMirrorBySerial(f.Source); source != nil && source.isFenced() {
+		placement.Length = source.round.status.Length
+	}
+	for index := range f.Mirrors {
+		mirror := &f.Mirrors[index]
+		placement.Excluded = append(placement.Excluded, mirror.Store)
+		if f.isLasting(mirror) && mirror.Until == 0 {
+			placement.Peers = append(placement.Peers, mirror.Store)
+		}
+	}
+	return f.environment.ChooseServer(placement)
+}
+
+// addMirror adds an object that does not exist yet, if a server can take it.
+func (f *File) addMirror(coverage Coverage) bool {
+	store, found := f.chooseServer(f.avoided)
+	if !found && len(f.avoided) > 0 {
+		store, found = f.chooseServer(nil)
+	}
+	if !found {
+		return false
+	}
+	server := f.environment.GetServer(store)
+	mirror := Mirror{
+		Store: store, Serial: f.environment.AllocateEpoch(), Coverage: coverage,
+		Cut: control.NoCut, Boot: server.Boot, RollbackEpoch: server.RollbackEpoch,
+	}
+	f.Mirrors = append(f.Mirrors, mirror)
+	f.effects.Added = append(f.effects.Added, mirror)
+	f.markChanged()
+	return true
+}
+
+func (f *File) dropMirrors(isDropped func(*Mirror) bool) {
+	f.Mirrors = slices.DeleteFunc(f.Mirrors, func(mirror Mirror) bool {
+		if !isDropped(&mirror) {
+			return false
+		}
+		f.effects.Dropped = append(f.effects.Dropped, mirror)
+		f.invalidateReaders()
+		f.markChanged()
+		return true
+	})
+}
+
+// Locate returns the location of mirror in the run of its server that the file last observed.
+func (f *File) Locate(mirror *Mirror) Location {
+	location := Location{
+		Store: mirror.Store, Boot: mirror.Boot, Object: object.ID{File: f.ID, Serial: mirror.Serial},
+		IsPartial: mirror.Coverage == CoveragePartial,
+	}
+	if mirror.Coverage == CoverageFull {
+		location.MinimumLength = f.Length
+	}
+	return location
+}
+
+// locateAll returns the locations of mirrors, the source first.
+func (f *File) locateAll(mirrors []*Mirror) []Location {
+	locations := make([]Location, len(mirrors))
+	for index, mirror := range mirrors {
+		locations[index] = f.Locate(mirror)
+		if mirror.Serial == f.Source {
+			locations[0], locations[index] = locations[index], locations[0]
+		}
+	}
+	return locations
+}

@@ -1,0 +1,245 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+var (
+	// ErrMustWait means that the request can succeed after the file or a server has changed.
+	ErrMustWait = errors.New("the file is not available yet")
+	// ErrNoSpace means that too few data servers have free space.
+	ErrNoSpace = errors.New("fewer than 2 data servers have space for the file")
+)
+
+// Grant is a read-write layout. Its first mirror is the source.
+type Grant struct {
+	Epoch   object.Epoch
+	Mirrors []Location
+	// IsWriteOnly means that the mirrors may differ, so reads need a read layout.
+	IsWriteOnly bool
+}
+
+// GrantWrite records intent and returns its layout. The client failed
+// repeatedly on the avoided servers, which are replaced where possible.
+//
+// A layout lists at least two mirrors, one of them complete. Each new layout
+// has a higher epoch, so its first write shuts out delayed older ones.
+func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error) {
+	f.ObserveFleet()
+	isHolder := f.IsHeldBy(intent.Client)
+	switch {
+	case isHolder && f.holder == holderActive && f.Intent == intent:
+		return f.describeGrant(), nil
+	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
+		return Grant{}, ErrMustWait
+	case !isHolder && (f.HasIntent() || !f.isNextWaiter(intent.Client)), f.isCopying:
+		return Grant{}, ErrMustWait
+	}
+	f.avoided = avoided
+	isNew := len(f.Mirrors) == 0
+	if isNew && !f.PlaceMirrors() {
+		return Grant{}, f.explainShortage()
+	}
+	if err := f.replaceUnusableMirrors(); err != nil {
+		return Grant{}, err
+	}
+	switch {
+	case f.Evidence != 0:
+		if err := f.prepareDegradedGrant(); err != nil {
+			return Grant{}, err
+		}
+	case f.findMirror(func(mirror *Mirror) bool { return mirror.hasCut() || mirror.IsSuspect }) != nil:
+		return Grant{}, ErrMustWait
+	default:
+		f.GrantEpoch = f.environment.AllocateEpoch()
+	}
+
+	now := f.environment.Now()
+	stalledVersion := f.stalledVersion
+	if isNew && len(f.Mirrors) < int(f.MirrorCount) {
+		f.addEvidence(EvidenceMirrorCount, 0)
+		stalledVersion = f.environment.GetFleetVersion()
+	}
+	f.resetRound()
+	f.Intent, f.IsUnverified = intent, true
+	f.holder, f.holderTime, f.hasSeenOutage = holderActive, now, false
+	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion
+	f.markChanged()
+	return f.describeGrant(), nil
+}
+
+func (f *File) describeGrant() Grant {
+	return Grant{
+		Epoch:       f.GrantEpoch,
+		Mirrors:     f.locateAll(f.selectMirrors((*Mirror).ReceivesWrites)),
+		IsWriteOnly: f.Evidence != 0,
+	}
+}
+
+// PlaceMirrors chooses the servers of a file that has no mirrors. It changes
+// nothing unless it finds at least MinimumMirrorCount of them.
+func (f *File) PlaceMirrors() bool {
+	earlierEffects := f.effects
+	for range f.MirrorCount {
+		f.addMirror(CoverageFull)
+	}
+	if len(f.Mirrors) < MinimumMirrorCount {
+		f.Mirrors, f.effects = nil, earlierEffects
+		return false
+	}
+	f.Source = f.Mirrors[0].Serial
+	return true
+}
+
+func (f *File) explainShortage() error {
+	if f.environment.IsOutOfSpace() {
+		return ErrNoSpace
+	}
+	return ErrMustWait
+}
+
+// isUndesirable reports whether a writer would fail or be slow on mirror.
+func (f *File) isUndesirable(mirror *Mirror) bool {
+	server := f.getServer(mirror)
+	return server.IsFull || server.IsSlow || slices.Contains(f.avoided, mirror.Store)
+}
+
+// replaceUnusableMirrors starts a repair if the writer cannot use all the mirrors.
+func (f *File) replaceUnusableMirrors() error {
+	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
+		server := f.getServer(mirror)
+		switch {
+		case server.State == ServerConnecting:
+			return ErrMustWait
+		case server.State != ServerUp:
+			if f.Evidence == 0 {
+				f.addEvidence(EvidenceServerFailure, mirror.Store)
+			}
+		case f.isUndesirable(mirror):
+			if !f.markLeaving(mirror, f.avoided) && server.IsFull && f.Evidence == 0 {
+				return f.explainShortage()
+			}
+		}
+	}
+	return nil
+}
+
+// selectWriteMirrors returns the mirrors of a layout for a file under repair,
+// and whether they include one that is certainly complete.
+func (f *File) selectWriteMirrors() (selected []*Mirror, hasComplete bool) {
+	for _, includesUndesirable := range []bool{false, true} {
+		selected = f.selectMirrors(func(mirror *Mirror) bool {
+			return (mirror.ReceivesWrites() || mirror.Coverage == CoverageEmpty) &&
+				mirror.isFenced() && f.getServer(mirror).isWritable() &&
+				(includesUndesirable || !f.isUndesirable(mirror))
+		})
+		hasComplete = slices.ContainsFunc(selected, isCertainlyComplete)
+		if hasComplete && len(selected) >= MinimumMirrorCount {
+			break
+		}
+	}
+	return selected, hasComplete
+}
+
+func isCertainlyComplete(mirror *Mirror) bool { return mirror.IsComplete() && !mirror.IsSuspect }
+
+// canGrantDegraded reports whether a layout can be formed before the repair completes.
+func (f *File) canGrantDegraded() bool {
+	selected, hasComplete := f.selectWriteMirrors()
+	if !hasComplete || len(selected) >= MinimumMirrorCount {
+		return hasComplete
+	}
+	_, found := f.chooseServer(nil)
+	return found
+}
+
+// prepareDegradedGrant lets a writer run between two pauses of a repair. Copy
+// targets join the layout as partial mirrors, and the omitted mirrors stop
+// covering new writes.
+func (f *File) prepareDegradedGrant() error {
+	if !f.round.isPauseOver {
+		return ErrMustWait
+	}
+	if !f.canGrantDegraded() {
+		return f.explainShortage()
+	}
+	selected, _ := f.selectWriteMirrors()
+	serials := make([]object.Epoch, len(selected))
+	for index, mirror := range selected {
+		serials[index] = mirror.Serial
+	}
+	if len(selected) < MinimumMirrorCount {
+		if !f.addMirror(CoverageEmpty) {
+			return ErrMustWait
+		}
+		serials = append(serials, f.Mirrors[len(f.Mirrors)-1].Serial)
+	}
+	f.GrantEpoch = f.environment.AllocateEpoch()
+	for index := range f.Mirrors {
+		mirror := &f.Mirrors[index]
+		isSelected := slices.Contains(serials, mirror.Serial)
+		switch {
+		case isSelected && mirror.Coverage == CoverageEmpty:
+			mirror.Coverage, mirror.From, mirror.IsSuspect = CoveragePartial, f.GrantEpoch, false
+		case !isSelected && mirror.Coverage != CoverageEmpty && mirror.Until == 0:
+			mirror.Until = f.GrantEpoch
+			f.invalidateReaders()
+		}
+	}
+	if !f.findMirrorBySerial(f.Source).IsComplete() {
+		f.designateSource(f.findMirror(isCertainlyComplete))
+	}
+	f.recordEvent(Event{Kind: EventResume})
+	return nil
+}
+
+// GrantRead returns the mirrors that a reader may use; the file must have
+// mirrors. While they may differ, that is the source alone, so that a reader
+// does not cache bytes that a repair then overwrites.
+func (f *File) GrantRead() ([]Location, error) {
+	f.ObserveFleet()
+	readable := f.selectMirrors(func(mirror *Mirror) bool {
+		return isCertainlyComplete(mirror) && !mirror.hasCut() && f.getServer(mirror).State == ServerUp
+	})
+	if fast := slices.DeleteFunc(slices.Clone(readable), func(mirror *Mirror) bool { return f.getServer(mirror).IsSlow }); len(fast) > 0 {
+		readable = fast
+	}
+	if len(readable) == 0 {
+		return nil, ErrMustWait
+	}
+	if f.IsSettled() {
+		return f.locateAll(readable), nil
+	}
+	source := f.findMirrorBySerial(f.Source)
+	if !slices.Contains(readable, source) {
+		if f.round.hasSource || f.getServer(source).State == ServerConnecting {
+			return f.locateSourceIfReadable(source)
+		}
+		source = readable[0]
+		f.designateSource(source)
+	}
+	return []Location{f.Locate(source)}, nil
+}
+
+// locateSourceIfReadable serves a reader when the source must not change.
+func (f *File) locateSourceIfReadable(source *Mirror) ([]Location, error) {
+	if f.getServer(source).State != ServerUp {
+		return nil, ErrMustWait
+	}
+	return []Location{f.Locate(source)}, nil
+}
+
+// designateSource makes mirror the one that readers use.
+func (f *File) designateSource(mirror *Mirror) {
+	if f.Source == mirror.Serial {
+		return
+	}
+	f.Source = mirror.Serial
+	f.effects.IsContentChanged = f.effects.IsContentChanged || f.IsUnverified
+	f.invalidateReaders()
+	f.markChanged()
+}

@@ -1,0 +1,57 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// maxHistoryLength is the number of events that a file keeps.
+const maxHistoryLength = 32
+
+// EventKind is a step of a repair.
+type EventKind uint32
+
+const (
+	// EventEvidence records a reason for repair; Value is the Evidence.
+	EventEvidence EventKind = iota
+	// EventFence records a fence on Store; Value is its epoch.
+	EventFence
+	// EventRelease records the end of the write intent.
+	EventRelease
+	// EventSource records the choice of Store as the source.
+	EventSource
+	// EventCopy records a copy to Store; Value is the number of bytes.
+	EventCopy
+	// EventResume records a grant between two pauses.
+	EventResume
+	// EventVerified records the end of the repair; Value is the length of the mirrors.
+	EventVerified
+)
+
+func (k EventKind) String() string {
+	return [...]string{"evidence", "fence", "release", "source", "copy", "resume", "verified"}[k]
+}
+
+// Event is an entry of a file's repair history, which is kept for operators only.
+type Event struct {
+	UnixNanoseconds int64
+	Kind            EventKind
+	Store           object.StoreID
+	Value           uint64
+}
+
+// recordEvent appends event to the history. Consecutive copies to one server merge.
+func (f *File) recordEvent(event Event) {
+	event.UnixNanoseconds = f.environment.Now().UnixNano()
+	if last := len(f.History) - 1; last >= 0 && event.Kind == EventCopy &&
+		f.History[last].Kind == EventCopy && f.History[last].Store == event.Store {
+		event.Value += f.History[last].Value
+		f.History = f.History[:last]
+	}
+	if len(f.History) == maxHistoryLength {
+		f.History = slices.Delete(f.History, 0, 1)
+	}
+	f.History = append(f.History, event)
+	f.markChanged()
+}

@@ -1,0 +1,190 @@
+package recovery
+
+import (
+	"slices"
+)
+
+// ServerWriter holds the intents of writes that go through the metadata server.
+// It never reclaims, so a restart repairs the files that it was writing.
+const ServerWriter ClientKey = 1
+
+// AttributeWaiter is the waiter of a truncate or of an explicit mtime, which
+// needs a file without an intent and no layout.
+const AttributeWaiter ClientKey = 0
+
+// Intent is the durable record of a read-write layout. A file has at most one.
+type Intent struct {
+	// Client is zero if there is no intent.
+	Client ClientKey
+	// LayoutID identifies the layout stateid, which is honored after a restart too.
+	LayoutID uint64
+}
+
+// holderState is the state of the client that holds the intent.
+type holderState uint8
+
+const (
+	// holderUnreclaimed has sent nothing for the file since the restart.
+	holderUnreclaimed holderState = iota
+	// holderReclaiming has reclaimed its open and may still report errors.
+	holderReclaiming
+	// holderReclaimed has completed its reclaim. It has no layout, but may have a commit to send.
+	holderReclaimed
+	// holderActive has a layout.
+	holderActive
+	// holderRecalled must return its layout by File.holderTime.
+	holderRecalled
+	// holderRevoked loses the intent as soon as it is fenced.
+	holderRevoked
+)
+
+// HasIntent reports whether any client may be writing to the mirrors.
+func (r *Record) HasIntent() bool { return r.Intent.Client != 0 }
+
+// IsHeldBy reports whether client holds the file's intent.
+func (r *Record) IsHeldBy(client ClientKey) bool { return r.HasIntent() && r.Intent.Client == client }
+
+// ReclaimOpen records that client reclaimed an open for writing. The verdict
+// waits for CompleteReclaim, because an error report may follow.
+func (f *File) ReclaimOpen(client ClientKey) {
+	if f.IsHeldBy(client) && f.holder == holderUnreclaimed {
+		f.holder = holderReclaiming
+	}
+}
+
+// CompleteReclaim gives the verdict on client's intent and reports whether the
+// intent was reclaimed. A reclaimed intent continues; any other is evidence.
+func (f *File) CompleteReclaim(client ClientKey) bool {
+	if !f.IsHeldBy(client) {
+		return false
+	}
+	if f.holder == holderReclaiming {
+		f.holder = holderReclaimed
+		return true
+	}
+	if f.holder == holderUnreclaimed {
+		f.revokeIntent(EvidenceMissingReclaim)
+	}
+	return false
+}
+
+// LoseClient records that client is gone without returning its layout. It
+// reports whether the intent was still waiting for a reclaim.
+func (f *File) LoseClient(client ClientKey) (wasUnreclaimed bool) {
+	if !f.IsHeldBy(client) {
+		return false
+	}
+	if f.holder == holderUnreclaimed || f.holder == holderReclaiming {
+		f.revokeIntent(EvidenceMissingReclaim)
+		return true
+	}
+	f.revokeIntent(EvidenceClientLost)
+	return false
+}
+
+// ReturnIntent ends the intent of a client that returned its layout. The file
+// stays unverified, because a client can lose its error reports.
+func (f *File) ReturnIntent(client ClientKey) {
+	if !f.IsHeldBy(client) || f.holder < holderReclaimed || f.holder == holderRevoked {
+		return
+	}
+	f.ObserveFleet()
+	f.releaseIntent()
+	if f.Evidence == 0 {
+		f.notBefore = f.environment.Now().Add(f.timing.VerificationDelay)
+	}
+}
+
+// AbandonIntent ends the intent of a live client that no longer knows its
+// layout. Its writes may be in flight, so the mirrors are fenced and compared first.
+func (f *File) AbandonIntent(client ClientKey) {
+	if f.IsHeldBy(client) && f.holder >= holderReclaimed {
+		f.holder = holderRevoked
+	}
+}
+
+func (f *File) revokeIntent(reason Evidence) {
+	f.holder = holderRevoked
+	f.addEvidence(reason, 0)
+}
+
+func (f *File) releaseIntent() {
+	if f.Evidence != 0 {
+		f.recordEvent(Event{Kind: EventRelease})
+	}
+	f.Intent = Intent{}
+	f.holder = holderUnreclaimed
+	f.markChanged()
+}
+
+// releaseRevokedIntent releases the intent once its holder can save nothing
+// more, which a fence on any one mirror of its layout ensures.
+func (f *File) releaseRevokedIntent() bool {
+	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil {
+		return false
+	}
+	f.effects.RevokedWriter = f.Intent.Client
+	f.effects.IsContentChanged = true
+	f.releaseIntent()
+	return true
+}
+
+// wasGranted reports whether the latest layout listed mirror, which may have lost data since.
+func (f *File) wasGranted(mirror *Mirror) bool {
+	return mirror.Until == 0 && mirror.Coverage != CoverageEmpty && mirror.Serial < f.GrantEpoch
+}
+
+// AddWaiter queues a request that waits for the intent. Waiters are served in order.
+func (f *File) AddWaiter(client ClientKey) { f.waiters = append(f.waiters, client) }
+
+// RemoveWaiter undoes one AddWaiter.
+func (f *File) RemoveWaiter(client ClientKey) {
+	index := slices.Index(f.waiters, client)
+	f.waiters = slices.Delete(f.waiters, index, index+1)
+}
+
+// CanSetAttributes reports whether an AttributeWaiter may proceed.
+func (f *File) CanSetAttributes() bool { return !f.HasIntent() && f.isNextWaiter(AttributeWaiter) }
+
+func (f *File) isNextWaiter(client ClientKey) bool {
+	return len(f.waiters) == 0 || f.waiters[0] == client
+}
+
+func (f *File) hasConflictingWaiter() bool {
+	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != f.Intent.Client })
+}
+
+func (f *File) hasWaitingWriter() bool {
+	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != AttributeWaiter })
+}
+
+// planRecall takes the intent from its holder if a waiter or a repair needs the
+// file. Its result applies unless it leaves the holder revoked.
+func (f *File) planRecall() Action {
+	now := f.environment.Now()
+	hasRepairWork := f.Evidence != 0 && f.stalledVersion != f.environment.GetFleetVersion()
+	if f.holder != holderRecalled && !hasRepairWork && !f.hasConflictingWaiter() {
+		return Action{}
+	}
+	switch f.holder {
+	case holderUnreclaimed, holderReclaiming:
+		return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: f.Intent.Client}}
+	case holderReclaimed:
+		f.holder = holderRevoked
+	case holderActive:
+		recallTime := f.pauseAt
+		if f.hasConflictingWaiter() {
+			recallTime = f.holderTime.Add(f.timing.MinimumHold)
+		}
+		if now.Before(recallTime) {
+			return Action{Kind: ActionWait, Until: recallTime}
+		}
+		f.holder, f.holderTime = holderRecalled, now.Add(f.timing.RecallTimeout)
+		f.effects.RecalledWriter = f.Intent.Client
+	case holderRecalled:
+		if !now.Before(f.holderTime) {
+			f.revokeIntent(EvidenceRecallTimeout)
+		}
+	}
+	return Action{Kind: ActionWait, Until: f.holderTime, Blocker: Blocker{Cause: BlockedByRecall, Client: f.Intent.Client}}
+}

@@ -1,0 +1,93 @@
+package recovery
+
+import (
+	"cmp"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Coverage says which saved writes a mirror holds, up to Mirror.Until.
+type Coverage uint32
+
+const (
+	// CoverageFull holds every saved write since the file was created.
+	CoverageFull Coverage = iota
+	// CoveragePartial holds every saved write with an epoch of at least Mirror.From.
+	CoveragePartial
+	// CoverageEmpty is a new copy target that no client has written to.
+	CoverageEmpty
+	// CoverageLost has lost durable data. It serves only as a copy target.
+	CoverageLost
+)
+
+// Mirror is one object of a file.
+//
+// Invariant: a mirror holds every saved write in the interval that Coverage,
+// From and Until describe, once Cut is applied. That is tracked apart from being
+// identical to the other mirrors: an error report or an unfinished copy leaves
+// it intact, and only data loss or a grant that omits the mirror ends it.
+type Mirror struct {
+	Store  object.StoreID
+	Serial object.Epoch
+
+	Coverage Coverage
+	From     object.Epoch
+	// Until is the epoch of the first grant that omitted the mirror, or zero.
+	Until object.Epoch
+	// Cut is the lowest size truncated to and not yet applied, or control.NoCut.
+	Cut uint64
+
+	// Boot and RollbackEpoch are the server's values that the other fields account for.
+	Boot          object.BootID
+	RollbackEpoch object.Epoch
+	// IsSuspect means that the server restarted with unverified writes, which can hide a rollback.
+	IsSuspect bool
+	// HasError means that the writer reported an error on this mirror.
+	HasError bool
+	// IsLeaving means that the repair should replace the mirror.
+	IsLeaving bool
+
+	round mirrorRound
+}
+
+// mirrorRound is what the current round of fences and copies has learned about a mirror.
+type mirrorRound struct {
+	// fenceEpoch is zero until the mirror is fenced; status is valid from then on.
+	fenceEpoch object.Epoch
+	status     object.Status
+	copyCount  int
+	// isExhausted means that a copy finished without making the mirror identical.
+	isExhausted bool
+	// hasHealed means that the mirror has supplied the source's damaged blocks.
+	hasHealed bool
+}
+
+// IsComplete reports whether the mirror holds all saved data.
+func (m *Mirror) IsComplete() bool { return m.Coverage == CoverageFull && m.Until == 0 }
+
+// ReceivesWrites reports whether the mirror was in the latest read-write layout.
+func (m *Mirror) ReceivesWrites() bool {
+	return m.Until == 0 && (m.Coverage == CoverageFull || m.Coverage == CoveragePartial)
+}
+
+func (m *Mirror) isFenced() bool { return m.round.fenceEpoch != 0 }
+
+func (m *Mirror) hasCut() bool { return m.Cut != control.NoCut }
+
+// compareWrites orders two fenced mirrors by the client writes that they hold.
+func compareWrites(a, b *Mirror) int {
+	return cmp.Or(
+		cmp.Compare(a.round.status.WriteEpoch, b.round.status.WriteEpoch),
+		cmp.Compare(a.round.status.WriteCount, b.round.status.WriteCount))
+}
+
+// Location tells a client or a data server where to find a mirror.
+type Location struct {
+	Store  object.StoreID
+	Boot   object.BootID
+	Object object.ID
+	// MinimumLength is the length that the object is known to have reached.
+	MinimumLength uint64
+	IsPartial     bool
+}

@@ -1,0 +1,44 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The preconditions of a copy that can fail.
+var (
+	ErrEvidenceNotDurable = errors.New("the evidence is not durable")
+	ErrWriterNotFenced    = errors.New("an old writer is not fenced")
+	ErrWriteIntentOpen    = errors.New("a write intent is open")
+)
+
+// StartCopy returns nil if a planned copy may be sent now. Every copy passes
+// here, whether for a repair, a drain or a scrub, and needs all of:
+//
+//  1. The evidence, and the release of every intent, are durable.
+//  2. Every old writer is fenced on the source and on the target.
+//  3. The file has no write intent.
+//
+// No intent is granted from here until ApplyCopy. Both data servers check the
+// epoch again for every block.
+func (f *File) StartCopy(planned Copy) error {
+	if f.Evidence == 0 || f.durableVersion < f.version {
+		return fmt.Errorf("file %d: evidence %q, version %d, durable version %d: %w",
+			f.ID, f.Evidence, f.version, f.durableVersion, ErrEvidenceNotDurable)
+	}
+	for _, location := range []Location{planned.Source, planned.Target} {
+		mirror := f.findMirrorBySerial(location.Object.Serial)
+		if mirror == nil || mirror.round.fenceEpoch != planned.Epoch || planned.Epoch <= f.GrantEpoch {
+			return fmt.Errorf("object %v: copy epoch %d, writer epoch %d: %w",
+				location.Object, planned.Epoch, f.GrantEpoch, ErrWriterNotFenced)
+		}
+	}
+	if f.HasIntent() {
+		return fmt.Errorf("file %d: client %d: %w", f.ID, f.Intent.Client, ErrWriteIntentOpen)
+	}
+	f.isCopying, f.round.isPauseOver = true, false
+	if f.round.copyStart.IsZero() {
+		f.round.copyStart = f.environment.Now()
+	}
+	return nil
+}

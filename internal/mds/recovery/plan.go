@@ -1,0 +1,155 @@
+package recovery
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Plan advances the file as far as it can without I/O and returns the next
+// step. The caller performs one action of a file at a time.
+func (f *File) Plan() Action {
+	f.ObserveFleet()
+	if f.HasIntent() && f.holder != holderRevoked {
+		if action := f.planRecall(); f.holder != holderRevoked {
+			return action
+		}
+	}
+	if f.IsSettled() {
+		return Action{}
+	}
+	f.round.isPauseOver = false
+	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerConnecting }); mirror != nil {
+		return blockOnServer(mirror)
+	}
+	var action Action
+	if f.Evidence == 0 {
+		action = f.planVerification()
+	}
+	if f.Evidence != 0 {
+		action = f.planRepair()
+	}
+	if action.Kind != ActionFence && action.Kind != ActionCopy {
+		return action
+	}
+	if f.environment.Now().Before(f.notBefore) {
+		return Action{Kind: ActionWait, Until: f.notBefore}
+	}
+	if f.durableVersion < f.version {
+		return Action{Kind: ActionSync, Version: f.version}
+	}
+	return action
+}
+
+// ApplySync records that the record of an ActionSync is durable.
+func (f *File) ApplySync(action Action) { f.durableVersion = max(f.durableVersion, action.Version) }
+
+// planVerification fences and compares the mirrors of a file without evidence.
+// A difference, or an outage that holds up a truncate or a revocation, is evidence.
+func (f *File) planVerification() Action {
+	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State != ServerUp }); mirror != nil {
+		if f.HasIntent() || f.findMirror((*Mirror).hasCut) != nil {
+			f.addEvidence(EvidenceServerFailure, mirror.Store)
+		}
+		return blockOnServer(mirror)
+	}
+	if fences := f.listMissingFences(control.FenceToVerify); len(fences) > 0 {
+		return Action{Kind: ActionFence, Fences: fences}
+	}
+	if f.HasIntent() {
+		f.releaseRevokedIntent()
+	}
+	status := f.Mirrors[0].round.status
+	if mirror := f.findMirror(func(mirror *Mirror) bool { return !mirror.round.status.HasSameContent(status) }); mirror != nil {
+		f.addEvidence(EvidenceDivergence, mirror.Store)
+		return Action{}
+	}
+	f.settle(status)
+	return Action{}
+}
+
+// settle records that all mirrors durably hold the content that status describes.
+func (f *File) settle(status object.Status) {
+	for index := range f.Mirrors {
+		f.Mirrors[index].IsSuspect = false
+	}
+	f.Length, f.Digest = status.Length, status.Digest
+	f.IsUnverified, f.Evidence = false, 0
+	f.recoverSize(status.Length)
+	f.resetRound()
+	f.markChanged()
+}
+
+// recoverSize makes the inode cover writes whose layout commit was lost.
+func (f *File) recoverSize(length uint64) {
+	if length > f.round.recordedSize {
+		f.effects.MinimumSize = length
+	}
+}
+
+// listMissingFences returns a fence for each reachable mirror that this round has not fenced.
+func (f *File) listMissingFences(purpose control.FencePurpose) []Fence {
+	var fences []Fence
+	for index := range f.Mirrors {
+		mirror := &f.Mirrors[index]
+		if mirror.isFenced() || f.getServer(mirror).State != ServerUp {
+			continue
+		}
+		if f.round.epoch == 0 {
+			f.round.epoch = f.environment.AllocateEpoch()
+		}
+		fences = append(fences, Fence{
+			Fence: control.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, Cut: mirror.Cut},
+			Store: mirror.Store, Boot: mirror.Boot,
+		})
+	}
+	return fences
+}
+
+// ApplyFences records the results of an ActionFence, one for each fence.
+// recordedSize is the inode's size. Results that a grant, a truncate or new
+// evidence has overtaken are discarded.
+func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize uint64) {
+	f.ObserveFleet()
+	for index, fence := range action.Fences {
+		mirror := f.findMirrorBySerial(fence.Object.Serial)
+		if fence.Epoch != f.round.epoch || mirror == nil {
+			continue
+		}
+		if results[index].Err != nil {
+			f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
+			continue
+		}
+		f.round.recordedSize = recordedSize
+		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status}
+		if mirror.hasCut() {
+			mirror.Cut = control.NoCut
+			f.markChanged()
+		}
+		if f.Evidence != 0 {
+			f.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
+		}
+		f.checkAgainstRecord(mirror)
+	}
+}
+
+// checkAgainstRecord compares a fenced mirror with the verified length and digest.
+func (f *File) checkAgainstRecord(mirror *Mirror) {
+	status := mirror.round.status
+	isKnownContent := !f.IsUnverified && status.DamagedBlockCount == 0
+	switch {
+	case isKnownContent && status.HasSameContent(object.Status{Length: f.Length, Digest: f.Digest}):
+		f.publish(mirror)
+	case mirror.Coverage == CoverageFull && (isKnownContent || status.Length < f.Length):
+		f.markLost(mirror)
+	}
+}
+
+// publish records that a fenced mirror holds all saved data.
+func (f *File) publish(mirror *Mirror) {
+	if isCertainlyComplete(mirror) && !mirror.HasError {
+		return
+	}
+	mirror.Coverage, mirror.From, mirror.Until = CoverageFull, 0, 0
+	mirror.IsSuspect, mirror.HasError = false, false
+	f.markChanged()
+}

@@ -1,0 +1,161 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+)
+
+// planRepair takes a file with evidence through fence, release, source choice,
+// copy and comparison.
+func (f *File) planRepair() Action {
+	f.dropMirrors(func(mirror *Mirror) bool {
+		return mirror.Coverage == CoverageEmpty && f.getServer(mirror).State != ServerUp
+	})
+	if fences := f.listMissingFences(control.FenceToRepair); len(fences) > 0 {
+		return Action{Kind: ActionFence, Fences: fences}
+	}
+	if f.HasIntent() && !f.releaseRevokedIntent() {
+		return Action{Blocker: Blocker{Cause: BlockedByNoSource}}
+	}
+	if !f.round.hasSource {
+		if action := f.establishSource(); !f.round.hasSource {
+			return action
+		}
+	}
+
+	source := f.findMirrorBySerial(f.Source)
+	var identical, targets []*Mirror
+	for _, mirror := range f.selectMirrors((*Mirror).isFenced) {
+		isIdentical := mirror == source || mirror.round.status.HasSameContent(source.round.status)
+		if isIdentical {
+			f.publish(mirror)
+		}
+		switch {
+		case !f.isLasting(mirror):
+		case isIdentical || mirror.round.isExhausted:
+			identical = append(identical, mirror)
+		case f.getServer(mirror).isWritable():
+			targets = append(targets, mirror)
+		}
+	}
+	isDamaged := source.round.status.DamagedBlockCount > 0
+	switch count := int(f.MirrorCount); {
+	case len(identical) >= count && isDamaged:
+		return f.stall(BlockedByDamage)
+	case len(identical) >= count:
+		f.completeRepair(identical[:count])
+		return Action{}
+	case len(identical)+len(targets) < count && (f.addMirror(CoverageEmpty) || f.keepLeavingMirror()):
+		return f.planRepair()
+	case len(targets) == 0:
+		return f.stall(BlockedByNoTarget)
+	}
+	return f.planTargetCopy(source, targets)
+}
+
+// keepLeavingMirror cancels one replacement, for which no server is left.
+func (f *File) keepLeavingMirror() bool {
+	mirror := f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && mirror.isFenced() })
+	if mirror != nil {
+		mirror.IsLeaving = false
+		f.markChanged()
+	}
+	return mirror != nil
+}
+
+// stall ends the pause of a repair that can do no more until a server changes.
+func (f *File) stall(cause BlockerCause) Action {
+	f.round.isPauseOver = true
+	f.stalledVersion = f.environment.GetFleetVersion()
+	return Action{Blocker: Blocker{Cause: cause}}
+}
+
+// planTargetCopy copies to the target that should be closest to the source. A
+// waiting writer resumes once every target has had its share of the pause.
+func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
+	f.stalledVersion = 0
+	isFormerMirror := func(mirror *Mirror) bool {
+		return mirror.Coverage == CoverageFull || mirror.Coverage == CoverageLost
+	}
+	target := targets[max(0, slices.IndexFunc(targets, isFormerMirror))]
+	if !f.hasWaitingWriter() || !f.canGrantDegraded() {
+		return f.planCopy(control.CopyDifferences, source, target)
+	}
+	if target.round.copyCount > 0 {
+		target = slices.MinFunc(targets, func(a, b *Mirror) int { return cmp.Compare(a.round.copyCount, b.round.copyCount) })
+	}
+	isBudgetSpent := !f.round.copyStart.IsZero() && f.environment.Now().Sub(f.round.copyStart) >= f.timing.PauseBudget
+	if target.round.copyCount > 0 || isBudgetSpent {
+		f.round.isPauseOver = true
+		return Action{}
+	}
+	action := f.planCopy(control.CopyDifferences, source, target)
+	action.Copy.Budget /= time.Duration(len(targets))
+	return action
+}
+
+func (f *File) planCopy(mode control.CopyMode, source, target *Mirror) Action {
+	return Action{Kind: ActionCopy, Copy: Copy{
+		Mode: mode, Epoch: f.round.epoch, Source: f.Locate(source), Target: f.Locate(target),
+		Budget: f.timing.PauseBudget, IsUrgent: f.hasWaitingWriter() || mode != control.CopyDifferences,
+	}}
+}
+
+// ApplyCopy records the result of a copy that StartCopy allowed. After an error
+// the copy may still be running, so a new round fences it before any grant.
+func (f *File) ApplyCopy(started Copy, reply control.CopyReply, err error) {
+	f.isCopying = false
+	f.ObserveFleet()
+	source, target := f.findMirrorBySerial(started.Source.Object.Serial), f.findMirrorBySerial(started.Target.Object.Serial)
+	if source == nil || target == nil {
+		f.resetRound()
+		return
+	}
+	if err == nil {
+		f.recordEvent(Event{Kind: EventCopy, Store: target.Store, Value: reply.BytesCopied})
+	}
+	if started.Epoch != f.round.epoch {
+		return
+	}
+	if err != nil || reply.Source != source.round.status {
+		f.resetRound()
+		f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
+		return
+	}
+	target.round.status = reply.Target
+	target.round.copyCount++
+	switch {
+	case !reply.IsFinished:
+	case started.Mode == control.CopyDifferences && source.round.status.DamagedBlockCount > 0:
+		target.round.isExhausted = true
+	case started.Mode == control.CopyDifferences:
+		if !reply.Target.HasSameContent(reply.Source) {
+			f.resetRound()
+			f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
+		}
+	case target.Until == 0:
+		source.round.hasHealed = true
+	default:
+		target.Until, target.IsSuspect = source.Until, false
+		f.markChanged()
+	}
+}
+
+// completeRepair keeps the given identical mirrors and drops all others.
+func (f *File) completeRepair(kept []*Mirror) {
+	status := kept[0].round.status
+	keptValues := make([]Mirror, len(kept))
+	for index, mirror := range kept {
+		keptValues[index] = *mirror
+	}
+	f.dropMirrors(func(mirror *Mirror) bool { return !slices.Contains(keptValues, *mirror) })
+	if f.findMirrorBySerial(f.Source) == nil {
+		f.Source = f.Mirrors[0].Serial
+	}
+	f.recordEvent(Event{Kind: EventVerified, Value: status.Length})
+	f.effects.IsRepairComplete = true
+	f.settle(status)
+}
