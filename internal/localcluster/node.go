@@ -1,0 +1,145 @@
+package localcluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+)
+
+// NodeKind is the mirrorfs command that a node runs, and the prefix of its name.
+type NodeKind string
+
+// The kinds of node.
+const (
+	KindMDS   NodeKind = "mds"
+	KindDS    NodeKind = "ds"
+	KindMount NodeKind = "mount"
+)
+
+// The number of ports of one server, including that of the pprof listener.
+const (
+	mdsPortCount        = 4
+	dataServerPortCount = 3
+)
+
+// Node describes one process of a cluster. An address is empty if the node does not listen for it.
+type Node struct {
+	Name  string   `json:"name"`
+	Kind  NodeKind `json:"kind"`
+	Index int      `json:"index"`
+	// Directory is the whole disk state of a server, or the mount point of a mount.
+	Directory string `json:"directory"`
+	LogPath   string `json:"log_path"`
+
+	NFSAddress     string `json:"nfs_address,omitempty"`
+	AdminAddress   string `json:"admin_address,omitempty"`
+	RaftAddress    string `json:"raft_address,omitempty"`
+	ControlAddress string `json:"control_address,omitempty"`
+	PprofAddress   string `json:"pprof_address,omitempty"`
+}
+
+// getMemberID returns the Raft member ID of an MDS node. Raft reserves zero.
+func (n Node) getMemberID() uint64 { return uint64(n.Index) + 1 }
+
+// listNodes returns the MDS members, then the data servers, then the mounts.
+// Ports are assigned in that order, so adding a node changes no other's ports.
+func (d description) listNodes(directory string) []Node {
+	portIndex := 0
+	takeAddress := func() string {
+		portIndex++
+		return d.PortBlocks.getAddress(portIndex - 1)
+	}
+	var nodes []Node
+	appendNodes := func(kind NodeKind, count int) {
+		for index := range count {
+			name := string(kind) + strconv.Itoa(index)
+			node := Node{
+				Name: name, Kind: kind, Index: index,
+				Directory: filepath.Join(directory, name),
+				LogPath:   filepath.Join(directory, logDirectoryName, name+".log"),
+			}
+			switch kind {
+			case KindMDS:
+				node.NFSAddress, node.AdminAddress = takeAddress(), takeAddress()
+				node.RaftAddress, node.PprofAddress = takeAddress(), takeAddress()
+			case KindDS:
+				node.NFSAddress, node.ControlAddress, node.PprofAddress = takeAddress(), takeAddress(), takeAddress()
+			case KindMount:
+				node.Directory = filepath.Join(directory, mountDirectoryName, strconv.Itoa(index))
+			}
+			if d.Config.MDSMemberCount == 1 {
+				node.RaftAddress = ""
+			}
+			if !d.Config.EnablePprof {
+				node.PprofAddress = ""
+			}
+			nodes = append(nodes, node)
+		}
+	}
+	appendNodes(KindMDS, d.Config.MDSMemberCount)
+	appendNodes(KindDS, d.Config.DataServerCount)
+	appendNodes(KindMount, d.Config.MountCount)
+	return nodes
+}
+
+// buildArguments returns the command line of a node, without the executable.
+func (c *Cluster) buildArguments(node Node) []string {
+	config := c.description.Config
+	arguments := []string{string(node.Kind)}
+	addFlag := func(name string, value any) {
+		arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value))
+	}
+	switch node.Kind {
+	case KindMount:
+		addFlag("cluster", c.directory)
+		addFlag("client-name", node.Name)
+		return append(arguments, node.Directory)
+	case KindMDS:
+		addFlag("member-id", node.getMemberID())
+		addFlag("admin-listen", node.AdminAddress)
+		if config.MDSMemberCount > 1 {
+			addFlag("raft-listen", node.RaftAddress)
+			for _, member := range c.NodesOfKind(KindMDS) {
+				addFlag("member", fmt.Sprintf("%d=%s,%s,%s",
+					member.getMemberID(), member.NFSAddress, member.AdminAddress, member.RaftAddress))
+			}
+		}
+		addFlag("mirrors", config.MirrorCount)
+		addFlag("lease-period", config.LeasePeriod)
+		addFlag("grace-period", config.GracePeriod)
+		addFlag("recall-timeout", config.RecallTimeout)
+		addFlag("dead-server-timeout", config.DeadServerTimeout)
+	case KindDS:
+		addFlag("name", node.Name)
+		addFlag("control-listen", node.ControlAddress)
+		addFlag("capacity", config.DataServerCapacityBytes)
+		for _, address := range c.AdminAddresses() {
+			addFlag("admin-address", address)
+		}
+		if config.FailureDomainCount > 0 {
+			addFlag("failure-domain", "domain"+strconv.Itoa(node.Index%config.FailureDomainCount))
+		}
+	}
+	addFlag("directory", node.Directory)
+	addFlag("key-file", c.KeyPath())
+	addFlag("nfs-listen", node.NFSAddress)
+	if node.PprofAddress != "" {
+		addFlag("pprof-listen", node.PprofAddress)
+	}
+	return arguments
+}
+
+// buildEnvironment returns the environment of a node. The data servers share
+// the machine, so each gets a part of its cores unless GOMAXPROCS is set.
+func (c *Cluster) buildEnvironment(node Node) []string {
+	const minThreadCount, maxThreadCount = 2, 8
+	var environment []string
+	if node.Kind == KindDS {
+		threadCount := 2 * runtime.NumCPU() / c.description.Config.DataServerCount
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", min(max(threadCount, minThreadCount), maxThreadCount)))
+	}
+	// Of several entries with one key, os/exec keeps the last.
+	return append(append(environment, os.Environ()...), c.options.Environment...)
+}
