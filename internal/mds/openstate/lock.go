@@ -1,0 +1,151 @@
+package openstate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// lockOwner holds the locks of one lock-owner in one file.
+type lockOwner struct {
+	stateID nfs4.StateID
+	name    string
+	// open is the open that the owner presented last. Closing it releases the locks.
+	open  *open
+	locks lockSet
+}
+
+// LockRequest describes a LOCK. Locks are advisory, and any open permits both
+// types, as flock(2) does.
+type LockRequest struct {
+	Client recovery.ClientKey
+	File   object.FileID
+	Lock   Lock
+	// StateID is an open stateid if IsNewOwner, and otherwise a lock stateid.
+	StateID    nfs4.StateID
+	IsNewOwner bool
+	// Owner names the lock-owner if IsNewOwner.
+	Owner     string
+	IsReclaim bool
+}
+
+// ConflictError describes the lock that denies a request.
+type ConflictError struct {
+	Client recovery.ClientKey
+	Owner  string
+	Lock   Lock
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("bytes %d to %d are locked by owner %q of client %d", e.Lock.First, e.Lock.Last, e.Owner, e.Client)
+}
+
+// Lock takes a lock, which replaces the owner's other locks in its range, and
+// returns the lock stateid. It never waits: a conflict is a *ConflictError.
+func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
+	f := t.lockFile(request.File)
+	defer t.unlockFile(f)
+	h, owner, parent, err := f.resolveLockOwner(request)
+	if err != nil {
+		return nfs4.StateID{}, err
+	}
+	if err := f.checkLock(request.Client, owner.name, request.Lock); err != nil {
+		if request.IsReclaim {
+			err = nfs4.ErrReclaimConflict
+		}
+		return nfs4.StateID{}, err
+	}
+	locks := owner.locks.replaceRange(request.Lock.Range, request.Lock)
+	if h.exceedsLockLimit(owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
+		return nfs4.StateID{}, nfs4.ErrNoSpc
+	}
+	if owner.open == nil {
+		if owner.stateID, err = t.allocateStateID(request.Client, f.id, kindLock); err != nil {
+			return nfs4.StateID{}, err
+		}
+		h.lockOwners = append(h.lockOwners, owner)
+	}
+	owner.open, owner.locks = parent, locks
+	t.saveRecord(f, h)
+	return advanceSequence(&owner.stateID), nil
+}
+
+// resolveLockOwner returns the owner and the open of request. An owner that h
+// does not list yet has no open.
+func (f *file) resolveLockOwner(request LockRequest) (*holder, *lockOwner, *open, error) {
+	if !request.IsNewOwner {
+		h, owner, err := f.findLockOwner(request.Client, request.StateID)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		return h, owner, owner.open, nil
+	}
+	h, parent, err := f.findOpen(request.Client, request.StateID)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	for _, owner := range h.lockOwners {
+		if owner.name == request.Owner {
+			return h, owner, parent, nil
+		}
+	}
+	return h, &lockOwner{name: request.Owner}, parent, nil
+}
+
+// exceedsLockLimit reports whether h would have too many locks if owner had locks.
+func (h *holder) exceedsLockLimit(owner *lockOwner, locks lockSet) bool {
+	lockCount := len(locks)
+	for _, other := range h.lockOwners {
+		if other != owner {
+			lockCount += len(other.locks)
+		}
+	}
+	return lockCount > MaxLockCount
+}
+
+// TestLock returns the error that a lock by owner would get now.
+func (t *Table) TestLock(client recovery.ClientKey, id object.FileID, owner string, lock Lock) error {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	return f.checkLock(client, owner, lock)
+}
+
+// checkLock returns a *ConflictError if a held lock conflicts with lock, and
+// otherwise NFS4ERR_GRACE if another client's unreclaimed lock does.
+func (f *file) checkLock(client recovery.ClientKey, ownerName string, lock Lock) error {
+	var err error
+	for _, h := range f.recorded {
+		for _, owner := range h.lockOwners {
+			if h.client == client && owner.name == ownerName {
+				continue
+			}
+			if index := slices.IndexFunc(owner.locks, lock.conflictsWith); index >= 0 {
+				return &ConflictError{Client: h.client, Owner: owner.name, Lock: owner.locks[index]}
+			}
+		}
+		if h.client != client && h.unreclaimed != nil && slices.ContainsFunc(h.unreclaimed.locks, lock.conflictsWith) {
+			err = nfs4.ErrGrace
+		}
+	}
+	return err
+}
+
+// Unlock releases the locks of a lock stateid in byteRange, and returns the new stateid.
+func (t *Table) Unlock(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID, byteRange Range) (nfs4.StateID, error) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	h, owner, err := f.findLockOwner(client, stateID)
+	if err != nil {
+		return nfs4.StateID{}, err
+	}
+	locks := owner.locks.replaceRange(byteRange)
+	if h.exceedsLockLimit(owner, locks) {
+		return nfs4.StateID{}, nfs4.ErrNoSpc
+	}
+	owner.locks = locks
+	t.saveRecord(f, h)
+	return advanceSequence(&owner.stateID), nil
+}

@@ -1,0 +1,221 @@
+package openstate
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Share is a set of access modes, with the bit values of OPEN4_SHARE_ACCESS
+// and OPEN4_SHARE_DENY.
+type Share uint32
+
+// The access modes.
+const (
+	ShareRead Share = 1 << iota
+	ShareWrite
+	ShareBoth = ShareRead | ShareWrite
+)
+
+// open is the union of one open-owner's OPENs of one file.
+type open struct {
+	stateID      nfs4.StateID
+	owner        string
+	access, deny Share
+}
+
+// OpenRequest describes an OPEN of an existing regular file. The caller has
+// checked permissions, and that the client may reclaim or open.
+type OpenRequest struct {
+	Client       recovery.ClientKey
+	File         object.FileID
+	Owner        string
+	Access, Deny Share
+	IsReclaim    bool
+}
+
+// Open creates or upgrades an open and returns its stateid. It fails with
+// NFS4ERR_STALE if the file is being deleted.
+func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
+	f := t.lockFile(request.File)
+	defer t.unlockFile(f)
+	if err := t.checkOpen(f, request); err != nil {
+		return nfs4.StateID{}, err
+	}
+	h := f.ensureHolder(request.Client)
+	index := slices.IndexFunc(h.opens, func(o *open) bool { return o.owner == request.Owner })
+	if index < 0 {
+		stateID, err := t.allocateStateID(request.Client, f.id, kindOpen)
+		if err != nil {
+			f.removeHolderIfEmpty(h)
+			return nfs4.StateID{}, err
+		}
+		index = len(h.opens)
+		h.opens = append(h.opens, &open{stateID: stateID, owner: request.Owner})
+		f.openCount++
+	}
+	o := h.opens[index]
+	o.access |= request.Access
+	if request.Deny&^o.deny != 0 {
+		o.deny |= request.Deny
+		if h.unreclaimed != nil {
+			h.unreclaimed.deny |= request.Deny
+		}
+		t.saveRecord(f, h)
+	}
+	return advanceSequence(&o.stateID), nil
+}
+
+// CheckOpen returns the conflict that Open would report now, and changes
+// nothing. It keeps a refused OPEN from truncating the file.
+func (t *Table) CheckOpen(request OpenRequest) error {
+	f := t.lockFile(request.File)
+	defer t.unlockFile(f)
+	return t.checkOpen(f, request)
+}
+
+// checkOpen applies RFC 8881 section 9.7. A reclaim never conflicts with the
+// same client's state, and never waits for another client.
+func (t *Table) checkOpen(f *file, request OpenRequest) error {
+	if isUnused, err := t.isUnused(f); err != nil {
+		return err
+	} else if isUnused {
+		return nfs4.ErrStale
+	}
+	conflicts := func(h *holder, o *open) bool {
+		return !request.IsReclaim || h.client != request.Client
+	}
+	held, unreclaimed := f.collectDenials(request.Client, conflicts)
+	isDenied := request.Access&held != 0 || (request.Deny != 0 && request.Deny&f.collectAccess(conflicts) != 0)
+	isReserved := request.Access&unreclaimed != 0
+	switch {
+	case request.IsReclaim && (isDenied || isReserved):
+		return nfs4.ErrReclaimConflict
+	case request.IsReclaim:
+		return nil
+	case isDenied:
+		return nfs4.ErrShareDenied
+	case isReserved, request.Deny != 0 && t.mayHaveUnreclaimedOpen(f):
+		return nfs4.ErrGrace
+	}
+	return nil
+}
+
+// collectDenials returns the modes denied by the opens that match, and those
+// denied by the unreclaimed state of clients other than client.
+func (f *file) collectDenials(client recovery.ClientKey, matches func(*holder, *open) bool) (held, unreclaimed Share) {
+	for _, h := range f.recorded {
+		for _, o := range h.opens {
+			if matches(h, o) {
+				held |= o.deny
+			}
+		}
+		if h.unreclaimed != nil && h.client != client {
+			unreclaimed |= h.unreclaimed.deny
+		}
+	}
+	return held, unreclaimed
+}
+
+// collectAccess returns the access modes of the opens that match.
+func (f *file) collectAccess(matches func(*holder, *open) bool) (access Share) {
+	for _, h := range f.holderByClient {
+		for _, o := range h.opens {
+			if matches(h, o) {
+				access |= o.access
+			}
+		}
+	}
+	return access
+}
+
+// Downgrade reduces an open to a subset of its access and deny modes.
+func (t *Table) Downgrade(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID, access, deny Share) (nfs4.StateID, error) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	h, o, err := f.findOpen(client, stateID)
+	if err != nil {
+		return nfs4.StateID{}, err
+	}
+	if access == 0 || access&^o.access != 0 || deny&^o.deny != 0 {
+		return nfs4.StateID{}, nfs4.ErrInval
+	}
+	o.access = access
+	if o.deny != deny {
+		o.deny = deny
+		t.saveRecord(f, h)
+	}
+	return advanceSequence(&o.stateID), nil
+}
+
+// Close ends an open and releases the locks that were taken under it.
+func (t *Table) Close(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID) error {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	h, o, err := f.findOpen(client, stateID)
+	if err != nil {
+		return err
+	}
+	t.removeLockOwners(h, func(owner *lockOwner) bool { return owner.open == o })
+	t.releaseStateID(client, o.stateID)
+	h.opens = slices.DeleteFunc(h.opens, func(candidate *open) bool { return candidate == o })
+	f.openCount--
+	t.saveRecord(f, h)
+	if len(h.opens) > 0 {
+		return nil
+	}
+	f.removeHolderIfEmpty(h)
+	t.observer.CloseFile(client, id)
+	return t.deleteIfUnused(f)
+}
+
+// CheckAccess checks that an open or lock stateid permits I/O in mode access.
+// An open for writing also permits reading, because clients read to fill
+// partly written pages (RFC 8881 section 9.1.2).
+func (t *Table) CheckAccess(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID, access Share) error {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	own, err := f.resolveOpen(client, stateID)
+	switch {
+	case err != nil:
+		return err
+	case own.access&access == access:
+		return nil
+	case access&ShareWrite != 0:
+		return nfs4.ErrOpenMode
+	}
+	return f.checkDenials(client, own, access)
+}
+
+// CheckAnonymousAccess checks that no share reservation denies I/O in mode
+// access without an open.
+func (t *Table) CheckAnonymousAccess(client recovery.ClientKey, id object.FileID, access Share) error {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	return f.checkDenials(client, nil, access)
+}
+
+func (f *file) checkDenials(client recovery.ClientKey, own *open, access Share) error {
+	held, unreclaimed := f.collectDenials(client, func(_ *holder, o *open) bool { return o != own })
+	switch {
+	case access&held != 0:
+		return nfs4.ErrLocked
+	case access&unreclaimed != 0:
+		return nfs4.ErrGrace
+	}
+	return nil
+}
+
+// GetAccess returns the union of the access modes of client's opens of a file.
+func (t *Table) GetAccess(client recovery.ClientKey, id object.FileID) (access Share) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	if h := f.holderByClient[client]; h != nil {
+		for _, o := range h.opens {
+			access |= o.access
+		}
+	}
+	return access
+}

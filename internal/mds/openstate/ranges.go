@@ -1,0 +1,82 @@
+package openstate
+
+import (
+	"math"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+)
+
+// Range is the byte range from First to Last, both included.
+type Range struct {
+	First, Last uint64
+}
+
+// NewRange converts an NFS offset and length, where the highest length means
+// "to the end of any file" (RFC 8881 section 18.10.3).
+func NewRange(offset, length uint64) (Range, error) {
+	switch {
+	case length == math.MaxUint64:
+		return Range{First: offset, Last: math.MaxUint64}, nil
+	case length == 0 || length > math.MaxUint64-offset:
+		return Range{}, nfs4.ErrInval
+	}
+	return Range{First: offset, Last: offset + length - 1}, nil
+}
+
+// GetLength returns the NFS length of r.
+func (r Range) GetLength() uint64 {
+	if r.Last == math.MaxUint64 {
+		return math.MaxUint64
+	}
+	return r.Last - r.First + 1
+}
+
+func (r Range) overlaps(other Range) bool { return r.First <= other.Last && other.First <= r.Last }
+
+// Lock is a shared or exclusive lock of a byte range.
+type Lock struct {
+	Range
+	IsExclusive bool
+}
+
+func (l Lock) conflictsWith(other Lock) bool {
+	return (l.IsExclusive || other.IsExclusive) && l.overlaps(other.Range)
+}
+
+func (l Lock) covers(other Lock) bool {
+	return (l.IsExclusive || !other.IsExclusive) && l.First <= other.First && other.Last <= l.Last
+}
+
+// lockSet holds the locks of one owner with POSIX semantics: they are sorted
+// and disjoint, and adjacent locks differ in type. It is immutable.
+type lockSet []Lock
+
+// replaceRange returns s with the locks in r removed, splitting those that
+// cross its ends, and with the replacement, if any, in their position.
+func (s lockSet) replaceRange(r Range, replacement ...Lock) lockSet {
+	result := make(lockSet, 0, len(s)+2)
+	for _, lock := range s {
+		if lock.First < r.First {
+			lock.Last = min(lock.Last, r.First-1)
+			result = append(result, lock)
+		}
+	}
+	for _, lock := range replacement {
+		result = result.appendMerged(lock)
+	}
+	for _, lock := range s {
+		if lock.Last > r.Last {
+			lock.First = max(lock.First, r.Last+1)
+			result = result.appendMerged(lock)
+		}
+	}
+	return result
+}
+
+func (s lockSet) appendMerged(lock Lock) lockSet {
+	if last := len(s) - 1; last >= 0 && s[last].IsExclusive == lock.IsExclusive && s[last].Last+1 == lock.First {
+		s[last].Last = lock.Last
+		return s
+	}
+	return append(s, lock)
+}

@@ -1,0 +1,111 @@
+package openstate
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// A record's key is recordPrefix, the client key and the file ID.
+const (
+	recordPrefix    = 'l'
+	recordKeyLength = 1 + 8 + 8
+	recordVersion   = 1
+)
+
+// record is the durable state of one client in one file: all that could
+// conflict with another client's plain open or lock. Its locks may overlap.
+type record struct {
+	deny  Share
+	locks []Lock
+}
+
+func (r *record) CodeXDR(c *xdr.Codec) {
+	records.CodeVersion(c, recordVersion)
+	xdr.Uint32(c, &r.deny)
+	xdr.SliceFunc(c, &r.locks, MaxLockCount, func(c *xdr.Codec, lock *Lock) {
+		xdr.Uint64(c, &lock.First)
+		xdr.Uint64(c, &lock.Last)
+		xdr.Bool(c, &lock.IsExclusive)
+	})
+}
+
+// coverLock adds lock unless r covers it, and returns false if r is full. A
+// client reclaims an unrecorded lock when the reply to its LOCKU was lost.
+func (r *record) coverLock(lock Lock) bool {
+	if slices.ContainsFunc(r.locks, func(recorded Lock) bool { return recorded.covers(lock) }) {
+		return true
+	}
+	if len(r.locks) == MaxLockCount {
+		return false
+	}
+	r.locks = append(r.locks, lock)
+	return true
+}
+
+func makeRecordKey(client recovery.ClientKey, id object.FileID) []byte {
+	key := append(make([]byte, 0, recordKeyLength), recordPrefix)
+	key = binary.BigEndian.AppendUint64(key, uint64(client))
+	return binary.BigEndian.AppendUint64(key, uint64(id))
+}
+
+// buildRecord returns the record that h needs, or nil if it needs none. During
+// the reclaim that is the old record, which a second restart needs again.
+func (h *holder) buildRecord() *record {
+	if h.unreclaimed != nil {
+		return h.unreclaimed
+	}
+	var deny Share
+	for _, o := range h.opens {
+		deny |= o.deny
+	}
+	var locks []Lock
+	for _, owner := range h.lockOwners {
+		locks = append(locks, owner.locks...)
+	}
+	if deny == 0 && len(locks) == 0 {
+		return nil
+	}
+	return &record{deny: deny, locks: locks}
+}
+
+// saveRecord submits or deletes the record of h, and updates f.recorded.
+func (t *Table) saveRecord(f *file, h *holder) {
+	current, index := h.buildRecord(), slices.Index(f.recorded, h)
+	switch {
+	case current != nil:
+		records.Set(t.leader, makeRecordKey(h.client, f.id), current)
+		if index < 0 {
+			f.recorded = append(f.recorded, h)
+		}
+	case index >= 0:
+		records.Delete(t.leader, makeRecordKey(h.client, f.id))
+		f.recorded = slices.Delete(f.recorded, index, index+1)
+	}
+}
+
+func (t *Table) loadRecord(key, value []byte) error {
+	client := recovery.ClientKey(binary.BigEndian.Uint64(key[1:]))
+	id := object.FileID(binary.BigEndian.Uint64(key[9:]))
+	if !t.clients.HasClient(client) {
+		// The previous term ended while it was releasing this client.
+		records.Delete(t.leader, key)
+		return nil
+	}
+	unreclaimed := new(record)
+	if err := xdr.Unmarshal(value, unreclaimed); err != nil {
+		return err
+	}
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	h := f.ensureHolder(client)
+	h.unreclaimed = unreclaimed
+	f.recorded = append(f.recorded, h)
+	index := t.ensureIndex(client)
+	index.unreclaimedFiles = append(index.unreclaimedFiles, id)
+	return nil
+}

@@ -1,0 +1,258 @@
+// Package openstate tracks the opens, share reservations and byte-range locks
+// of NFSv4.1 clients (RFC 8881 sections 8 and 9), and decides when an unlinked
+// file may be deleted. It grants no delegations.
+//
+// Locks and share denials are durable, so after a restart only a request that
+// conflicts with unreclaimed state has to wait for another client. Plain opens
+// are not durable. Methods submit their records and leave WaitDurable to the
+// caller. Protocol errors are nfs4.Status values.
+package openstate
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// A request that would exceed a limit fails with NFS4ERR_NOSPC.
+const (
+	// MaxStateIDCount limits the open and lock stateids of one client.
+	MaxStateIDCount = 1 << 20
+	// MaxLockCount limits the locked ranges of one client in one file.
+	MaxLockCount = 4096
+)
+
+const shardCount = 256
+
+// Clients is the part of the session manager that a Table uses.
+type Clients interface {
+	// HasClient reports whether client is connected or may still reclaim.
+	HasClient(client recovery.ClientKey) bool
+	// IsGraceActive reports whether any client may still reclaim. Once false, it stays false.
+	IsGraceActive() bool
+}
+
+// Inodes is the part of the namespace that a Table uses.
+type Inodes interface {
+	GetInode(file object.FileID) (namespace.Inode, error)
+	ScanOrphans(visit func(object.FileID) bool) error
+}
+
+// Observer is told about the end of a file's use. Its methods run under the
+// Table's lock of that file, so no OPEN of the file is concurrent with them.
+type Observer interface {
+	// CloseFile reports that client closed its last open of file.
+	CloseFile(client recovery.ClientKey, file object.FileID)
+	// DeleteFile reports that file has no link and no open, and never will
+	// again. It may be called more than once for a file.
+	DeleteFile(file object.FileID)
+}
+
+// Table is the open state of one leadership term. It is safe for concurrent
+// use, but ReleaseClient must follow all other calls for that client.
+//
+// Lock order: file.mutex, then any one of shard.mutex, clientIndex.mutex and
+// the locks behind Clients, Inodes and Observer.
+type Table struct {
+	leader   *metastore.Leader
+	clients  Clients
+	inodes   Inodes
+	observer Observer
+	// firstNewFile is above the ID of every file created in an earlier term.
+	firstNewFile  object.FileID
+	shards        [shardCount]shard
+	indexByClient sync.Map // recovery.ClientKey to *clientIndex
+}
+
+type shard struct {
+	mutex    sync.Mutex
+	fileByID map[object.FileID]*file
+}
+
+// file is the open state of one file. It is in its shard while it has a holder
+// or a reference.
+type file struct {
+	id             object.FileID
+	referenceCount int // guarded by shard.mutex
+
+	mutex          sync.Mutex
+	holderByClient map[recovery.ClientKey]*holder
+	// recorded lists the holders with a durable record. No other holder has a
+	// lock or a denial, so an open of a popular file does not visit them all.
+	recorded  []*holder
+	openCount int
+}
+
+// holder is the state of one client in one file.
+type holder struct {
+	client     recovery.ClientKey
+	opens      []*open
+	lockOwners []*lockOwner
+	// unreclaimed is the durable record from before the restart. It is kept
+	// until the client completes its reclaim, and covers all that it reclaimed.
+	unreclaimed *record
+}
+
+// New loads the durable locks and denials. It must precede the first file
+// creation of the term.
+func New(leader *metastore.Leader, clients Clients, inodes Inodes, observer Observer) (*Table, error) {
+	table := &Table{
+		leader:       leader,
+		clients:      clients,
+		inodes:       inodes,
+		observer:     observer,
+		firstNewFile: object.FileID(leader.AllocateID()),
+	}
+	for index := range table.shards {
+		table.shards[index].fileByID = make(map[object.FileID]*file)
+	}
+	if err := records.Scan(leader, recordPrefix, recordKeyLength, table.loadRecord); err != nil {
+		return nil, fmt.Errorf("load locks and share denials: %w", err)
+	}
+	return table, nil
+}
+
+func (t *Table) lockFile(id object.FileID) *file {
+	shard := &t.shards[id%shardCount]
+	shard.mutex.Lock()
+	f := shard.fileByID[id]
+	if f == nil {
+		f = &file{id: id}
+		shard.fileByID[id] = f
+	}
+	f.referenceCount++
+	shard.mutex.Unlock()
+	f.mutex.Lock()
+	return f
+}
+
+func (t *Table) unlockFile(f *file) {
+	f.mutex.Unlock()
+	shard := &t.shards[f.id%shardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	f.referenceCount--
+	if f.referenceCount == 0 && len(f.holderByClient) == 0 {
+		delete(shard.fileByID, f.id)
+	}
+}
+
+func (f *file) ensureHolder(client recovery.ClientKey) *holder {
+	h := f.holderByClient[client]
+	if h == nil {
+		if f.holderByClient == nil {
+			f.holderByClient = make(map[recovery.ClientKey]*holder)
+		}
+		h = &holder{client: client}
+		f.holderByClient[client] = h
+	}
+	return h
+}
+
+func (f *file) removeHolderIfEmpty(h *holder) {
+	if len(h.opens) == 0 && h.unreclaimed == nil {
+		delete(f.holderByClient, h.client)
+	}
+}
+
+// HasState reports whether client has an open or lock stateid.
+func (t *Table) HasState(client recovery.ClientKey) bool {
+	index := t.findIndex(client)
+	return index != nil && index.countStateIDs() > 0
+}
+
+// CompleteReclaim discards the locks and denials that client did not reclaim.
+func (t *Table) CompleteReclaim(client recovery.ClientKey) {
+	index := t.findIndex(client)
+	if index == nil {
+		return
+	}
+	for _, id := range index.takeUnreclaimedFiles() {
+		f := t.lockFile(id)
+		h := f.holderByClient[client]
+		h.unreclaimed = nil
+		t.saveRecord(f, h)
+		f.removeHolderIfEmpty(h)
+		t.unlockFile(f)
+	}
+}
+
+// ReleaseClient discards all state of client, without calling CloseFile. An
+// error means only that an unlinked file remains until the next SweepOrphans.
+func (t *Table) ReleaseClient(client recovery.ClientKey) error {
+	t.CompleteReclaim(client)
+	index := t.findIndex(client)
+	if index == nil {
+		return nil
+	}
+	t.indexByClient.Delete(client)
+	var err error
+	for id := range index.collectFiles() {
+		f := t.lockFile(id)
+		h := f.holderByClient[client]
+		f.openCount -= len(h.opens)
+		h.opens, h.lockOwners = nil, nil
+		t.saveRecord(f, h)
+		f.removeHolderIfEmpty(h)
+		err = errors.Join(err, t.deleteIfUnused(f))
+		t.unlockFile(f)
+	}
+	return err
+}
+
+// ReleaseUnlinkedFile deletes a file that has lost its last link, unless it is
+// in use. The end of its last open, or SweepOrphans, then deletes it.
+func (t *Table) ReleaseUnlinkedFile(id object.FileID) error {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	return t.deleteIfUnused(f)
+}
+
+// SweepOrphans deletes every unlinked file that is not in use. Call it once
+// the grace period has ended.
+func (t *Table) SweepOrphans() error {
+	var releaseErr error
+	scanErr := t.inodes.ScanOrphans(func(id object.FileID) bool {
+		releaseErr = t.ReleaseUnlinkedFile(id)
+		return releaseErr == nil
+	})
+	return errors.Join(scanErr, releaseErr)
+}
+
+// mayHaveUnreclaimedOpen reports whether a client that is still in grace could
+// have had f open. Plain opens are not durable, so any older file qualifies.
+func (t *Table) mayHaveUnreclaimedOpen(f *file) bool {
+	return f.id < t.firstNewFile && t.clients.IsGraceActive()
+}
+
+// isUnused reports whether f has no link and no open, reclaimed or not. Once
+// true it stays true: the namespace links no orphan, Open refuses an unused
+// file, and grace does not resume.
+func (t *Table) isUnused(f *file) (bool, error) {
+	if f.openCount > 0 {
+		return false, nil
+	}
+	inode, err := t.inodes.GetInode(f.id)
+	if err != nil {
+		return false, err
+	}
+	return inode.LinkCount == 0 && !t.mayHaveUnreclaimedOpen(f), nil
+}
+
+func (t *Table) deleteIfUnused(f *file) error {
+	isUnused, err := t.isUnused(f)
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return fmt.Errorf("read link count of file %d: %w", f.id, err)
+	}
+	if isUnused {
+		t.observer.DeleteFile(f.id)
+	}
+	return nil
+}

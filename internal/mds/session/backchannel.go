@@ -1,0 +1,174 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+const (
+	// callbackOperationCount counts CB_SEQUENCE and one further operation.
+	callbackOperationCount = 2
+	// rpcCallHeaderSize is the size of a call header without the body of its
+	// credential, in bytes.
+	rpcCallHeaderSize = 40
+)
+
+// ErrNoBackchannel means that no open connection can carry a callback to the
+// client. The replies to its SEQUENCE operations ask it to bind one.
+var ErrNoBackchannel = errors.New("client has no usable backchannel")
+
+// Connection is a transport connection to a client. Values must be comparable.
+type Connection interface {
+	// SendCallback sends a CB_COMPOUND and decodes its reply.
+	SendCallback(ctx context.Context, program uint32, credential rpc.Credential, compound *nfs4.Compound) error
+	IsClosed() bool
+}
+
+// backchannel holds the sending side of a session's callbacks.
+type backchannel struct {
+	minorVersion uint32
+	limits       nfs4.ChannelAttributes
+	// target is nil if the client offered no supported credential.
+	target    atomic.Pointer[callbackTarget]
+	freeSlots chan *callbackSlot
+}
+
+type callbackTarget struct {
+	program    uint32
+	credential rpc.Credential
+}
+
+// callbackSlot tracks the client's sequence ID for one slot. After callbacks
+// without a reply it is only known to lie between confirmed and sent.
+type callbackSlot struct {
+	id              uint32
+	confirmed, sent uint32
+}
+
+func (b *backchannel) initialize(minorVersion uint32, limits nfs4.ChannelAttributes) {
+	b.minorVersion, b.limits = minorVersion, limits
+	slots := make([]callbackSlot, limits.MaxRequests)
+	b.freeSlots = make(chan *callbackSlot, len(slots))
+	for id := range limits.MaxRequests {
+		slots[id].id = id
+		b.freeSlots <- &slots[id]
+	}
+}
+
+// setTarget selects the first supported credential, and reports whether there was one.
+func (b *backchannel) setTarget(program uint32, credentials []rpc.Credential) bool {
+	index := slices.IndexFunc(credentials, func(credential rpc.Credential) bool { return credential.Flavor != rpc.AuthGSS })
+	if index >= 0 {
+		b.target.Store(&callbackTarget{program: program, credential: credentials[index]})
+	}
+	return index >= 0
+}
+
+// ControlBackchannel implements BACKCHANNEL_CTL (RFC 8881 section 18.33).
+func (r *Request) ControlBackchannel(args *nfs4.BackchannelControlArgs) error {
+	if !r.session.backchannel.setTarget(args.CallbackProgram, args.CallbackCredentials) {
+		return nfs4.ErrNoEnt
+	}
+	return nil
+}
+
+// findCallbackConnection returns the newest open connection that was bound to
+// the backchannel, or nil.
+func (s *session) findCallbackConnection() Connection {
+	for _, b := range slices.Backward(*s.bindings.Load()) {
+		if b.hasBackchannel && !b.connection.IsClosed() {
+			return b.connection
+		}
+	}
+	return nil
+}
+
+func (s *session) getStatusFlags() uint32 {
+	hasBackchannel := func(s *session) bool { return s.findCallbackConnection() != nil }
+	switch {
+	case hasBackchannel(s):
+		return 0
+	case slices.ContainsFunc(s.client.getSessions(), hasBackchannel):
+		return nfs4.SequenceCallbackPathDownSession
+	}
+	return nfs4.SequenceCallbackPathDown | nfs4.SequenceCallbackPathDownSession
+}
+
+// RecallLayout sends one CB_LAYOUTRECALL for all of a client's layouts of file,
+// and waits for the reply. The error is the callback's nfs4.Status, or else the
+// recall may not have arrived.
+func (m *Manager) RecallLayout(ctx context.Context, key recovery.ClientKey, file object.FileID, stateID nfs4.StateID) error {
+	c := m.findClient(key)
+	if c == nil {
+		return fmt.Errorf("client key %x: %w", uint64(key), ErrUnknownClient)
+	}
+	recall := &nfs4.CallbackLayoutRecallArgs{
+		LayoutType: nfs4.LayoutTypeFlexFiles,
+		IOMode:     nfs4.IOModeAny,
+		Changed:    true,
+		RecallType: nfs4.ReturnFile,
+		FileHandle: namespace.EncodeHandle(file),
+		Length:     nfs4.LengthToEOF,
+		StateID:    stateID,
+	}
+	for _, s := range slices.Backward(c.getSessions()) {
+		if err := s.sendCallback(ctx, recall); !errors.Is(err, ErrNoBackchannel) {
+			return err
+		}
+	}
+	return ErrNoBackchannel
+}
+
+func (s *session) sendCallback(ctx context.Context, args nfs4.Args) error {
+	b := &s.backchannel
+	sequence := &nfs4.CallbackSequenceArgs{SessionID: s.id, HighestSlotID: b.limits.MaxRequests - 1}
+	compound := &nfs4.Compound{MinorVersion: b.minorVersion, IsCallback: true}
+	compound.Add(sequence, new(nfs4.CallbackSequenceResult))
+	compound.Add(args, nil)
+	connection, target := s.findCallbackConnection(), b.target.Load()
+	if connection == nil || target == nil || !b.admitsCallback(target, compound) {
+		return ErrNoBackchannel
+	}
+
+	var slot *callbackSlot
+	select {
+	case slot = <-b.freeSlots:
+		defer func() { b.freeSlots <- slot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// Trying the possible sequence IDs from the highest down finds the next one
+	// without ever repeating one that the client has used.
+	for ; ; slot.sent-- {
+		sequence.SlotID, sequence.SequenceID = slot.id, slot.sent+1
+		if err := connection.SendCallback(ctx, target.program, target.credential, compound); err != nil {
+			slot.sent++
+			return err
+		}
+		if compound.SuccessCount > 0 {
+			slot.confirmed, slot.sent = sequence.SequenceID, sequence.SequenceID
+		}
+		if compound.Status != nfs4.ErrSeqMisordered || slot.sent == slot.confirmed {
+			return compound.Err()
+		}
+	}
+}
+
+// admitsCallback reports whether compound is within the client's limits.
+func (b *backchannel) admitsCallback(target *callbackTarget, compound *nfs4.Compound) bool {
+	size := rpcCallHeaderSize + len(xdr.Marshal(compound.Request()))
+	if target.credential.Flavor == rpc.AuthSys {
+		size += len(xdr.Marshal(xdr.Func(target.credential.CodeAuthSys)))
+	}
+	return b.limits.MaxRequests > 0 && b.limits.MaxOperations >= callbackOperationCount && size <= int(b.limits.MaxRequestSize)
+}

@@ -1,0 +1,236 @@
+package session
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+)
+
+const validExchangeFlags = nfs4.ExchangeSupportsMovedReferral | nfs4.ExchangeSupportsMovedMigration |
+	nfs4.ExchangeSupportsFenceOperations | nfs4.ExchangeBindPrincipalStateID | nfs4.ExchangeUseNonPNFS |
+	nfs4.ExchangeUsePNFSMDS | nfs4.ExchangeUsePNFSDS | nfs4.ExchangeUpdateConfirmed
+
+// Caller describes the sender of a request.
+type Caller struct {
+	Connection Connection
+	// Principal is the AUTH_SYS user ID.
+	Principal    uint32
+	MinorVersion uint32
+}
+
+// client is in one of three states: recorded in an earlier term and not
+// reconnected (only key is set), unconfirmed (only id), or confirmed (both).
+// Manager.mutex guards the fields that are not atomic; identity and id never
+// change, and neither does key once it is set.
+type client struct {
+	identity
+	id  nfs4.ClientID
+	key recovery.ClientKey
+	// recordedLease is the lease period in the durable record, or 0 without one.
+	recordedLease time.Duration
+	// lastCreation is the reply to the last CREATE_SESSION.
+	lastCreation nfs4.CreateSessionResult
+	idleTime     time.Duration
+
+	// sessions is replaced, never modified.
+	sessions            atomic.Pointer[[]*session]
+	isRenewed           atomic.Bool
+	hasCompletedReclaim atomic.Bool
+	// referenceCount counts the registration in the Manager and each session
+	// that may still execute a request. The state is released when it reaches 0.
+	referenceCount atomic.Int32
+}
+
+func newClient(identity identity, id nfs4.ClientID) *client {
+	c := &client{identity: identity, id: id}
+	c.sessions.Store(new([]*session))
+	c.referenceCount.Store(1)
+	c.renewLease()
+	return c
+}
+
+func (c *client) getSessions() []*session { return *c.sessions.Load() }
+
+// formatName returns the owner ID with unprintable bytes escaped.
+func (c *client) formatName() string {
+	quoted := strconv.Quote(c.owner)
+	return quoted[1 : len(quoted)-1]
+}
+
+// ExchangeID implements the cases of RFC 8881 section 18.35.4. It leaves the
+// server's identity in the result to the caller.
+func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.ExchangeIDResult, error) {
+	switch {
+	case args.Flags&^validExchangeFlags != 0 || args.OwnerID == "":
+		return nil, nfs4.ErrInval
+	case args.StateProtection == nfs4.StateProtectionSSV:
+		return nil, nfs4.ErrEncrAlgUnsupp
+	case args.StateProtection != nfs4.StateProtectionNone:
+		return nil, nfs4.ErrInval // Machine credentials require RPCSEC_GSS.
+	}
+	presented := identity{owner: args.OwnerID, verifier: args.Verifier, principal: caller.Principal}
+
+	m.mutex.Lock()
+	defer m.unlock()
+	var c *client
+	var err error
+	if args.Flags&nfs4.ExchangeUpdateConfirmed != 0 {
+		c, err = m.findClientToUpdate(presented)
+	} else {
+		c, err = m.findOrAddClient(presented)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := &nfs4.ExchangeIDResult{ClientID: c.id, SequenceID: c.lastCreation.SequenceID + 1, Flags: nfs4.ExchangeUsePNFSMDS}
+	if c.key != 0 {
+		result.Flags |= nfs4.ExchangeConfirmed
+	}
+	return result, nil
+}
+
+// findClientToUpdate implements cases 6 to 9.
+func (m *Manager) findClientToUpdate(presented identity) (*client, error) {
+	switch c := m.confirmedByOwner[presented.owner]; {
+	case c == nil || c.id == 0:
+		return nil, nfs4.ErrNoEnt
+	case c.verifier != presented.verifier:
+		return nil, nfs4.ErrNotSame
+	case c.principal != presented.principal:
+		return nil, nfs4.ErrPerm
+	default:
+		return c, nil
+	}
+}
+
+// findOrAddClient implements cases 1 to 5. A client that restarted (case 5)
+// keeps its old state until CREATE_SESSION confirms the new client ID.
+func (m *Manager) findOrAddClient(presented identity) (*client, error) {
+	switch c := m.confirmedByOwner[presented.owner]; {
+	case c == nil:
+	case c.principal != presented.principal:
+		if m.isBusy(c) || m.grace.HasClient(c.key) {
+			return nil, nfs4.ErrClidInUse
+		}
+		m.removeClient(c)
+	case c.verifier == presented.verifier && c.id != 0:
+		return c, nil
+	}
+	if previous := m.unconfirmedByOwner[presented.owner]; previous != nil {
+		m.removeUnconfirmedClient(previous)
+	}
+	if len(m.clientByID) >= MaxClientCount {
+		return nil, nfs4.ErrDelay
+	}
+	// A random ID is also distinct from those of earlier terms and other clusters.
+	var id nfs4.ClientID
+	for id == 0 || m.clientByID[id] != nil {
+		id = nfs4.ClientID(rand.Uint64())
+	}
+	c := newClient(presented, id)
+	m.unconfirmedByOwner[c.owner], m.clientByID[id] = c, c
+	return c, nil
+}
+
+func (m *Manager) isBusy(c *client) bool {
+	return len(c.getSessions()) > 0 || m.keeper.HasState(c.key)
+}
+
+// confirmClient makes c the client of its owner ID. It inherits the key, and so
+// the right to reclaim, only from a record with the same identity.
+func (m *Manager) confirmClient(c *client) {
+	previous := m.confirmedByOwner[c.owner]
+	if previous != nil && previous.id == 0 && previous.identity == c.identity {
+		c.key, c.recordedLease = previous.key, previous.recordedLease
+		m.saveRecord(c)
+	} else {
+		if previous != nil {
+			m.revokeClient(previous, "replaced by a client with the same owner ID")
+		}
+		c.key = recovery.ClientKey(m.leader.AllocateID())
+	}
+	delete(m.unconfirmedByOwner, c.owner)
+	m.confirmedByOwner[c.owner], m.clientByKey[c.key] = c, c
+}
+
+// DestroyClientID implements RFC 8881 section 18.50.
+func (m *Manager) DestroyClientID(id nfs4.ClientID) error {
+	m.mutex.Lock()
+	defer m.unlock()
+	switch c := m.clientByID[id]; {
+	case c == nil:
+		return nfs4.ErrStaleClientID
+	case c.key == 0:
+		m.removeUnconfirmedClient(c)
+	case m.isBusy(c):
+		return nfs4.ErrClientIDBusy
+	default:
+		m.removeClient(c)
+	}
+	return nil
+}
+
+// CompleteReclaim ends the grace of the client of request, and permits it to
+// obtain new state (RFC 8881 section 18.51).
+func (m *Manager) CompleteReclaim(request *Request) error {
+	c := request.session.client
+	m.mutex.Lock()
+	defer m.unlock()
+	switch {
+	case m.clientByKey[c.key] != c:
+		return nfs4.ErrDeadSession
+	case c.hasCompletedReclaim.Load():
+		return nfs4.ErrCompleteAlready
+	}
+	m.saveRecord(c)
+	m.endGrace(c)
+	c.hasCompletedReclaim.Store(true)
+	return nil
+}
+
+func (m *Manager) removeUnconfirmedClient(c *client) {
+	delete(m.unconfirmedByOwner, c.owner)
+	delete(m.clientByID, c.id)
+}
+
+// revokeClient removes a client that did not ask for it.
+func (m *Manager) revokeClient(c *client, reason string) {
+	m.logger.Warn("client state revoked", "client", c.formatName(), "reason", reason)
+	m.removeClient(c)
+}
+
+// removeClient submits the removal of the record first. Batches commit in
+// order, so whatever another client gains from it is never durable earlier.
+func (m *Manager) removeClient(c *client) {
+	if c.recordedLease != 0 {
+		records.Delete(m.leader, makeRecordKey(c.key))
+	}
+	delete(m.confirmedByOwner, c.owner)
+	delete(m.clientByKey, c.key)
+	delete(m.clientByID, c.id)
+	m.endGrace(c)
+	for _, s := range c.getSessions() {
+		m.removeSession(s)
+	}
+	m.afterUnlock = append(m.afterUnlock, func() { m.dropClientReference(c) })
+}
+
+func (m *Manager) dropClientReference(c *client) {
+	if c.referenceCount.Add(-1) == 0 {
+		m.keeper.ReleaseClient(c.key)
+	}
+}
+
+func (m *Manager) endGrace(c *client) {
+	now := m.toServiceTime(time.Now())
+	if m.grace.RemoveClient(now, c.key) && !m.grace.IsActive() {
+		m.isGraceActive.Store(false)
+		close(m.graceEnded)
+		m.logger.Info("grace period ended", "duration", m.grace.GetDuration(now))
+	}
+}

@@ -1,0 +1,52 @@
+package session
+
+import (
+	"slices"
+	"time"
+)
+
+// TickInterval is the expected time between calls of Tick.
+const TickInterval = 100 * time.Millisecond
+
+// maxTickStep is the most time that one Tick counts. The rest of a longer
+// interval is a pause of this process, during which no client could renew.
+const maxTickStep = 5 * TickInterval
+
+// renewLease reads no clock, and usually writes no shared cache line.
+func (c *client) renewLease() {
+	if !c.isRenewed.Load() {
+		c.isRenewed.Store(true)
+	}
+}
+
+// toServiceTime converts now to a clock that stops while this process is paused.
+func (m *Manager) toServiceTime(now time.Time) time.Time { return now.Add(-m.pausedTime) }
+
+// Tick removes the clients whose lease or grace has expired at now.
+func (m *Manager) Tick(now time.Time) {
+	m.mutex.Lock()
+	defer m.unlock()
+	elapsed := max(0, now.Sub(m.lastTickTime))
+	step := min(elapsed, maxTickStep)
+	m.lastTickTime = m.lastTickTime.Add(elapsed)
+	m.pausedTime += elapsed - step
+
+	for _, key := range m.grace.ListExpiredClients(m.toServiceTime(now)) {
+		m.revokeClient(m.clientByKey[key], "grace period expired")
+	}
+	for _, c := range m.clientByID {
+		// A request renews the lease before it stops being in progress, so
+		// this order of the two checks cannot miss it.
+		if isExecuting := slices.ContainsFunc(c.getSessions(), (*session).isExecuting); c.isRenewed.Swap(false) || isExecuting {
+			c.idleTime = 0
+			continue
+		}
+		switch c.idleTime += step; {
+		case c.idleTime <= m.leasePeriod:
+		case c.key == 0:
+			m.removeUnconfirmedClient(c)
+		default:
+			m.revokeClient(c, "lease expired")
+		}
+	}
+}

@@ -1,0 +1,241 @@
+// Package session manages the NFSv4.1 clients of a metadata server (RFC 8881
+// section 2.10): client identities, leases, per-client grace, sessions with
+// their reply caches, and callbacks.
+//
+// Methods submit their records and leave WaitDurable to the caller. Protocol
+// errors are nfs4.Status values.
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+)
+
+// Defaults of Config.
+const (
+	DefaultLeasePeriod = 90 * time.Second
+	DefaultGracePeriod = 90 * time.Second
+)
+
+// Limits of a Manager. A session gets the lower of each channel limit and the
+// value that its client asks for.
+const (
+	// MaxClientCount limits the client IDs, confirmed or not. EXCHANGE_ID gets
+	// NFS4ERR_DELAY beyond it.
+	MaxClientCount = 1 << 16
+	// MaxSessionCount limits the sessions of one client. CREATE_SESSION gets
+	// NFS4ERR_NOSPC beyond it.
+	MaxSessionCount = 64
+	// MaxConnectionCount limits the connections of one session. A further
+	// connection replaces the oldest.
+	MaxConnectionCount = 64
+	// MaxSlotCount limits the concurrent requests of one session.
+	MaxSlotCount = 256
+	// MaxCallbackSlotCount limits the concurrent callbacks of one session.
+	MaxCallbackSlotCount = 64
+	// MaxOperationCount limits the operations of one compound.
+	MaxOperationCount = 1024
+	// MaxMessageSize limits a request or a reply, in bytes.
+	MaxMessageSize = 1<<20 + 64<<10
+	// MaxCachedReplySize limits a reply that the client asks to have cached, in bytes.
+	MaxCachedReplySize = 128 << 10
+)
+
+// ErrUnknownClient means that no client has the given name or key.
+var ErrUnknownClient = errors.New("unknown client")
+
+// Config holds the settings of a Manager. Zero values select the defaults.
+type Config struct {
+	LeasePeriod time.Duration
+	// GracePeriod is raised to the longest lease that a recorded client had.
+	GracePeriod time.Duration
+	Logger      *slog.Logger
+}
+
+// StateKeeper holds the opens, locks and layouts of clients.
+type StateKeeper interface {
+	// HasState reports whether client holds state. It must not call the Manager.
+	HasState(client recovery.ClientKey) bool
+	// ReleaseClient discards the state of client. It is called once, without a
+	// lock of the Manager, after the removal of the client's record was
+	// submitted and its last request has ended.
+	ReleaseClient(client recovery.ClientKey)
+}
+
+// Manager holds the clients and sessions of one leadership term. It is safe for
+// concurrent use. BeginRequest takes no lock that two sessions share.
+type Manager struct {
+	leader      *metastore.Leader
+	leasePeriod time.Duration
+	logger      *slog.Logger
+	keeper      StateKeeper
+
+	sessionByID   sync.Map // nfs4.SessionID to *session
+	isGraceActive atomic.Bool
+	graceEnded    chan struct{}
+
+	mutex sync.RWMutex
+	// confirmedByOwner and clientByKey hold the confirmed clients, and the
+	// recorded ones that have not reconnected.
+	confirmedByOwner   map[string]*client
+	clientByKey        map[recovery.ClientKey]*client
+	unconfirmedByOwner map[string]*client
+	clientByID         map[nfs4.ClientID]*client
+	grace              *recovery.Grace
+	lastTickTime       time.Time
+	// pausedTime is how long this process did not run. It counts against no
+	// lease and no grace period.
+	pausedTime time.Duration
+	// afterUnlock holds the actions that may call the StateKeeper.
+	afterUnlock []func()
+}
+
+// New loads the client records and starts their grace period.
+func New(leader *metastore.Leader, config Config) (*Manager, error) {
+	m := &Manager{
+		leader:             leader,
+		leasePeriod:        cmp.Or(config.LeasePeriod, DefaultLeasePeriod),
+		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		graceEnded:         make(chan struct{}),
+		confirmedByOwner:   make(map[string]*client),
+		clientByKey:        make(map[recovery.ClientKey]*client),
+		unconfirmedByOwner: make(map[string]*client),
+		clientByID:         make(map[nfs4.ClientID]*client),
+	}
+	if config.LeasePeriod < 0 || config.GracePeriod < 0 {
+		return nil, fmt.Errorf("lease period %v and grace period %v must not be negative", config.LeasePeriod, config.GracePeriod)
+	}
+	if err := records.Scan(leader, recordPrefix, recordKeyLength, m.loadRecord); err != nil {
+		return nil, fmt.Errorf("load client records: %w", err)
+	}
+	gracePeriod := cmp.Or(config.GracePeriod, DefaultGracePeriod)
+	keys := make([]recovery.ClientKey, 0, len(m.clientByKey))
+	for key, c := range m.clientByKey {
+		keys = append(keys, key)
+		gracePeriod = max(gracePeriod, c.recordedLease)
+	}
+	m.lastTickTime = time.Now()
+	m.grace = recovery.NewGrace(m.lastTickTime, gracePeriod, keys)
+	if m.grace.IsActive() {
+		m.isGraceActive.Store(true)
+		m.logger.Info("grace period started", "clients", len(keys), "period", gracePeriod)
+	} else {
+		close(m.graceEnded)
+	}
+	return m, nil
+}
+
+// SetStateKeeper must be called once, before any method that changes a client.
+func (m *Manager) SetStateKeeper(keeper StateKeeper) { m.keeper = keeper }
+
+// unlock releases the write lock, then runs the deferred actions.
+func (m *Manager) unlock() {
+	actions := m.afterUnlock
+	m.afterUnlock = nil
+	m.mutex.Unlock()
+	for _, action := range actions {
+		action()
+	}
+}
+
+// GetLeasePeriod returns the lease period of all clients.
+func (m *Manager) GetLeasePeriod() time.Duration { return m.leasePeriod }
+
+// IsGraceActive reports whether any client is still in grace.
+func (m *Manager) IsGraceActive() bool { return m.isGraceActive.Load() }
+
+// GraceEnded returns a channel that is closed once no client is in grace.
+func (m *Manager) GraceEnded() <-chan struct{} { return m.graceEnded }
+
+// IsInGrace reports whether a client may still reclaim its state.
+func (m *Manager) IsInGrace(key recovery.ClientKey) bool {
+	if !m.IsGraceActive() {
+		return false
+	}
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.grace.HasClient(key)
+}
+
+// HasClient reports whether a client is confirmed or may still reclaim.
+func (m *Manager) HasClient(key recovery.ClientKey) bool { return m.findClient(key) != nil }
+
+// GetClientName returns a client's owner ID in printable form, or a
+// description of the key if the client is unknown.
+func (m *Manager) GetClientName(key recovery.ClientKey) string {
+	if c := m.findClient(key); c != nil {
+		return c.formatName()
+	}
+	return fmt.Sprintf("former client %x", uint64(key))
+}
+
+// GetClientID returns a client's current client ID, or 0 if it has none.
+func (m *Manager) GetClientID(key recovery.ClientKey) nfs4.ClientID {
+	if c := m.findClient(key); c != nil {
+		return c.id
+	}
+	return 0
+}
+
+func (m *Manager) findClient(key recovery.ClientKey) *client {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.clientByKey[key]
+}
+
+// EvictClient revokes all state of the client with that name, and ends its
+// grace. The client can connect again, but cannot reclaim.
+func (m *Manager) EvictClient(name string) error {
+	m.mutex.Lock()
+	defer m.unlock()
+	for _, c := range m.clientByKey {
+		if c.formatName() == name {
+			m.revokeClient(c, "evicted by the operator")
+			return nil
+		}
+	}
+	return fmt.Errorf("client name %q: %w", name, ErrUnknownClient)
+}
+
+// Status describes the clients for operators.
+type Status struct {
+	// ClientCount is the number of clients that have connected in this term
+	// and have a lease.
+	ClientCount   int
+	IsGraceActive bool
+	// GraceRemaining is the time until the missing clients lose their state.
+	GraceRemaining time.Duration
+	// GraceDuration is how long the grace period lasted, or has lasted so far.
+	GraceDuration time.Duration
+	// MissingClients holds the sorted names of the clients still in grace.
+	MissingClients []string
+}
+
+// GetStatus returns the current Status.
+func (m *Manager) GetStatus() Status {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	now := m.toServiceTime(time.Now())
+	status := Status{
+		ClientCount:    len(m.clientByID) - len(m.unconfirmedByOwner),
+		IsGraceActive:  m.grace.IsActive(),
+		GraceRemaining: m.grace.GetRemainingTime(now),
+		GraceDuration:  m.grace.GetDuration(now),
+	}
+	for _, key := range m.grace.ListMissingClients() {
+		status.MissingClients = append(status.MissingClients, m.clientByKey[key].formatName())
+	}
+	slices.Sort(status.MissingClients)
+	return status
+}

@@ -1,0 +1,68 @@
+package session
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// A record's key is recordPrefix and the client key.
+const (
+	recordPrefix    = 'c'
+	recordKeyLength = 1 + 8
+	recordVersion   = 1
+)
+
+// identity is what EXCHANGE_ID tells about a client.
+type identity struct {
+	owner     string
+	verifier  nfs4.Verifier
+	principal uint32
+}
+
+// record entitles a client to reclaim after a restart. It is written at the
+// client's first RECLAIM_COMPLETE, and deleted before any of its state is given
+// to another client. A client that lost its state therefore has no record until
+// it has given up reclaiming, however often the server restarts (RFC 8881
+// section 8.4.3). Completing a later reclaim leaves the record as it is, so
+// every restart requires a fresh reclaim.
+type record struct {
+	identity
+	leasePeriod time.Duration
+}
+
+func (r *record) CodeXDR(c *xdr.Codec) {
+	records.CodeVersion(c, recordVersion)
+	xdr.String(c, &r.owner, nfs4.MaxOpaqueLength)
+	r.verifier.CodeXDR(c)
+	xdr.Uint32(c, &r.principal)
+	xdr.Int64(c, &r.leasePeriod)
+}
+
+func makeRecordKey(key recovery.ClientKey) []byte {
+	return binary.BigEndian.AppendUint64([]byte{recordPrefix}, uint64(key))
+}
+
+// saveRecord submits the record of c unless it is already up to date.
+func (m *Manager) saveRecord(c *client) {
+	if c.recordedLease != m.leasePeriod {
+		c.recordedLease = m.leasePeriod
+		records.Set(m.leader, makeRecordKey(c.key), &record{identity: c.identity, leasePeriod: m.leasePeriod})
+	}
+}
+
+func (m *Manager) loadRecord(key, value []byte) error {
+	var loaded record
+	if err := xdr.Unmarshal(value, &loaded); err != nil {
+		return err
+	}
+	c := newClient(loaded.identity, 0)
+	c.key = recovery.ClientKey(binary.BigEndian.Uint64(key[1:]))
+	c.recordedLease = loaded.leasePeriod
+	m.confirmedByOwner[c.owner], m.clientByKey[c.key] = c, c
+	return nil
+}
