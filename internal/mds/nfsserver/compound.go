@@ -1,0 +1,209 @@
+package nfsserver
+
+import (
+	"context"
+	"errors"
+	"unicode/utf8"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+const (
+	// nobodyID is the user and group ID of a caller without AUTH_SYS.
+	nobodyID = 65534
+	// failedResultSize is the size of the largest result that replaces one
+	// that does not fit, in bytes.
+	failedResultSize = 12
+	// sequenceResultSize includes the opcode and the status, in bytes.
+	sequenceResultSize = 44
+)
+
+// operation is a decoded operation. If status is not OK, args is nil.
+type operation struct {
+	opcode nfs4.Opcode
+	args   nfs4.Args
+	status nfs4.Status
+}
+
+// compound is the state of one COMPOUND. One goroutine uses it.
+type compound struct {
+	*Server
+	// ctx outlives the connection: a request runs to its end, because the
+	// client fetches the reply from the reply cache after it reconnects.
+	ctx          context.Context
+	connection   session.Connection
+	minorVersion uint32
+	credentials  namespace.Credentials
+	// operations ends with the first operation that could not be decoded.
+	operations []operation
+	// sequence is nil in a compound without SEQUENCE.
+	sequence *nfs4.SequenceArgs
+	client   recovery.ClientKey
+	// request is valid if hasRequest is set. A replay has none.
+	request    session.Request
+	hasRequest bool
+	// replayed is the record of the change that this compound made earlier.
+	replayed *replayRecord
+
+	current, saved fileCursor
+
+	reply          nfs4.ReplyEncoder
+	replyLimit     int
+	overflowStatus nfs4.Status
+}
+
+// executeCompound encodes the reply of request. It returns an error if the
+// reply must not be sent, because what it reveals may never become durable.
+func (s *Server) executeCompound(ctx context.Context, request *rpc.Request, decoder *nfs4.RequestDecoder) error {
+	output := request.BeginReply()
+	start := output.Len()
+	c := &compound{
+		Server:         s,
+		ctx:            ctx,
+		connection:     connection{request.Conn()},
+		minorVersion:   decoder.MinorVersion,
+		credentials:    namespace.Credentials{UID: nobodyID, GID: nobodyID},
+		reply:          nfs4.BeginReply(output, decoder.Tag),
+		replyLimit:     session.MaxMessageSize,
+		overflowStatus: nfs4.ErrRepTooBig,
+	}
+	if credential := &request.Credential; credential.Flavor == rpc.AuthSys {
+		c.credentials = namespace.Credentials{UID: credential.UID, GID: credential.GID, Groups: credential.Groups}
+	}
+	switch {
+	case c.minorVersion != 1 && c.minorVersion != 2:
+		c.reply.SetStatus(nfs4.ErrMinorVersMismatch)
+	case !utf8.ValidString(decoder.Tag):
+		c.reply.SetStatus(nfs4.ErrInval)
+	case decoder.OperationCount > 0:
+		c.decodeOperations(decoder)
+		c.executeOperations(decoder.OperationCount, request.Size())
+	}
+	if c.hasRequest {
+		if len(c.request.CachedReply) > 0 {
+			output.Truncate(start)
+			xdr.Raw(output, c.request.CachedReply)
+		}
+		// The request stays in progress while it waits, so a slow disk expires no lease.
+		defer s.sessions.EndRequest(&c.request, c.reply.Bytes())
+	}
+	return s.leader.WaitDurable(ctx)
+}
+
+func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {
+	c.operations = make([]operation, min(decoder.OperationCount, session.MaxOperationCount))
+	for index := range c.operations {
+		opcode, args, status := decoder.DecodeOperation()
+		c.operations[index] = operation{opcode: opcode, args: args, status: status}
+		if status != nfs4.OK {
+			c.operations = c.operations[:index+1]
+			return
+		}
+	}
+}
+
+// executeOperations applies the rules for the first operation of a compound
+// (RFC 8881 section 18.46.3).
+func (c *compound) executeOperations(operationCount uint32, requestSize int) {
+	switch first := c.operations[0]; {
+	case first.status != nfs4.OK && first.status != nfs4.ErrNotSupp:
+		c.reply.AppendResult(first.opcode, first.status, nil)
+	case first.opcode == nfs4.OpSequence:
+		c.sequence = first.args.(*nfs4.SequenceArgs)
+		c.executeSequence(operationCount, requestSize)
+	case !isAllowedWithoutSession(first.opcode):
+		c.reply.AppendResult(first.opcode, nfs4.ErrOpNotInSession, nil)
+	case operationCount > 1:
+		c.reply.AppendResult(first.opcode, nfs4.ErrNotOnlyOp, nil)
+	default:
+		c.executeFrom(0)
+	}
+}
+
+func isAllowedWithoutSession(opcode nfs4.Opcode) bool {
+	switch opcode {
+	case nfs4.OpExchangeID, nfs4.OpCreateSession, nfs4.OpDestroySession, nfs4.OpBindConnToSession, nfs4.OpDestroyClientID:
+		return true
+	}
+	return false
+}
+
+func (c *compound) executeSequence(operationCount uint32, requestSize int) {
+	var err error
+	c.request, err = c.sessions.BeginRequest(c.sequence, session.RequestSummary{
+		Connection:       c.connection,
+		Size:             requestSize,
+		OperationCount:   operationCount,
+		MinimumReplySize: c.reply.Len() + sequenceResultSize,
+		Fingerprint:      c.computeFingerprint(),
+	})
+	if errors.Is(err, nfs4.ErrBadSession) {
+		c.handleLostSession()
+		return
+	}
+	c.reply.AppendResult(nfs4.OpSequence, nfs4.ToStatus(err), &c.request.Result)
+	if err != nil {
+		return
+	}
+	c.hasRequest, c.client = true, c.request.GetClient()
+	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()
+	if !c.request.IsRetry {
+		c.executeFrom(1)
+	} else if len(c.operations) > 1 {
+		// A cached reply, if there is one, replaces this reply.
+		c.reply.AppendResult(c.operations[1].opcode, nfs4.ErrRetryUncachedRep, nil)
+	}
+}
+
+// computeFingerprint returns an FNV-style hash of the caller and the opcodes.
+// It omits the arguments, which Linux encodes afresh for a retry. Replay
+// records store it.
+func (c *compound) computeFingerprint() uint64 {
+	const offsetBasis, prime = 14695981039346656037, 1099511628211
+	fingerprint := (offsetBasis ^ uint64(c.credentials.UID)) * prime
+	for _, op := range c.operations {
+		fingerprint = (fingerprint ^ uint64(op.opcode)) * prime
+	}
+	return fingerprint
+}
+
+// executeFrom runs the operations from firstIndex on, until one fails.
+func (c *compound) executeFrom(firstIndex int) {
+	for _, op := range c.operations[firstIndex:] {
+		var result xdr.Value
+		status := op.status
+		if status == nfs4.OK {
+			var err error
+			result, err = c.dispatchOperation(op.args)
+			status = c.toStatus(op.opcode, err)
+		}
+		c.reply.AppendResult(op.opcode, status, result)
+		if c.getReplySpace() < 0 {
+			c.reply.ReplaceLastResult(op.opcode, c.overflowStatus)
+			return
+		}
+		if status != nfs4.OK {
+			return
+		}
+	}
+}
+
+// getReplySpace returns the number of bytes by which the reply may still grow.
+func (c *compound) getReplySpace() int { return c.replyLimit - failedResultSize - c.reply.Len() }
+
+func (c *compound) toStatus(opcode nfs4.Opcode, err error) nfs4.Status {
+	status := nfs4.ToStatus(err)
+	if status != nfs4.ErrServerFault {
+		return status
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return nfs4.ErrDelay
+	}
+	c.logFailure(opcode.String(), err)
+	return status
+}

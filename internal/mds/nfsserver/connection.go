@@ -1,0 +1,69 @@
+package nfsserver
+
+import (
+	"context"
+	"net"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+// maxRPCMessageSize exceeds every session's limit, so that a request that is
+// too large gets NFS4ERR_REQ_TOO_BIG instead of a closed connection.
+const maxRPCMessageSize = 2 * session.MaxMessageSize
+
+// ServeConnection serves transport until it or ctx ends, closes it, and waits
+// for its requests. ctx should last as long as the leadership term.
+func (s *Server) ServeConnection(ctx context.Context, transport net.Conn) {
+	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, request) }
+	conn := rpc.NewConn(transport, rpc.Config{
+		Programs:       []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}},
+		MaxMessageSize: maxRPCMessageSize,
+	})
+	err := conn.Serve(ctx)
+	s.logger.Debug("NFS connection ended", "peer", transport.RemoteAddr(), "reason", err)
+}
+
+func (s *Server) handleRequest(ctx context.Context, request *rpc.Request) {
+	if request.Procedure != nfs4.ProcedureCompound {
+		request.Reject(rpc.ErrProcedureUnavailable)
+		return
+	}
+	decoder, err := nfs4.DecodeRequest(request.Args)
+	if err != nil {
+		request.Reject(rpc.ErrGarbageArgs)
+		return
+	}
+	if err := s.executeCompound(ctx, request, decoder); err != nil {
+		// No status is true, because the changes may or may not commit. The
+		// client reconnects and retries.
+		request.Conn().Close()
+		request.Drop()
+		return
+	}
+	request.SendReply()
+}
+
+// connection adapts an RPC connection to session.Connection.
+type connection struct{ conn *rpc.Conn }
+
+func (c connection) SendCallback(ctx context.Context, program uint32, credential rpc.Credential, compound *nfs4.Compound) error {
+	return c.conn.Call(ctx, rpc.Call{
+		Program:    program,
+		Version:    nfs4.CallbackVersion,
+		Procedure:  nfs4.ProcedureCompound,
+		Credential: credential,
+		Args:       compound.Request(),
+		Result:     compound.Reply(),
+	})
+}
+
+func (c connection) IsClosed() bool {
+	select {
+	case <-c.conn.Done():
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,158 @@
+package nfsserver
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+func toChangeInfo(change namespace.ChangeInfo) nfs4.ChangeInfo {
+	return nfs4.ChangeInfo{Atomic: true, Before: change.Before, After: change.After}
+}
+
+// getReplayedChangeInfo describes a change to file that preceded a restart. The result is not
+// atomic, so the client discards what it has cached. It is zero if the value is unavailable.
+func (c *compound) getReplayedChangeInfo(file object.FileID) nfs4.ChangeInfo {
+	inode, err := c.namespace.GetInode(file)
+	if err != nil || c.checkContentAccess(&inode) != nil {
+		return nfs4.ChangeInfo{}
+	}
+	return nfs4.ChangeInfo{After: inode.Change}
+}
+
+// toUnlinkError converts an error of REMOVE or RENAME, which may not return NFS4ERR_PERM for a sticky
+// directory (RFC 8881 section 15.2).
+func toUnlinkError(err error) error {
+	return replaceError(toDirectoryError(err), syscall.EPERM, nfs4.ErrAccess)
+}
+
+func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, error) {
+	directory, err := c.getCurrentDirectory(args.Name)
+	if err != nil {
+		return nil, err
+	}
+	if args.Type <= nfs4.TypeRegular || args.Type > nfs4.TypeFIFO {
+		return nil, nfs4.ErrBadType
+	}
+	decoded, err := decodeSettableAttributes(&args.Attributes)
+	if err != nil {
+		return nil, err
+	}
+	if decoded.size != nil {
+		return nil, nfs4.ErrInval
+	}
+	if file, isReplayed := c.takeReplayedResult(); isReplayed {
+		c.setCurrentFile(file)
+		return &nfs4.CreateResult{ChangeInfo: c.getReplayedChangeInfo(directory), AttributesSet: args.Attributes.Mask}, nil
+	}
+	inode, change, err := c.namespace.Create(c.credentials, directory, args.Name, namespace.CreateRequest{
+		Type:          namespace.FileType(args.Type),
+		Attributes:    decoded.changes,
+		Device:        namespace.Device(args.Device),
+		SymlinkTarget: args.LinkTarget,
+	}, c.addReplayRecord)
+	if err != nil {
+		return nil, toDirectoryError(err)
+	}
+	c.setCurrentFile(inode.ID)
+	return &nfs4.CreateResult{ChangeInfo: toChangeInfo(change), AttributesSet: args.Attributes.Mask}, nil
+}
+
+// createRegularFile creates an empty file for OPEN, or returns EEXIST. attributesSet includes a
+// requested size, which the caller must apply if it is not zero.
+func (c *compound) createRegularFile(
+	directory object.FileID, name string, attributes *nfs4.Attributes, verifier *[8]byte,
+) (inode namespace.Inode, change nfs4.ChangeInfo, attributesSet nfs4.Bitmap, err error) {
+	decoded, err := decodeSettableAttributes(attributes)
+	if err != nil {
+		return inode, change, attributesSet, err
+	}
+	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Verifier: verifier}
+	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, nil)
+	if err != nil {
+		return inode, change, attributesSet, err
+	}
+	return inode, toChangeInfo(directoryChange), attributes.Mask, nil
+}
+
+func (c *compound) executeReadLink() (*nfs4.ReadLinkResult, error) {
+	file, err := c.getCurrentFile()
+	if err != nil {
+		return nil, err
+	}
+	target, err := c.namespace.ReadSymlink(file)
+	if err != nil {
+		return nil, replaceError(err, syscall.EINVAL, nfs4.ErrWrongType)
+	}
+	return &nfs4.ReadLinkResult{Target: target}, nil
+}
+
+func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
+	file, err := c.getSavedFile()
+	if err != nil {
+		return nil, err
+	}
+	directory, err := c.getCurrentDirectory(args.Name)
+	if err != nil {
+		return nil, err
+	}
+	if _, isReplayed := c.takeReplayedResult(); isReplayed {
+		return &nfs4.LinkResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
+	}
+	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.addReplayRecord)
+	if err != nil {
+		return nil, err
+	}
+	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
+}
+
+func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, error) {
+	directory, err := c.getCurrentDirectory(args.Name)
+	if err != nil {
+		return nil, err
+	}
+	if _, isReplayed := c.takeReplayedResult(); isReplayed {
+		return &nfs4.RemoveResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
+	}
+	result, err := c.namespace.Remove(c.credentials, directory, args.Name, c.addReplayRecord)
+	if err != nil {
+		return nil, toUnlinkError(err)
+	}
+	if result.Orphan != 0 {
+		c.releaseUnlinkedFile(result.Orphan)
+	}
+	return &nfs4.RemoveResult{ChangeInfo: toChangeInfo(result.Change)}, nil
+}
+
+func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, error) {
+	source, target := namespace.Location{Name: args.OldName}, namespace.Location{Name: args.NewName}
+	var err error
+	if source.Directory, err = c.getSavedFile(); err != nil {
+		return nil, err
+	}
+	if target.Directory, err = c.getCurrentDirectory(target.Name); err != nil {
+		return nil, err
+	}
+	if err := checkName(source.Name); err != nil {
+		return nil, err
+	}
+	if _, isReplayed := c.takeReplayedResult(); isReplayed {
+		return &nfs4.RenameResult{
+			Source: c.getReplayedChangeInfo(source.Directory),
+			Target: c.getReplayedChangeInfo(target.Directory),
+		}, nil
+	}
+	result, err := c.namespace.Rename(c.credentials, source, target, c.addReplayRecord)
+	if errors.Is(err, namespace.ErrTypeMismatch) {
+		return nil, nfs4.ErrExist // RFC 8881 section 18.26.3
+	} else if err != nil {
+		return nil, toUnlinkError(err)
+	}
+	if result.Orphan != 0 {
+		c.releaseUnlinkedFile(result.Orphan)
+	}
+	return &nfs4.RenameResult{Source: toChangeInfo(result.Source), Target: toChangeInfo(result.Target)}, nil
+}

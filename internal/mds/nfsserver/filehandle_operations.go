@@ -1,0 +1,132 @@
+package nfsserver
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+func decodeFileHandle(handle nfs4.FileHandle) (object.FileID, error) {
+	file, isValid := namespace.DecodeHandle(handle)
+	if !isValid {
+		return 0, nfs4.ErrBadHandle
+	}
+	return file, nil
+}
+
+// checkName is namespace.CheckName with the statuses of RFC 8881 section 15.1.7. A name need not be
+// UTF-8.
+func checkName(name string) error {
+	switch err := namespace.CheckName(name); {
+	case !errors.Is(err, syscall.EINVAL) || name == "":
+		return err
+	case strings.Trim(name, ".") == "":
+		return nfs4.ErrBadName
+	default:
+		return nfs4.ErrBadChar
+	}
+}
+
+// replaceError returns replacement if err is original, and err otherwise.
+func replaceError(err error, original syscall.Errno, replacement nfs4.Status) error {
+	if errors.Is(err, original) {
+		return replacement
+	}
+	return err
+}
+
+// toDirectoryError converts the error of an operation for which RFC 8881 section 15.2 does not
+// permit NFS4ERR_SYMLINK.
+func toDirectoryError(err error) error { return replaceError(err, syscall.ELOOP, nfs4.ErrNotDir) }
+
+// getCurrentDirectory returns the current file after it checks name, which is to be used in it.
+func (c *compound) getCurrentDirectory(name string) (object.FileID, error) {
+	directory, err := c.getCurrentFile()
+	if err != nil {
+		return 0, err
+	}
+	return directory, checkName(name)
+}
+
+func (c *compound) getCurrentInode() (namespace.Inode, error) {
+	file, err := c.getCurrentFile()
+	if err != nil {
+		return namespace.Inode{}, err
+	}
+	return c.namespace.GetInode(file)
+}
+
+func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
+	file, err := decodeFileHandle(args.FileHandle)
+	if err != nil {
+		return err
+	}
+	if _, err := c.namespace.GetInode(file); err != nil {
+		return err
+	}
+	c.setCurrentFile(file)
+	return nil
+}
+
+func (c *compound) executeGetFH() (*nfs4.GetFHResult, error) {
+	file, err := c.getCurrentFile()
+	if err != nil {
+		return nil, err
+	}
+	return &nfs4.GetFHResult{FileHandle: namespace.EncodeHandle(file)}, nil
+}
+
+func (c *compound) executeLookup(name string) error {
+	directory, err := c.getCurrentDirectory(name)
+	if err != nil {
+		return err
+	}
+	inode, err := c.namespace.Lookup(c.credentials, directory, name)
+	if err != nil {
+		return err
+	}
+	c.setCurrentFile(inode.ID)
+	return nil
+}
+
+func (c *compound) executeLookupParent() error {
+	directory, err := c.getCurrentFile()
+	if err != nil {
+		return err
+	}
+	if directory == namespace.RootID {
+		return nfs4.ErrNoEnt
+	}
+	parent, err := c.namespace.LookupParent(c.credentials, directory)
+	if err != nil {
+		return err
+	}
+	c.setCurrentFile(parent)
+	return nil
+}
+
+func (c *compound) executeSecInfo(args *nfs4.SecInfoArgs) (*nfs4.SecInfoResult, error) {
+	return c.finishSecInfo(c.executeLookup(args.Name))
+}
+
+func (c *compound) executeSecInfoNoName(args *nfs4.SecInfoNoNameArgs) (*nfs4.SecInfoResult, error) {
+	if args.Parent {
+		return c.finishSecInfo(c.executeLookupParent())
+	}
+	_, err := c.getCurrentFile()
+	return c.finishSecInfo(err)
+}
+
+// finishSecInfo consumes the current filehandle (RFC 8881 section 2.6.3.1.1.8).
+func (c *compound) finishSecInfo(lookupError error) (*nfs4.SecInfoResult, error) {
+	if lookupError != nil {
+		return nil, toDirectoryError(lookupError)
+	}
+	c.clearCurrentFile()
+	return &nfs4.SecInfoResult{Flavors: []rpc.AuthFlavor{rpc.AuthSys}}, nil
+}

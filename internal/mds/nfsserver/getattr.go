@@ -1,0 +1,151 @@
+package nfsserver
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// fileCapacity is the total number of files that statfs reports. The namespace has no fixed limit.
+const fileCapacity uint64 = 1 << 40
+
+var (
+	version42Attributes = nfs4.NewBitmap(nfs4.AttrChangeAttributeType, nfs4.AttrXattrSupport)
+	version41Attributes = nfs4.KnownAttributes.Subtract(version42Attributes)
+	// contentAttributes tell a client that a file has new data.
+	contentAttributes   = nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize)
+	spaceAttributes     = nfs4.NewBitmap(nfs4.AttrSpaceAvailable, nfs4.AttrSpaceFree, nfs4.AttrSpaceTotal)
+	fileCountAttributes = nfs4.NewBitmap(nfs4.AttrFilesAvailable, nfs4.AttrFilesFree)
+
+	// constantAttributes holds the attributes that are the same for every file at all times.
+	constantAttributes = nfs4.Attributes{
+		LinkSupport:              true,
+		SymlinkSupport:           true,
+		FSID:                     nfs4.FSID{Major: 1},
+		UniqueHandles:            true,
+		CanSetTime:               true,
+		CasePreserving:           true,
+		ChownRestricted:          true,
+		FilesTotal:               fileCapacity,
+		Homogeneous:              true,
+		MaxFileSize:              object.MaxLength,
+		MaxLink:                  namespace.MaxLinkCount,
+		MaxName:                  namespace.MaxNameLength,
+		MaxRead:                  maxIOSize,
+		MaxWrite:                 maxIOSize,
+		NoTruncate:               true,
+		TimeDelta:                nfs4.Time{Nanoseconds: 1},
+		FSLayoutTypes:            []nfs4.LayoutType{nfs4.LayoutTypeFlexFiles},
+		LayoutBlockSize:          maxIOSize,
+		SupportedExclusiveCreate: writableAttributes,
+		ChangeAttributeType:      nfs4.ChangeTypeMonotonic,
+		XattrSupport:             true,
+	}
+)
+
+func (c *compound) getSupportedAttributes() nfs4.Bitmap {
+	if c.minorVersion < 2 {
+		return version41Attributes
+	}
+	return nfs4.KnownAttributes
+}
+
+// initializeAttributes sets the mask of attributes to the supported part of requested, and fills in
+// the attributes of the file system.
+func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested nfs4.Bitmap) error {
+	if !requested.Intersect(nfs4.WriteOnlyAttributes).IsEmpty() {
+		return nfs4.ErrInval
+	}
+	*attributes = constantAttributes
+	attributes.SupportedAttributes = c.getSupportedAttributes()
+	attributes.Mask = requested.Intersect(attributes.SupportedAttributes)
+	if requested.Has(nfs4.AttrLeaseTime) {
+		// Rounding down makes clients renew early, never late.
+		attributes.LeaseTime = uint32(max(c.sessions.GetLeasePeriod()/time.Second, 1))
+	}
+	if !requested.Intersect(spaceAttributes).IsEmpty() {
+		attributes.SpaceTotal, attributes.SpaceFree = c.layouts.GetSpace()
+		attributes.SpaceAvailable = attributes.SpaceFree
+	}
+	if !requested.Intersect(fileCountAttributes).IsEmpty() {
+		attributes.FilesFree = fileCapacity - c.namespace.GetFileCount()
+		attributes.FilesAvailable = attributes.FilesFree
+	}
+	return nil
+}
+
+// checkContentAccess returns NFS4ERR_DELAY while the client must not learn the size or change
+// attribute of inode. The caller must read inode first: a layout turns stale before newer data is
+// committed, so only a later check covers the values that were read.
+func (c *compound) checkContentAccess(inode *namespace.Inode) error {
+	if inode.Type != namespace.TypeRegular {
+		return nil
+	}
+	return c.layouts.CheckAttributeAccess(c.client, inode.ID)
+}
+
+// fillFileAttributes completes attributes, from initializeAttributes, with those of inode.
+func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namespace.Inode) error {
+	if !attributes.Mask.Intersect(contentAttributes).IsEmpty() {
+		if err := c.checkContentAccess(inode); err != nil {
+			return err
+		}
+	}
+	attributes.Type = nfs4.FileType(inode.Type)
+	attributes.Change, attributes.Size = inode.Change, inode.Size
+	attributes.FileID, attributes.MountedOnFileID = uint64(inode.ID), uint64(inode.ID)
+	attributes.Mode, attributes.LinkCount = inode.Mode, inode.LinkCount
+	attributes.RawDevice = nfs4.DeviceNumber(inode.Device)
+	// Holes count as used, because only the data servers know them.
+	attributes.SpaceUsed = (inode.Size + object.BlockSize - 1) / object.BlockSize * object.BlockSize
+	attributes.TimeAccess = nfs4.NewTime(inode.AccessTime)
+	attributes.TimeMetadata = nfs4.NewTime(inode.ChangeTime)
+	attributes.TimeModify = nfs4.NewTime(inode.ModifyTime)
+	if attributes.Mask.Has(nfs4.AttrFileHandle) {
+		attributes.FileHandle = namespace.EncodeHandle(inode.ID)
+	}
+	if attributes.Mask.Has(nfs4.AttrOwner) {
+		attributes.Owner = strconv.FormatUint(uint64(inode.UID), 10)
+	}
+	if attributes.Mask.Has(nfs4.AttrOwnerGroup) {
+		attributes.OwnerGroup = strconv.FormatUint(uint64(inode.GID), 10)
+	}
+	return nil
+}
+
+func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
+	inode, err := c.getCurrentInode()
+	if err != nil {
+		return nil, err
+	}
+	result := new(nfs4.GetAttrResult)
+	if err := c.initializeAttributes(&result.Attributes, args.Mask); err != nil {
+		return nil, err
+	}
+	if err := c.fillFileAttributes(&result.Attributes, &inode); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// compareAttributes implements VERIFY and NVERIFY, which differ only in the two results.
+func (c *compound) compareAttributes(expected *nfs4.Attributes, resultIfEqual, resultIfDifferent error) error {
+	actual, err := c.executeGetAttr(&nfs4.GetAttrArgs{Mask: expected.Mask})
+	switch {
+	case err != nil:
+		return err
+	case expected.Mask.Has(nfs4.AttrReadDirError):
+		return nfs4.ErrInval
+	case actual.Attributes.Mask != expected.Mask:
+		return nfs4.ErrAttrNotSupp
+	case bytes.Equal(xdr.Marshal(expected), xdr.Marshal(&actual.Attributes)):
+		return resultIfEqual
+	default:
+		return resultIfDifferent
+	}
+}

@@ -1,0 +1,81 @@
+package nfsserver
+
+import (
+	"math"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// checkDataPermission accepts execute permission for reading, because a client
+// has to read a program to run it (RFC 8881 section 6.2.1.3.1).
+func (c *compound) checkDataPermission(inode *namespace.Inode, access openstate.Share) error {
+	if access&openstate.ShareWrite != 0 {
+		if err := c.credentials.CheckPermission(inode, namespace.PermissionWrite); err != nil {
+			return err
+		}
+	}
+	if access&openstate.ShareRead != 0 && c.credentials.CheckPermission(inode, namespace.PermissionRead) != nil {
+		return c.credentials.CheckPermission(inode, namespace.PermissionExecute)
+	}
+	return nil
+}
+
+// authorizeIO returns the current file if stateID permits I/O in mode access.
+func (c *compound) authorizeIO(stateID nfs4.StateID, access openstate.Share) (object.FileID, error) {
+	inode, err := c.getCurrentRegularFile()
+	if err != nil {
+		return 0, err
+	}
+	hasOpen, err := c.checkDataStateID(inode.ID, stateID, access)
+	if err == nil && !hasOpen {
+		err = c.checkDataPermission(&inode, access)
+	}
+	return inode.ID, err
+}
+
+func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
+	file, err := c.authorizeIO(args.StateID, openstate.ShareRead)
+	if err != nil {
+		return nil, err
+	}
+	if args.Offset >= object.MaxLength {
+		return &nfs4.ReadResult{EOF: true}, nil
+	}
+	data, eof, err := c.layouts.Read(c.ctx, c.client, file, args.Offset, min(args.Count, maxIOSize))
+	return &nfs4.ReadResult{EOF: eof, Data: data}, err
+}
+
+// writeData is always FILE_SYNC. No restart loses data, so the write verifier
+// is constant.
+func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
+	file, err := c.authorizeIO(args.StateID, openstate.ShareWrite)
+	if err != nil {
+		return nil, err
+	}
+	data := args.Data[:min(len(args.Data), maxIOSize)]
+	result := &nfs4.WriteResult{Count: uint32(len(data)), Stability: nfs4.FileSync}
+	if len(data) == 0 {
+		return result, nil
+	}
+	if args.Offset > object.MaxLength-uint64(len(data)) {
+		return nil, nfs4.ErrFBig
+	}
+	if err := c.namespace.ClearSetIDBits(c.credentials, file); err != nil {
+		return nil, err
+	}
+	return result, c.layouts.Write(c.ctx, c.client, file, args.Offset, data)
+}
+
+// commitData has nothing to flush, because writeData leaves nothing unstable.
+func (c *compound) commitData(args *nfs4.CommitArgs) (*nfs4.CommitResult, error) {
+	if _, err := c.getCurrentRegularFile(); err != nil {
+		return nil, err
+	}
+	if args.Offset > math.MaxUint64-uint64(args.Count) {
+		return nil, nfs4.ErrInval
+	}
+	return new(nfs4.CommitResult), nil
+}

@@ -1,0 +1,151 @@
+package nfsserver
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// getLayoutFile returns the current file of a layout operation.
+func (c *compound) getLayoutFile(layoutType nfs4.LayoutType) (namespace.Inode, error) {
+	inode, err := c.getCurrentRegularFile()
+	switch status := nfs4.ToStatus(err); {
+	case status == nfs4.ErrIsDir || status == nfs4.ErrSymlink:
+		err = nfs4.ErrWrongType
+	case status == nfs4.OK && layoutType != nfs4.LayoutTypeFlexFiles:
+		err = nfs4.ErrUnknownLayoutType
+	}
+	return inode, err
+}
+
+func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+	inode, err := c.getLayoutFile(args.LayoutType)
+	if err != nil {
+		return nil, err
+	}
+	if args.IOMode != nfs4.IOModeRead && args.IOMode != nfs4.IOModeReadWrite {
+		return nil, nfs4.ErrBadIOMode
+	}
+	if _, err := openstate.NewRange(args.Offset, args.Length); err != nil || args.MinimumLength > args.Length {
+		return nil, nfs4.ErrInval
+	}
+	args.StateID = c.resolveStateID(args.StateID)
+	if err := c.authorizeLayout(&inode, args); err != nil {
+		return nil, err
+	}
+	result, err := c.layouts.GetLayout(c.ctx, c.client, inode.ID, args)
+	if err == nil {
+		c.current.stateID = result.StateID
+	}
+	return result, err
+}
+
+// authorizeLayout requires an open for writing behind a read-write layout,
+// because only an open can reclaim its write intent (RFC 9737 section 2).
+func (c *compound) authorizeLayout(inode *namespace.Inode, args *nfs4.LayoutGetArgs) error {
+	if err := c.checkGrace(false); err != nil {
+		return err
+	}
+	if !isLayoutStateID(args.StateID) {
+		// Another OPEN by the same owner may have advanced the sequence number.
+		if err := c.opens.CheckAccess(c.client, inode.ID, nfs4.StateID{Other: args.StateID.Other}, 0); err != nil {
+			return err
+		}
+	}
+	switch access := c.opens.GetAccess(c.client, inode.ID); {
+	case args.IOMode == nfs4.IOModeReadWrite && access&openstate.ShareWrite == 0:
+		return nfs4.ErrOpenMode
+	case access == 0:
+		return c.checkDataPermission(inode, openstate.ShareRead)
+	}
+	return nil
+}
+
+func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+	inode, err := c.getLayoutFile(args.LayoutType)
+	if err != nil {
+		return nil, err
+	}
+	if args.LastWriteOffset != nil && *args.LastWriteOffset >= object.MaxLength {
+		return nil, nfs4.ErrFBig
+	}
+	args.StateID = c.resolveStateID(args.StateID)
+	result, err := c.layouts.CommitLayout(c.client, inode.ID, args)
+	if err != nil {
+		return nil, err
+	}
+	return result, c.namespace.ClearSetIDBits(c.credentials, inode.ID)
+}
+
+func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
+	var inode namespace.Inode
+	var err error
+	switch {
+	case args.LayoutType != nfs4.LayoutTypeFlexFiles:
+		err = nfs4.ErrUnknownLayoutType
+	case args.IOMode < nfs4.IOModeRead || args.IOMode > nfs4.IOModeAny:
+		err = nfs4.ErrBadIOMode
+	case args.ReturnType == nfs4.ReturnFile:
+		inode, err = c.getLayoutFile(args.LayoutType)
+	case args.ReturnType == nfs4.ReturnFSID:
+		_, err = c.getCurrentFile()
+	case args.ReturnType != nfs4.ReturnAll:
+		err = nfs4.ErrInval
+	}
+	if err != nil {
+		return nil, err
+	}
+	args.StateID = c.resolveStateID(args.StateID)
+	result, err := c.layouts.ReturnLayout(c.client, inode.ID, args)
+	if err == nil && result.StateID != nil {
+		c.current.stateID = *result.StateID
+	}
+	return result, err
+}
+
+func (c *compound) reportLayoutError(args *nfs4.LayoutErrorArgs) error {
+	inode, err := c.getLayoutFile(nfs4.LayoutTypeFlexFiles)
+	if err != nil {
+		return err
+	}
+	args.StateID = c.resolveStateID(args.StateID)
+	return c.layouts.ReportLayoutError(c.client, inode.ID, args)
+}
+
+func (c *compound) getDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error) {
+	if args.LayoutType != nfs4.LayoutTypeFlexFiles {
+		return nil, nfs4.ErrUnknownLayoutType
+	}
+	return c.layouts.GetDeviceInfo(args)
+}
+
+// recordLostReports passes on the error reports of a compound that is rejected
+// with NFS4ERR_BADSESSION. Linux discards them instead of sending them again.
+func (c *compound) recordLostReports() {
+	for _, op := range c.operations {
+		var deviceErrors []nfs4.DeviceError
+		switch args := op.args.(type) {
+		case *nfs4.PutFHArgs:
+			c.clearCurrentFile()
+			if file, isValid := namespace.DecodeHandle(args.FileHandle); isValid {
+				c.setCurrentFile(file)
+			}
+		case *nfs4.LayoutErrorArgs:
+			deviceErrors = args.Errors
+		case *nfs4.LayoutReturnArgs:
+			for _, report := range args.FlexFiles.IOErrors {
+				deviceErrors = append(deviceErrors, report.Errors...)
+			}
+		}
+		deviceErrors = slices.DeleteFunc(deviceErrors, func(e nfs4.DeviceError) bool { return e.Opcode == nfs4.OpRead })
+		if len(deviceErrors) == 0 {
+			continue
+		}
+		if inode, err := c.getCurrentRegularFile(); err == nil {
+			c.layouts.RecordLostReports(inode.ID, deviceErrors)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package nfsserver
+
+import (
+	"context"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// layoutStateIDKind is the first byte of the opaque field of a layout stateid.
+const layoutStateIDKind = 'L'
+
+// Layouts manages the layouts and the data of regular files.
+//
+// Before a call the Server has checked the file type, the layout type and the
+// open mode or permission, and has replaced the current-stateid placeholder.
+// Afterwards it waits for durability. Errors are nfs4.Status or syscall.Errno
+// values. Byte slices in arguments are valid only during the call.
+type Layouts interface {
+	openstate.Observer
+
+	// GetLayout may block for seconds. It is not called before the client's
+	// RECLAIM_COMPLETE. A stateid that is not a layout stateid has been checked.
+	GetLayout(ctx context.Context, client recovery.ClientKey, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
+	CommitLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error)
+	// ReturnLayout applies the stateid rules of RFC 9737. file is 0 unless the
+	// return type is nfs4.ReturnFile.
+	ReturnLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error)
+	ReportLayoutError(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutErrorArgs) error
+	// RecordLostReports receives the errors, other than those of READ, from a
+	// compound that was rejected with NFS4ERR_BADSESSION.
+	RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError)
+	GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error)
+	TestStateID(client recovery.ClientKey, stateID nfs4.StateID) error
+	FreeStateID(client recovery.ClientKey, stateID nfs4.StateID) error
+
+	// ReclaimOpen reports that a CLAIM_PREVIOUS open with write access succeeded.
+	ReclaimOpen(client recovery.ClientKey, file object.FileID)
+	// CompleteReclaim reports a RECLAIM_COMPLETE, after the client has left grace.
+	CompleteReclaim(client recovery.ClientKey)
+	// ReleaseClient is the last call for a client. See session.StateKeeper.
+	ReleaseClient(client recovery.ClientKey)
+
+	// SetAttributes changes the size or sets an explicit modification time. It
+	// sets Size itself, after change has run.
+	SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (namespace.Inode, error)
+	// CheckAttributeAccess returns NFS4ERR_DELAY if client must not learn the
+	// size and change attribute yet.
+	CheckAttributeAccess(client recovery.ClientKey, file object.FileID) error
+	Read(ctx context.Context, client recovery.ClientKey, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error)
+	// Write stores data durably on all mirrors and updates the size and the
+	// modification time.
+	Write(ctx context.Context, client recovery.ClientKey, file object.FileID, offset uint64, data []byte) error
+	GetSpace() (totalBytes, freeBytes uint64)
+}

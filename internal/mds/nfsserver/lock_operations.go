@@ -1,0 +1,83 @@
+package nfsserver
+
+import (
+	"errors"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// resolveLock returns the current file and the lock that the arguments
+// describe. A blocking request is answered like any other, and the client polls.
+func (c *compound) resolveLock(lockType nfs4.LockType, offset, length uint64) (object.FileID, openstate.Lock, error) {
+	inode, err := c.getCurrentRegularFile()
+	if err != nil {
+		return 0, openstate.Lock{}, err
+	}
+	if lockType < nfs4.LockRead || lockType > nfs4.LockWriteBlocking {
+		return 0, openstate.Lock{}, nfs4.ErrInval
+	}
+	byteRange, err := openstate.NewRange(offset, length)
+	isExclusive := lockType == nfs4.LockWrite || lockType == nfs4.LockWriteBlocking
+	return inode.ID, openstate.Lock{Range: byteRange, IsExclusive: isExclusive}, err
+}
+
+// describeConflict converts an *openstate.ConflictError to NFS4ERR_DENIED and
+// its description, and passes on any other err.
+func (c *compound) describeConflict(err error) (nfs4.LockDenied, error) {
+	conflict, isConflict := errors.AsType[*openstate.ConflictError](err)
+	if !isConflict {
+		return nfs4.LockDenied{}, err
+	}
+	denied := nfs4.LockDenied{
+		Offset: conflict.Lock.First,
+		Length: conflict.Lock.GetLength(),
+		Type:   nfs4.LockRead,
+		Owner:  nfs4.StateOwner{ClientID: c.sessions.GetClientID(conflict.Client), Owner: conflict.Owner},
+	}
+	if conflict.Lock.IsExclusive {
+		denied.Type = nfs4.LockWrite
+	}
+	return denied, nfs4.ErrDenied
+}
+
+func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
+	file, lock, err := c.resolveLock(args.Type, args.Offset, args.Length)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkGrace(args.Reclaim); err != nil {
+		return nil, err
+	}
+	c.current.stateID, err = c.opens.Lock(openstate.LockRequest{
+		Client:     c.client,
+		File:       file,
+		Lock:       lock,
+		StateID:    c.resolveLatestStateID(args.StateID),
+		IsNewOwner: args.IsNewOwner,
+		Owner:      args.Owner.Owner,
+		IsReclaim:  args.Reclaim,
+	})
+	denied, err := c.describeConflict(err)
+	return &nfs4.LockResult{StateID: c.current.stateID, Denied: denied}, err
+}
+
+func (c *compound) testLock(args *nfs4.LockTestArgs) (*nfs4.LockTestResult, error) {
+	file, lock, err := c.resolveLock(args.Type, args.Offset, args.Length)
+	if err != nil {
+		return nil, err
+	}
+	denied, err := c.describeConflict(c.opens.TestLock(c.client, file, args.Owner.Owner, lock))
+	return &nfs4.LockTestResult{Denied: denied}, err
+}
+
+// unlockRange ignores the lock type (RFC 8881 section 18.12.3).
+func (c *compound) unlockRange(args *nfs4.UnlockArgs) (*nfs4.UnlockResult, error) {
+	file, lock, err := c.resolveLock(nfs4.LockRead, args.Offset, args.Length)
+	if err != nil {
+		return nil, err
+	}
+	c.current.stateID, err = c.opens.Unlock(c.client, file, c.resolveLatestStateID(args.StateID), lock.Range)
+	return &nfs4.UnlockResult{StateID: c.current.stateID}, err
+}

@@ -1,0 +1,270 @@
+package nfsserver
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// delegationPreferenceBits are the bits of a share access that ask for a
+	// delegation or for a signal that one is available.
+	delegationPreferenceBits = nfs4.ShareAccessDelegationMask | 0x30000
+	// maxOpenAttemptCount limits the attempts of an OPEN whose name keeps
+	// being removed or replaced.
+	maxOpenAttemptCount = 16
+)
+
+// errNameChanged means that a file lost its name during an OPEN.
+var errNameChanged = errors.New("name was removed during OPEN")
+
+// opening is one OPEN in progress (RFC 8881 section 18.16).
+type opening struct {
+	*compound
+	args    *nfs4.OpenArgs
+	request openstate.OpenRequest
+	result  *nfs4.OpenResult
+}
+
+func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
+	access &^= delegationPreferenceBits
+	if access == 0 || access > nfs4.ShareAccessBoth || deny > nfs4.ShareDenyBoth {
+		return 0, 0, nfs4.ErrInval
+	}
+	return openstate.Share(access), openstate.Share(deny), nil
+}
+
+func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
+	current, err := c.getCurrentFile()
+	if err != nil {
+		return nil, err
+	}
+	o := opening{compound: c, args: args, result: newOpenResult(args)}
+	o.request = openstate.OpenRequest{Client: c.client, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
+	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
+		return nil, err
+	}
+	if err := c.checkGrace(o.request.IsReclaim); err != nil {
+		return nil, err
+	}
+	switch args.Claim {
+	case nfs4.ClaimNull:
+		err = o.openByName(current)
+	case nfs4.ClaimFH, nfs4.ClaimPrevious:
+		err = o.openByHandle(current)
+	case nfs4.ClaimDelegateCurrent, nfs4.ClaimDelegateCurrentFH:
+		err = nfs4.ErrBadStateID // No delegation is ever granted.
+	default:
+		err = nfs4.ErrNotSupp
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.setCurrentFile(o.request.File)
+	c.current.stateID = o.result.StateID
+	return o.result, nil
+}
+
+// newOpenResult returns a result that declines any delegation. It promises to
+// preserve unlinked files, so that Linux does not rename them to .nfsXXXX.
+func newOpenResult(args *nfs4.OpenArgs) *nfs4.OpenResult {
+	result := &nfs4.OpenResult{
+		Flags:          nfs4.OpenResultPOSIXLocks | nfs4.OpenResultPreserveUnlinked,
+		DelegationType: nfs4.DelegationNoneExtended,
+	}
+	switch args.ShareAccess & nfs4.ShareAccessDelegationMask {
+	case 0:
+		result.DelegationType = nfs4.DelegationNone
+	case nfs4.ShareAccessNoDelegation:
+		result.NoDelegationReason = nfs4.NoDelegationNotRequested
+	case nfs4.ShareAccessCancelDelegation:
+		result.NoDelegationReason = nfs4.NoDelegationCancelled
+	default:
+		result.NoDelegationReason = nfs4.NoDelegationUnsupportedType
+	}
+	return result
+}
+
+// openByHandle checks no permission for a reclaim: the mode may have changed
+// since the file was opened, and that does not affect an open file.
+func (o *opening) openByHandle(file object.FileID) error {
+	if o.args.Create {
+		return nfs4.ErrInval
+	}
+	inode, err := o.namespace.GetInode(file)
+	if err != nil {
+		return err
+	}
+	if !o.request.IsReclaim {
+		err = o.checkOpenable(&inode)
+	} else {
+		err = checkRegularFile(&inode)
+	}
+	if err == nil {
+		err = o.registerOpen(file, nil)
+	}
+	if err == nil && o.request.IsReclaim && o.request.Access&openstate.ShareWrite != 0 {
+		o.layouts.ReclaimOpen(o.client, file)
+	}
+	return err
+}
+
+func (o *opening) openByName(directory object.FileID) error {
+	if err := checkName(o.args.Name); err != nil {
+		return err
+	}
+	attempt := o.openExisting
+	if o.args.Create {
+		attempt = o.createOrOpen
+	}
+	for range maxOpenAttemptCount {
+		if err := attempt(directory); !errors.Is(err, errNameChanged) {
+			return err
+		}
+	}
+	return nfs4.ErrDelay
+}
+
+func (o *opening) openExisting(directory object.FileID) error {
+	inode, err := o.lookUpFile(directory)
+	if err != nil {
+		return err
+	}
+	if err := o.checkOpenable(&inode); err != nil {
+		return err
+	}
+	return o.registerNamedOpen(inode.ID, nil)
+}
+
+func (o *opening) createOrOpen(directory object.FileID) error {
+	var verifier *[8]byte
+	if o.args.CreateMode == nfs4.CreateExclusive || o.args.CreateMode == nfs4.CreateExclusive41 {
+		verifier = (*[8]byte)(&o.args.Verifier)
+	}
+	var size *uint64
+	if o.args.Attributes.Mask.Has(nfs4.AttrSize) {
+		size = &o.args.Attributes.Size
+	}
+	inode, change, attributesSet, err := o.createRegularFile(directory, o.args.Name, &o.args.Attributes, verifier)
+	if err == nil {
+		o.result.ChangeInfo, o.result.AttributesSet = change, attributesSet
+		return o.registerCreator(&inode, size)
+	}
+	if !errors.Is(err, syscall.EEXIST) || o.args.CreateMode == nfs4.CreateGuarded {
+		return err
+	}
+
+	switch inode, err = o.lookUpFile(directory); {
+	case errors.Is(err, syscall.ENOENT):
+		return errNameChanged
+	case err != nil:
+		return err
+	case verifier == nil:
+	case inode.HasVerifier && inode.Verifier == *verifier:
+		// This is a retry of the exclusive creation, possibly after a restart.
+		o.result.AttributesSet = o.args.Attributes.Mask
+		return o.registerCreator(&inode, size)
+	default:
+		return nfs4.ErrExist
+	}
+
+	// An unchecked creation of an existing file applies only a size of 0.
+	if err := o.checkOpenable(&inode); err != nil {
+		return err
+	}
+	if size == nil || *size != 0 {
+		return o.registerNamedOpen(inode.ID, nil)
+	}
+	if err := o.checkDataPermission(&inode, openstate.ShareWrite); err != nil {
+		return err
+	}
+	o.result.AttributesSet = nfs4.NewBitmap(nfs4.AttrSize)
+	return o.registerNamedOpen(inode.ID, size)
+}
+
+// lookUpFile also reports the directory as unchanged.
+func (o *opening) lookUpFile(directory object.FileID) (namespace.Inode, error) {
+	parent, err := o.namespace.GetInode(directory)
+	if err != nil {
+		return namespace.Inode{}, err
+	}
+	o.result.ChangeInfo = nfs4.ChangeInfo{Atomic: true, Before: parent.Change, After: parent.Change}
+	return o.namespace.Lookup(o.credentials, directory, o.args.Name)
+}
+
+// checkOpenable answers NFS4ERR_SYMLINK for special files too. That is the
+// status after which Linux looks the name up, and opens a FIFO by itself.
+func (o *opening) checkOpenable(inode *namespace.Inode) error {
+	switch err := checkRegularFile(inode); {
+	case errors.Is(err, nfs4.ErrWrongType):
+		return nfs4.ErrSymlink
+	case err != nil:
+		return err
+	}
+	return o.checkDataPermission(inode, o.request.Access)
+}
+
+// registerCreator opens a file for its creator, whatever its mode.
+func (o *opening) registerCreator(inode *namespace.Inode, size *uint64) error {
+	if size != nil && *size <= inode.Size {
+		size = nil
+	}
+	return o.registerNamedOpen(inode.ID, size)
+}
+
+func (o *opening) registerNamedOpen(file object.FileID, size *uint64) error {
+	err := o.registerOpen(file, size)
+	if nfs4.ToStatus(err) == nfs4.ErrStale {
+		return errNameChanged
+	}
+	return err
+}
+
+// registerOpen sets the size, if there is one, and then records the open.
+func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
+	o.request.File = file
+	if size != nil {
+		writeRequest := o.request
+		writeRequest.Access |= openstate.ShareWrite
+		if err := o.opens.CheckOpen(writeRequest); err != nil {
+			return err
+		}
+		if err := o.setAttributes(file, size, namespace.Attributes{HasWriteOpen: true}); err != nil {
+			return err
+		}
+	}
+	o.result.StateID, err = o.opens.Open(o.request)
+	return err
+}
+
+func (c *compound) downgradeOpen(args *nfs4.OpenDowngradeArgs) (*nfs4.OpenDowngradeResult, error) {
+	file, err := c.getCurrentFile()
+	if err != nil {
+		return nil, err
+	}
+	access, deny, err := decodeShares(args.ShareAccess, args.ShareDeny)
+	if err != nil {
+		return nil, err
+	}
+	c.current.stateID, err = c.opens.Downgrade(c.client, file, c.resolveStateID(args.StateID), access, deny)
+	return &nfs4.OpenDowngradeResult{StateID: c.current.stateID}, err
+}
+
+func (c *compound) closeFile(args *nfs4.CloseArgs) (*nfs4.CloseResult, error) {
+	file, err := c.getCurrentFile()
+	if err != nil {
+		return nil, err
+	}
+	err = c.opens.Close(c.client, file, c.resolveStateID(args.StateID))
+	c.current.stateID = nfs4.InvalidStateID
+	return &nfs4.CloseResult{StateID: nfs4.InvalidStateID}, err
+}
+
+// releaseUnlinkedFile deletes a file that has lost its last link, unless it is open.
+func (c *compound) releaseUnlinkedFile(file object.FileID) {
+	c.logFailure("release unlinked file", c.opens.ReleaseUnlinkedFile(file))
+}

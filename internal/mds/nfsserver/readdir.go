@@ -1,0 +1,92 @@
+package nfsserver
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// typicalNameBytes is the space per entry, beyond an entry with an empty name and no owner, that
+// READDIR assumes when it chooses how many entries to read. Any value gives a correct page.
+const typicalNameBytes = 28
+
+// entryAttributes are stored in the directory entry, so listing them reads no inode.
+var entryAttributes = nfs4.NewBitmap(nfs4.AttrType, nfs4.AttrFileID, nfs4.AttrMountedOnFileID, nfs4.AttrReadDirError)
+
+// executeReadDir always returns the zero cookie verifier, because a cookie never turns invalid. It
+// ignores the hint args.DirectoryCount.
+func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, error) {
+	directory, err := c.getCurrentFile()
+	if err != nil {
+		return nil, err
+	}
+	var encoded nfs4.DirectoryEntry
+	if err := c.initializeAttributes(&encoded.Attributes, args.Mask); err != nil {
+		return nil, err
+	}
+	if !namespace.IsValidCookie(args.Cookie) {
+		return nil, nfs4.ErrBadCookie
+	}
+	if args.Cookie != 0 && args.CookieVerifier != (nfs4.Verifier{}) {
+		return nil, nfs4.ErrNotSame
+	}
+	maxCount, overflowStatus := c.limitResultSize(args.MaxCount)
+	limit := maxCount/(len(xdr.Marshal(&encoded))+typicalNameBytes) + 1
+	entries, isEnd, err := c.readEntries(directory, args.Cookie, limit, &encoded.Attributes)
+	if err != nil {
+		return nil, toDirectoryError(err)
+	}
+	if maxCount < nfs4.EmptyDirectoryPageSize {
+		return nil, overflowStatus
+	}
+
+	page := &nfs4.DirectoryPage{MaxCount: uint32(maxCount)}
+	for i := range entries {
+		encoded.Cookie, encoded.Name = entries[i].Cookie, entries[i].Name
+		err := c.fillFileAttributes(&encoded.Attributes, &entries[i].Inode)
+		if err == nil && !page.AddEntry(&encoded) {
+			err = overflowStatus
+		}
+		if err != nil && i == 0 {
+			return nil, err
+		} else if err != nil {
+			// The client's next READDIR starts at this entry.
+			return page, nil
+		}
+	}
+	page.EOF = isEnd
+	return page, nil
+}
+
+// limitResultSize returns the number of bytes that a result may have, and the status for a result
+// that does not fit.
+func (c *compound) limitResultSize(maxCount uint32) (int, nfs4.Status) {
+	if space := max(c.getReplySpace(), 0); space < int(maxCount) {
+		return space, nfs4.ErrRepTooBig
+	}
+	return int(maxCount), nfs4.ErrTooSmall
+}
+
+// readEntries returns entries whose inodes hold the attributes in attributes.Mask. For a caller that
+// may read but not search the directory, it replaces attributes with an rdattr_error, if requested.
+func (c *compound) readEntries(
+	directory object.FileID, cookie uint64, limit int, attributes *nfs4.Attributes,
+) (entries []namespace.EntryWithInode, isEnd bool, err error) {
+	if !attributes.Mask.Subtract(entryAttributes).IsEmpty() {
+		entries, isEnd, err = c.namespace.ReadDirectoryInodes(c.credentials, directory, cookie, limit)
+		if !errors.Is(err, syscall.EACCES) || !attributes.Mask.Has(nfs4.AttrReadDirError) {
+			return entries, isEnd, err
+		}
+		attributes.Mask, attributes.ReadDirError = nfs4.NewBitmap(nfs4.AttrReadDirError), nfs4.ErrAccess
+	}
+	names, isEnd, err := c.namespace.ReadDirectory(c.credentials, directory, cookie, limit)
+	entries = make([]namespace.EntryWithInode, len(names))
+	for i, name := range names {
+		entries[i] = namespace.EntryWithInode{Entry: name, Inode: namespace.Inode{ID: name.ID, Type: name.Type}}
+	}
+	return entries, isEnd, err
+}

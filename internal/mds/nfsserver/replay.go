@@ -1,0 +1,141 @@
+package nfsserver
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// A replay record's key is replayPrefix, the session ID and the slot ID.
+const (
+	replayPrefix    = 's'
+	replayKeyLength = 1 + len(nfs4.SessionID{}) + 4
+	replayVersion   = 1
+	// replayRetention is the least time for which a record outlives its session.
+	replayRetention = time.Hour
+)
+
+// replayRecord proves that a slot's last namespace change succeeded. It is in
+// the batch of that change, so after a restart it exists exactly if the change
+// does. See journal/exactly-once-across-restart.md.
+type replayRecord struct {
+	sequenceID  uint32
+	fingerprint uint64
+	client      recovery.ClientKey
+	file        object.FileID
+}
+
+func (r *replayRecord) CodeXDR(c *xdr.Codec) {
+	records.CodeVersion(c, replayVersion)
+	xdr.Uint32(c, &r.sequenceID)
+	xdr.Uint64(c, &r.fingerprint)
+	xdr.Uint64(c, &r.client)
+	xdr.Uint64(c, &r.file)
+}
+
+func makeReplayKey(sequence *nfs4.SequenceArgs) []byte {
+	key := append(make([]byte, 0, replayKeyLength), replayPrefix)
+	return binary.BigEndian.AppendUint32(append(key, sequence.SessionID[:]...), sequence.SlotID)
+}
+
+// isReplayable reports whether the compound has one namespace change, and
+// otherwise only operations that need no session and change nothing.
+func (c *compound) isReplayable() bool {
+	changeCount := 0
+	for _, op := range c.operations[1:] {
+		switch op.opcode {
+		case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
+			changeCount++
+		case nfs4.OpPutFH, nfs4.OpPutRootFH, nfs4.OpPutPubFH, nfs4.OpSaveFH, nfs4.OpRestoreFH, nfs4.OpGetFH,
+			nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr:
+		default:
+			return false
+		}
+	}
+	return changeCount == 1
+}
+
+// addReplayRecord adds the record of this compound to the batch of its change.
+func (c *compound) addReplayRecord(batch *metastore.Batch, file object.FileID) {
+	if c.isReplayable() {
+		record := replayRecord{sequenceID: c.sequence.SequenceID, fingerprint: c.computeFingerprint(), client: c.client, file: file}
+		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(&record))
+	}
+}
+
+// takeReplayedResult reports whether the change of this compound has already
+// been made, and returns the file that was recorded with it.
+func (c *compound) takeReplayedResult() (object.FileID, bool) {
+	if c.replayed == nil {
+		return 0, false
+	}
+	return c.replayed.file, true
+}
+
+// findReplayRecord returns the record of this very request, or nil.
+func (c *compound) findReplayRecord() (*replayRecord, error) {
+	if !c.isReplayable() {
+		return nil, nil
+	}
+	value, found, err := c.leader.Get(makeReplayKey(c.sequence))
+	if !found {
+		return nil, err
+	}
+	record := new(replayRecord)
+	if err := xdr.Unmarshal(value, record); err != nil {
+		return nil, err
+	}
+	if record.sequenceID != c.sequence.SequenceID || record.fingerprint != c.computeFingerprint() {
+		return nil, nil
+	}
+	return record, nil
+}
+
+// handleLostSession answers a compound whose session does not exist. For a
+// replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
+func (c *compound) handleLostSession() {
+	record, err := c.findReplayRecord()
+	if record == nil {
+		if err == nil {
+			err = nfs4.ErrBadSession
+		}
+		c.recordLostReports()
+		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)
+		return
+	}
+	c.replayed, c.client = record, record.client
+	highestSlotID := max(c.sequence.SlotID, c.sequence.HighestSlotID)
+	c.reply.AppendResult(nfs4.OpSequence, nfs4.OK, &nfs4.SequenceResult{
+		SessionID:           c.sequence.SessionID,
+		SequenceID:          c.sequence.SequenceID,
+		SlotID:              c.sequence.SlotID,
+		HighestSlotID:       highestSlotID,
+		TargetHighestSlotID: highestSlotID,
+	})
+	c.executeFrom(1)
+}
+
+// replaySweeper deletes the records of a session in the second sweep that
+// finds the session gone, so they outlive it by at least the sweep interval.
+type replaySweeper struct {
+	goneSessions map[nfs4.SessionID]bool
+}
+
+func (r *replaySweeper) sweepRecords(s *Server) error {
+	previouslyGone := r.goneSessions
+	r.goneSessions = make(map[nfs4.SessionID]bool)
+	return records.Scan(s.leader, replayPrefix, replayKeyLength, func(key, _ []byte) error {
+		if id := nfs4.SessionID(key[1:]); previouslyGone[id] {
+			records.Delete(s.leader, key)
+		} else if !s.sessions.HasSession(id) {
+			r.goneSessions[id] = true
+		}
+		return nil
+	})
+}

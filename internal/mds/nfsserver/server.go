@@ -1,0 +1,120 @@
+// Package nfsserver serves NFSv4.1 and NFSv4.2 compounds for the metadata
+// server. It translates between the protocol and the packages that hold the
+// state: session, openstate, namespace and the Layouts implementation.
+//
+// Operations submit their changes without waiting for the disk. Each compound
+// then waits once, before its reply, until all that it wrote or read is durable.
+package nfsserver
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+)
+
+// maxIOSize limits one READ or WRITE through the metadata server, in bytes.
+const maxIOSize = 1 << 20
+
+// Config holds the parts of a Server. Only Logger is optional.
+type Config struct {
+	Leader    *metastore.Leader
+	Sessions  *session.Manager
+	Namespace *namespace.Namespace
+	Layouts   Layouts
+	// ServerScope identifies the cluster. It must be the same on all members
+	// and across restarts, because clients reclaim only within one scope.
+	ServerScope string
+	Logger      *slog.Logger
+}
+
+// Server serves NFS for one leadership term. It is safe for concurrent use.
+type Server struct {
+	leader    *metastore.Leader
+	sessions  *session.Manager
+	namespace *namespace.Namespace
+	layouts   Layouts
+	opens     *openstate.Table
+	scope     string
+	logger    *slog.Logger
+}
+
+// New loads the durable open state and becomes the StateKeeper of config.Sessions.
+func New(config Config) (*Server, error) {
+	opens, err := openstate.New(config.Leader, config.Sessions, config.Namespace, config.Layouts)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		leader:    config.Leader,
+		sessions:  config.Sessions,
+		namespace: config.Namespace,
+		layouts:   config.Layouts,
+		opens:     opens,
+		scope:     config.ServerScope,
+		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+	}
+	config.Sessions.SetStateKeeper(stateKeeper{s})
+	return s, nil
+}
+
+// Run expires leases and grace, deletes the orphans that remain after grace,
+// and deletes old replay records. It returns when ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		select {
+		case <-s.sessions.GraceEnded():
+			s.logFailure("sweep orphans", s.opens.SweepOrphans())
+		case <-ctx.Done():
+		}
+	})
+	tasks.Go(func() {
+		var sweeper replaySweeper
+		runPeriodically(ctx, replayRetention, func() { s.logFailure("sweep replay records", sweeper.sweepRecords(s)) })
+	})
+	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
+}
+
+// runPeriodically calls task until ctx ends, with at least interval between calls.
+func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
+	for {
+		select {
+		case <-time.After(interval):
+			task()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// logFailure logs a non-nil err, unless the end of the term explains it.
+func (s *Server) logFailure(action string, err error) {
+	if err == nil {
+		return
+	}
+	select {
+	case <-s.leader.Done():
+	default:
+		s.logger.Error("NFS server action failed", "action", action, "error", err)
+	}
+}
+
+type stateKeeper struct{ server *Server }
+
+func (k stateKeeper) HasState(client recovery.ClientKey) bool { return k.server.opens.HasState(client) }
+
+// ReleaseClient revokes the layouts first, so that the next holder of a lock
+// finds the previous holder's writes being fenced.
+func (k stateKeeper) ReleaseClient(client recovery.ClientKey) {
+	k.server.layouts.ReleaseClient(client)
+	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))
+}

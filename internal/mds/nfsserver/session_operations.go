@@ -1,0 +1,59 @@
+package nfsserver
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+)
+
+func (c *compound) describeCaller() session.Caller {
+	return session.Caller{Connection: c.connection, Principal: c.credentials.UID, MinorVersion: c.minorVersion}
+}
+
+func (c *compound) exchangeID(args *nfs4.ExchangeIDArgs) (*nfs4.ExchangeIDResult, error) {
+	result, err := c.sessions.ExchangeID(c.describeCaller(), args)
+	if err == nil {
+		result.ServerMajorID, result.ServerScope = c.scope, c.scope
+	}
+	return result, err
+}
+
+func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindConnToSessionResult, error) {
+	if c.sequence != nil {
+		return nil, nfs4.ErrNotOnlyOp
+	}
+	return c.sessions.BindConnection(c.connection, args)
+}
+
+func (c *compound) destroySession(args *nfs4.DestroySessionArgs) error {
+	isLast := c.operations[len(c.operations)-1].args == args
+	if c.sequence != nil && c.sequence.SessionID == args.SessionID && !isLast {
+		return nfs4.ErrNotOnlyOp
+	}
+	return c.sessions.DestroySession(c.connection, args.SessionID)
+}
+
+func (c *compound) completeReclaim(args *nfs4.ReclaimCompleteArgs) error {
+	if args.OneFileSystem {
+		// This form concerns only a migrated file system (RFC 8881 section 18.51.3).
+		_, err := c.getCurrentFile()
+		return err
+	}
+	if err := c.sessions.CompleteReclaim(&c.request); err != nil {
+		return err
+	}
+	c.layouts.CompleteReclaim(c.client)
+	c.opens.CompleteReclaim(c.client)
+	return nil
+}
+
+// checkGrace permits a reclaim only during the client's own grace, and other
+// uses of state only after its RECLAIM_COMPLETE.
+func (c *compound) checkGrace(isReclaim bool) error {
+	switch {
+	case isReclaim && !c.sessions.IsInGrace(c.client):
+		return nfs4.ErrNoGrace
+	case !isReclaim && !c.request.HasCompletedReclaim():
+		return nfs4.ErrGrace
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package nfsserver
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+var writableAttributes = nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMode, nfs4.AttrOwner, nfs4.AttrOwnerGroup,
+	nfs4.AttrTimeAccessSet, nfs4.AttrTimeModifySet)
+
+// settableAttributes is the validated fattr4 of SETATTR, CREATE or OPEN.
+type settableAttributes struct {
+	changes namespace.Attributes
+	size    *uint64
+}
+
+func decodeSettableAttributes(attributes *nfs4.Attributes) (settableAttributes, error) {
+	var decoded settableAttributes
+	mask := attributes.Mask
+	switch {
+	case attributes.HasUnknown():
+		return decoded, nfs4.ErrAttrNotSupp
+	case !mask.Subtract(writableAttributes).IsEmpty(), mask.Has(nfs4.AttrMode) && attributes.Mode > namespace.ModeMask:
+		return decoded, nfs4.ErrInval
+	case mask.Has(nfs4.AttrSize) && attributes.Size > object.MaxLength:
+		return decoded, nfs4.ErrFBig
+	}
+	if mask.Has(nfs4.AttrSize) {
+		decoded.size = &attributes.Size
+	}
+	changes := &decoded.changes
+	if mask.Has(nfs4.AttrMode) {
+		changes.Mode = &attributes.Mode
+	}
+	var errs [4]error
+	if mask.Has(nfs4.AttrOwner) {
+		changes.UID, errs[0] = decodeOwner(attributes.Owner)
+	}
+	if mask.Has(nfs4.AttrOwnerGroup) {
+		changes.GID, errs[1] = decodeOwner(attributes.OwnerGroup)
+	}
+	if mask.Has(nfs4.AttrTimeAccessSet) {
+		changes.AccessTime, errs[2] = decodeSetTime(attributes.TimeAccessSet)
+	}
+	if mask.Has(nfs4.AttrTimeModifySet) {
+		changes.ModifyTime, errs[3] = decodeSetTime(attributes.TimeModifySet)
+	}
+	return decoded, cmp.Or(errs[:]...)
+}
+
+// decodeOwner parses a decimal user or group ID. The largest value is chown's "no change".
+func decodeOwner(text string) (*uint32, error) {
+	if text == "" {
+		return nil, nfs4.ErrInval
+	}
+	id, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || id == math.MaxUint32 {
+		return nil, nfs4.ErrBadOwner
+	}
+	return new(uint32(id)), nil
+}
+
+func decodeSetTime(value nfs4.SetTime) (*namespace.Timestamp, error) {
+	if time.Duration(value.Time.Nanoseconds) >= time.Second {
+		return nil, nfs4.ErrInval
+	}
+	return &namespace.Timestamp{IsExplicit: value.IsClientTime, Nanoseconds: value.Time.UnixNano()}, nil
+}
+
+func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, error) {
+	inode, err := c.getCurrentInode()
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := decodeSettableAttributes(&args.Attributes)
+	if err != nil {
+		return nil, err
+	}
+	if decoded.size != nil && inode.Type == namespace.TypeRegular {
+		if decoded.changes.HasWriteOpen, err = c.checkWriteStateID(inode.ID, args.StateID); err != nil {
+			return nil, err
+		}
+	}
+	if !args.Attributes.Mask.IsEmpty() {
+		if err := c.setAttributes(inode.ID, decoded.size, decoded.changes); err != nil {
+			return nil, err
+		}
+	}
+	return &nfs4.SetAttrResult{AttributesSet: args.Attributes.Mask}, nil
+}
+
+// setAttributes applies size, unless it is nil, and changes to file: all of them or none.
+func (c *compound) setAttributes(file object.FileID, size *uint64, changes namespace.Attributes) error {
+	changes.IsTruncation = size != nil
+	inode, err := c.namespace.GetInode(file)
+	if err != nil {
+		return err
+	}
+	hasExplicitModifyTime := changes.ModifyTime != nil && changes.ModifyTime.IsExplicit
+	if inode.Type != namespace.TypeRegular || size == nil && !hasExplicitModifyTime {
+		_, err := c.namespace.SetAttributes(c.credentials, file, changes)
+		return err
+	}
+	// This check keeps a caller without permission from causing a recall. ApplyAttributes repeats it
+	// under the inode lock.
+	if err := c.credentials.CheckAttributes(&inode, changes); err != nil {
+		return err
+	}
+	_, err = c.layouts.SetAttributes(c.ctx, c.client, file, size, func(inode *namespace.Inode) error {
+		return c.namespace.ApplyAttributes(c.credentials, inode, changes)
+	})
+	return err
+}
