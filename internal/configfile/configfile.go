@@ -1,0 +1,126 @@
+// Package configfile sets command-line flags from a TOML file. A key is the
+// name of a flag. Top-level keys set global flags, and a table such as [mds]
+// sets the flags of the command with that name.
+package configfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// setting is one key of a file.
+type setting struct {
+	line int
+	// key starts with the names of its table, if it has one.
+	key []string
+	// values has one element for each element of an array.
+	values []string
+}
+
+// Apply sets the flags of command that the command line did not set. It refuses
+// an unknown key in any table, and each error names the line and the key.
+func Apply(path string, command *cobra.Command) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	settings, err := parseSettings(content)
+	if err != nil {
+		return fmt.Errorf("%s:%w", path, err)
+	}
+	for _, setting := range settings {
+		if err := setting.apply(command); err != nil {
+			return fmt.Errorf("%s:%d: key %s: %w", path, setting.line, strings.Join(setting.key, "."), err)
+		}
+	}
+	return nil
+}
+
+func (s setting) apply(command *cobra.Command) error {
+	tableNames, flagName := s.key[:len(s.key)-1], s.key[len(s.key)-1]
+	root := command.Root()
+	owner, unusedNames, err := root.Find(tableNames)
+	if err != nil || len(unusedNames) > 0 {
+		return fmt.Errorf("%s has no command %q", root.Name(), strings.Join(tableNames, " "))
+	}
+	flag := owner.LocalFlags().Lookup(flagName)
+	if flag == nil {
+		if owner != root && root.PersistentFlags().Lookup(flagName) != nil {
+			return errors.New("a global flag belongs before the first table")
+		}
+		return fmt.Errorf("%s has no flag --%s", owner.CommandPath(), flagName)
+	}
+	if _, isList := flag.Value.(pflag.SliceValue); !isList && len(s.values) != 1 {
+		return fmt.Errorf("%d values, expected 1", len(s.values))
+	}
+	if flag.Changed || owner != root && owner != command {
+		return nil
+	}
+	for _, value := range s.values {
+		if err := command.Flags().Set(flagName, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parseSettings returns errors that start with a line number, where it is known.
+func parseSettings(content []byte) ([]setting, error) {
+	// Unlike the parser below, Unmarshal also refuses duplicate keys.
+	if err := toml.Unmarshal(content, &map[string]any{}); err != nil {
+		if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := decodeError.Position()
+			return nil, fmt.Errorf("%d: %w", line, err)
+		}
+		return nil, fmt.Errorf(" %w", err)
+	}
+	var parser unstable.Parser
+	parser.Reset(content)
+	var settings []setting
+	var tableNames []string
+	for parser.NextExpression() {
+		expression := parser.Expression()
+		var names []string
+		var line int
+		for parts := expression.Key(); parts.Next(); {
+			names, line = append(names, string(parts.Node().Data)), parser.Shape(parts.Node().Raw).Start.Line
+		}
+		if expression.Kind != unstable.KeyValue {
+			tableNames = names
+			continue
+		}
+		values, err := flattenValue(expression.Value())
+		if err != nil {
+			return nil, fmt.Errorf("%d: key %s: %w", line, strings.Join(names, "."), err)
+		}
+		settings = append(settings, setting{line: line, key: slices.Concat(tableNames, names), values: values})
+	}
+	return settings, parser.Error()
+}
+
+func flattenValue(value *unstable.Node) ([]string, error) {
+	switch value.Kind {
+	case unstable.String, unstable.Integer, unstable.Float, unstable.Bool:
+		return []string{string(value.Data)}, nil
+	case unstable.Array:
+		var values []string
+		for elements := value.Children(); elements.Next(); {
+			elementValues, err := flattenValue(elements.Node())
+			if err != nil {
+				return nil, err
+			}
+			values = append(values, elementValues...)
+		}
+		return values, nil
+	default:
+		return nil, fmt.Errorf("value of type %s, expected a string, a number, a boolean or an array", value.Kind)
+	}
+}
