@@ -1,0 +1,167 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A checkpoint starts when the log tail or the changes in memory reach
+	// these sizes. At twice these sizes, changes wait for it.
+	checkpointTailBytes    = 256 << 20
+	checkpointChangedBytes = 16 << 20
+
+	maintenanceInterval = 200 * time.Millisecond
+	// idleTickThreshold intervals without a Write make the store idle.
+	idleTickThreshold       = 10
+	maxListedDamagedObjects = 64
+)
+
+// getBacklog returns the work for the next checkpoint, in multiples of its trigger.
+func (s *Store) getBacklog() int64 {
+	return max(s.tailBytes.Load()/checkpointTailBytes, s.index.changedBytes.Load()/checkpointChangedBytes)
+}
+
+// limitBacklog requests a checkpoint when one is due, and waits when it is overdue.
+func (s *Store) limitBacklog() error {
+	switch s.getBacklog() {
+	case 0:
+		return nil
+	case 1:
+		select {
+		case s.checkpointRequests <- struct{}{}:
+		default:
+		}
+		return nil
+	}
+	return s.writeCheckpointIf(func() bool { return s.getBacklog() > 1 })
+}
+
+func (s *Store) writeCheckpoint() error { return s.writeCheckpointIf(func() bool { return true }) }
+
+// writeCheckpointIf evaluates isNeeded once no other checkpoint runs.
+func (s *Store) writeCheckpointIf(isNeeded func() bool) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if isNeeded() {
+		if err := s.advanceCheckpoint(); err != nil {
+			s.stop(fmt.Errorf("checkpoint: %w", err))
+		}
+	}
+	return s.Err()
+}
+
+// advanceCheckpoint makes the index durable as of now, and frees the dead segments.
+func (s *Store) advanceCheckpoint() error {
+	s.changeGate.Lock()
+	head, sequence := s.log.markBoundary()
+	usageBySegment, deadSegments := s.space.takeChanges(head.getSegment())
+	for segment, usage := range usageBySegment {
+		s.index.setValue(makeUsageKey(segment), usage)
+	}
+	for _, segment := range deadSegments {
+		s.index.setValue(makeUsageKey(segment), nil)
+	}
+	s.index.setValue(indexKey{table: checkpointTable}, checkpointState{
+		store: s.superblock.id, head: head, sequence: sequence, objectCount: uint64(s.objectCount.Load()),
+		watermark: s.getWatermark(), serviceState: *s.serviceState.Load(),
+	})
+	snapshot := s.index.takeSnapshot()
+	s.tailBytes.Store(0)
+	s.changeGate.Unlock()
+
+	if err := s.log.sync(); err != nil {
+		return err
+	}
+	indexBytes, err := s.index.storeSnapshot(snapshot)
+	if err != nil {
+		return err
+	}
+	s.space.setIndexBytes(indexBytes)
+	next := s.superblock
+	next.checkpoint = head
+	if err := writeSuperblock(s.config.FileSystem, s.config.Directory, next); err != nil {
+		return err
+	}
+	mayRecycle := !s.needsCompactFiles()
+	for _, segment := range deadSegments {
+		if err := s.files.removeFile(segment, mayRecycle); err != nil {
+			return err
+		}
+		s.space.removeSegment(segment)
+	}
+	return s.refreshDiskUsage()
+}
+
+// needsCompactFiles reports whether returning space matters more than write speed.
+func (s *Store) needsCompactFiles() bool { return s.isIdle() || s.space.getTotals().isLow() }
+
+func (s *Store) isIdle() bool { return s.idleTickCount.Load() >= idleTickThreshold }
+
+// measureDisk treats a file system that reports no size as unlimited.
+func (s *Store) measureDisk() (vfs.DiskUsage, error) {
+	disk, err := s.config.FileSystem.GetDiskUsage(s.config.Directory)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return vfs.DiskUsage{TotalBytes: math.MaxInt64, AvailBytes: math.MaxInt64}, nil
+	}
+	return disk, err
+}
+
+func (s *Store) refreshDiskUsage() error {
+	disk, err := s.measureDisk()
+	if err == nil {
+		s.space.setMeasurement(disk)
+	}
+	return err
+}
+
+// runCheckpoints serves checkpoint requests and does the short periodic tasks, until ctx ends.
+func (s *Store) runCheckpoints(ctx context.Context) error {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	var previousSequence uint64
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.checkpointRequests:
+		case <-ticker.C:
+			s.idleTickCount.Add(1)
+			// A busy log confirms itself: each frame attests the groups before it.
+			_, sequence := s.log.getPosition()
+			if sequence == previousSequence {
+				if err := s.log.confirmTail(); err != nil {
+					return err
+				}
+			}
+			previousSequence = sequence
+			if err := errors.Join(s.refreshDiskUsage(), s.refreshDamagedObjects()); err != nil {
+				return err
+			}
+		}
+		err := s.writeCheckpointIf(func() bool {
+			head, _ := s.log.getPosition()
+			return s.getBacklog() > 0 || s.space.hasDeadSegment(head.getSegment())
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// refreshDamagedObjects rotates through the damaged objects, so that those that
+// cannot be repaired do not hide the others.
+func (s *Store) refreshDamagedObjects() error {
+	lower := indexKey{table: damagedTable}
+	if previous := *s.damagedObjects.Load(); len(previous) == maxListedDamagedObjects {
+		lower = makeKey(damagedTable, previous[len(previous)-1], 0)
+	}
+	ids, err := s.listMarkedObjects(lower, getTableEnd(damagedTable), maxListedDamagedObjects)
+	s.damagedObjects.Store(&ids)
+	return err
+}

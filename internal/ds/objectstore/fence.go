@@ -1,0 +1,138 @@
+package objectstore
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// maxClearedPages limits the pages that one record removes, which bounds the
+// time for which it can delay a checkpoint, and with it all other writes.
+const maxClearedPages = 16
+
+// Fence raises the minimum epoch of one object, which may be absent, to Epoch.
+type Fence struct {
+	Object object.ID
+	Epoch  object.Epoch
+	// Cut shortens a longer object to this length, if Epoch exceeds its minimum epoch.
+	Cut uint64
+	// IsDelete replaces the object by a tombstone. Its space is returned in the background.
+	IsDelete bool
+}
+
+// Fence applies the fences in order, makes them and all earlier changes
+// durable, and returns the state of each object right after its fence.
+func (s *Store) Fence(fences []Fence) ([]Info, error) {
+	infos := make([]Info, len(fences))
+	for i, fence := range fences {
+		o, err := s.lockObject(fence.Object, lockExclusive)
+		if err != nil {
+			return nil, err
+		}
+		err = o.applyFence(fence)
+		infos[i] = o.getInfo()
+		o.unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := s.Sync(); err != nil {
+		return nil, err
+	}
+	return infos, nil
+}
+
+func (o *lockedObject) applyFence(fence Fence) error {
+	previous := o.entry.header
+	header := previous
+	if !fence.IsDelete {
+		header.State = header.ApplyFence(fence.Epoch, fence.Cut)
+		return o.replaceHeader(header)
+	}
+	header.State = header.ApplyDelete(fence.Epoch)
+	if header == previous {
+		return nil
+	}
+	header.hasGarbage = previous.hasGarbage || previous.Length > pageBytes
+	r := record{header: header}
+	if !header.hasGarbage && previous.Length > 0 {
+		r = makeRemovalRecord(header, span{0, pageBytes})
+	}
+	_, err := o.commitRecord(r)
+	return err
+}
+
+// makeRemovalRecord returns a record that sets header, and removes the written
+// ranges in bytes and the blocks that start in it.
+func makeRemovalRecord(header objectHeader, bytes span) record {
+	r := record{header: header, clearedBlocks: span{countBlocks(bytes.start), countBlocks(bytes.end)}}
+	if header.hasWrittenRanges {
+		r.unwrittenBytes = bytes
+	}
+	return r
+}
+
+// countBlocks returns the number of blocks in an object of the given length.
+func countBlocks(length uint64) uint64 { return span{0, length}.scaleDown(blockSize).end }
+
+// replaceHeader sets header, and drops the data beyond its length.
+//
+// A long object is shortened from its end in several records, and only the last
+// one sets header. A crash in between leaves a prefix of the object under its
+// old minimum epoch, so the repeated fence completes the cut.
+func (o *lockedObject) replaceHeader(header objectHeader) error {
+	if header == o.entry.header {
+		return nil
+	}
+	if header.Length >= o.entry.header.Length {
+		_, err := o.commitRecord(record{header: header})
+		return err
+	}
+	pages, err := o.store.listPages(o.id, span{countBlocks(header.Length), countBlocks(o.entry.header.Length)}, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for i, number := range slices.Backward(pages) {
+		if i == 0 || i%maxClearedPages != 0 {
+			continue
+		}
+		intermediate := o.entry.header
+		intermediate.Length = number * pageBytes
+		if _, err := o.commitRecord(makeRemovalRecord(intermediate, span{intermediate.Length, o.entry.header.Length})); err != nil {
+			return err
+		}
+	}
+
+	r := makeRemovalRecord(header, span{header.Length, o.entry.header.Length})
+	lastBlock, err := o.cutLastBlock(header.Length)
+	if err != nil {
+		return err
+	}
+	if lastBlock != nil {
+		r.firstBlock, r.checksums = header.Length/blockSize, []uint64{computeChecksum(lastBlock)}
+	}
+	_, err = o.commitRecord(r, lastBlock)
+	return err
+}
+
+// cutLastBlock returns the block that contains offset length, zeroed from
+// there on. It returns nil if that block needs no change or is damaged.
+func (o *lockedObject) cutLastBlock(length uint64) ([]byte, error) {
+	if length%blockSize == 0 {
+		return nil, nil
+	}
+	block := make([]byte, blockSize)
+	if err := o.readBlockForUpdate(length/blockSize, block); errors.Is(err, ErrDamaged) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	removed := block[length%blockSize:]
+	if slices.Max(removed) == 0 {
+		return nil, nil
+	}
+	clear(removed)
+	return block, nil
+}

@@ -1,0 +1,315 @@
+package objectstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxQueuedBuffers bounds the memory between appends and the disk.
+const maxQueuedBuffers = 32
+
+// logBuffer holds consecutive frames of one segment that are not yet written.
+type logBuffer struct {
+	data   *frameBuffer
+	length int
+	start  location
+}
+
+func (b *logBuffer) getEnd() location { return b.start + location(b.length/blockSize) }
+
+// syncGroup is the set of callers that wait for one sync.
+type syncGroup struct {
+	// sequence is the last frame that the sync covers. It is set when the sync starts.
+	sequence uint64
+	// done is closed when the sync has succeeded or the store has stopped.
+	done chan struct{}
+}
+
+// writeLog packs records into frames and group-commits them. An append assigns
+// locations and copies to memory; one goroutine writes and syncs.
+type writeLog struct {
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	salt     uint64
+	space    *spaceMap
+	writer   segmentWriter
+	running  sync.WaitGroup
+
+	durableSequence atomic.Uint64
+	// writtenEnd is the location before which all blocks are in the files.
+	writtenEnd atomic.Uint64
+
+	mutex         sync.Mutex
+	hasWork       sync.Cond
+	hasQueueSpace sync.Cond
+	// head is the next free block, and sequence the latest frame.
+	head     location
+	sequence uint64
+	// queued buffers accept no more records, and leave the queue once written.
+	queued []*logBuffer
+	// open is the buffer that accepts records, or nil.
+	open *logBuffer
+	// frameStart is the header of the frame in open that accepts records, or zero.
+	frameStart       location
+	frameRecordBytes int
+	// isConfirmed is true if a later frame attests that all records are durable.
+	isConfirmed           bool
+	currentSync, nextSync *syncGroup
+	// diskBusySince is zero while the writing goroutine is idle.
+	diskBusySince    time.Time
+	lastSyncDuration time.Duration
+}
+
+// startWriteLog continues the log at head, which starts a segment, after the durable frame sequence.
+func startWriteLog(s *Store, head location, sequence uint64) *writeLog {
+	l := &writeLog{
+		lifetime: s.lifetime, stop: s.stop, salt: s.superblock.salt, space: s.space,
+		writer: segmentWriter{files: s.files, segmentBytes: int64(s.space.segmentBlocks) * blockSize},
+		head:   head, sequence: sequence, isConfirmed: true,
+	}
+	l.hasWork.L, l.hasQueueSpace.L = &l.mutex, &l.mutex
+	l.durableSequence.Store(sequence)
+	l.writtenEnd.Store(uint64(head))
+	context.AfterFunc(l.lifetime, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.hasWork.Signal()
+		l.hasQueueSpace.Broadcast()
+		if l.nextSync != nil {
+			close(l.nextSync.done)
+			l.nextSync = nil
+		}
+	})
+	l.running.Go(l.runWriter)
+	return l
+}
+
+// close requires that the store has stopped.
+func (l *writeLog) close() error {
+	l.running.Wait()
+	return l.writer.close()
+}
+
+// appendRecord adds r with its data blocks, given in parts, and returns the location of the first.
+func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
+	var scratch [maxFrameRecordBytes]byte
+	encoded := r.appendEncoding(scratch[:0])
+	blockCount := len(r.checksums)
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.queued) >= maxQueuedBuffers && l.lifetime.Err() == nil {
+		l.hasQueueSpace.Wait()
+	}
+	if l.lifetime.Err() != nil {
+		return 0, context.Cause(l.lifetime)
+	}
+	if l.frameStart == 0 || l.frameRecordBytes+len(encoded) > maxFrameRecordBytes || !l.hasRoom(blockCount) {
+		l.startFrame(blockCount)
+	}
+	l.frameRecordBytes += copy(l.getHeaderBlock()[frameRecordsOffset+l.frameRecordBytes:], encoded)
+	for _, part := range parts {
+		l.open.length += copy(l.open.data[l.open.length:], part)
+	}
+	dataStart := l.head
+	l.head = l.open.getEnd()
+	l.space.extendSegment(l.head)
+	l.isConfirmed = false
+	if l.open.length == maxFrameBytes {
+		l.queueOpenBuffer()
+	}
+	return dataStart, nil
+}
+
+func (l *writeLog) getHeaderBlock() []byte {
+	return getBlockAt(l.open.data[:], int(l.frameStart-l.open.start))
+}
+
+func (l *writeLog) fitsSegment(blockCount int) bool {
+	return l.head.getBlock()+uint64(blockCount) <= l.space.segmentBlocks
+}
+
+func (l *writeLog) hasRoom(blockCount int) bool {
+	return l.open != nil && l.open.length+blockCount*blockSize <= maxFrameBytes && l.fitsSegment(blockCount)
+}
+
+// startFrame opens a frame with room for dataBlockCount blocks.
+func (l *writeLog) startFrame(dataBlockCount int) {
+	l.finishFrame()
+	if !l.hasRoom(1 + dataBlockCount) {
+		l.queueOpenBuffer()
+		if !l.fitsSegment(1 + dataBlockCount) {
+			l.head = makeLocation(l.head.getSegment()+1, 0)
+		}
+		l.open = &logBuffer{data: getFrameBuffer(), start: l.head}
+	}
+	l.frameStart, l.frameRecordBytes = l.head, 0
+	l.open.length += blockSize
+	l.head++
+	l.sequence++
+}
+
+func (l *writeLog) finishFrame() {
+	if l.frameStart == 0 {
+		return
+	}
+	header := frameHeader{location: l.frameStart, sequence: l.sequence, durableSequence: l.durableSequence.Load()}
+	finishFrameHeader(l.getHeaderBlock(), header, l.frameRecordBytes, l.salt)
+	l.frameStart = 0
+}
+
+func (l *writeLog) queueOpenBuffer() {
+	if l.open == nil {
+		return
+	}
+	l.finishFrame()
+	l.queued = append(l.queued, l.open)
+	l.open = nil
+	l.hasWork.Signal()
+}
+
+// getPosition returns the next free block and the latest frame.
+func (l *writeLog) getPosition() (location, uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.head, l.sequence
+}
+
+// markBoundary is getPosition, and ensures that later records follow that position.
+func (l *writeLog) markBoundary() (location, uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.finishFrame()
+	return l.head, l.sequence
+}
+
+// startSegment leaves the current segment, so that it can be cleaned or freed.
+func (l *writeLog) startSegment() error {
+	l.mutex.Lock()
+	if l.head.getBlock() > 0 {
+		l.queueOpenBuffer()
+		l.head = makeLocation(l.head.getSegment()+1, 0)
+	}
+	// The empty frame makes the writer create the files that follow.
+	l.startFrame(0)
+	l.space.extendSegment(l.head)
+	l.mutex.Unlock()
+	return l.sync()
+}
+
+// confirmTail syncs the log and appends an empty frame that attests it. Without
+// that frame, recovery cannot tell damage to the last group from a torn write.
+func (l *writeLog) confirmTail() error {
+	if err := l.sync(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	if !l.isConfirmed && l.durableSequence.Load() == l.sequence {
+		l.isConfirmed = true
+		l.startFrame(0)
+		l.space.extendSegment(l.head)
+	}
+	l.mutex.Unlock()
+	return l.sync()
+}
+
+// sync waits until all appended records are durable.
+func (l *writeLog) sync() error {
+	l.mutex.Lock()
+	sequence := l.sequence
+	if l.lifetime.Err() != nil || l.durableSequence.Load() >= sequence {
+		l.mutex.Unlock()
+		return context.Cause(l.lifetime)
+	}
+	group := l.currentSync
+	if group == nil || group.sequence < sequence {
+		if l.nextSync == nil {
+			l.nextSync = &syncGroup{done: make(chan struct{})}
+			l.hasWork.Signal()
+		}
+		group = l.nextSync
+	}
+	l.mutex.Unlock()
+	<-group.done
+	if l.durableSequence.Load() < sequence {
+		return context.Cause(l.lifetime)
+	}
+	return nil
+}
+
+func (l *writeLog) runWriter() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.lifetime.Err() == nil {
+		if l.nextSync == nil && len(l.queued) == 0 {
+			l.hasWork.Wait()
+			continue
+		}
+		l.writeQueue()
+	}
+}
+
+// writeQueue writes the queued buffers, and syncs if a group waits. It releases l.mutex meanwhile.
+func (l *writeLog) writeQueue() {
+	group := l.nextSync
+	if group != nil {
+		l.queueOpenBuffer()
+		group.sequence = l.sequence
+		l.currentSync, l.nextSync = group, nil
+		defer close(group.done)
+	}
+	buffers := l.queued
+	l.diskBusySince = time.Now()
+
+	l.mutex.Unlock()
+	err := l.writer.writeBuffers(buffers)
+	if err == nil && group != nil {
+		err = l.writer.sync()
+	}
+	l.mutex.Lock()
+
+	if err != nil {
+		l.stop(err)
+		return
+	}
+	if group != nil {
+		l.durableSequence.Store(group.sequence)
+		l.lastSyncDuration = time.Since(l.diskBusySince)
+	}
+	l.currentSync, l.diskBusySince = nil, time.Time{}
+	l.writtenEnd.Store(uint64(l.writer.end))
+	for _, buffer := range buffers {
+		frameBufferPool.Put(buffer.data)
+	}
+	l.queued = slices.Delete(l.queued, 0, len(buffers))
+	l.hasQueueSpace.Broadcast()
+}
+
+// readUnwritten copies blocks of one frame from memory. It returns false if they are in the files.
+func (l *writeLog) readUnwritten(start location, destination []byte) bool {
+	if uint64(start) < l.writtenEnd.Load() {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	copyFrom := func(buffer *logBuffer) bool {
+		if buffer == nil || start < buffer.start || start >= buffer.getEnd() {
+			return false
+		}
+		copy(destination, buffer.data[(start-buffer.start)*blockSize:buffer.length])
+		return true
+	}
+	return copyFrom(l.open) || slices.ContainsFunc(l.queued, copyFrom)
+}
+
+func (l *writeLog) getSyncLatency() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.diskBusySince.IsZero() {
+		return l.lastSyncDuration
+	}
+	return max(l.lastSyncDuration, time.Since(l.diskBusySince))
+}

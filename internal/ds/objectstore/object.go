@@ -1,0 +1,164 @@
+package objectstore
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	objectLockBits  = 10
+	objectLockCount = 1 << objectLockBits
+)
+
+// objectLock protects the index keys of the objects that hash to it. It is
+// held during reads of their blocks, which keeps those segments from being freed.
+type objectLock struct {
+	sync.RWMutex
+	// tailBlock caches the block at tailLocation, the last one that a write
+	// filled partly, so that an unaligned append does not read the disk.
+	tailBlock    *[blockSize]byte
+	tailLocation location
+}
+
+type lockMode bool
+
+const (
+	lockShared    lockMode = false
+	lockExclusive lockMode = true
+)
+
+// lockedObject is an object whose lock is held, with its current entry.
+type lockedObject struct {
+	store *Store
+	id    object.ID
+	lock  *objectLock
+	mode  lockMode
+	entry objectEntry
+}
+
+func (s *Store) lockObject(id object.ID, mode lockMode) (lockedObject, error) {
+	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	hash := (uint64(id.File)*multiplier + uint64(id.Serial)) * multiplier
+	o := lockedObject{store: s, id: id, lock: &s.objectLocks[hash>>(64-objectLockBits)], mode: mode}
+	if mode == lockExclusive {
+		o.lock.Lock()
+	} else {
+		o.lock.RLock()
+	}
+	err := s.Err()
+	if err == nil {
+		o.entry, _, err = getValue(s.index, makeKey(objectTable, id, 0), decodeObjectEntry)
+	}
+	if err != nil {
+		o.unlock()
+	}
+	return o, err
+}
+
+// admitAccess is lockObject for an object that admits access.
+func (s *Store) admitAccess(id object.ID, access fencing.Access, mode lockMode) (lockedObject, error) {
+	o, err := s.lockObject(id, mode)
+	if err != nil {
+		return o, err
+	}
+	if err := o.entry.header.CheckAccess(access, s.getWatermark()); err != nil {
+		o.unlock()
+		return o, fmt.Errorf("object %v: %w", id, err)
+	}
+	return o, nil
+}
+
+func (o *lockedObject) unlock() {
+	if o.mode == lockExclusive {
+		o.lock.Unlock()
+	} else {
+		o.lock.RUnlock()
+	}
+}
+
+// commitRecord logs and applies r, and returns the location of its data blocks.
+func (o *lockedObject) commitRecord(r record, parts ...[]byte) (dataStart location, err error) {
+	r.object = o.id
+	o.entry, dataStart, err = o.store.commitRecord(o.entry, &r, parts...)
+	return dataStart, err
+}
+
+// Info describes an object. The Status of an absent or deleted object is zero.
+type Info struct {
+	MinimumEpoch object.Epoch
+	Presence     fencing.Presence
+	Status       object.Status
+}
+
+func (o *lockedObject) getInfo() Info {
+	header := o.entry.header
+	info := Info{MinimumEpoch: header.MinimumEpoch, Presence: header.Presence}
+	if header.Presence == fencing.Present {
+		info.Status = object.Status{
+			Length:            header.Length,
+			Digest:            o.entry.summary.digest,
+			DamagedBlockCount: o.entry.summary.damagedCount,
+			WriteEpoch:        header.writeEpoch,
+			WriteCount:        header.writeCount,
+		}
+	}
+	return info
+}
+
+// GetInfo describes an object in constant time, including changes that are not yet durable.
+func (s *Store) GetInfo(id object.ID) (Info, error) {
+	o, err := s.lockObject(id, lockShared)
+	if err != nil {
+		return Info{}, err
+	}
+	defer o.unlock()
+	return o.getInfo(), nil
+}
+
+// CheckAccess is GetInfo for an object that admits access.
+func (s *Store) CheckAccess(id object.ID, access fencing.Access) (Info, error) {
+	o, err := s.admitAccess(id, access, lockShared)
+	if err != nil {
+		return Info{}, err
+	}
+	defer o.unlock()
+	return o.getInfo(), nil
+}
+
+// ListObjects returns up to limit present objects with IDs above after, in order.
+func (s *Store) ListObjects(after object.ID, limit int) ([]object.ID, error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	var ids []object.ID
+	err := scanValues(s.index, makeKey(objectTable, after, math.MaxUint64), getTableEnd(objectTable), decodeObjectEntry,
+		func(key indexKey, entry objectEntry) bool {
+			if entry.header.Presence == fencing.Present {
+				ids = append(ids, key.getObject())
+			}
+			return len(ids) < limit
+		})
+	return ids, err
+}
+
+// listMarkedObjects returns up to limit objects that have a marker key in [lower, upper).
+func (s *Store) listMarkedObjects(lower, upper indexKey, limit int) ([]object.ID, error) {
+	var ids []object.ID
+	err := scanValues(s.index, lower, upper, func(*decoder) marker { return marker{} }, func(key indexKey, _ marker) bool {
+		ids = append(ids, key.getObject())
+		return len(ids) < limit
+	})
+	return ids, err
+}
+
+// checkRange returns the span of a byte range that fits in an object.
+func checkRange(offset, length uint64) (span, error) {
+	if offset > object.MaxLength || length > object.MaxLength-offset {
+		return span{}, fmt.Errorf("offset %d, length %d, limit %d: %w", offset, length, object.MaxLength, ErrTooLarge)
+	}
+	return span{offset, offset + length}, nil
+}

@@ -1,0 +1,250 @@
+package objectstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	maxObjectsPerRound  = 4096
+	maxSegmentsPerRound = 16
+
+	// A segment is cleaned when its live fraction is below the threshold for
+	// the store's condition. Cleaning at fraction u rewrites u/(1-u) bytes for
+	// each byte that it frees. A log of one-block groups is half headers, so a
+	// busy store's threshold is below one half.
+	busyCleaningThreshold     = 0.4
+	idleCleaningThreshold     = 0.7
+	lowSpaceCleaningThreshold = 0.9
+)
+
+// runReclamation returns the space of deleted objects, tombstones and sparse segments, until ctx ends.
+func (s *Store) runReclamation(ctx context.Context) error {
+	cleaner := newCleaner(s)
+	for {
+		hasMoreWork, err := s.reclaimSpace(ctx, cleaner)
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !hasMoreWork {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(maintenanceInterval):
+			}
+		}
+	}
+}
+
+// reclaimSpace does a bounded round of each task.
+func (s *Store) reclaimSpace(ctx context.Context, cleaner *cleaner) (hasMoreWork bool, err error) {
+	deleted, err := s.listMarkedObjects(indexKey{table: garbageTable}, getTableEnd(garbageTable), maxObjectsPerRound)
+	if err != nil {
+		return false, err
+	}
+	for _, id := range deleted {
+		for nextBlock := uint64(0); nextBlock < maxBlockCount && ctx.Err() == nil; {
+			if nextBlock, err = s.removeGarbage(id, nextBlock); err != nil {
+				return false, err
+			}
+		}
+	}
+	watermarkKey := indexKey{tombstoneTable, [3]uint64{uint64(s.getWatermark())}}
+	expired, err := s.listMarkedObjects(indexKey{table: tombstoneTable}, watermarkKey, maxObjectsPerRound)
+	if err != nil {
+		return false, err
+	}
+	for _, id := range expired {
+		if err := s.expireTombstone(id); err != nil {
+			return false, err
+		}
+	}
+	cleanedCount, err := cleaner.cleanSparseSegments(ctx)
+	return len(deleted) == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount == maxSegmentsPerRound, err
+}
+
+// removeGarbage removes some pages of a deleted object, which has none before
+// firstBlock. It returns the block at which to continue.
+func (s *Store) removeGarbage(id object.ID, firstBlock uint64) (nextBlock uint64, err error) {
+	o, err := s.lockObject(id, lockExclusive)
+	if err != nil {
+		return 0, err
+	}
+	defer o.unlock()
+	header := o.entry.header
+	if !header.hasGarbage {
+		return maxBlockCount, nil
+	}
+	step, err := o.limitToClearedPages(span{firstBlock, maxBlockCount})
+	if err != nil {
+		return 0, err
+	}
+	header.hasGarbage = step.end < maxBlockCount
+	_, err = o.commitRecord(makeRemovalRecord(header, step.scaleUp(blockSize)))
+	return step.end, err
+}
+
+func (s *Store) expireTombstone(id object.ID) error {
+	o, err := s.lockObject(id, lockExclusive)
+	if err != nil {
+		return err
+	}
+	defer o.unlock()
+	if watermark := s.getWatermark(); o.entry.header.CanExpire(watermark) && !o.entry.header.hasGarbage {
+		_, err = o.commitRecord(record{watermark: watermark})
+	}
+	return err
+}
+
+// cleaner moves the live blocks of sparse segments to the head of the log. A
+// move is an ordinary record, and the emptied segment is freed by the next
+// checkpoint, so cleaning has no crash-ordering rule of its own.
+type cleaner struct {
+	store *Store
+	// skipped segments have live blocks that could not be found, because a
+	// frame header is damaged or unreadable. Those blocks remain readable.
+	skipped map[segmentID]struct{}
+	// nextSearch limits the share of time spent on searching a large space map.
+	nextSearch time.Time
+}
+
+func newCleaner(s *Store) *cleaner { return &cleaner{store: s, skipped: map[segmentID]struct{}{}} }
+
+func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, err error) {
+	s := c.store
+	threshold := busyCleaningThreshold
+	if s.space.getTotals().isLow() {
+		threshold = lowSpaceCleaningThreshold
+	} else if s.isIdle() {
+		threshold = idleCleaningThreshold
+	}
+	if s.needsCompactFiles() {
+		if err := c.releaseHead(threshold); err != nil {
+			return 0, err
+		}
+	}
+	searchStart := time.Now()
+	if searchStart.Before(c.nextSearch) {
+		return 0, nil
+	}
+	sparse := s.space.listSparseSegments(location(s.log.writtenEnd.Load()).getSegment(), threshold)
+	c.nextSearch = searchStart.Add(100 * time.Since(searchStart))
+
+	for _, segment := range sparse {
+		if cleanedCount == maxSegmentsPerRound || ctx.Err() != nil {
+			break
+		}
+		usage, _ := s.space.getUsage(segment)
+		// Preallocation can take twice the moved bytes, and a failed write would stop the store.
+		hasRoom := s.space.getTotals().diskFreeBytes > 2*(uint64(usage.liveCount)*blockSize+minPreallocationBytes)
+		if _, isSkipped := c.skipped[segment]; isSkipped || !hasRoom || usage.liveCount == 0 {
+			continue
+		}
+		if err := c.cleanSegment(segment); err != nil {
+			return cleanedCount, err
+		}
+		cleanedCount++
+	}
+	return cleanedCount, nil
+}
+
+// releaseHead removes recycled files, and ends the current segment if it is
+// sparse or may occupy the whole of a recycled file.
+func (c *cleaner) releaseHead(threshold float64) error {
+	s := c.store
+	if err := s.files.removeRecycledFiles(); err != nil {
+		return err
+	}
+	head, _ := s.log.getPosition()
+	usage, _ := s.space.getUsage(head.getSegment())
+	isSparse := usage.getUtilization() < threshold && uint64(usage.blockCount) >= min(s.space.segmentBlocks/2, 4*maxFrameBlocks)
+	if isSparse || uint64(head.getSegment()) <= s.files.lastReusedSegment.Load() {
+		return s.log.startSegment()
+	}
+	return nil
+}
+
+func (c *cleaner) cleanSegment(segment segmentID) error {
+	s := c.store
+	scanError := scanFrames(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader, data []byte) error {
+		dataStart := header.location + 1
+		for i := range header.records {
+			r := &header.records[i]
+			if err := s.moveLiveBlocks(r, dataStart, data); err != nil {
+				return err
+			}
+			dataStart, data = dataStart+location(len(r.checksums)), data[len(r.checksums)*blockSize:]
+		}
+		return nil
+	})
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if usage, _ := s.space.getUsage(segment); usage.liveCount > 0 {
+		s.config.Logger.Warn("segment cannot be cleaned", "segment", segment, "live_block_count", usage.liveCount, "error", scanError)
+		c.skipped[segment] = struct{}{}
+	}
+	return s.writeCheckpointIf(s.space.getTotals().isFull)
+}
+
+// moveLiveBlocks rewrites those blocks of r that the index still maps to dataStart onward.
+func (s *Store) moveLiveBlocks(r *record, dataStart location, data []byte) error {
+	if len(r.checksums) == 0 {
+		return nil
+	}
+	o, err := s.lockObject(r.object, lockExclusive)
+	if err != nil {
+		return err
+	}
+	defer o.unlock()
+	blocks := span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}
+	pages := []uint64{blocks.start / pageBlocks}
+	if lastPage := (blocks.end - 1) / pageBlocks; lastPage != pages[0] {
+		pages = append(pages, lastPage)
+	}
+	pointerByIndex := map[int]blockPointer{}
+	err = o.visitPointers(pages, blocks, func(block uint64, pointer blockPointer) bool {
+		if index := int(block - blocks.start); pointer.location == dataStart+location(index) {
+			pointerByIndex[index] = pointer
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	// A damaged block must not move: recovery would take its frame for a torn write.
+	var live []int
+	var failures []blockFailure
+	for _, index := range slices.Sorted(maps.Keys(pointerByIndex)) {
+		pointer, content := pointerByIndex[index], getBlockAt(data, index)
+		isIntact := computeChecksum(content) == pointer.checksum
+		if !isIntact {
+			if isIntact, err = s.rereadBlock(pointer, content); err != nil {
+				return err
+			}
+		}
+		if isIntact {
+			live = append(live, index)
+		} else {
+			failures = append(failures, blockFailure{blocks.start + uint64(index), pointer.location})
+		}
+	}
+	for len(live) > 0 {
+		start, count := live[0], 1
+		for count < len(live) && live[count] == start+count {
+			count++
+		}
+		move := record{header: o.entry.header, firstBlock: r.firstBlock + uint64(start), checksums: r.checksums[start : start+count]}
+		if _, err := o.commitRecord(move, data[start*blockSize:(start+count)*blockSize]); err != nil {
+			return err
+		}
+		live = live[count:]
+	}
+	return o.markDamaged(failures)
+}

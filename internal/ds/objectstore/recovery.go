@@ -1,0 +1,234 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// recoverState opens all parts of the store, replays the log tail, and writes
+// a checkpoint in a new segment, so that a torn tail is never read again.
+func (s *Store) recoverState() error {
+	fileSystem, directory := s.config.FileSystem, s.config.Directory
+	s.files = newSegmentFiles(fileSystem, fileSystem.PathJoin(directory, "segments"))
+	if err := createDirectory(fileSystem, s.files.directory); err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("lock the directory, which another data server may be using: %w", err)
+	}
+	s.directoryLock = lock
+	segments, err := s.files.listSegments()
+	if err != nil {
+		return err
+	}
+	checkpoint, err := s.loadCheckpoint(segments)
+	if err != nil {
+		return err
+	}
+	tail, err := s.readTail(checkpoint, segments)
+	if err != nil {
+		return err
+	}
+	for _, frame := range tail {
+		if err := s.replayFrame(frame.frameHeader); err != nil {
+			return err
+		}
+	}
+	s.bootSequence = checkpoint.sequence + uint64(len(tail))
+
+	head := segmentID(1)
+	if len(segments) > 0 {
+		head = segments[len(segments)-1] + 1
+	}
+	for _, segment := range [...]segmentID{head, head + 1} {
+		if err := s.files.createFile(segment); err != nil {
+			return err
+		}
+	}
+	s.log = startWriteLog(s, makeLocation(head, 0), s.bootSequence)
+	if err := s.writeCheckpoint(); err != nil {
+		return err
+	}
+	if err := s.removeUnusedSpace(segments, checkpoint.head.getSegment()); err != nil {
+		return err
+	}
+	for _, frame := range tail {
+		for _, suspect := range frame.suspects {
+			if _, err := s.scrubPage(suspect.object, suspect.page); err != nil {
+				return err
+			}
+		}
+	}
+	return s.refreshDamagedObjects()
+}
+
+// loadCheckpoint opens the superblock, the index and the space map. A new store has the zero checkpoint.
+func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState, err error) {
+	s.superblock, err = readSuperblock(s.config.FileSystem, s.config.Directory)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isNew {
+		return checkpoint, err
+	}
+	if s.index, err = openIndex(s, !isNew); err != nil {
+		return checkpoint, err
+	}
+	if checkpoint, _, err = getValue(s.index, indexKey{table: checkpointTable}, decodeCheckpointState); err != nil {
+		return checkpoint, err
+	}
+	if isNew {
+		if err := s.checkNeverUsed(checkpoint, segments); err != nil {
+			return checkpoint, err
+		}
+		s.superblock, checkpoint = newSuperblock(), checkpointState{}
+	} else if checkpoint.store != s.superblock.id || checkpoint.head < s.superblock.checkpoint {
+		return checkpoint, fmt.Errorf("index is of store %x at log position %x, but the superblock requires store %x at %x: %w",
+			checkpoint.store, checkpoint.head, s.superblock.id, s.superblock.checkpoint, ErrCorrupt)
+	}
+	s.objectCount.Store(int64(checkpoint.objectCount))
+	s.RaiseWatermark(checkpoint.watermark)
+	s.serviceState.Store(&checkpoint.serviceState)
+
+	disk, err := s.measureDisk()
+	if err != nil {
+		return checkpoint, err
+	}
+	s.space = newSpaceMap(s.config.CapacityBytes, disk)
+	return checkpoint, scanValues(s.index, indexKey{table: usageTable}, getTableEnd(usageTable), decodeSegmentUsage,
+		func(key indexKey, usage segmentUsage) bool {
+			s.space.loadSegment(segmentID(key.fields[0]), usage)
+			return true
+		})
+}
+
+// checkNeverUsed tells an interrupted creation from a store that has lost its superblock.
+func (s *Store) checkNeverUsed(checkpoint checkpointState, segments []segmentID) error {
+	if checkpoint.sequence > 0 {
+		return fmt.Errorf("superblock is missing, but the index has sequence number %d: %w", checkpoint.sequence, ErrCorrupt)
+	}
+	for _, segment := range segments {
+		info, err := s.config.FileSystem.Stat(s.files.getPath(segment))
+		if err != nil {
+			return err
+		}
+		if info.Size() > 0 {
+			return fmt.Errorf("superblock is missing, but segment %d has %d bytes: %w", segment, info.Size(), ErrCorrupt)
+		}
+	}
+	return nil
+}
+
+type pageReference struct {
+	object object.ID
+	page   uint64
+}
+
+// tailFrame is a frame after the checkpoint, with the pages of its data blocks that fail their checksums.
+type tailFrame struct {
+	*frameHeader
+	suspects []pageReference
+}
+
+func verifyFrame(header *frameHeader, data []byte) tailFrame {
+	frame := tailFrame{frameHeader: header}
+	for _, r := range header.records {
+		for i, checksum := range r.checksums {
+			if computeChecksum(data[:blockSize]) != checksum {
+				frame.suspects = append(frame.suspects, pageReference{r.object, (r.firstBlock + uint64(i)) / pageBlocks})
+			}
+			data = data[blockSize:]
+		}
+	}
+	frame.suspects = slices.Compact(frame.suspects)
+	return frame
+}
+
+// readTail returns the frames to replay, and makes them durable.
+//
+// The log ends at the first frame that is missing or has a bad data block,
+// unless a later frame attests that it was durable. Then it is damage, not a
+// torn write: a bad data block is replayed and marked, and a missing frame is
+// an error, because its changes are unknown.
+func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]tailFrame, error) {
+	if checkpoint.head == 0 {
+		return nil, nil
+	}
+	var frames []tailFrame
+	durableSequence := checkpoint.sequence
+	lastUsed := checkpoint.head.getSegment()
+	next := checkpoint.head
+	firstIndex, _ := slices.BinarySearch(segments, lastUsed)
+	for _, segment := range segments[firstIndex:] {
+		if segment != next.getSegment() {
+			return nil, fmt.Errorf("log segment %d is missing: %w", next.getSegment(), ErrCorrupt)
+		}
+		err := scanFrames(s.files, next, s.superblock.salt, func(header *frameHeader, data []byte) error {
+			frames = append(frames, verifyFrame(header, data))
+			durableSequence, lastUsed = max(durableSequence, header.durableSequence), segment
+			return nil
+		})
+		if err == nil {
+			err = s.files.syncFile(segment)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("log segment %d: %w", segment, err)
+		}
+		next = makeLocation(segment+1, 0)
+	}
+	if next.getSegment() <= lastUsed+1 {
+		return nil, fmt.Errorf("log segment %d is missing: %w", next.getSegment(), ErrCorrupt)
+	}
+
+	sequence := checkpoint.sequence
+	for _, frame := range frames {
+		if frame.sequence != sequence+1 || (len(frame.suspects) > 0 && frame.sequence > durableSequence) {
+			break
+		}
+		sequence++
+	}
+	if sequence < durableSequence {
+		return nil, fmt.Errorf("log frame %d is unreadable, but frames up to %d were durable: %w", sequence+1, durableSequence, ErrCorrupt)
+	}
+	return frames[:sequence-checkpoint.sequence], nil
+}
+
+func (s *Store) replayFrame(header *frameHeader) error {
+	s.space.extendSegment(header.location + location(header.countBlocks()))
+	dataStart := header.location + 1
+	for i := range header.records {
+		r := &header.records[i]
+		entry, _, err := getValue(s.index, makeKey(objectTable, r.object, 0), decodeObjectEntry)
+		if err != nil {
+			return err
+		}
+		if _, err := s.applyRecord(entry, r, dataStart); err != nil {
+			return err
+		}
+		dataStart += location(len(r.checksums))
+	}
+	return nil
+}
+
+// removeUnusedSpace removes the files of earlier runs that the index does not
+// reference, and trims those from firstTailSegment on.
+func (s *Store) removeUnusedSpace(segments []segmentID, firstTailSegment segmentID) error {
+	if err := s.files.removeRecycledFiles(); err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		var err error
+		if usage, isReferenced := s.space.getUsage(segment); !isReferenced {
+			err = s.files.removeFile(segment, false)
+		} else if segment >= firstTailSegment {
+			err = s.files.trimFile(makeLocation(segment, uint64(usage.blockCount)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,260 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxOpenReaders   = 128
+	maxRecycledFiles = 4
+)
+
+// segmentFiles is the directory of segment files.
+type segmentFiles struct {
+	fileSystem vfs.FS
+	directory  string
+	// lastReusedSegment is the latest segment that was made from a recycled file.
+	lastReusedSegment atomic.Uint64
+
+	mutex sync.Mutex
+	// readerBySegment is nil after close.
+	readerBySegment map[segmentID]*segmentReader
+	// recycled are dead segments whose files await reuse. Overwriting a file
+	// needs no metadata update, which makes its syncs cheaper.
+	recycled []segmentID
+}
+
+// segmentReader is a shared descriptor that reads through the page cache.
+type segmentReader struct {
+	file           vfs.File
+	referenceCount atomic.Int32
+}
+
+func (r *segmentReader) release() {
+	if r.referenceCount.Add(-1) == 0 {
+		_ = r.file.Close()
+	}
+}
+
+func newSegmentFiles(fileSystem vfs.FS, directory string) *segmentFiles {
+	return &segmentFiles{fileSystem: fileSystem, directory: directory, readerBySegment: map[segmentID]*segmentReader{}}
+}
+
+func (f *segmentFiles) getPath(segment segmentID) string {
+	return f.fileSystem.PathJoin(f.directory, fmt.Sprintf("%011x", uint64(segment)))
+}
+
+// listSegments returns the segments that have a file, in order.
+func (f *segmentFiles) listSegments() ([]segmentID, error) {
+	names, err := f.fileSystem.List(f.directory)
+	segments := make([]segmentID, 0, len(names))
+	for _, name := range names {
+		if number, err := strconv.ParseUint(name, 16, 64-segmentShift); err == nil {
+			segments = append(segments, segmentID(number))
+		}
+	}
+	slices.Sort(segments)
+	return segments, err
+}
+
+// createFile durably creates the file of a segment, from a recycled one if possible.
+func (f *segmentFiles) createFile(segment segmentID) error {
+	if dead, isFound := f.takeRecycled(); isFound {
+		f.lastReusedSegment.Store(uint64(segment))
+		if err := f.fileSystem.Rename(f.getPath(dead), f.getPath(segment)); err != nil {
+			return err
+		}
+	} else if err := f.syncFile(segment); err != nil {
+		return err
+	}
+	return syncDirectory(f.fileSystem, f.directory)
+}
+
+// syncFile syncs the file of a segment, which it creates if absent.
+func (f *segmentFiles) syncFile(segment segmentID) error {
+	file, err := f.openForWrite(segment)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// trimFile returns the preallocated space after end to the file system.
+func (f *segmentFiles) trimFile(end location) error {
+	file, err := f.openForWrite(end.getSegment())
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil && file.Fd() != vfs.InvalidFd && info.Size() > end.getFileOffset()+maxFrameBytes {
+		err = unix.Ftruncate(int(file.Fd()), end.getFileOffset())
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (f *segmentFiles) takeRecycled() (segmentID, bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.recycled) == 0 {
+		return 0, false
+	}
+	segment := f.recycled[0]
+	f.recycled = f.recycled[1:]
+	return segment, true
+}
+
+// removeFile removes a dead segment's file, or keeps it for reuse.
+func (f *segmentFiles) removeFile(segment segmentID, mayRecycle bool) error {
+	_, err := f.fileSystem.Stat(f.getPath(segment))
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	f.mutex.Lock()
+	f.evictReader(segment)
+	isRecycled := mayRecycle && !isMissing && len(f.recycled) < maxRecycledFiles
+	if isRecycled {
+		f.recycled = append(f.recycled, segment)
+	}
+	f.mutex.Unlock()
+	if isRecycled || isMissing {
+		return nil
+	}
+	return f.fileSystem.Remove(f.getPath(segment))
+}
+
+func (f *segmentFiles) removeRecycledFiles() error {
+	for {
+		segment, isFound := f.takeRecycled()
+		if !isFound {
+			return nil
+		}
+		if err := f.removeFile(segment, false); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *segmentFiles) openForWrite(segment segmentID) (vfs.File, error) {
+	return f.fileSystem.OpenReadWrite(f.getPath(segment), vfs.WriteCategoryUnspecified, directOption{})
+}
+
+func (f *segmentFiles) openDirect(segment segmentID) (vfs.File, error) {
+	return f.fileSystem.Open(f.getPath(segment), directOption{})
+}
+
+// directOption bypasses the page cache. A file system without O_DIRECT keeps
+// buffered I/O, which is slower and equally durable.
+type directOption struct{}
+
+func (directOption) Apply(file vfs.File) {
+	if file.Fd() != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
+}
+
+// preallocate reserves and extends the file over a byte range, where the file system can.
+func preallocate(file vfs.File, offset, length int64) error {
+	for file.Fd() != vfs.InvalidFd {
+		switch err := unix.Fallocate(int(file.Fd()), 0, offset, length); {
+		case errors.Is(err, unix.EOPNOTSUPP):
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return err
+		}
+	}
+	return nil
+}
+
+// readPadded fills buffer from start, with zeros beyond the end of the file.
+func readPadded(file vfs.File, buffer []byte, start location) error {
+	count, err := file.ReadAt(buffer, start.getFileOffset())
+	if errors.Is(err, io.EOF) {
+		clear(buffer[count:])
+		return nil
+	}
+	return err
+}
+
+// readDirect reads at most maxFrameBytes from the disk itself.
+func (f *segmentFiles) readDirect(start location, buffer []byte) error {
+	file, err := f.openDirect(start.getSegment())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	aligned := getFrameBuffer()
+	defer frameBufferPool.Put(aligned)
+	err = readPadded(file, aligned[:len(buffer)], start)
+	copy(buffer, aligned[:])
+	return err
+}
+
+// readCached reads through the page cache, which keeps hot blocks in memory.
+func (f *segmentFiles) readCached(start location, buffer []byte) error {
+	reader, err := f.acquireReader(start.getSegment())
+	if err != nil {
+		return err
+	}
+	defer reader.release()
+	return readPadded(reader.file, buffer, start)
+}
+
+func (f *segmentFiles) acquireReader(segment segmentID) (*segmentReader, error) {
+	f.mutex.Lock()
+	reader := f.readerBySegment[segment]
+	if reader != nil {
+		reader.referenceCount.Add(1)
+	}
+	f.mutex.Unlock()
+	if reader != nil {
+		return reader, nil
+	}
+	file, err := f.fileSystem.Open(f.getPath(segment))
+	if err != nil {
+		return nil, err
+	}
+	reader = &segmentReader{file: file}
+	reader.referenceCount.Add(1)
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.readerBySegment == nil || f.readerBySegment[segment] != nil {
+		return reader, nil
+	}
+	// Map iteration order makes the eviction random.
+	for victim := range f.readerBySegment {
+		if len(f.readerBySegment) < maxOpenReaders {
+			break
+		}
+		f.evictReader(victim)
+	}
+	reader.referenceCount.Add(1)
+	f.readerBySegment[segment] = reader
+	return reader, nil
+}
+
+// evictReader requires f.mutex.
+func (f *segmentFiles) evictReader(segment segmentID) {
+	if reader := f.readerBySegment[segment]; reader != nil {
+		delete(f.readerBySegment, segment)
+		reader.release()
+	}
+}
+
+func (f *segmentFiles) close() error {
+	f.mutex.Lock()
+	for segment := range f.readerBySegment {
+		f.evictReader(segment)
+	}
+	f.readerBySegment = nil
+	f.mutex.Unlock()
+	return f.removeRecycledFiles()
+}

@@ -1,0 +1,210 @@
+package objectstore
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// reservedSegmentCount segments of the capacity are left to fences, deletes and cleaning.
+	reservedSegmentCount = 2
+	// maxDiskReserveBytes of the file system stay free for the index, for
+	// queued buffers, and for what other programs write between measurements.
+	maxDiskReserveBytes = 1 << 30
+)
+
+// segmentUsage counts the appended blocks of a segment, and those that objects reference.
+type segmentUsage struct{ blockCount, liveCount uint32 }
+
+func (u segmentUsage) getUtilization() float64 {
+	return float64(u.liveCount) / float64(max(1, u.blockCount))
+}
+
+func (u segmentUsage) appendEncoding(buffer []byte) []byte {
+	return appendIntegers(buffer, uint64(u.blockCount), uint64(u.liveCount))
+}
+
+func decodeSegmentUsage(d *decoder) segmentUsage {
+	blockCount := d.readBoundedInteger(1 << segmentShift)
+	return segmentUsage{blockCount: uint32(blockCount), liveCount: uint32(d.readBoundedInteger(blockCount))}
+}
+
+// spaceMap tracks the usage of every segment. Live counts change only under
+// Store.changeGate, so a checkpoint stores counts that agree with its index.
+type spaceMap struct {
+	capacityBytes uint64
+	segmentBlocks uint64
+
+	mutex          sync.Mutex
+	usageBySegment map[segmentID]segmentUsage
+	// changed holds the segments that the next checkpoint must store or free.
+	changed               map[segmentID]struct{}
+	blockCount, liveCount int64
+	indexBytes            uint64
+	disk                  vfs.DiskUsage
+	// bytesSinceMeasurement were appended after disk was measured.
+	bytesSinceMeasurement uint64
+}
+
+// newSpaceMap selects a segment size of about 1/64 of the capacity, from 2 to 64
+// MiB. A store above 16 TiB uses 256 MiB, which keeps the map and the directory small.
+func newSpaceMap(capacityBytes uint64, disk vfs.DiskUsage) *spaceMap {
+	if capacityBytes == 0 || capacityBytes > disk.TotalBytes {
+		capacityBytes = disk.TotalBytes
+	}
+	frameCount := min(max(capacityBytes/64/maxFrameBytes, 2), 64)
+	if capacityBytes > 16<<40 {
+		frameCount = 256
+	}
+	return &spaceMap{
+		capacityBytes: capacityBytes, segmentBlocks: frameCount * maxFrameBlocks, disk: disk,
+		usageBySegment: map[segmentID]segmentUsage{}, changed: map[segmentID]struct{}{},
+	}
+}
+
+// setUsage requires m.mutex.
+func (m *spaceMap) setUsage(segment segmentID, previous, usage segmentUsage) {
+	m.blockCount += int64(usage.blockCount) - int64(previous.blockCount)
+	m.liveCount += int64(usage.liveCount) - int64(previous.liveCount)
+	m.usageBySegment[segment] = usage
+}
+
+// loadSegment adds a segment from the last checkpoint.
+func (m *spaceMap) loadSegment(segment segmentID, usage segmentUsage) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setUsage(segment, segmentUsage{}, usage)
+	if usage.liveCount == 0 {
+		m.changed[segment] = struct{}{}
+	}
+}
+
+// extendSegment records that the log has reached end.
+func (m *spaceMap) extendSegment(end location) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	segment := end.getSegment()
+	previous := m.usageBySegment[segment]
+	m.bytesSinceMeasurement += (end.getBlock() - uint64(previous.blockCount)) * blockSize
+	m.setUsage(segment, previous, segmentUsage{blockCount: uint32(end.getBlock()), liveCount: previous.liveCount})
+	m.changed[segment] = struct{}{}
+}
+
+func (m *spaceMap) addLiveBlocks(segment segmentID, delta int) {
+	if delta == 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.usageBySegment[segment]
+	m.setUsage(segment, previous, segmentUsage{blockCount: previous.blockCount, liveCount: uint32(int(previous.liveCount) + delta)})
+	m.changed[segment] = struct{}{}
+}
+
+func (m *spaceMap) getUsage(segment segmentID) (usage segmentUsage, isFound bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	usage, isFound = m.usageBySegment[segment]
+	return usage, isFound
+}
+
+// takeChanges returns what a checkpoint in segment head must store, and the
+// dead segments, which it may free once it is durable.
+func (m *spaceMap) takeChanges(head segmentID) (usageBySegment map[segmentID]segmentUsage, dead []segmentID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	usageBySegment = map[segmentID]segmentUsage{}
+	for segment := range m.changed {
+		usage := m.usageBySegment[segment]
+		if segment < head {
+			delete(m.changed, segment)
+		}
+		if segment < head && usage.liveCount == 0 {
+			dead = append(dead, segment)
+		} else {
+			usageBySegment[segment] = usage
+		}
+	}
+	return usageBySegment, dead
+}
+
+func (m *spaceMap) hasDeadSegment(head segmentID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for segment := range m.changed {
+		if segment < head && m.usageBySegment[segment].liveCount == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *spaceMap) removeSegment(segment segmentID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.blockCount -= int64(m.usageBySegment[segment].blockCount)
+	delete(m.usageBySegment, segment)
+}
+
+// listSparseSegments returns the segments before end that have live blocks and
+// a utilization below threshold, the sparsest first.
+func (m *spaceMap) listSparseSegments(end segmentID, threshold float64) []segmentID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var sparse []segmentID
+	for segment, usage := range m.usageBySegment {
+		if segment < end && usage.liveCount > 0 && usage.getUtilization() < threshold {
+			sparse = append(sparse, segment)
+		}
+	}
+	slices.SortFunc(sparse, func(a, b segmentID) int {
+		return cmp.Compare(m.usageBySegment[a].getUtilization(), m.usageBySegment[b].getUtilization())
+	})
+	return sparse
+}
+
+func (m *spaceMap) setMeasurement(disk vfs.DiskUsage) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.disk, m.bytesSinceMeasurement = disk, 0
+}
+
+func (m *spaceMap) setIndexBytes(indexBytes uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.indexBytes = indexBytes
+}
+
+type spaceTotals struct {
+	capacityBytes, usedBytes, liveBytes uint64
+	// freeBytes excludes the reserves, and diskFreeBytes includes them.
+	freeBytes, diskFreeBytes uint64
+}
+
+// isFull reports whether writes are refused. The decision does not depend on a
+// write's size, so that Statistics.IsFull agrees with ErrNoSpace.
+func (t spaceTotals) isFull() bool { return t.freeBytes < maxFrameBytes }
+
+// isLow reports whether dead blocks are worth a high cleaning cost.
+func (t spaceTotals) isLow() bool { return t.isFull() || t.freeBytes < t.usedBytes/4 }
+
+func (m *spaceMap) getTotals() spaceTotals {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	totals := spaceTotals{
+		capacityBytes: m.capacityBytes,
+		usedBytes:     uint64(m.blockCount)*blockSize + m.indexBytes,
+		liveBytes:     uint64(m.liveCount) * blockSize,
+		diskFreeBytes: subtractSaturating(m.disk.AvailBytes, m.bytesSinceMeasurement),
+	}
+	available := min(
+		subtractSaturating(m.capacityBytes, totals.usedBytes),
+		subtractSaturating(totals.diskFreeBytes, min(m.disk.TotalBytes/16, maxDiskReserveBytes)))
+	totals.freeBytes = subtractSaturating(available, reservedSegmentCount*m.segmentBlocks*blockSize)
+	return totals
+}
+
+func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }

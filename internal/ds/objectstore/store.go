@@ -1,0 +1,250 @@
+// Package objectstore is the storage engine of a data server.
+//
+// Every change is a record in a log of large segment files. Data blocks stay
+// where the log put them, so they reach the disk once, and one sync covers all
+// objects. An index maps each block of each object to its log location and
+// checksum. Index changes accumulate in memory, and a checkpoint writes them to
+// Pebble. Open replays the log from the last checkpoint.
+//
+// There is one crash-ordering path: the log is durable up to a position, then
+// the index as of that position, then the superblock that names it, and only
+// then are the segments that this index does not reference removed.
+//
+// Lock order: one object lock, Store.checkpointMutex, Store.changeGate, then
+// the internal locks of the log, the index and the space map.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Errors besides those of package fencing.
+var (
+	// ErrDamaged means that a block that the call needs fails its checksum.
+	ErrDamaged = errors.New("block is damaged")
+	// ErrNoSpace means that the store is too full to accept data.
+	ErrNoSpace = errors.New("store is full")
+	// ErrTooLarge means that a range ends after object.MaxLength.
+	ErrTooLarge = errors.New("object is too large")
+	// ErrInvalid means that an argument is misaligned or out of range.
+	ErrInvalid = errors.New("invalid argument")
+	// ErrCorrupt means that the log or the index is damaged. The store stops, or refuses to open.
+	ErrCorrupt = errors.New("store is corrupt")
+	// ErrClosed is returned after Close.
+	ErrClosed = errors.New("store is closed")
+)
+
+// MaxServiceStateBytes limits the argument of SetServiceState.
+const MaxServiceStateBytes = 1024
+
+// Config configures a Store.
+type Config struct {
+	// Directory is created if absent. The store uses only the names LOCK,
+	// superblock, superblock.new, index and segments in it.
+	Directory string
+	// CapacityBytes limits the store's size. Zero means the size of the disk.
+	CapacityBytes uint64
+	// Logger may be nil.
+	Logger *slog.Logger
+	// FileSystem replaces the operating system's, if not nil.
+	FileSystem vfs.FS
+}
+
+// Store holds the objects of one disk. It is safe for concurrent use. After the
+// first failed write or sync it stops: every later call returns that error.
+type Store struct {
+	config        Config
+	superblock    superblock
+	bootSequence  uint64
+	directoryLock io.Closer
+
+	// lifetime is canceled, with the cause, when the store stops.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+
+	files *segmentFiles
+	space *spaceMap
+	log   *writeLog
+	index *index
+
+	objectLocks [objectLockCount]objectLock
+	// changeGate is held shared while a record is appended and applied, and
+	// exclusively while a checkpoint takes its snapshot.
+	changeGate      sync.RWMutex
+	checkpointMutex sync.Mutex
+	// tailBytes approximates the length of the log since the last snapshot.
+	tailBytes atomic.Int64
+
+	objectCount       atomic.Int64
+	watermark         atomic.Uint64
+	serviceStateMutex sync.Mutex
+	serviceState      atomic.Pointer[[]byte]
+	damagedObjects    atomic.Pointer[[]object.ID]
+	// idleTickCount is the number of maintenance intervals since the last Write.
+	idleTickCount atomic.Int64
+
+	checkpointRequests chan struct{}
+	stopBackground     context.CancelFunc
+	background         sync.WaitGroup
+	closeOnce          sync.Once
+	closeError         error
+}
+
+// Open creates the store in config.Directory, or recovers it.
+func Open(config Config) (*Store, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.FileSystem == nil {
+		config.FileSystem = vfs.Default
+	}
+	s := &Store{config: config, checkpointRequests: make(chan struct{}, 1)}
+	s.lifetime, s.stop = context.WithCancelCause(context.Background())
+	s.damagedObjects.Store(new([]object.ID))
+	if err := s.recoverState(); err != nil {
+		s.stop(err)
+		return nil, fmt.Errorf("open object store %s: %w", config.Directory, errors.Join(err, s.releaseResources()))
+	}
+	ctx, cancel := context.WithCancel(s.lifetime)
+	s.stopBackground = cancel
+	s.background.Go(func() { s.stopOnError(s.runCheckpoints(ctx)) })
+	s.background.Go(func() { s.stopOnError(s.runReclamation(ctx)) })
+	return s, nil
+}
+
+// Close makes all changes durable and releases the directory. It returns the
+// error that stopped the store, if any.
+func (s *Store) Close() error {
+	s.closeOnce.Do(func() {
+		s.stopBackground()
+		s.background.Wait()
+		err := s.writeCheckpoint()
+		s.stop(ErrClosed)
+		s.closeError = errors.Join(err, s.releaseResources())
+	})
+	return s.closeError
+}
+
+// releaseResources closes the parts that were opened. The store has stopped.
+func (s *Store) releaseResources() error {
+	var err error
+	if s.log != nil {
+		err = errors.Join(err, s.log.close())
+	}
+	if s.index != nil {
+		err = errors.Join(err, s.index.close())
+	}
+	if s.files != nil {
+		err = errors.Join(err, s.files.close())
+	}
+	if s.directoryLock != nil {
+		err = errors.Join(err, s.directoryLock.Close())
+	}
+	return err
+}
+
+// stopOnError stops the store unless err is nil.
+func (s *Store) stopOnError(err error) {
+	if err != nil {
+		s.stop(err)
+	}
+}
+
+// Done is closed when the store has failed or is closed.
+func (s *Store) Done() <-chan struct{} { return s.lifetime.Done() }
+
+// Err returns the reason that Done is closed, or nil.
+func (s *Store) Err() error { return context.Cause(s.lifetime) }
+
+// GetID returns the random identity that the store received at its creation.
+func (s *Store) GetID() object.StoreID { return s.superblock.id }
+
+// GetBootSequence returns the durable sequence number that Open recovered.
+func (s *Store) GetBootSequence() uint64 { return s.bootSequence }
+
+// GetSequence returns the durable sequence number. It covers every change that
+// a finished Sync covers, and never decreases across restarts.
+func (s *Store) GetSequence() uint64 { return s.log.durableSequence.Load() }
+
+// Sync returns once every change made before the call is durable.
+func (s *Store) Sync() error { return s.log.sync() }
+
+// GetServiceState returns the last argument of SetServiceState, or nil.
+func (s *Store) GetServiceState() []byte { return append([]byte(nil), *s.serviceState.Load()...) }
+
+// SetServiceState durably stores the caller's own state.
+func (s *Store) SetServiceState(state []byte) error {
+	if len(state) > MaxServiceStateBytes {
+		return fmt.Errorf("service state of %d bytes, limit %d: %w", len(state), MaxServiceStateBytes, ErrInvalid)
+	}
+	s.serviceStateMutex.Lock()
+	_, _, err := s.commitRecord(objectEntry{}, &record{isServiceState: true, serviceState: state})
+	s.serviceStateMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// RaiseWatermark expires older read accesses, and older accesses to absent
+// objects. It never waits for the disk: the watermark becomes durable together
+// with the first removal of a tombstone that relies on it.
+func (s *Store) RaiseWatermark(watermark object.Epoch) {
+	for {
+		previous := s.watermark.Load()
+		if uint64(watermark) <= previous || s.watermark.CompareAndSwap(previous, uint64(watermark)) {
+			return
+		}
+	}
+}
+
+func (s *Store) getWatermark() object.Epoch { return object.Epoch(s.watermark.Load()) }
+
+// Statistics describes the health of a Store.
+type Statistics struct {
+	// Sequence is the durable sequence number.
+	Sequence      uint64
+	CapacityBytes uint64
+	// FreeBytes is the space that writes may still use.
+	FreeBytes uint64
+	// UsedBytes includes the index and dead blocks that are not yet reclaimed.
+	UsedBytes uint64
+	// LiveBytes counts the blocks that objects reference.
+	LiveBytes   uint64
+	ObjectCount uint64
+	// IsFull is true while writes get ErrNoSpace.
+	IsFull bool
+	// SyncLatency is the duration of the last group commit, or the age of the
+	// one in progress if that is longer.
+	SyncLatency time.Duration
+	// Damaged lists some objects that have damaged blocks. It is refreshed in the background.
+	Damaged []object.ID
+}
+
+// GetStatistics never waits for the disk.
+func (s *Store) GetStatistics() Statistics {
+	totals := s.space.getTotals()
+	return Statistics{
+		Sequence:      s.GetSequence(),
+		CapacityBytes: totals.capacityBytes,
+		FreeBytes:     totals.freeBytes,
+		UsedBytes:     totals.usedBytes,
+		LiveBytes:     totals.liveBytes,
+		ObjectCount:   uint64(s.objectCount.Load()),
+		IsFull:        totals.isFull(),
+		SyncLatency:   s.log.getSyncLatency(),
+		Damaged:       slices.Clone(*s.damagedObjects.Load()),
+	}
+}

@@ -1,0 +1,136 @@
+package objectstore
+
+import (
+	"fmt"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Write stores data at offset, creating and extending the object as needed. It
+// is visible at once, and durable after the next Sync. A crash keeps or drops
+// each aligned block as a whole, together with its share of the written range
+// that isPartial records. An access of mode Write counts as a client write.
+//
+// Write returns ErrDamaged if it would keep some bytes of a damaged block.
+func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data []byte, isPartial bool) error {
+	if access.Mode == fencing.Read {
+		return fmt.Errorf("write to object %v with a read access: %w", id, ErrInvalid)
+	}
+	bytes, err := checkRange(offset, uint64(len(data)))
+	if err != nil {
+		return err
+	}
+	o, err := s.admitAccess(id, access, lockExclusive)
+	if err != nil {
+		return err
+	}
+	defer o.unlock()
+	if totals := s.space.getTotals(); totals.isFull() {
+		return fmt.Errorf("%d of %d bytes used, %d free on disk: %w", totals.usedBytes, totals.capacityBytes, totals.diskFreeBytes, ErrNoSpace)
+	}
+	s.idleTickCount.Store(0)
+
+	header := o.entry.header
+	header.State = header.ApplyWrite(access.Epoch, 0)
+	header.hasWrittenRanges = header.hasWrittenRanges || isPartial
+	if access.Mode == fencing.Write {
+		if header.writeEpoch != access.Epoch {
+			header.writeEpoch, header.writeCount = access.Epoch, 0
+		}
+		header.writeCount++
+	}
+	if bytes.isEmpty() {
+		_, err := o.commitRecord(record{header: header})
+		return err
+	}
+	for !bytes.isEmpty() {
+		chunk := span{bytes.start, min(bytes.end, (bytes.start/blockSize+maxRecordBlocks)*blockSize)}
+		header.State = header.ApplyWrite(access.Epoch, chunk.end)
+		r := record{header: header}
+		if isPartial {
+			r.writtenBytes = chunk
+		}
+		if err := o.writeChunk(r, chunk, data[chunk.start-offset:chunk.end-offset]); err != nil {
+			return err
+		}
+		bytes.start = chunk.end
+	}
+	return nil
+}
+
+// Commit checks access, then makes all earlier changes durable.
+func (s *Store) Commit(id object.ID, access fencing.Access) error {
+	if _, err := s.CheckAccess(id, access); err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// writeChunk commits r with data, which fills bytes and touches at most maxRecordBlocks blocks.
+func (o *lockedObject) writeChunk(r record, bytes span, data []byte) (err error) {
+	var head, tail []byte
+	if headOffset := bytes.start % blockSize; headOffset != 0 {
+		count := min(blockSize-headOffset, uint64(len(data)))
+		if head, err = o.mergeBlock(bytes.start, data[:count]); err != nil {
+			return err
+		}
+		data = data[count:]
+	}
+	if count := len(data) % blockSize; count != 0 {
+		if tail, err = o.mergeBlock(bytes.end-uint64(count), data[len(data)-count:]); err != nil {
+			return err
+		}
+		data = data[:len(data)-count]
+	}
+
+	r.firstBlock = bytes.start / blockSize
+	r.checksums = make([]uint64, 0, (len(head)+len(data)+len(tail))/blockSize)
+	for _, part := range [...][]byte{head, data, tail} {
+		for i := range len(part) / blockSize {
+			r.checksums = append(r.checksums, computeChecksum(getBlockAt(part, i)))
+		}
+	}
+	dataStart, err := o.commitRecord(r, head, data, tail)
+	if err == nil && bytes.end%blockSize != 0 {
+		if tail == nil {
+			tail = head
+		}
+		o.lock.tailBlock, o.lock.tailLocation = (*[blockSize]byte)(tail), dataStart+location(len(r.checksums)-1)
+	}
+	return err
+}
+
+// mergeBlock returns a copy of the block that contains offset, with data written at offset.
+func (o *lockedObject) mergeBlock(offset uint64, data []byte) ([]byte, error) {
+	block := make([]byte, blockSize)
+	blockStart := offset - offset%blockSize
+	existing := span{blockStart, min(blockStart+blockSize, o.entry.header.Length)}
+	if !existing.isEmpty() && (offset > existing.start || offset+uint64(len(data)) < existing.end) {
+		if err := o.readBlockForUpdate(offset/blockSize, block); err != nil {
+			return nil, err
+		}
+	}
+	copy(block[offset-blockStart:], data)
+	return block, nil
+}
+
+// readBlockForUpdate reads one block under the exclusive lock.
+func (o *lockedObject) readBlockForUpdate(block uint64, destination []byte) error {
+	current, err := o.store.getPage(o.id, block/pageBlocks)
+	if err != nil {
+		return err
+	}
+	if pointer := current.getPointer(block); pointer.isStored() && pointer.location == o.lock.tailLocation {
+		copy(destination, o.lock.tailBlock[:])
+		return nil
+	}
+	failures, err := o.store.readPageBlocks(current, block, destination, o.store.files.readCached)
+	if err != nil || len(failures) == 0 {
+		return err
+	}
+	if err := o.markDamaged(failures); err != nil {
+		return err
+	}
+	return newDamagedError(o.id, failures)
+}
