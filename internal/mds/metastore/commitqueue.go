@@ -25,6 +25,12 @@ type group struct {
 	err      error
 }
 
+// unappliedGroup is a proposed group that still occupies the overlay and the backlog.
+type unappliedGroup struct {
+	sequence, index uint64
+	cost            int64
+}
+
 // commitQueue collects submitted batches and WaitDurable callers into groups.
 //
 // Invariants: groups finish in sequence order. A caller joins only the open group, whose entry or
@@ -32,7 +38,7 @@ type group struct {
 type commitQueue struct {
 	// needsConfirmation is false in a one-member cluster, where no successor can exist.
 	needsConfirmation bool
-	// ready receives a signal when a group opens.
+	// ready receives a signal when a group opens or gets its first batch.
 	ready     chan<- struct{}
 	done      chan struct{}
 	isStopped atomic.Bool
@@ -46,6 +52,7 @@ type commitQueue struct {
 	capacityChanged sync.Cond
 	open            *group
 	sealed          []*group
+	unapplied       []unappliedGroup
 	lastSequence    uint64
 	lastDataLength  int
 }
@@ -56,38 +63,37 @@ func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue 
 	return q
 }
 
-// sendSignal wakes the receiver of a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-// waitForCapacity blocks while the backlog is full. It returns false if the queue has stopped.
-func (q *commitQueue) waitForCapacity() bool {
-	if q.backlogCost.Load() >= maxBacklogCost {
+// reserveCapacity adds cost to the backlog, and blocks while the backlog is full. It returns false
+// if the queue has stopped.
+func (q *commitQueue) reserveCapacity(cost int64) bool {
+	for !q.isStopped.Load() {
+		if backlog := q.backlogCost.Load(); backlog < maxBacklogCost {
+			if q.backlogCost.CompareAndSwap(backlog, backlog+cost) {
+				return true
+			}
+			continue
+		}
 		q.mutex.Lock()
 		for q.backlogCost.Load() >= maxBacklogCost && !q.isStopped.Load() {
 			q.capacityChanged.Wait()
 		}
 		q.mutex.Unlock()
 	}
-	return !q.isStopped.Load()
+	return false
 }
 
-// enqueue appends an encoded batch to the open group and returns that group's sequence.
-func (q *commitQueue) enqueue(data []byte, writeCount int) uint64 {
-	cost := int64(len(data) + writeCount*writeOverheadCost)
+// enqueueBatch appends an encoded batch, whose cost is reserved, to the open group and returns
+// that group's sequence.
+func (q *commitQueue) enqueueBatch(data []byte, cost int64) uint64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	open := q.getOpenGroupLocked()
 	if open.data == nil {
 		open.data = make([]byte, 0, q.lastDataLength+q.lastDataLength/4)
+		sendSignal(q.ready)
 	}
 	open.data = append(open.data, data...)
 	open.cost += cost
-	q.backlogCost.Add(cost)
 	return open.sequence
 }
 
@@ -130,9 +136,9 @@ func (q *commitQueue) waitDurable(ctx context.Context) error {
 	}
 }
 
-// seal closes the open group to new batches and returns it. It returns nil if there is none, or
-// if the caller does not accept a group of its kind now.
-func (q *commitQueue) seal(acceptsData, acceptsEmpty bool) *group {
+// sealGroup closes the open group to new batches and returns it. It returns nil if there is none, or
+// if the caller does not accept a group of its kind now. A group with data gets entry index.
+func (q *commitQueue) sealGroup(acceptsData, acceptsEmpty bool, index uint64) *group {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	open := q.open
@@ -141,6 +147,7 @@ func (q *commitQueue) seal(acceptsData, acceptsEmpty bool) *group {
 	}
 	if len(open.data) > 0 {
 		q.lastDataLength = min(len(open.data), maxBacklogCost)
+		q.unapplied = append(q.unapplied, unappliedGroup{open.sequence, index, open.cost})
 	}
 	q.open = nil
 	q.sealed = append(q.sealed, open)
@@ -156,6 +163,18 @@ func (q *commitQueue) finishOldest() {
 	q.newest.CompareAndSwap(oldest, nil)
 	q.mutex.Unlock()
 	oldest.finish(nil)
+}
+
+// takeApplied removes the groups up to entry index from the unapplied list. It returns the
+// sequence of the last one, or 0, and their total cost.
+func (q *commitQueue) takeApplied(index uint64) (sequence uint64, cost int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.unapplied) > 0 && q.unapplied[0].index <= index {
+		sequence, cost = q.unapplied[0].sequence, cost+q.unapplied[0].cost
+		q.unapplied = q.unapplied[1:]
+	}
+	return sequence, cost
 }
 
 // releaseCapacity removes applied writes from the backlog.

@@ -65,8 +65,17 @@ func (l *Leader) Submit(batch *Batch) {
 	if err != nil {
 		panic(fmt.Sprintf("metastore: decode submitted batch: %v", err))
 	}
-	if l.queue.waitForCapacity() {
-		l.overlay.insert(writes, func() uint64 { return l.queue.enqueue(data, len(writes)) })
+	cost := int64(len(data) + len(writes)*writeOverheadCost)
+	if l.queue.reserveCapacity(cost) {
+		l.overlay.insert(writes, func() uint64 { return l.queue.enqueueBatch(data, cost) })
+	}
+}
+
+// releaseApplied frees the overlay and the backlog of the groups up to entry index.
+func (l *Leader) releaseApplied(index uint64) {
+	if sequence, cost := l.queue.takeApplied(index); sequence != 0 {
+		l.overlay.evict(sequence)
+		l.queue.releaseCapacity(cost)
 	}
 }
 
@@ -82,7 +91,7 @@ func (l *Leader) Get(key []byte) (value []byte, found bool, err error) {
 	if pending, isPending := l.overlay.get(key); isPending {
 		value, found = bytes.Clone(pending.value), !pending.isDelete
 	} else if string(key) >= minimumKey {
-		value, found, err = l.database.get(key)
+		value, found, err = l.database.getValue(key)
 	}
 	// The check follows the read, because the database can hold writes of a later term.
 	if l.queue.isStopped.Load() {

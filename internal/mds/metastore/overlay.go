@@ -55,7 +55,7 @@ func (o *overlay) insert(writes []write, enqueue func() (groupSequence uint64)) 
 	for i := range writes {
 		shardIndexes = append(shardIndexes, getShardIndex(writes[i].key))
 	}
-	lockOrder := append(lockBuffer[:0], shardIndexes...) //nolint:gocritic // Copies into a stack buffer.
+	lockOrder := append(lockBuffer[:0], shardIndexes...)
 	slices.Sort(lockOrder)
 	lockOrder = slices.Compact(lockOrder)
 	for _, index := range lockOrder {

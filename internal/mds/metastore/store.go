@@ -1,144 +1,203 @@
-// Package metastore is the metadata server's group-committed key-value store.
 package metastore
 
 import (
 	"context"
-	"crypto/tls"
-	"encoding/binary"
+	"errors"
 	"fmt"
-	"log/slog"
-	"net"
+	"io"
+	"math"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-// Config describes one member.
-type Config struct {
-	Directory            string
-	MemberID             uint64
-	Peers                map[uint64]string
-	Listener             net.Listener
-	ServerTLS, ClientTLS *tls.Config
-	Logger               *slog.Logger
-}
+// Role is a member's part in the cluster.
+type Role string
+
+const (
+	// RoleWaiting is a member that has not yet compared its disk with all other members.
+	RoleWaiting Role = "waiting"
+	// RoleCatchingUp is a member whose log is behind what the others held when it started.
+	RoleCatchingUp Role = "catching-up"
+	// RoleFollower is a full member that is not the leader.
+	RoleFollower Role = "follower"
+	// RoleLeader is a member that has won the latest election that it knows of.
+	RoleLeader Role = "leader"
+	// RoleStopped is a member that was closed or has failed.
+	RoleStopped Role = "stopped"
+)
 
 // Status is a member's view of the cluster.
 type Status struct {
-	MemberID, LeaderID, Term, CommittedIndex uint64
+	MemberID uint64
+	Role     Role
+	// WaitReason explains RoleWaiting to an operator.
+	WaitReason string
+	// LeaderID is 0 if no leader is known.
+	LeaderID                           uint64
+	Term, CommittedIndex, AppliedIndex uint64
 }
 
-// Store is one member.
+// Store is one member. It is safe for concurrent use.
 type Store struct {
-	memberID uint64
-	leader   *Leader
-	cancel   context.CancelFunc
-	done     chan struct{}
-	err      error
-	once     sync.Once
+	config     Config
+	supervisor *supervisor
+	lock       io.Closer
+	log        *raftLog
+	databases  *databaseSet
+	applier    *applier
+	node       *node
+	closeOnce  sync.Once
+	closeErr   error
 }
 
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-// Open starts a member.
+// Open recovers or creates the member's files and starts it. It does not wait for other members.
 func Open(config Config) (*Store, error) {
-	if len(config.Peers) > 1 {
-		return nil, fmt.Errorf("member count %d is not supported", len(config.Peers))
-	}
-	engine, err := pebble.Open(config.Directory, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	config.applyDefaults()
+	s := &Store{config: config, supervisor: newSupervisor()}
+	state, err := s.recoverState()
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(fmt.Errorf("open metadata store %s: %w", config.Directory, err), s.Close())
 	}
-	state := &database{engine: engine, unused: make(chan struct{}, 1)}
-	state.references.Store(1)
-	term := uint64(1)
-	value, found, err := state.get([]byte{0})
-	if found {
-		term = binary.BigEndian.Uint64(value) + 1
+	writer := &logWriter{log: s.log, applier: s.applier, requests: newMailbox[logRequest](), retainedCount: 1}
+	if config.isReplicated() {
+		writer.retainedCount = config.tuning.retainedSegmentCount
 	}
-	if err == nil {
-		err = engine.Set([]byte{0}, binary.BigEndian.AppendUint64(nil, term), pebble.Sync)
-	}
-	if err != nil {
-		_ = state.close()
-		return nil, err
-	}
-	ready := make(chan struct{}, 1)
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{memberID: config.MemberID, cancel: cancel, done: make(chan struct{})}
-	s.leader = &Leader{term: term, database: state, queue: newCommitQueue(false, ready)}
-	go func() {
-		defer close(s.done)
-		defer s.leader.queue.stop()
-		for s.err == nil {
-			select {
-			case <-ready:
-				s.err = s.commitGroup()
-			case <-ctx.Done():
-				s.err = ErrClosed
-			}
-		}
-	}()
+	s.node = newNode(&s.config, s.supervisor, writer, state)
+	s.supervisor.startTask(func(ctx context.Context) error { return writer.run(ctx, s.node.onLogDurable) })
+	s.supervisor.startTask(func(ctx context.Context) error { return s.applier.run(ctx, s.node.onApplied) })
+	s.supervisor.startTask(s.node.transport.run)
+	s.supervisor.startTask(s.node.run)
 	return s, nil
 }
 
-func (s *Store) commitGroup() error {
-	sealed := s.leader.queue.seal(true, true)
-	if sealed == nil {
-		return nil
+// recoverState opens the log and the database and applies the entries known to be committed.
+func (s *Store) recoverState() (state memberState, err error) {
+	if err := s.config.validate(); err != nil {
+		return state, err
 	}
-	writes, err := decodeWrites(nil, sealed.data)
+	root := directory{s.config.tuning.fileSystem, s.config.Directory}
+	if s.lock, err = root.acquireLock(); err != nil {
+		return state, err
+	}
+	if s.log, err = openRaftLog(root.getChild(logDirectoryName), s.config.tuning.segmentBytes); err != nil {
+		return state, err
+	}
+	s.supervisor.startTask(s.log.pool.run)
+	if err := s.bindIdentity(root); err != nil {
+		return state, err
+	}
+	state = s.log.state
+	s.databases = newDatabaseSet(&s.config, s.supervisor.stop)
+	current, position, err := s.databases.openCurrent(state.Generation)
 	if err != nil {
-		return err
+		return state, err
 	}
-	batch := s.leader.database.engine.NewBatch()
-	defer batch.Close()
-	for _, w := range writes {
-		if w.isDelete {
-			err = batch.Delete(w.key, nil)
-		} else {
-			err = batch.Set(w.key, w.value, nil)
-		}
+	if err := s.log.index.attachToDatabase(position.Applied); err != nil {
+		return state, err
+	}
+	lastIndex := s.log.index.getLastID().Index
+	if state.Commit = max(state.Commit, position.TargetIndex); state.Commit > lastIndex {
+		return state, fmt.Errorf("%w: committed index %d is beyond the last log index %d", ErrCorrupt, state.Commit, lastIndex)
+	}
+	if !s.config.isReplicated() {
+		state.Commit = lastIndex
+	}
+	s.applier = &applier{
+		supervisor: s.supervisor, databases: s.databases,
+		checkpointCost: s.config.tuning.checkpointCost, requests: newMailbox[applyRequest](),
+	}
+	s.applier.switchDatabase(current)
+	tail, err := s.log.index.readEntries(position.Applied.Index+1, state.Commit+1, math.MaxUint64)
+	if err != nil {
+		return state, err
+	}
+	return state, s.applier.applyEntries(tail)
+}
+
+// bindIdentity records the configured identity in a new or restored log, and refuses to change
+// it: a member that was reopened alone, for example, could lead with an incomplete log.
+func (s *Store) bindIdentity(root directory) error {
+	if s.log.frameNumber == 0 {
+		generations, err := root.listNumbers(statePrefix)
 		if err != nil {
 			return err
 		}
+		if len(generations) > 0 {
+			return fmt.Errorf("%w: database generation %d has no log; the log was lost or a restore was interrupted", ErrCorrupt, generations[0])
+		}
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return err
-	}
-	s.leader.committedIndex.Add(1)
-	s.leader.queue.finishOldest()
-	s.leader.overlay.evict(sealed.sequence)
-	s.leader.queue.releaseCapacity(sealed.cost)
-	return nil
-}
-
-// AwaitLeadership blocks until this member leads.
-func (s *Store) AwaitLeadership(ctx context.Context) (*Leader, error) {
-	select {
-	case <-s.done:
-		return nil, s.err
+	state, configured := s.log.state, s.config.getIdentity()
+	switch state.Identity {
+	case configured:
+		return nil
+	case identity{}:
+		state.Identity = configured
+		return s.log.appendFrame(s.supervisor.ctx, state, entryID{}, nil)
 	default:
-		return s.leader, ctx.Err()
+		return fmt.Errorf("directory belongs to %v, but the configuration is %v; changing the members requires a backup and restore", state.Identity, configured)
 	}
 }
 
-// GetLeaderID returns the ID of the leader, or 0 if none is known.
-func (s *Store) GetLeaderID() uint64 { return s.memberID }
+// AwaitLeadership blocks until this member leads and returns the Leader of that term. It fails
+// with Err once the store has stopped.
+func (s *Store) AwaitLeadership(ctx context.Context) (*Leader, error) {
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	leader, err := s.node.leader.waitUntil(ctx, func(leader *Leader) bool { return leader != nil })
+	if stopErr := s.Err(); stopErr != nil {
+		return nil, stopErr
+	}
+	return leader, err
+}
+
+// bindContext returns a context that also ends when the store stops.
+func (s *Store) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unregister := context.AfterFunc(s.supervisor.ctx, func() { cancel(s.Err()) })
+	return ctx, func() {
+		unregister()
+		cancel(nil)
+	}
+}
+
+// GetLeaderID returns the member that this one believes to be the leader, or 0.
+func (s *Store) GetLeaderID() uint64 { return s.GetStatus().LeaderID }
 
 // GetStatus returns this member's view of the cluster.
 func (s *Store) GetStatus() Status {
-	return Status{s.memberID, s.memberID, s.leader.term, s.leader.GetCommittedIndex()}
+	status := s.node.status.getValue()
+	status.AppliedIndex = s.applier.applied.getValue().id.Index
+	status.CommittedIndex = s.node.committedIndex.Load()
+	if s.Err() != nil {
+		status.Role, status.LeaderID = RoleStopped, 0
+	}
+	return status
 }
 
-// Close stops the member. Batches for which WaitDurable has not returned may be lost.
-func (s *Store) Close() (err error) {
-	s.once.Do(func() {
-		s.cancel()
-		<-s.done
-		err = s.leader.database.close()
+// Done returns a channel that is closed when the store stops: at Close, or at the first disk
+// error, after which it acknowledges nothing more.
+func (s *Store) Done() <-chan struct{} { return s.supervisor.ctx.Done() }
+
+// Err returns nil while the store runs, and then ErrClosed or the failure that stopped it.
+func (s *Store) Err() error { return context.Cause(s.supervisor.ctx) }
+
+// Close stops the member and releases its directory. Batches for which WaitDurable has not
+// returned may be lost. Further calls return the same result.
+func (s *Store) Close() error {
+	s.closeOnce.Do(func() {
+		s.supervisor.stop(ErrClosed)
+		if s.config.Listener != nil {
+			_ = s.config.Listener.Close() // The transport may have closed it already.
+		}
+		s.supervisor.goroutines.Wait()
+		if s.databases != nil {
+			s.closeErr = s.databases.close()
+		}
+		if s.log != nil {
+			s.closeErr = errors.Join(s.closeErr, s.log.close())
+		}
+		if s.lock != nil {
+			s.closeErr = errors.Join(s.closeErr, s.lock.Close())
+		}
 	})
-	return err
+	return s.closeErr
 }

@@ -1,0 +1,92 @@
+package metastore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	lockFileName     = "LOCK"
+	logDirectoryName = "log"
+	statePrefix      = "state-"
+	segmentPrefix    = "segment-"
+	sparePrefix      = "spare-"
+)
+
+// directory is a path in a file system. Its numbered children are named prefix + number.
+type directory struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func (d directory) getChild(name string) directory {
+	return directory{d.fileSystem, d.fileSystem.PathJoin(d.path, name)}
+}
+
+func (d directory) getNumberedPath(prefix string, number uint64) string {
+	return d.getChild(fmt.Sprintf("%s%012d", prefix, number)).path
+}
+
+// listNumbers returns the numbers of the children that have prefix, in ascending order.
+func (d directory) listNumbers(prefix string) ([]uint64, error) {
+	names, err := d.fileSystem.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint64
+	for _, name := range names {
+		if suffix, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix {
+			number, err := strconv.ParseUint(suffix, 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("unexpected file %q in %s: %w", name, d.path, err)
+			}
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+func (d directory) syncEntries() error {
+	file, err := d.fileSystem.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// createDurably creates the directory and its absent ancestors, and syncs their parents.
+func (d directory) createDurably() error {
+	if _, err := d.fileSystem.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := directory{d.fileSystem, d.fileSystem.PathDir(d.path)}
+	if parent.path != d.path {
+		if err := parent.createDurably(); err != nil {
+			return err
+		}
+	}
+	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	return parent.syncEntries()
+}
+
+// acquireLock creates the directory if it is absent and excludes other users until Close.
+func (d directory) acquireLock() (io.Closer, error) {
+	if err := d.createDurably(); err != nil {
+		return nil, err
+	}
+	lock, err := d.fileSystem.Lock(d.getChild(lockFileName).path)
+	if err != nil {
+		return nil, fmt.Errorf("lock directory %s, which another metadata server may be using: %w", d.path, err)
+	}
+	return lock, nil
+}

@@ -1,0 +1,46 @@
+package metastore
+
+import "go.etcd.io/raft/v3"
+
+const (
+	// campaignSpacingTicks separates the campaigns of two members, which avoids split votes.
+	campaignSpacingTicks = 2
+	campaignPeriodTicks  = campaignSpacingTicks * replicatedMemberCount
+)
+
+// earlyElection campaigns before the election timeout, at startup and when the connection to the
+// leader closes. A false alarm is harmless: a member that hears from the leader ignores pre-votes.
+type earlyElection struct {
+	term uint64
+	// remainingTicks is 0 when no early election is in progress.
+	remainingTicks int
+	delayTicks     int
+}
+
+func (n *node) startEarlyElection() {
+	n.election = earlyElection{term: n.state.Term, remainingTicks: electionTicks}
+	for id, other := range n.peersByID {
+		if id < n.config.MemberID && other.outbox != nil {
+			n.election.delayTicks += campaignSpacingTicks
+		}
+	}
+	n.tickEarlyElection()
+}
+
+func (n *node) tickEarlyElection() {
+	if n.election.remainingTicks == 0 {
+		return
+	}
+	n.election.remainingTicks--
+	switch status := n.raft.BasicStatus(); {
+	case status.Lead != raft.None || status.GetTerm() != n.election.term:
+		n.election.remainingTicks = 0
+	case n.election.delayTicks > 0:
+		n.election.delayTicks--
+	default:
+		n.election.delayTicks = campaignPeriodTicks - 1
+		if err := n.raft.Campaign(); err != nil {
+			n.logger.Warn("raft refused to campaign", "error", err)
+		}
+	}
+}

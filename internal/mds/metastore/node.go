@@ -1,0 +1,295 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// Timeouts count ticks, and a ticker drops the ticks that a starved or paused process misses,
+	// so a member never mistakes its own delay for a peer's.
+	tickInterval   = 25 * time.Millisecond
+	heartbeatTicks = 2
+	// electionTicks gives a randomized election timeout of 600 to 1200 ms.
+	electionTicks = 24
+	// idleFrameTicks is the idle time after which a frame records the commit index. That frame also
+	// lets recovery tell corruption of the last entries from a torn write.
+	idleFrameTicks = 4
+
+	maxAppendBytes   = 1 << 20
+	maxInflightBytes = 16 << 20
+	maxInflightCount = 1024
+	eventQueueLength = 256
+)
+
+// node drives raft on one goroutine, which never waits for a write or the network. Other
+// goroutines call it through postEvent and read only the fields of the first block.
+type node struct {
+	config     *Config
+	supervisor *supervisor
+	logger     *slog.Logger
+	index      *logIndex
+	writer     *logWriter
+	applier    *applier
+	transport  *transport
+	events     chan func()
+	// wakeup receives a signal when a commit group opens or the applier advances.
+	wakeup         chan struct{}
+	leader         observable[*Leader]
+	report         observable[memberReport]
+	status         observable[Status]
+	committedIndex atomic.Uint64
+
+	// raft is nil until admission lets the member join.
+	raft        *raft.RawNode
+	admission   admission
+	waitReason  string
+	incarnation uint64
+	peersByID   map[uint64]*peer
+	// state and lastID include changes that are not durable yet.
+	state  memberState
+	lastID entryID
+	// requestedState is the state in the latest request that syncs.
+	requestedState      memberState
+	pendingRequestCount int
+	// logAgeTicks is the time since the log writer last became busy or finished a request.
+	logAgeTicks int
+	// leadership is nil unless raft is in the leader state.
+	leadership *leadership
+	election   earlyElection
+	// receivedSnapshot is the database of the snapshot message that is being stepped.
+	receivedSnapshot *database
+}
+
+func newNode(config *Config, supervisor *supervisor, writer *logWriter, state memberState) *node {
+	n := &node{
+		config: config, supervisor: supervisor, logger: config.Logger.With("member", config.MemberID),
+		index: &writer.log.index, writer: writer, applier: writer.applier,
+		events: make(chan func(), eventQueueLength), wakeup: make(chan struct{}, 1),
+		admission: admission{floorsByPeer: map[uint64]memberReport{}}, incarnation: rand.Uint64() | 1,
+		peersByID: map[uint64]*peer{}, state: state, requestedState: state, lastID: writer.log.index.getLastID(),
+	}
+	for _, id := range config.getMemberIDs() {
+		if id != config.MemberID {
+			n.admission.peerIDs = append(n.admission.peerIDs, id)
+			n.peersByID[id] = &peer{}
+		}
+	}
+	n.transport = newTransport(config, n)
+	n.tryJoin()
+	n.publishState()
+	return n
+}
+
+// postEvent runs event on the node goroutine, unless the store stops first.
+func (n *node) postEvent(event func()) {
+	select {
+	case n.events <- event:
+	case <-n.supervisor.ctx.Done():
+	}
+}
+
+func (n *node) run(ctx context.Context) error {
+	defer n.endLeadership()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		n.advanceRaft()
+		isTickDue := false
+		select {
+		case event := <-n.events:
+			event()
+		case <-n.wakeup:
+		case <-ticker.C:
+			isTickDue = true
+		case <-ctx.Done():
+		}
+		for range len(n.events) {
+			(<-n.events)()
+		}
+		if isTickDue && n.raft != nil {
+			n.handleTick()
+		}
+	}
+	return nil
+}
+
+// tryJoin starts raft if admission permits it.
+func (n *node) tryJoin() {
+	state, err := n.admission.tryJoin(n.state, n.lastID)
+	if err != nil {
+		if n.waitReason != err.Error() {
+			n.waitReason = err.Error()
+			n.logger.Info("metadata member is waiting", "reason", n.waitReason)
+		}
+		return
+	}
+	n.state, n.waitReason = state, ""
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID: n.config.MemberID, Storage: raftStorage{n.index, n}, Applied: n.applier.applied.getValue().id.Index,
+		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, PreVote: true, CheckQuorum: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, ReadOnlyOption: raft.ReadOnlySafe,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: math.MaxUint64, Logger: libraryLogger{n.logger},
+	})
+	if err != nil {
+		n.supervisor.stop(fmt.Errorf("start raft: %w", err))
+		return
+	}
+	n.updateCaughtUp()
+	n.startEarlyElection()
+}
+
+func (n *node) updateCaughtUp() {
+	if n.admission.updateCaughtUp(n.index.getLastID()) {
+		n.state.IsVoter = true
+	}
+}
+
+func (n *node) handleTick() {
+	n.raft.Tick()
+	n.tickEarlyElection()
+	n.pinLog()
+	n.logAgeTicks++
+	if n.pendingRequestCount == 0 && n.logAgeTicks >= idleFrameTicks && n.state != n.requestedState {
+		n.requestLogWrite(logRequest{mustSync: true})
+	}
+}
+
+// isLogStalled reports whether the disk hangs. Such a member stops communicating, so that the
+// other two replace it as the leader and its queues stay bounded.
+func (n *node) isLogStalled() bool {
+	return n.pendingRequestCount > 0 && time.Duration(n.logAgeTicks)*tickInterval > n.config.tuning.stallTimeout
+}
+
+// advanceRaft handles raft's output and proposes commit groups until nothing is left to do.
+func (n *node) advanceRaft() {
+	if n.raft != nil {
+		for n.advanceLeadership(); n.raft.HasReady(); n.advanceLeadership() {
+			n.handleReady(n.raft.Ready())
+		}
+	}
+	n.publishState()
+}
+
+func (n *node) handleReady(ready raft.Ready) {
+	if !raft.IsEmptyHardState(ready.HardState) {
+		n.state.Term, n.state.Vote, n.state.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		n.lastID, n.state.Generation = n.receivedSnapshot.initialID, n.receivedSnapshot.generation
+	}
+	if len(ready.Entries) > 0 {
+		n.lastID = getEntryID(ready.Entries[len(ready.Entries)-1])
+	}
+	// A report must cover every message that has been sent.
+	n.publishState()
+	n.updateLeadership(ready.ReadStates)
+	for _, message := range ready.Messages {
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			n.handleStorageAppend(message)
+		case raft.LocalApplyThread:
+			// The applier has its own backpressure, so raft regards the entries as applied.
+			n.applier.enqueueEntries(message.Entries)
+			n.deliverResponses(message.Responses)
+		default:
+			n.sendMessage(message)
+		}
+	}
+}
+
+func (n *node) handleStorageAppend(message *raftpb.Message) {
+	request := logRequest{entries: message.Entries, responses: message.Responses}
+	if !raft.IsEmptySnap(message.Snapshot) {
+		request.snapshot, n.receivedSnapshot = n.receivedSnapshot, nil
+	}
+	unchangedState := n.requestedState
+	unchangedState.Commit = n.state.Commit
+	request.mustSync = len(request.entries) > 0 || n.state != unchangedState
+	if request.mustSync || n.pendingRequestCount > 0 && len(request.responses) > 0 {
+		n.requestLogWrite(request)
+	} else {
+		n.deliverResponses(request.responses)
+	}
+}
+
+func (n *node) requestLogWrite(request logRequest) {
+	if request.mustSync {
+		n.requestedState = n.state
+	}
+	if n.pendingRequestCount++; n.pendingRequestCount == 1 {
+		n.logAgeTicks = 0
+	}
+	request.state = n.state
+	n.writer.requests.pushItem(request)
+}
+
+// onLogDurable runs on the log writer's goroutine.
+func (n *node) onLogDurable(requests []logRequest) {
+	n.postEvent(func() {
+		n.pendingRequestCount, n.logAgeTicks = n.pendingRequestCount-len(requests), 0
+		n.updateCaughtUp()
+		for _, request := range requests {
+			n.deliverResponses(request.responses)
+		}
+	})
+}
+
+// onApplied runs on the applier's goroutine.
+func (n *node) onApplied(index uint64) {
+	n.index.evictCache(index)
+	if leader := n.leader.getValue(); leader != nil {
+		leader.releaseApplied(index)
+	} else {
+		sendSignal(n.wakeup)
+	}
+}
+
+func (n *node) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == n.config.MemberID {
+			n.stepMessage(response)
+		} else {
+			n.sendMessage(response)
+		}
+	}
+}
+
+func (n *node) stepMessage(message *raftpb.Message) {
+	if err := n.raft.Step(message); err != nil {
+		n.logger.Warn("raft refused a message", "type", message.GetType(), "from", message.GetFrom(), "error", err)
+	}
+}
+
+func (n *node) publishState() {
+	n.committedIndex.Store(n.state.Commit)
+	n.report.setValue(memberReport{
+		Incarnation: n.incarnation, Term: n.state.Term, Last: n.lastID, LineageID: n.state.LineageID,
+		IsSeed: n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
+	})
+	status := Status{MemberID: n.config.MemberID, Role: RoleWaiting, Term: n.state.Term, WaitReason: n.waitReason}
+	if n.raft != nil {
+		status.LeaderID = n.raft.BasicStatus().Lead
+		switch {
+		case status.LeaderID == status.MemberID:
+			status.Role = RoleLeader
+		case n.admission.isCaughtUp:
+			status.Role = RoleFollower
+		default:
+			status.Role = RoleCatchingUp
+		}
+	}
+	if previous := n.status.getValue(); previous.Role != status.Role || previous.LeaderID != status.LeaderID {
+		n.logger.Info("metadata member changed role", "role", status.Role, "leader", status.LeaderID, "term", status.Term)
+	}
+	n.status.setValue(status)
+}

@@ -1,0 +1,132 @@
+package metastore
+
+import (
+	"context"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// peer is the node's view of another member.
+//
+// Invariant: raft exchanges messages only with the incarnation in report, and its replication
+// progress for the peer comes from that incarnation alone.
+type peer struct {
+	report memberReport
+	// outbox feeds the connection on which report arrived, and is nil while there is none.
+	outbox chan<- *raftpb.Message
+	// cancelSnapshot ends the latest snapshot transfer, or is nil.
+	cancelSnapshot context.CancelFunc
+}
+
+// The node implements transportHandler.
+
+func (n *node) getReport() memberReport { return n.report.getValue() }
+
+func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftpb.Message) {
+	n.postEvent(func() {
+		sender := n.peersByID[peerID]
+		if sender.report.Incarnation != report.Incarnation {
+			// Messages that are based on the old progress must not reach the new incarnation.
+			sender.outbox = nil
+			n.advanceRaft()
+			n.resetProgress(peerID)
+		}
+		sender.report, sender.outbox = report, outbox
+		n.admission.recordReport(peerID, report)
+		if n.raft == nil {
+			n.tryJoin()
+		}
+		n.updateCaughtUp()
+	})
+}
+
+func (n *node) onDisconnect(peerID uint64) {
+	n.postEvent(func() {
+		n.peersByID[peerID].outbox = nil
+		if n.raft != nil && n.raft.BasicStatus().Lead == peerID && n.raft.ForgetLeader() == nil {
+			n.startEarlyElection()
+		}
+	})
+}
+
+func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
+	n.postEvent(func() {
+		if n.acceptsMessage(incarnation, message) {
+			n.stepMessage(message)
+		}
+	})
+}
+
+// resetProgress makes the leader forget which entries a restarted peer has acknowledged. Raft
+// never lowers that index itself, and would tell a rolled-back peer to commit entries that it
+// lacks. Removing and adding the voter locally is the only interface for this. It is safe because
+// the intermediate quorum, both other members, is also a quorum of all three.
+func (n *node) resetProgress(peerID uint64) {
+	if n.leadership != nil {
+		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(peerID)})
+		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(peerID)})
+	}
+}
+
+func (n *node) canCommunicate(other *peer) bool {
+	return n.raft != nil && other.report.LineageID == n.state.LineageID && !n.isLogStalled()
+}
+
+func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool {
+	sender := n.peersByID[message.GetFrom()]
+	if sender.report.Incarnation != incarnation || !n.canCommunicate(sender) {
+		return false
+	}
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return n.admission.allowsVote(n.state.IsVoter, entryID{message.GetLogTerm(), message.GetIndex()})
+	case raftpb.MsgApp:
+		return n.applier.queuedBytes.Load() < maxQueuedBytes
+	case raftpb.MsgSnap:
+		return n.receivedSnapshot != nil
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return true
+	default:
+		return false
+	}
+}
+
+// sendMessage drops a message that cannot be queued; raft sends again what it needs.
+func (n *node) sendMessage(message *raftpb.Message) {
+	receiver := n.peersByID[message.GetTo()]
+	isReachable := receiver.outbox != nil && n.canCommunicate(receiver)
+	switch messageType := message.GetType(); {
+	case messageType == raftpb.MsgSnap && isReachable:
+		n.startSnapshotTransfer(receiver, message)
+	case messageType == raftpb.MsgSnap:
+		n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	case (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote) && !n.admission.isCaughtUp:
+	case isReachable && len(receiver.outbox) < cap(receiver.outbox):
+		receiver.outbox <- message
+	default:
+		n.raft.ReportUnreachable(message.GetTo())
+	}
+}
+
+// pinLog keeps the entries that connected followers need, so that one snapshot is enough even if
+// its transfer takes long.
+func (n *node) pinLog() {
+	pinnedIndex := uint64(math.MaxUint64)
+	if n.leadership != nil {
+		firstIndex := n.index.getFirstIndex()
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if follower := n.peersByID[id]; follower == nil || follower.outbox == nil {
+				return
+			}
+			if progress.Match+1 >= firstIndex {
+				pinnedIndex = min(pinnedIndex, progress.Match+1)
+			} else if nextIndex := max(progress.Next, progress.PendingSnapshot+1); nextIndex >= firstIndex {
+				pinnedIndex = min(pinnedIndex, nextIndex)
+			}
+		})
+	}
+	n.writer.pinnedIndex.Store(pinnedIndex)
+}

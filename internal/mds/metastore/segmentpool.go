@@ -1,0 +1,108 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const maxSpareCount = 8
+
+// segment is one open log file.
+type segment struct {
+	number uint64
+	file   vfs.File
+	// maxIndex is the highest entry index ever written to the segment.
+	maxIndex uint64
+}
+
+func openSegment(logDirectory directory, number uint64) (*segment, error) {
+	file, err := logDirectory.fileSystem.OpenReadWrite(logDirectory.getNumberedPath(segmentPrefix, number), vfs.WriteCategoryUnspecified)
+	return &segment{number: number, file: file}, err
+}
+
+// segmentPool creates and deletes segment files off the commit path. A segment is a reused or
+// zero-filled file, so a sync of a frame writes no file system metadata.
+type segmentPool struct {
+	directory    directory
+	segmentBytes int
+	spareNumbers []uint64
+	// requests holds at most one request for each existing segment and one for the next.
+	requests *mailbox[segmentRequest]
+	// prepared receives the number of each segment file that is ready.
+	prepared chan uint64
+}
+
+type segmentRequest struct {
+	number uint64
+	// isObsolete asks for the removal of the segment instead of its creation.
+	isObsolete bool
+}
+
+func (p *segmentPool) run(ctx context.Context) error {
+	for {
+		select {
+		case <-p.requests.ready:
+		case <-ctx.Done():
+			return nil
+		}
+		for _, request := range p.requests.takeItems() {
+			if err := p.handleRequest(request); err != nil {
+				return fmt.Errorf("create or remove log segment %d: %w", request.number, err)
+			}
+		}
+	}
+}
+
+// handleRequest syncs the directory after each change, so the segment numbers on disk have no gap.
+func (p *segmentPool) handleRequest(request segmentRequest) error {
+	change := p.createSegment
+	if request.isObsolete {
+		change = p.removeSegment
+	}
+	if err := change(request.number); err != nil {
+		return err
+	}
+	if err := p.directory.syncEntries(); err != nil {
+		return err
+	}
+	if !request.isObsolete {
+		p.prepared <- request.number
+	}
+	return nil
+}
+
+func (p *segmentPool) removeSegment(number uint64) error {
+	path := p.directory.getNumberedPath(segmentPrefix, number)
+	if len(p.spareNumbers) >= maxSpareCount || slices.Contains(p.spareNumbers, number) {
+		return p.directory.fileSystem.Remove(path)
+	}
+	p.spareNumbers = append(p.spareNumbers, number)
+	return p.directory.fileSystem.Rename(path, p.directory.getNumberedPath(sparePrefix, number))
+}
+
+func (p *segmentPool) createSegment(number uint64) error {
+	path := p.directory.getNumberedPath(segmentPrefix, number)
+	if len(p.spareNumbers) > 0 {
+		sparePath := p.directory.getNumberedPath(sparePrefix, p.spareNumbers[0])
+		p.spareNumbers = p.spareNumbers[1:]
+		return p.directory.fileSystem.Rename(sparePath, path)
+	}
+	file, err := p.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Page-sized writes keep the page cache from using large folios, which a one-page frame
+	// would dirty as a whole.
+	zeros := make([]byte, frameAlignment)
+	for offset := 0; offset < p.segmentBytes && err == nil; offset += len(zeros) {
+		_, err = file.WriteAt(zeros, int64(offset))
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
