@@ -1,0 +1,132 @@
+package nfsserver
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+var fakeLayoutStateID = nfs4.StateID{Sequence: 1, Other: [12]byte{layoutStateIDKind}}
+
+// layoutCall is one call of a fakeLayouts method. Arguments that the method
+// lacks are zero.
+type layoutCall struct {
+	method       string
+	client       recovery.ClientKey
+	file         object.FileID
+	stateID      nfs4.StateID
+	deviceErrors []nfs4.DeviceError
+}
+
+// fakeLayouts records its calls. Files read as zeros.
+type fakeLayouts struct {
+	namespace *namespace.Namespace
+	// attributeError is the result of CheckAttributeAccess.
+	attributeError error
+
+	mutex sync.Mutex
+	calls []layoutCall
+}
+
+func (f *fakeLayouts) recordCall(call layoutCall) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.calls = append(f.calls, call)
+}
+
+func (f *fakeLayouts) getCalls(method string) []layoutCall {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(f.calls), func(call layoutCall) bool { return call.method != method })
+}
+
+// getFiles returns the file of each call of method.
+func (f *fakeLayouts) getFiles(method string) (files []object.FileID) {
+	for _, call := range f.getCalls(method) {
+		files = append(files, call.file)
+	}
+	return files
+}
+
+func (f *fakeLayouts) CloseFile(client recovery.ClientKey, file object.FileID) {
+	f.recordCall(layoutCall{method: "CloseFile", client: client, file: file})
+}
+
+func (f *fakeLayouts) DeleteFile(file object.FileID) {
+	f.recordCall(layoutCall{method: "DeleteFile", file: file})
+}
+
+func (f *fakeLayouts) GetLayout(_ context.Context, client recovery.ClientKey, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+	f.recordCall(layoutCall{method: "GetLayout", client: client, file: file, stateID: args.StateID})
+	return &nfs4.LayoutGetResult{StateID: fakeLayoutStateID}, nil
+}
+
+func (f *fakeLayouts) CommitLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+	f.recordCall(layoutCall{method: "CommitLayout", client: client, file: file, stateID: args.StateID})
+	return new(nfs4.LayoutCommitResult), nil
+}
+
+func (f *fakeLayouts) ReturnLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
+	f.recordCall(layoutCall{method: "ReturnLayout", client: client, file: file, stateID: args.StateID})
+	return new(nfs4.LayoutReturnResult), nil
+}
+
+func (f *fakeLayouts) ReportLayoutError(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutErrorArgs) error {
+	f.recordCall(layoutCall{method: "ReportLayoutError", client: client, file: file, deviceErrors: args.Errors})
+	return nil
+}
+
+func (f *fakeLayouts) RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError) {
+	f.recordCall(layoutCall{method: "RecordLostReports", file: file, deviceErrors: deviceErrors})
+}
+
+func (f *fakeLayouts) GetDeviceInfo(*nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error) {
+	return nil, nfs4.ErrNoEnt
+}
+
+func (f *fakeLayouts) TestStateID(recovery.ClientKey, nfs4.StateID) error { return nil }
+
+func (f *fakeLayouts) FreeStateID(recovery.ClientKey, nfs4.StateID) error { return nfs4.ErrLocksHeld }
+
+func (f *fakeLayouts) ReclaimOpen(client recovery.ClientKey, file object.FileID) {
+	f.recordCall(layoutCall{method: "ReclaimOpen", client: client, file: file})
+}
+
+func (f *fakeLayouts) CompleteReclaim(client recovery.ClientKey) {
+	f.recordCall(layoutCall{method: "CompleteReclaim", client: client})
+}
+
+func (f *fakeLayouts) ReleaseClient(client recovery.ClientKey) {
+	f.recordCall(layoutCall{method: "ReleaseClient", client: client})
+}
+
+func (f *fakeLayouts) SetAttributes(_ context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (namespace.Inode, error) {
+	f.recordCall(layoutCall{method: "SetAttributes", client: client, file: file})
+	return f.namespace.Update(file, nil, func(inode *namespace.Inode) error {
+		err := change(inode)
+		if size != nil {
+			inode.Size = *size
+		}
+		return err
+	})
+}
+
+func (f *fakeLayouts) CheckAttributeAccess(recovery.ClientKey, object.FileID) error {
+	return f.attributeError
+}
+
+func (f *fakeLayouts) Read(_ context.Context, _ recovery.ClientKey, _ object.FileID, _ uint64, count uint32) ([]byte, bool, error) {
+	return make([]byte, count), false, nil
+}
+
+func (f *fakeLayouts) Write(_ context.Context, client recovery.ClientKey, file object.FileID, _ uint64, _ []byte) error {
+	f.recordCall(layoutCall{method: "Write", client: client, file: file})
+	return nil
+}
+
+func (f *fakeLayouts) GetSpace() (totalBytes, freeBytes uint64) { return 1 << 40, 1 << 39 }

@@ -1,0 +1,92 @@
+package nfsserver
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+)
+
+func newMakeDirectoryOperation(name string) nfs4.Operation {
+	return newOperation(&nfs4.CreateArgs{Type: nfs4.TypeDirectory, Name: name}, new(nfs4.CreateResult))
+}
+
+func newRemoveOperation(name string) nfs4.Operation {
+	return newOperation(&nfs4.RemoveArgs{Name: name}, new(nfs4.RemoveResult))
+}
+
+func TestRetransmissionExecutesOnce(t *testing.T) {
+	root := putFile(namespace.RootID)
+
+	t.Run("a live session answers from its reply cache", func(t *testing.T) {
+		client := newTestServer(t).connect("client")
+		client.mustCall(root, newMakeDirectoryOperation("directory"))
+		client.dial()
+		require.Equal(t, nfs4.OK, client.retry(root, newMakeDirectoryOperation("directory")))
+		require.Equal(t, nfs4.ErrExist, client.call(root, newMakeDirectoryOperation("directory")))
+	})
+
+	t.Run("CREATE returns the same filehandle after a restart", func(t *testing.T) {
+		server := newTestServer(t)
+		client := server.connect("client")
+		var first, second nfs4.GetFHResult
+		client.mustCall(root, newMakeDirectoryOperation("directory"), newOperation(&nfs4.GetFHArgs{}, &first))
+		server.restart()
+		client.dial()
+		require.Equal(t, nfs4.OK, client.retry(root, newMakeDirectoryOperation("directory"), newOperation(&nfs4.GetFHArgs{}, &second)))
+		require.Equal(t, first, second)
+	})
+
+	t.Run("REMOVE spares a file that took the name after a restart", func(t *testing.T) {
+		server := newTestServer(t)
+		client := server.connect("client")
+		client.createFile("name")
+		client.mustCall(root, newRemoveOperation("name"))
+		server.restart()
+		successor := server.connect("other").createFile("name")
+		client.dial()
+		require.Equal(t, nfs4.OK, client.retry(root, newRemoveOperation("name")))
+		inode, err := server.namespace.ResolvePath("/name")
+		require.NoError(t, err)
+		require.Equal(t, successor.file, inode.ID)
+	})
+
+	t.Run("a request that did not execute gets BADSESSION", func(t *testing.T) {
+		server := newTestServer(t)
+		client := server.connect("client")
+		client.mustCall(root, newMakeDirectoryOperation("first"))
+		server.restart()
+		client.dial()
+		require.Equal(t, nfs4.ErrBadSession, client.retry(root, newRemoveOperation("first")), "other operations")
+		require.Equal(t, nfs4.ErrBadSession, client.call(root, newMakeDirectoryOperation("second")), "next sequence ID")
+		_, err := server.namespace.ResolvePath("/second")
+		require.Error(t, err)
+	})
+
+	t.Run("a compound with two changes is not replayed", func(t *testing.T) {
+		server := newTestServer(t)
+		client := server.connect("client")
+		operations := []nfs4.Operation{root, newMakeDirectoryOperation("parent"), newMakeDirectoryOperation("child")}
+		client.mustCall(operations...)
+		server.restart()
+		client.dial()
+		require.Equal(t, nfs4.ErrBadSession, client.retry(operations...))
+	})
+
+	t.Run("a record lasts until the second sweep after its session ended", func(t *testing.T) {
+		server := newTestServer(t)
+		client := server.connect("client")
+		client.mustCall(root, newMakeDirectoryOperation("directory"))
+		var sweeper replaySweeper
+		for range 3 {
+			require.NoError(t, sweeper.sweepRecords(server.Server))
+		}
+		require.NoError(t, server.sessions.EvictClient("client"))
+		for _, expected := range []nfs4.Status{nfs4.OK, nfs4.ErrBadSession} {
+			require.NoError(t, sweeper.sweepRecords(server.Server))
+			require.Equal(t, expected, client.retry(root, newMakeDirectoryOperation("directory")))
+		}
+	})
+}
