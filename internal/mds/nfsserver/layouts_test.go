@@ -28,12 +28,17 @@ type fakeLayouts struct {
 	namespace *namespace.Namespace
 	// attributeError is the result of CheckAttributeAccess.
 	attributeError error
+	// discardsCalls keeps the mutex out of benchmarks.
+	discardsCalls bool
 
 	mutex sync.Mutex
 	calls []layoutCall
 }
 
 func (f *fakeLayouts) recordCall(call layoutCall) {
+	if f.discardsCalls {
+		return
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.calls = append(f.calls, call)

@@ -1,0 +1,127 @@
+package openstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+const (
+	holderKey, rivalKey recovery.ClientKey = 1, 2
+	testFile            object.FileID      = 7
+)
+
+// fakeEnvironment has linked files, and every client except goneClient.
+type fakeEnvironment struct {
+	Inodes
+	Observer
+	goneClient recovery.ClientKey
+}
+
+func (e fakeEnvironment) HasClient(client recovery.ClientKey) bool { return client != e.goneClient }
+
+func (fakeEnvironment) IsGraceActive() bool { return false }
+
+func (fakeEnvironment) GetInode(id object.FileID) (namespace.Inode, error) {
+	return namespace.Inode{ID: id, LinkCount: 1}, nil
+}
+
+func loadTable(t *testing.T, leader *metastore.Leader, environment fakeEnvironment) *Table {
+	table, err := New(leader, environment, environment, environment)
+	require.NoError(t, err)
+	return table
+}
+
+func lockBytes(table *Table, client recovery.ClientKey, first, last uint64, isReclaim bool) (nfs4.StateID, error) {
+	stateID, err := table.Open(OpenRequest{Client: client, File: testFile, Access: ShareBoth, IsReclaim: isReclaim})
+	if err != nil {
+		return stateID, err
+	}
+	lock := Lock{Range: Range{First: first, Last: last}, IsExclusive: true}
+	return table.Lock(LockRequest{Client: client, File: testFile, Lock: lock, StateID: stateID, IsNewOwner: true, IsReclaim: isReclaim})
+}
+
+func countRecords(t *testing.T, leader *metastore.Leader) (count int) {
+	require.NoError(t, records.Scan(leader, recordPrefix, recordKeyLength, func(_, _ []byte) error {
+		count++
+		return nil
+	}))
+	return count
+}
+
+func TestDurableRecords(t *testing.T) {
+	t.Run("a plain open writes none", func(t *testing.T) {
+		leader := metastoretest.NewLeader(t)
+		_, err := loadTable(t, leader, fakeEnvironment{}).Open(OpenRequest{Client: holderKey, File: testFile, Access: ShareBoth})
+		require.NoError(t, err)
+		require.Zero(t, countRecords(t, leader))
+	})
+
+	t.Run("releasing a client leaves nothing behind", func(t *testing.T) {
+		leader := metastoretest.NewLeader(t)
+		table := loadTable(t, leader, fakeEnvironment{})
+		_, err := lockBytes(table, holderKey, 0, 9, false)
+		require.NoError(t, err)
+		require.Equal(t, 1, countRecords(t, leader))
+		require.NoError(t, table.ReleaseClient(holderKey))
+		require.Zero(t, countRecords(t, leader))
+		require.False(t, table.HasState(holderKey))
+		require.Empty(t, table.shards[testFile%shardCount].fileByID)
+	})
+
+	t.Run("those of a removed client are deleted on load", func(t *testing.T) {
+		leader := metastoretest.NewLeader(t)
+		_, err := lockBytes(loadTable(t, leader, fakeEnvironment{}), holderKey, 0, 9, false)
+		require.NoError(t, err)
+		loadTable(t, leader, fakeEnvironment{goneClient: holderKey})
+		require.Zero(t, countRecords(t, leader))
+	})
+
+	t.Run("a reclaim beyond the record extends it", func(t *testing.T) {
+		leader := metastoretest.NewLeader(t)
+		_, err := lockBytes(loadTable(t, leader, fakeEnvironment{}), holderKey, 0, 9, false)
+		require.NoError(t, err)
+		_, err = lockBytes(loadTable(t, leader, fakeEnvironment{}), holderKey, 20, 29, true)
+		require.NoError(t, err)
+		table := loadTable(t, leader, fakeEnvironment{})
+		for _, offset := range []uint64{0, 20} {
+			_, err = lockBytes(table, rivalKey, offset, offset, false)
+			require.ErrorIs(t, err, nfs4.ErrGrace)
+		}
+	})
+
+	t.Run("a newer version is refused", func(t *testing.T) {
+		leader, environment := metastoretest.NewLeader(t), fakeEnvironment{}
+		records.Set(leader, makeRecordKey(holderKey, testFile), xdr.Func(func(c *xdr.Codec) { records.CodeVersion(c, recordVersion+1) }))
+		_, err := New(leader, environment, environment, environment)
+		require.ErrorIs(t, err, metastore.ErrUnsupportedVersion)
+	})
+}
+
+func TestLockCountIsLimited(t *testing.T) {
+	table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
+	stateID, err := lockBytes(table, holderKey, 0, 2, false)
+	require.NoError(t, err)
+	f := table.lockFile(testFile)
+	for owner := f.holderByClient[holderKey].lockOwners[0]; len(owner.locks) < MaxLockCount; {
+		offset := uint64(4 * len(owner.locks))
+		owner.locks = append(owner.locks, Lock{Range: Range{First: offset, Last: offset}})
+	}
+	table.unlockFile(f)
+
+	_, err = lockBytes(table, holderKey, 1<<40, 1<<40, false)
+	require.ErrorIs(t, err, nfs4.ErrNoSpc)
+	_, err = table.Unlock(holderKey, testFile, stateID, Range{First: 1, Last: 1})
+	require.ErrorIs(t, err, nfs4.ErrNoSpc, "a split adds a lock")
+	_, err = table.Unlock(holderKey, testFile, stateID, Range{First: 0, Last: 2})
+	require.NoError(t, err)
+}
