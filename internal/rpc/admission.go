@@ -78,6 +78,7 @@ func (c *Conn) startRequest(request *Request) bool {
 	}
 	a.callCount++
 	a.argumentBytes += len(request.record)
+	request.inFlightCount = a.callCount
 	c.handlers.Add(1)
 	startWorker(request)
 	return true

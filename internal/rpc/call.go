@@ -31,6 +31,7 @@ type Call struct {
 type pendingCall struct {
 	result        xdr.Value
 	payloadBuffer []byte
+	inFlightCount int // of the connection, when the call began
 
 	done   chan struct{}
 	record []byte // nil if the reading goroutine has decoded the reply
@@ -96,6 +97,7 @@ func (c *Conn) registerCall(call *pendingCall) (xid uint32, err error) {
 		c.nextXID++
 	}
 	c.callByXID[c.nextXID] = call
+	call.inFlightCount = len(c.callByXID)
 	c.admission.changed.Broadcast()
 	return c.nextXID, nil
 }
@@ -114,7 +116,7 @@ func (c *Conn) sendCall(xid uint32, call *Call, pending *pendingCall) error {
 		m.release()
 		return fmt.Errorf("encode call of program %d, procedure %d: %w", call.Program, call.Procedure, err)
 	}
-	c.writer.send(m)
+	c.writer.send(m, pending.inFlightCount)
 	return nil
 }
 

@@ -2,8 +2,11 @@ package rpc
 
 import (
 	"context"
+	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,4 +85,59 @@ func newContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+func startCall(ctx context.Context, conn *Conn, call Call) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- conn.Call(ctx, call) }()
+	return result
+}
+
+func encodeTestWords(words ...uint32) []byte {
+	return xdr.Marshal(xdr.Func(func(c *xdr.Codec) { encodeWords(c, words...) }))
+}
+
+func frameRecord(parts ...[]byte) []byte {
+	record := slices.Concat(parts...)
+	return append(encodeTestWords(lastFragmentFlag|uint32(len(record))), record...)
+}
+
+func encodeEchoCall(xid uint32, data []byte) []byte {
+	return xdr.Append(encodeTestWords(xid, 0, 2, testProgram, testVersion, 1, 0, 0, 0, 0), &payload{data: data})
+}
+
+func encodeEchoReply(xid uint32, data []byte) []byte {
+	return xdr.Append(encodeTestWords(xid, 1, 0, 0, 0, 0), &payload{data: data})
+}
+
+func writeBytes(t testing.TB, transport net.Conn, data []byte) {
+	require.NoError(t, transport.SetWriteDeadline(time.Now().Add(testTimeout)))
+	_, err := transport.Write(data)
+	require.NoError(t, err)
+}
+
+func readBytes(t testing.TB, transport net.Conn, length int) []byte {
+	require.NoError(t, transport.SetReadDeadline(time.Now().Add(testTimeout)))
+	data := make([]byte, length)
+	_, err := io.ReadFull(transport, data)
+	require.NoError(t, err)
+	return data
+}
+
+func readRecordLength(t testing.TB, transport net.Conn) int {
+	return int(binary.BigEndian.Uint32(readBytes(t, transport, recordMarkSize)) &^ lastFragmentFlag)
+}
+
+func readRecord(t testing.TB, transport net.Conn) (xid uint32, record []byte) {
+	record = readBytes(t, transport, readRecordLength(t, transport))
+	return binary.BigEndian.Uint32(record), record
+}
+
+func waitUntilClosed(t testing.TB, conn *Conn) error {
+	select {
+	case <-conn.Done():
+	case <-newContext(t).Done():
+		t.Fatalf("connection is open after %v", testTimeout)
+	}
+	return conn.Err()
 }

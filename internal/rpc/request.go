@@ -25,6 +25,7 @@ type Request struct {
 	payload       *buffer
 	reply         *message
 	completed     bool
+	inFlightCount int // of the connection, when the handler started
 }
 
 // Conn returns the connection that received the request.
@@ -89,7 +90,7 @@ func (r *Request) SendReply() {
 	m := r.reply
 	r.complete()
 	m.request = r
-	r.conn.writer.send(m)
+	r.conn.writer.send(m, r.inFlightCount)
 }
 
 // Reject completes the request with ErrProcedureUnavailable, ErrGarbageArgs,

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,6 +16,10 @@ const (
 	// maxSegmentsPerWrite is below IOV_MAX by more than one message.
 	maxSegmentsPerWrite = 1000
 	streamBufferSize    = 32 << 10
+	// A message of at most maxCoalescedSize bytes yields to other senders if at
+	// least coalescingCallCount calls are in flight (journal/rpc-transport.md).
+	maxCoalescedSize    = 32 << 10
+	coalescingCallCount = 5
 )
 
 var streamWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, streamBufferSize) }}
@@ -23,7 +28,8 @@ var streamWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(ni
 //
 // At most one goroutine flushes at a time. A sender that finds no flush running
 // attempts one non-blocking write itself and leaves any remainder to a new
-// goroutine. Messages that arrive during a write share the next system call.
+// goroutine. Messages that arrive during a write share the next system call. On
+// a busy connection the flush first lets other runnable senders queue theirs.
 //
 // The queue is bounded by its producers: a reply counts as in flight until it is
 // written, and a call is withdrawn when its caller returns.
@@ -50,17 +56,23 @@ func (w *writer) initialize(conn *Conn, socket syscall.RawConn) {
 	w.conn, w.socket, w.writeCallback = conn, socket, w.writeSocket
 }
 
-func (w *writer) send(m *message) {
+// send queues m, which belongs to one of inFlightCount calls.
+func (w *writer) send(m *message, inFlightCount int) {
 	m.seal()
+	shouldYield := inFlightCount >= coalescingCallCount && m.encoder.Len() <= maxCoalescedSize
 	w.mutex.Lock()
 	w.queue = append(w.queue, m)
 	wasFlushing := w.flushing
 	w.flushing = true
 	w.mutex.Unlock()
-	if wasFlushing {
-		return
-	}
-	if w.socket == nil || !w.flushOnce(false) {
+	switch {
+	case wasFlushing:
+	case shouldYield:
+		go func() {
+			runtime.Gosched()
+			w.flushAll()
+		}()
+	case w.socket == nil || !w.flushOnce(false):
 		go w.flushAll()
 	}
 }
