@@ -1,0 +1,79 @@
+// Package ds is the data server (DS). It serves objects to clients over NFSv3,
+// and executes the fences and copies that the metadata server (MDS) orders.
+package ds
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+)
+
+// Defaults of Config.
+const (
+	DefaultMinimumCopyBytesPerSecond = 16 << 20
+	DefaultScrubPeriod               = 14 * 24 * time.Hour
+)
+
+// Config configures a DS.
+type Config struct {
+	Name          string
+	FailureDomain string
+	// Directory holds the whole disk state. Run creates it if necessary.
+	Directory string
+	Key       clusterkey.Key
+	// Run closes both listeners.
+	NFSListener, ControlListener net.Listener
+	// The advertised addresses default to those of the listeners.
+	AdvertisedNFSAddress, AdvertisedControlAddress string
+	// CapacityBytes limits the store. Zero selects the size of the disk.
+	CapacityBytes uint64
+	// MinimumCopyBytesPerSecond is the rate that copies get whatever the client
+	// latency is. Zero selects the default.
+	MinimumCopyBytesPerSecond uint64
+	// ScrubPeriod is the longest time in which the scrub should check all stored
+	// blocks. Zero selects the default.
+	ScrubPeriod time.Duration
+	// Announce asks the MDS to connect to the control address. It is called at
+	// the start and whenever probes cease. It may be nil.
+	Announce func(context.Context, control.Identity) error
+	// Logger may be nil.
+	Logger *slog.Logger
+	// FileSystem holds the object store. Nil selects the operating system's.
+	// Tests use it to inject disk faults.
+	FileSystem vfs.FS
+}
+
+func (c Config) applyDefaults() Config {
+	c.AdvertisedNFSAddress = cmp.Or(c.AdvertisedNFSAddress, c.NFSListener.Addr().String())
+	c.AdvertisedControlAddress = cmp.Or(c.AdvertisedControlAddress, c.ControlListener.Addr().String())
+	c.MinimumCopyBytesPerSecond = cmp.Or(c.MinimumCopyBytesPerSecond, DefaultMinimumCopyBytesPerSecond)
+	c.ScrubPeriod = cmp.Or(c.ScrubPeriod, DefaultScrubPeriod)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return c
+}
+
+func (c Config) checkValues() error {
+	switch {
+	case c.Name == "" || c.Directory == "":
+		return fmt.Errorf("name %q and directory %q must not be empty", c.Name, c.Directory)
+	case c.Key.IsZero():
+		return errors.New("cluster key is missing")
+	case c.ScrubPeriod < 0:
+		return fmt.Errorf("scrub period %v is negative", c.ScrubPeriod)
+	}
+	for _, text := range []string{c.Name, c.FailureDomain, c.AdvertisedNFSAddress, c.AdvertisedControlAddress} {
+		if len(text) > control.MaxTextLength {
+			return fmt.Errorf("name or address %q exceeds %d bytes", text, control.MaxTextLength)
+		}
+	}
+	return nil
+}

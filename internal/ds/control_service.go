@@ -1,0 +1,142 @@
+package ds
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// controlService implements control.Service.
+type controlService struct{ *server }
+
+func (s controlService) Identify() control.Identity { return s.getIdentity() }
+
+func (s controlService) Admit(_ context.Context, request control.AdmitRequest) error {
+	if err := s.admission.admitTerm(request); err != nil {
+		s.config.Logger.Warn("admission refused", "error", err)
+		return addControlCode(err)
+	}
+	s.config.Logger.Info("admitted", "term", request.History.Term)
+	return nil
+}
+
+func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (control.ProbeReply, error) {
+	if err := s.admission.checkHeader(request.Header); err != nil {
+		return control.ProbeReply{}, err
+	}
+	s.lastProbeTime.Store(new(time.Now()))
+	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
+	s.store.RaiseWatermark(request.Watermark)
+	statistics := s.store.GetStatistics()
+	return control.ProbeReply{
+		Sequence: statistics.Sequence, CapacityBytes: statistics.CapacityBytes, FreeBytes: statistics.FreeBytes,
+		UsedBytes: statistics.UsedBytes, ObjectCount: statistics.ObjectCount, IsFull: statistics.IsFull,
+		SyncLatency: statistics.SyncLatency, Damaged: statistics.Damaged,
+		BytesRead: s.bytesRead.Load(), BytesWritten: s.bytesWritten.Load(), BytesCopied: s.copies.GetBytesCopied(),
+	}, nil
+}
+
+func (s controlService) Fence(ctx context.Context, request control.FenceRequest) (control.FenceReply, error) {
+	_, endChange, err := s.admission.beginChange(ctx, request.Header)
+	if err != nil {
+		return control.FenceReply{}, err
+	}
+	defer endChange()
+	fences := make([]objectstore.Fence, len(request.Fences))
+	for index, fence := range request.Fences {
+		fences[index] = objectstore.Fence{
+			Object: fence.Object, Epoch: fence.Epoch, Cut: fence.Cut, IsDelete: fence.Purpose == control.FenceToDelete,
+		}
+	}
+	infos, err := s.store.Fence(fences)
+	if err != nil {
+		return control.FenceReply{}, addControlCode(err)
+	}
+	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos))}
+	for index, fence := range request.Fences {
+		reply.Statuses[index] = infos[index].Status
+		if fence.Purpose == control.FenceToRepair {
+			s.events.recordEvent(eventlog.Event{Kind: eventlog.KindRepairFence, Object: fence.Object, Epoch: fence.Epoch}, infos[index])
+		}
+	}
+	return reply, nil
+}
+
+func (s controlService) Copy(ctx context.Context, request control.CopyRequest) (control.CopyReply, error) {
+	ctx, endChange, err := s.admission.beginChange(ctx, request.Header)
+	if err != nil {
+		return control.CopyReply{}, err
+	}
+	defer endChange()
+	reply, err := s.copies.Copy(ctx, request)
+	return reply, addControlCode(err)
+}
+
+func (s controlService) List(_ context.Context, request control.ListRequest) (control.ListReply, error) {
+	if err := s.admission.checkHeader(request.Header); err != nil {
+		return control.ListReply{}, err
+	}
+	if request.Limit == 0 {
+		return control.ListReply{}, errors.New("list limit is 0, so the reply would look like the end of the list")
+	}
+	objects, err := s.store.ListObjects(request.After, int(min(request.Limit, control.MaxListCount)))
+	return control.ListReply{Objects: objects}, addControlCode(err)
+}
+
+func (s controlService) BeginCopy(_ context.Context, notice control.CopyNotice) (object.Status, error) {
+	if err := s.admission.checkHeader(notice.Source.Header); err != nil {
+		return object.Status{}, err
+	}
+	status, err := s.copies.BeginCopy(notice)
+	return status, addControlCode(err)
+}
+
+func (s controlService) EndCopy(_ context.Context, notice control.CopyNotice) (object.Status, error) {
+	if err := s.admission.checkBoot(notice.Source.Header.Boot); err != nil {
+		return object.Status{}, err
+	}
+	// The end of a deposed term's copy is still logged.
+	status, err := s.copies.EndCopy(notice)
+	return status, errors.Join(s.admission.checkHeader(notice.Source.Header), addControlCode(err))
+}
+
+func (s controlService) FindDifferences(_ context.Context, request control.CompareRequest) (control.CompareReply, error) {
+	if err := s.admission.checkHeader(request.Source.Header); err != nil {
+		return control.CompareReply{}, err
+	}
+	reply, err := s.copies.FindDifferences(request)
+	return reply, addControlCode(err)
+}
+
+func (s controlService) ReadDifferences(ctx context.Context, request control.CompareRequest, buffer []byte) (control.CompareReply, error) {
+	if err := s.admission.checkHeader(request.Source.Header); err != nil {
+		return control.CompareReply{}, err
+	}
+	reply, err := s.copies.ReadDifferences(ctx, request, buffer)
+	return reply, addControlCode(err)
+}
+
+// addControlCode wraps an error of the store in the corresponding control.Code.
+func addControlCode(err error) error {
+	var code control.Code
+	switch {
+	case errors.Is(err, fencing.ErrFenced):
+		code = control.ErrFenced
+	case errors.Is(err, fencing.ErrStale):
+		code = control.ErrStale
+	case errors.Is(err, objectstore.ErrDamaged):
+		code = control.ErrDamaged
+	case errors.Is(err, objectstore.ErrNoSpace):
+		code = control.ErrNoSpace
+	default:
+		return err
+	}
+	return fmt.Errorf("%w: %w", code, err)
+}

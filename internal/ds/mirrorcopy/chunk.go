@@ -1,0 +1,126 @@
+package mirrorcopy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// syncIntervalBytes limits the unsynced bytes of a copy. That bounds both
+	// the final sync, which follows the budget, and the delay of client syncs.
+	syncIntervalBytes = 8 << 20
+	// maxSourceDelay limits the delay of one chunk by the throttle of the source.
+	maxSourceDelay = time.Minute
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([control.ChunkSize]byte) }}
+
+// copyChunk transfers the differing blocks of a block-aligned range of at most
+// control.ChunkSize bytes, and returns the number of data bytes that it received.
+func (t *transfer) copyChunk(ctx context.Context, chunk object.Range) (uint64, error) {
+	request, err := t.newCompareRequest(chunk, object.BlockSize)
+	if err != nil {
+		return 0, err
+	}
+	if !t.request.IsUrgent {
+		// A positive delay makes the source account for the bytes even after the deadline.
+		request.MaxDelay = min(max(time.Until(t.deadline), time.Nanosecond), maxSourceDelay)
+	}
+	buffer := chunkBuffers.Get().(*[control.ChunkSize]byte)
+	defer chunkBuffers.Put(buffer)
+	var reply control.CompareReply
+	if err := t.callSource(ctx, request.MaxDelay, func(ctx context.Context) error {
+		if reply, err = t.client.ReadDifferences(ctx, request, buffer[:chunk.Length]); err != nil {
+			return err
+		}
+		return checkChunkReply(reply, chunk)
+	}); err != nil {
+		return 0, err
+	}
+	t.skippedBlockCount.Add(uint64(reply.DamagedBlockCount))
+	data := reply.Data
+	for _, extent := range reply.Extents {
+		switch {
+		case ctx.Err() != nil:
+			err = context.Cause(ctx)
+		case extent.IsHole:
+			err = t.eraseRange(extent.Range)
+		default:
+			err = t.writeData(extent.Offset, data[:extent.Length])
+			data = data[extent.Length:]
+		}
+		if err != nil {
+			break
+		}
+	}
+	return uint64(len(reply.Data)), err
+}
+
+func checkChunkReply(reply control.CompareReply, chunk object.Range) error {
+	offset, end := chunk.Offset, getEnd(chunk)
+	for _, extent := range reply.Extents {
+		if extent.Offset < offset || extent.Offset >= end || extent.Length > end-extent.Offset {
+			return fmt.Errorf("extent %+v is out of order or outside chunk %+v", extent, chunk)
+		}
+		offset = getEnd(extent.Range)
+	}
+	if expectedLength := sumDataLengths(reply.Extents); uint64(len(reply.Data)) != expectedLength {
+		return fmt.Errorf("chunk %+v has %d data bytes, expected %d", chunk, len(reply.Data), expectedLength)
+	}
+	return nil
+}
+
+func (t *transfer) eraseRange(hole object.Range) error {
+	if err := t.store.PunchHole(t.request.Target, t.request.Epoch, hole); err != nil {
+		return err
+	}
+	t.hasProgress.Store(true)
+	return nil
+}
+
+// writeData writes bytes of the source to the target.
+func (t *transfer) writeData(offset uint64, data []byte) error {
+	end, targetLength := offset+uint64(len(data)), t.targetStatus.Length
+	paddingLength := uint64(0)
+	switch t.request.Mode {
+	case control.CopyDifferences:
+		// The source's last block replaces all of the target's block, which may be longer and damaged.
+		paddingLength = max(end, min(roundUpToBlock(end), targetLength)) - end
+	case control.CopyDamagedBlocks:
+		data = data[:min(end, targetLength)-offset]
+	case control.CopyWrittenRanges:
+		if t.hasSameBytes(offset, data) {
+			return nil
+		}
+	}
+	length := uint64(len(data))
+	data = append(slices.Clip(data), make([]byte, paddingLength)...)
+	if err := t.store.Write(t.request.Target, newCopyAccess(t.request.Epoch), offset, data, false); err != nil {
+		return err
+	}
+	t.hasProgress.Store(true)
+	t.service.bytesCopied.Add(length)
+	if total := t.bytesCopied.Add(length); total/syncIntervalBytes != (total-length)/syncIntervalBytes {
+		return t.store.Sync()
+	}
+	return nil
+}
+
+// hasSameBytes recognizes a written range that an earlier call has copied.
+// Digests cannot, if the range covers only a part of its blocks. A range of two
+// blocks' length or more includes a whole block, which is known to differ.
+func (t *transfer) hasSameBytes(offset uint64, data []byte) bool {
+	if len(data) >= 2*object.BlockSize {
+		return false
+	}
+	existing := make([]byte, len(data))
+	count, _, err := t.store.Read(t.request.Target, newCopyAccess(t.request.Epoch), offset, existing)
+	return err == nil && bytes.Equal(existing[:count], data)
+}

@@ -1,0 +1,151 @@
+package mirrorcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+var errBudgetExhausted = errors.New("copy budget is exhausted")
+
+// walk finds the differing chunks of a transfer in ascending order, and starts
+// their copies in the background.
+type walk struct {
+	*transfer
+	chunks *errgroup.Group
+	// runningChunks allows waiting for chunks without ending their group.
+	runningChunks sync.WaitGroup
+}
+
+// copyChunks returns once every chunk that it started has ended. Running out of
+// budget does not cancel started chunks.
+func (t *transfer) copyChunks(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxChunksInFlight)
+	walkError := (&walk{transfer: t, chunks: group}).visitObject(groupContext)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return walkError
+}
+
+func (w *walk) visitObject(ctx context.Context) error {
+	source, target := w.sourceStatus, w.targetStatus
+	switch {
+	case w.request.Mode == control.CopyDamagedBlocks:
+		// A source that ends inside one of the target's blocks cannot replace that block.
+		bounds := object.Range{Length: roundUpToBlock(target.Length)}
+		if source.Length < target.Length {
+			bounds.Length = roundDownToBlock(source.Length)
+		}
+		return visitRanges(w.store.ListDamagedRanges, w.request.Target, w.request.Epoch, bounds, func(damaged object.Range) error {
+			return w.visitRange(ctx, damaged)
+		})
+	case source.Length == 0 || source.HasSameContent(target):
+		return nil
+	default:
+		return w.visitRange(ctx, object.Range{Length: roundUpToBlock(source.Length)})
+	}
+}
+
+// visitRange copies the differences within a block-aligned range.
+func (w *walk) visitRange(ctx context.Context, bounds object.Range) error {
+	if err := w.checkBudget(ctx); err != nil {
+		return err
+	}
+	if bounds.Length <= control.ChunkSize {
+		return w.startChunk(ctx, bounds)
+	}
+	subrangeLength := uint64(control.ChunkSize)
+	for subrangeLength*control.MaxSubrangeCount < bounds.Length {
+		subrangeLength *= control.MaxSubrangeCount
+	}
+	request, err := w.newCompareRequest(bounds, subrangeLength)
+	if err != nil {
+		return err
+	}
+	var reply control.CompareReply
+	if err := w.callSource(ctx, 0, func(ctx context.Context) error {
+		reply, err = w.client.FindDifferences(ctx, request)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, extent := range reply.Extents {
+		if extent.Offset < bounds.Offset || extent.Offset >= getEnd(bounds) || extent.Length != subrangeLength {
+			return w.wrapSourceError(ctx, fmt.Errorf("extent %+v is not a subrange of %+v", extent, bounds))
+		}
+		extent.Length = min(extent.Length, getEnd(bounds)-extent.Offset)
+		// The digests of a clipped subrange include bytes outside bounds, so
+		// only its blocks can tell whether there is anything to erase.
+		if extent.IsHole && extent.Length == subrangeLength {
+			err = w.eraseRange(extent.Range)
+		} else {
+			err = w.visitRange(ctx, extent.Range)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *walk) checkBudget(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if w.hasProgress.Load() && time.Now().After(w.deadline) {
+		return errBudgetExhausted
+	}
+	return nil
+}
+
+// startChunk waits for the throttle and for a free pipeline slot. It acquires
+// the whole chunk from the throttle, and refunds the part that already matched.
+func (w *walk) startChunk(ctx context.Context, chunk object.Range) error {
+	throttle, isThrottled := w.service.config.Throttle, !w.request.IsUrgent
+	if isThrottled {
+		if err := throttle.Acquire(ctx, chunk.Length, w.deadline); err != nil {
+			return err
+		}
+		// After the deadline the throttle admits everything, so the copy may
+		// take only the one chunk that it needs to make progress.
+		if time.Now().After(w.deadline) {
+			w.runningChunks.Wait()
+		}
+		if err := w.checkBudget(ctx); err != nil {
+			throttle.Refund(chunk.Length)
+			return err
+		}
+	}
+	w.runningChunks.Add(1)
+	w.chunks.Go(func() error {
+		defer w.runningChunks.Done()
+		receivedLength, err := w.copyChunk(ctx, chunk)
+		if isThrottled {
+			throttle.Refund(chunk.Length - receivedLength)
+		}
+		return err
+	})
+	return nil
+}
+
+// newCompareRequest describes the target's content in bounds.
+func (t *transfer) newCompareRequest(bounds object.Range, subrangeLength uint64) (control.CompareRequest, error) {
+	count := (bounds.Length + subrangeLength - 1) / subrangeLength
+	digests, err := t.store.GetDigests(t.request.Target, t.request.Epoch, bounds.Offset, subrangeLength, int(count))
+	for len(digests) > 0 && digests[len(digests)-1] == (object.Digest{}) {
+		digests = digests[:len(digests)-1]
+	}
+	return control.CompareRequest{
+		Source: t.getSource(), Offset: bounds.Offset, SubrangeLength: subrangeLength, SubrangeCount: uint32(count),
+		TargetDigests: digests, TargetLength: t.targetStatus.Length,
+	}, err
+}

@@ -1,0 +1,203 @@
+package ds
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// MaxTransferSize is the data length of the largest READ reply, in bytes. A WRITE of this length is accepted.
+const MaxTransferSize = 1 << 20
+
+// maxInFlightBytes limits the buffers of one connection.
+const maxInFlightBytes = 32 << 20
+
+// nfsConnection serves the NFSv3 procedures that a flexible file client sends
+// to a data server (RFC 8435 section 2.1). The signed filehandle is the only
+// authorization: AUTH_SYS identities are ignored.
+type nfsConnection struct {
+	*server
+	transport net.Conn
+	serial    uint64
+}
+
+func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, serial uint64) {
+	connection := &nfsConnection{server: s, transport: transport, serial: serial}
+	err := rpc.NewConn(transport, rpc.Config{
+		Programs:         []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall}},
+		MaxInFlightBytes: maxInFlightBytes,
+	}).Serve(ctx)
+	s.config.Logger.Debug("NFS connection ended", "client", transport.RemoteAddr(), "reason", err)
+}
+
+func (c *nfsConnection) dispatchCall(ctx context.Context, request *rpc.Request) {
+	switch request.Procedure {
+	case nfs3.ProcedureRead:
+		c.serveRead(request)
+	case nfs3.ProcedureWrite:
+		c.serveWrite(ctx, request)
+	case nfs3.ProcedureCommit:
+		c.serveCommit(request)
+	default:
+		request.Reject(rpc.ErrProcedureUnavailable)
+	}
+}
+
+// rejectMalformed completes request if decoder failed. Handlers decode through
+// concrete types instead of Request.Decode, which keeps arguments off the heap.
+func rejectMalformed(request *rpc.Request, decoder *xdr.Codec) bool {
+	if decoder.Err() != nil {
+		request.Reject(rpc.ErrGarbageArgs)
+	}
+	return decoder.Err() != nil
+}
+
+func (c *nfsConnection) serveRead(request *rpc.Request) {
+	var args nfs3.ReadArgs
+	decoder := xdr.NewDecoder(request.Args)
+	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
+		return
+	}
+	var result nfs3.ReadResult
+	handle, err := c.verifyHandle(args.FileHandle, filehandle.AccessPartial)
+	if err == nil {
+		result.Data, result.EOF, err = c.readObject(handle, args.Offset, request.AllocatePayload(int(min(args.Count, MaxTransferSize))))
+	}
+	result.Status = convertToStatus(err)
+	result.CodeXDR(request.BeginReply())
+	request.SendReply()
+}
+
+func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buffer []byte) (data []byte, isEOF bool, err error) {
+	defer c.throttle.EndClientIO(c.throttle.BeginClientIO())
+	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
+	if err != nil {
+		return nil, false, err
+	}
+	c.bytesRead.Add(uint64(count))
+	return buffer[:count], offset+uint64(count) >= length, nil
+}
+
+func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
+	var args nfs3.WriteArgs
+	decoder := xdr.NewDecoder(request.Args)
+	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
+		return
+	}
+	handle, err := c.verifyHandle(args.FileHandle, filehandle.AccessRead)
+	if err == nil {
+		err = c.writeObject(ctx, request, handle, &args)
+	}
+	if errors.Is(err, errConnectionAbandoned) {
+		request.Drop()
+		return
+	}
+	if errors.Is(err, fencing.ErrFenced) {
+		if info, err := c.store.GetInfo(handle.Object); err == nil {
+			c.events.recordRefusedWrite(handle.Object, handle.Epoch, info)
+		}
+	}
+	result := nfs3.WriteResult{Status: convertToStatus(err), Count: uint32(len(args.Data)), Verifier: c.getVerifier()}
+	if args.Stability != nfs3.Unstable {
+		result.Stability = nfs3.FileSync
+	}
+	result.CodeXDR(request.BeginReply())
+	request.SendReply()
+}
+
+func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, handle filehandle.Handle, args *nfs3.WriteArgs) (err error) {
+	defer c.throttle.EndClientIO(c.throttle.BeginClientIO())
+	access, isDuplicate := convertToAccess(handle), false
+	if len(args.Data) > 0 {
+		call := writeCall{transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args, object: handle.Object}
+		isDuplicate, err = c.writes.filterWrite(ctx, call, func() error {
+			return c.store.Write(handle.Object, access, args.Offset, args.Data, handle.Access == filehandle.AccessPartial)
+		})
+	}
+	if isDuplicate || len(args.Data) == 0 {
+		_, err = c.store.CheckAccess(handle.Object, access)
+	} else if err == nil {
+		c.bytesWritten.Add(uint64(len(args.Data)))
+	}
+	if err != nil || args.Stability == nfs3.Unstable {
+		return err
+	}
+	return c.store.Sync()
+}
+
+func (c *nfsConnection) serveCommit(request *rpc.Request) {
+	var args nfs3.CommitArgs
+	decoder := xdr.NewDecoder(request.Args)
+	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
+		return
+	}
+	handle, err := c.verifyHandle(args.FileHandle, filehandle.AccessRead)
+	if err == nil {
+		startTime := c.throttle.BeginClientIO()
+		err = c.store.Commit(handle.Object, convertToAccess(handle))
+		c.throttle.EndClientIO(startTime)
+	}
+	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: c.getVerifier()}
+	result.CodeXDR(request.BeginReply())
+	request.SendReply()
+}
+
+// getVerifier returns the boot ID. Unstable writes are lost only with the run,
+// because a failed sync ends it (RFC 1813 section 3.3.7).
+func (s *server) getVerifier() (verifier nfs3.Verifier) {
+	binary.BigEndian.PutUint64(verifier[:], uint64(s.boot))
+	return verifier
+}
+
+// verifyHandle accepts a filehandle of this run unless its access mode is refusedAccess.
+func (s *server) verifyHandle(encoded nfs3.FileHandle, refusedAccess filehandle.Access) (filehandle.Handle, error) {
+	handle, err := s.signer.Verify(s.store.GetID(), encoded)
+	switch {
+	case errors.Is(err, filehandle.ErrMalformed):
+		return handle, nfs3.ErrBadHandle
+	case err != nil || handle.Boot != s.boot || !s.admission.isAdmitted():
+		// The filehandle of a wiped disk's former store has a wrong signature too.
+		return handle, nfs3.ErrStale
+	case handle.Access == refusedAccess:
+		return handle, nfs3.ErrAccess
+	}
+	return handle, nil
+}
+
+func convertToAccess(handle filehandle.Handle) fencing.Access {
+	access := fencing.Access{Mode: fencing.Write, Epoch: handle.Epoch, MinimumLength: handle.MinimumLength}
+	if handle.Access == filehandle.AccessRead {
+		access.Mode = fencing.Read
+	}
+	return access
+}
+
+// convertToStatus never returns NFS3ERR_PERM, which Linux retries forever with the same layout.
+func convertToStatus(err error) nfs3.Status {
+	if err == nil {
+		return nfs3.OK
+	}
+	if status, isStatus := errors.AsType[nfs3.Status](err); isStatus {
+		return status
+	}
+	switch {
+	case errors.Is(err, fencing.ErrFenced):
+		return nfs3.ErrAccess
+	case errors.Is(err, fencing.ErrStale):
+		return nfs3.ErrStale
+	case errors.Is(err, objectstore.ErrNoSpace):
+		return nfs3.ErrNoSpc
+	case errors.Is(err, objectstore.ErrTooLarge):
+		return nfs3.ErrFBig
+	default:
+		return nfs3.ErrIO
+	}
+}

@@ -1,0 +1,188 @@
+package ds
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// maxConnectionCount limits the connections of each listener.
+	maxConnectionCount = 32768
+	acceptRetryDelay   = 50 * time.Millisecond
+)
+
+// server is one run of a DS.
+type server struct {
+	config    Config
+	boot      object.BootID
+	store     *objectstore.Store
+	state     *stateKeeper
+	admission *admissionGate
+	signer    *filehandle.Signer
+	writes    *writeFilter
+	throttle  *throttle.Throttle
+	copies    *mirrorcopy.Service
+	events    *eventRecorder
+
+	// lastProbeTime is the time of the last accepted probe, or nil.
+	lastProbeTime atomic.Pointer[time.Time]
+	// bytesRead and bytesWritten count client I/O.
+	bytesRead, bytesWritten atomic.Uint64
+}
+
+// Run serves until ctx ends, and then returns nil. If a disk error makes the
+// store unreliable, it stops serving and returns that error.
+func Run(ctx context.Context, config Config) error {
+	if config.NFSListener == nil || config.ControlListener == nil {
+		return errors.New("data server needs an NFS listener and a control listener")
+	}
+	defer config.NFSListener.Close()
+	defer config.ControlListener.Close()
+	config = config.applyDefaults()
+	if err := runWithStore(ctx, config); err != nil {
+		return fmt.Errorf("data server %q: %w", config.Name, err)
+	}
+	return nil
+}
+
+func runWithStore(ctx context.Context, config Config) (err error) {
+	if err := config.checkValues(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return err
+	}
+	store, err := objectstore.Open(objectstore.Config{
+		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if closeError := store.Close(); err == nil {
+			err = closeError
+		}
+	}()
+	state, err := loadState(store)
+	if err != nil {
+		return err
+	}
+	eventWriter := eventlog.NewWriter(config.Directory)
+	defer eventWriter.Close()
+
+	boot := object.BootID(1 + rand.Uint64N(math.MaxUint64))
+	s := &server{
+		config: config, boot: boot, store: store, state: state,
+		admission: &admissionGate{boot: boot, state: state},
+		signer:    filehandle.NewSigner(config.Key),
+		writes:    newWriteFilter(),
+		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
+		events:    newEventRecorder(eventWriter, boot, config.Logger),
+	}
+	s.copies = mirrorcopy.New(mirrorcopy.Config{
+		Store: store, Throttle: s.throttle, ControlAddress: config.AdvertisedControlAddress,
+		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
+	})
+	defer s.copies.Close()
+	config.Logger.Info("data server started", "name", config.Name, "store", store.GetID(), "boot", boot,
+		"nfs_address", config.AdvertisedNFSAddress, "control_address", config.AdvertisedControlAddress)
+	return s.serveUntilDone(ctx)
+}
+
+// serveUntilDone returns once no goroutine uses the store.
+func (s *server) serveUntilDone(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	tlsConfig := s.config.Key.ServerTLSConfig()
+	group.Go(func() error { return s.acceptConnections(ctx, s.config.NFSListener, s.serveNFSConnection) })
+	group.Go(func() error {
+		return s.acceptConnections(ctx, s.config.ControlListener, func(ctx context.Context, transport net.Conn, _ uint64) {
+			if err := control.ServeConnection(ctx, transport, tlsConfig, controlService{s}); err != nil && ctx.Err() == nil {
+				s.config.Logger.Warn("control connection refused", "error", err)
+			}
+		})
+	})
+	for _, loop := range []func(context.Context){s.throttle.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
+		group.Go(func() error {
+			loop(ctx)
+			return nil
+		})
+	}
+	group.Go(func() error {
+		select {
+		case <-s.store.Done():
+			return fmt.Errorf("store stopped: %w", s.store.Err())
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return group.Wait()
+}
+
+// acceptConnections calls serve for each connection, with a serial number in
+// order of acceptance. It returns after every serve call has returned.
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener, serve func(context.Context, net.Conn, uint64)) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	connectionContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(connectionContext, func() { listener.Close() })
+	var connectionCount atomic.Int64
+	for serial := uint64(1); ; serial++ {
+		transport, err := listener.Accept()
+		switch {
+		case err == nil && connectionCount.Load() >= maxConnectionCount:
+			transport.Close()
+		case err == nil:
+			connectionCount.Add(1)
+			connections.Go(func() {
+				defer connectionCount.Add(-1)
+				serve(connectionContext, transport, serial)
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.config.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			waitForDelay(ctx, acceptRetryDelay)
+		}
+	}
+}
+
+// waitForDelay returns false if ctx ends first.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (s *server) getIdentity() control.Identity {
+	state := s.state.getDurableState()
+	return control.Identity{
+		Name: s.config.Name, FailureDomain: s.config.FailureDomain,
+		NFSAddress: s.config.AdvertisedNFSAddress, ControlAddress: s.config.AdvertisedControlAddress,
+		ClusterID: state.clusterID, History: state.history,
+		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.store.GetBootSequence(),
+	}
+}

@@ -1,0 +1,112 @@
+package ds
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// rememberedWriteCount is the least number of recent writes whose retransmissions are recognized.
+	rememberedWriteCount = 32768
+	// rememberedObjectCount is the least number of recently written objects whose newest connection is known.
+	rememberedObjectCount = 16384
+	objectLockCount       = 1024
+)
+
+var errConnectionAbandoned = errors.New("client has closed the connection")
+
+// writeFilter keeps an old WRITE from overwriting a newer one that has the same
+// filehandle, where epochs cannot (RFC 1813 section 4.5). Its rules:
+//
+//  1. A WRITE that repeats the XID and the arguments of a recent one is
+//     acknowledged, but not applied again.
+//  2. A WRITE is dropped if its connection has ended.
+//  3. A WRITE is dropped if a newer connection has written the object and the
+//     kernel knows that the client closed the WRITE's connection.
+//
+// A lock for each object makes these checks atomic with the write.
+type writeFilter struct {
+	seed                 maphash.Seed
+	objectLocks          [objectLockCount]sync.Mutex
+	appliedWrites        *recentMap[writeFingerprint, struct{}]
+	newestSerialByObject *recentMap[object.ID, uint64]
+}
+
+func newWriteFilter() *writeFilter {
+	return &writeFilter{
+		seed:                 maphash.MakeSeed(),
+		appliedWrites:        newRecentMap[writeFingerprint, struct{}](rememberedWriteCount),
+		newestSerialByObject: newRecentMap[object.ID, uint64](rememberedObjectCount),
+	}
+}
+
+// writeFingerprint is equal for a WRITE and its retransmissions. A false match
+// needs equal XIDs and a collision of the 64-bit hash.
+type writeFingerprint struct {
+	xid           uint32
+	argumentsHash uint64
+}
+
+// writeCall identifies one WRITE.
+type writeCall struct {
+	transport net.Conn
+	// connectionSerial orders connections by the time of their acceptance.
+	connectionSerial uint64
+	xid              uint32
+	// arguments is the encoded filehandle, offset and data. XIDs alone do not
+	// identify a call, because each connection of a client has its own sequence.
+	arguments []byte
+	object    object.ID
+}
+
+// filterWrite calls write unless call is a duplicate or abandoned. ctx ends with the connection.
+func (f *writeFilter) filterWrite(ctx context.Context, call writeCall, write func() error) (isDuplicate bool, err error) {
+	key := writeFingerprint{xid: call.xid, argumentsHash: xxh3.Hash(call.arguments)}
+	lock := &f.objectLocks[maphash.Comparable(f.seed, call.object)%objectLockCount]
+	lock.Lock()
+	defer lock.Unlock()
+	if _, isDuplicate := f.appliedWrites.loadValue(key); isDuplicate {
+		return true, nil
+	}
+	newestSerial, _ := f.newestSerialByObject.loadValue(call.object)
+	if ctx.Err() != nil || (call.connectionSerial < newestSerial && isClosedByPeer(call.transport)) {
+		return false, errConnectionAbandoned
+	}
+	if err := write(); err != nil {
+		return false, err
+	}
+	f.appliedWrites.storeValue(key, struct{}{})
+	f.newestSerialByObject.storeValue(call.object, max(newestSerial, call.connectionSerial))
+	return false, nil
+}
+
+// isClosedByPeer reports whether a FIN or a reset has arrived, even behind unread data.
+func isClosedByPeer(transport net.Conn) bool {
+	socket, isSocket := transport.(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return true
+	}
+	var descriptors [1]unix.PollFd
+	err = rawSocket.Control(func(descriptor uintptr) {
+		descriptors[0] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLRDHUP}
+		for {
+			if _, err := unix.Poll(descriptors[:], 0); !errors.Is(err, unix.EINTR) {
+				return
+			}
+		}
+	})
+	return err != nil || descriptors[0].Revents != 0
+}
