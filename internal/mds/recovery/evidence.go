@@ -76,11 +76,14 @@ func (f *File) ReportWriteErrors(client ClientKey, stores []object.StoreID) bool
 	return true
 }
 
-// ReportDamage records that the mirror on store is short, missing or fails its checksums.
-func (f *File) ReportDamage(store object.StoreID) {
-	if f.findMirrorOnStore(store) != nil && f.Evidence&EvidenceDamage == 0 {
+// ReportDamage records that the mirror on store is short, missing or fails its
+// checksums. It reports whether that is new evidence.
+func (f *File) ReportDamage(store object.StoreID) bool {
+	isNew := f.findMirrorOnStore(store) != nil && f.Evidence&EvidenceDamage == 0
+	if isNew {
 		f.addEvidence(EvidenceDamage, store)
 	}
+	return isNew
 }
 
 // Relocate moves the file's mirror off store. It returns false if there is no

@@ -289,3 +289,6 @@ func (f *File) locateAll(mirrors []*Mirror) []Location {
 	}
 	return locations
 }
+
+// GetVersion returns a number that grows with every change of the Record.
+func (f *File) GetVersion() uint64 { return f.version }

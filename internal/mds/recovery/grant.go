@@ -32,7 +32,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	f.ObserveFleet()
 	isHolder := f.IsHeldBy(intent.Client)
 	switch {
-	case isHolder && f.holder == holderActive && f.Intent == intent:
+	case isHolder && f.holder == holderActive:
 		return f.describeGrant(), nil
 	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
 		return Grant{}, ErrMustWait
@@ -65,7 +65,10 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		stalledVersion = f.environment.GetFleetVersion()
 	}
 	f.resetRound()
-	f.Intent, f.IsUnverified = intent, true
+	if !isHolder {
+		f.Intent = intent
+	}
+	f.IsUnverified = true
 	f.holder, f.holderTime, f.hasSeenOutage = holderActive, now, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion
 	f.markChanged()

@@ -16,7 +16,8 @@ const AttributeWaiter ClientKey = 0
 type Intent struct {
 	// Client is zero if there is no intent.
 	Client ClientKey
-	// LayoutID identifies the layout stateid, which is honored after a restart too.
+	// LayoutID identifies the first layout stateid of the intent. Commits with it
+	// or a later one are honored, after a restart too.
 	LayoutID uint64
 }
 

@@ -1,0 +1,170 @@
+package filestate
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// priority orders the pending work. A file with a waiting writer bypasses the order.
+type priority uint32
+
+const (
+	priorityNone priority = iota
+	priorityLastCopy
+	priorityRepair
+	priorityVerification
+)
+
+// indexState is the index entries that a file has.
+type indexState struct {
+	holder   recovery.ClientKey
+	priority priority
+}
+
+type counts struct {
+	intents          atomic.Int64
+	pending          [priorityVerification + 1]atomic.Int64
+	isCounting       atomic.Bool
+	completedRepairs atomic.Uint64
+}
+
+// Counts summarizes all files.
+type Counts struct {
+	WriteIntents, PendingVerifications, PendingRepairs int
+	// CompletedRepairs starts at zero in each term.
+	CompletedRepairs uint64
+}
+
+// GetCounts returns the current Counts. While the stored queue is still being
+// counted after a restart, PendingRepairs is a positive lower bound.
+func (t *Table) GetCounts() Counts {
+	isCounting := t.counts.isCounting.Load()
+	// A file moves from verification to repair, so reading in this order cannot miss it.
+	counts := Counts{
+		WriteIntents:         int(t.counts.intents.Load()),
+		PendingVerifications: int(max(0, t.counts.pending[priorityVerification].Load())),
+		PendingRepairs:       int(max(0, t.counts.pending[priorityLastCopy].Load()+t.counts.pending[priorityRepair].Load())),
+		CompletedRepairs:     t.counts.completedRepairs.Load(),
+	}
+	if isCounting {
+		counts.PendingRepairs = max(1, counts.PendingRepairs)
+	}
+	return counts
+}
+
+func makeStoreMirrorKey(store object.StoreID, id object.FileID) []byte {
+	return records.MakeKey(records.PrefixStoreMirror, uint64(store), uint64(id))
+}
+
+func getPriority(file *recovery.File, stored priority) priority {
+	switch {
+	case file.Evidence == 0 && file.IsUnverified && !file.HasIntent():
+		return priorityVerification
+	case file.Evidence == 0:
+		return priorityNone
+	case stored == priorityLastCopy || file.CountAvailableCopies() <= 1:
+		return priorityLastCopy
+	}
+	return priorityRepair
+}
+
+// updateIndexes adds to batch the changes of the file's index entries.
+func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry) {
+	id, old := uint64(entry.id), entry.stored
+	current := indexState{holder: entry.File.Intent.Client, priority: getPriority(entry.File, old.priority)}
+	entry.stored = current
+	if current.priority != old.priority {
+		if current.priority != priorityNone {
+			batch.Set(records.MakeKey(records.PrefixPending, uint64(current.priority), id), nil)
+			t.counts.pending[current.priority].Add(1)
+		}
+		if old.priority != priorityNone {
+			batch.Delete(records.MakeKey(records.PrefixPending, uint64(old.priority), id))
+			t.counts.pending[old.priority].Add(-1)
+		}
+	}
+	if current.holder != old.holder {
+		if current.holder != 0 {
+			batch.Set(records.MakeKey(records.PrefixIntent, id, uint64(current.holder)), nil)
+			t.counts.intents.Add(1)
+		}
+		if old.holder != 0 {
+			batch.Delete(records.MakeKey(records.PrefixIntent, id, uint64(old.holder)))
+			t.counts.intents.Add(-1)
+		}
+	}
+}
+
+func (t *Table) loadIntents() (map[recovery.ClientKey][]object.FileID, error) {
+	intents := map[recovery.ClientKey][]object.FileID{}
+	err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixIntent), nil, func(key, _ []byte) bool {
+		client := recovery.ClientKey(records.GetKeyField(key, 1))
+		intents[client] = append(intents[client], object.FileID(records.GetKeyField(key, 0)))
+		t.counts.intents.Add(1)
+		return true
+	})
+	return intents, err
+}
+
+// startPendingCount counts the stored queue in the background. It returns once
+// the scan has its snapshot, so that no later change is counted twice.
+func (t *Table) startPendingCount() {
+	hasSnapshot := make(chan struct{})
+	signalSnapshot := sync.OnceFunc(func() { close(hasSnapshot) })
+	t.counts.isCounting.Store(true)
+	go func() {
+		defer signalSnapshot()
+		defer t.counts.isCounting.Store(false)
+		err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixPending), nil, func(key, _ []byte) bool {
+			signalSnapshot()
+			t.counts.pending[min(records.GetKeyField(key, 0), uint64(priorityVerification))].Add(1)
+			return true
+		})
+		if err != nil {
+			t.fail(err)
+		}
+	}()
+	<-hasSnapshot
+}
+
+// ScanPending visits the files that need a repair or a verification, the most
+// urgent first, until visit returns false.
+func (t *Table) ScanPending(visit func(object.FileID) bool) error {
+	return t.scanFiles(records.MakeKey(records.PrefixPending), visit)
+}
+
+// ScanStore visits the files that have a mirror on store until visit returns false.
+func (t *Table) ScanStore(store object.StoreID, visit func(object.FileID) bool) error {
+	return t.scanFiles(records.MakeKey(records.PrefixStoreMirror, uint64(store)), visit)
+}
+
+// scanFiles reads an index page by page, so that visit may block for long.
+func (t *Table) scanFiles(prefix []byte, visit func(object.FileID) bool) error {
+	const pageLength = 1024
+	for after := []byte(nil); ; {
+		var page []object.FileID
+		err := records.ScanKeys(t.leader, prefix, after, func(key, _ []byte) bool {
+			if page = append(page, object.FileID(records.GetKeyField(key, 1))); len(page) == pageLength {
+				after = slices.Clone(key)
+			}
+			return len(page) < pageLength
+		})
+		if err != nil {
+			return err
+		}
+		for _, id := range page {
+			if !visit(id) {
+				return nil
+			}
+		}
+		if len(page) < pageLength {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package filestate
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// storedRecord is the value under records.PrefixFile.
+type storedRecord struct {
+	priority priority
+	record   *recovery.Record
+}
+
+// CodeXDR implements xdr.Value.
+func (r *storedRecord) CodeXDR(c *xdr.Codec) {
+	xdr.Uint32(c, &r.priority)
+	r.record.CodeXDR(c)
+}
+
+func makeFileKey(id object.FileID) []byte { return records.MakeKey(records.PrefixFile, uint64(id)) }
+
+// load reads the entry's record. A file that has never had a layout has none.
+func (t *Table) load(entry *Entry) error {
+	stored := storedRecord{record: &recovery.Record{}}
+	found, err := records.GetValue(t.leader, makeFileKey(entry.id), &stored)
+	if err != nil {
+		return err
+	}
+	if !found {
+		inode, err := t.namespace.GetInode(entry.id)
+		if err != nil {
+			return err
+		}
+		if inode.Type != namespace.TypeRegular {
+			return syscall.EINVAL
+		}
+		stored.record.MirrorCount = inode.MirrorCount
+	}
+	entry.File = recovery.NewFile(entry.id, *stored.record, t.fleet, &t.timing)
+	entry.stored = indexState{holder: stored.record.Intent.Client, priority: stored.priority}
+	return nil
+}
+
+// Flush submits the effects of a locked entry as one batch.
+func (t *Table) Flush(entry *Entry) {
+	if entry.File == nil {
+		return
+	}
+	effects := entry.File.TakeEffects()
+	if entry.isDeleted {
+		return
+	}
+	var batch metastore.Batch
+	t.addEffects(&batch, entry, effects)
+	if effects.MinimumSize > 0 || effects.IsContentChanged {
+		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
+			inode.Size = max(inode.Size, effects.MinimumSize)
+			return nil
+		})
+		if err != nil {
+			t.failTerm(entry, err)
+			return
+		}
+	} else if !batch.IsEmpty() {
+		t.leader.Submit(&batch)
+	}
+	t.finishEffects(entry, effects)
+}
+
+// UpdateInode runs change under the inode's lock, and submits the inode together
+// with what change did to entry.File. If change fails, it must have changed nothing.
+func (t *Table) UpdateInode(entry *Entry, change func(*namespace.Inode) error) (namespace.Inode, error) {
+	t.Flush(entry)
+	var batch metastore.Batch
+	var effects recovery.Effects
+	inode, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
+		if err := change(inode); err != nil {
+			return err
+		}
+		effects = entry.File.TakeEffects()
+		t.addEffects(&batch, entry, effects)
+		return nil
+	})
+	if err == nil {
+		t.finishEffects(entry, effects)
+	}
+	return inode, err
+}
+
+// Destroy deletes a file that has no link, and queues the deletion of its objects.
+func (t *Table) Destroy(entry *Entry) {
+	entry.File.DropAllMirrors()
+	effects := entry.File.TakeEffects()
+	entry.isDeleted = true
+	var batch metastore.Batch
+	t.addEffects(&batch, entry, effects)
+	if err := t.namespace.Destroy(entry.id, &batch); err != nil {
+		t.failTerm(entry, err)
+		return
+	}
+	t.finishEffects(entry, effects)
+}
+
+// failTerm ends the term, because the entry in memory is ahead of the log.
+func (t *Table) failTerm(entry *Entry, err error) {
+	t.fail(fmt.Errorf("store the state of file %d: %w", entry.id, err))
+}
+
+// addEffects adds the record and its index entries to batch.
+func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recovery.Effects) {
+	if !effects.IsRecordChanged {
+		return
+	}
+	file := entry.File
+	for _, mirror := range effects.Dropped {
+		batch.Delete(makeStoreMirrorKey(mirror.Store, file.ID))
+		fleet.RecordDeletion(batch, mirror.Store, file.Locate(&mirror).Object)
+	}
+	if len(effects.Added) > 0 {
+		for _, mirror := range file.Mirrors {
+			batch.Set(makeStoreMirrorKey(mirror.Store, file.ID), nil)
+		}
+	}
+	t.updateIndexes(batch, entry)
+	if entry.isDeleted {
+		batch.Delete(makeFileKey(file.ID))
+	} else {
+		records.SetValue(batch, makeFileKey(file.ID), &storedRecord{priority: entry.stored.priority, record: &file.Record})
+	}
+}
+
+// finishEffects performs the effects that follow the submission.
+func (t *Table) finishEffects(entry *Entry, effects recovery.Effects) {
+	for _, mirror := range effects.Dropped {
+		t.fleet.ScheduleDeletion(mirror.Store, object.ID{File: entry.id, Serial: mirror.Serial})
+	}
+	if effects.IsRepairComplete {
+		t.counts.completedRepairs.Add(1)
+	}
+	if effects.IsRecordChanged {
+		entry.WakeWaiters()
+	}
+	t.observe(entry, effects)
+}

@@ -1,0 +1,199 @@
+// Package filestate keeps the recovery state machine of each active file in
+// memory, serializes access to it, and stores its effects in the metastore.
+//
+// Lock order: an Entry, then the namespace's inode locks.
+package filestate
+
+import (
+	"sync"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const shardCount = 256
+
+// Entry is one file. Its fields are valid between Table.Lock and Table.Unlock.
+// It stays in memory while it is pinned, has a write intent, or has layouts.
+type Entry struct {
+	File *recovery.File
+	// Layouts holds the layouts that clients have; package layout maintains it.
+	Layouts map[recovery.ClientKey]*Layout
+	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.
+	Driver chan struct{}
+
+	id    object.FileID
+	mutex sync.Mutex
+	// pinCount is guarded by the shard's mutex.
+	pinCount int
+	// changed is closed to wake the waiters, if there are any.
+	changed   chan struct{}
+	stored    indexState
+	isDeleted bool
+}
+
+// Layout is the layout state of one client for one file (RFC 8881 section 12.5.3).
+type Layout struct {
+	ID       uint64
+	Sequence uint32
+	// GrantCount counts the LAYOUTGET replies.
+	GrantCount        uint64
+	HasRead, HasWrite bool
+	// IsStale means that the layout may name a mirror that lacks saved data.
+	IsStale bool
+	// Returned is not nil during a recall, and is closed when the layout is gone.
+	Returned chan struct{}
+	// CancelWrite stops the write of recovery.ServerWriter.
+	CancelWrite func()
+}
+
+// WatchChanges returns a channel that is closed at the next WakeWaiters.
+func (e *Entry) WatchChanges() <-chan struct{} {
+	if e.changed == nil {
+		e.changed = make(chan struct{})
+	}
+	return e.changed
+}
+
+// WakeWaiters makes waiting requests try again.
+func (e *Entry) WakeWaiters() {
+	if e.changed != nil {
+		close(e.changed)
+		e.changed = nil
+	}
+}
+
+// IsDeleted reports whether the file was destroyed while the caller had it pinned.
+func (e *Entry) IsDeleted() bool { return e.isDeleted }
+
+// Table holds the entries of one leadership term. It is safe for concurrent use.
+type Table struct {
+	leader    *metastore.Leader
+	namespace *namespace.Namespace
+	fleet     *fleet.Fleet
+	timing    recovery.Timing
+	// observe receives the effects of each change, under the entry's lock.
+	observe func(*Entry, recovery.Effects)
+	fail    func(error)
+	counts  counts
+
+	shards [shardCount]struct {
+		mutex   sync.Mutex
+		entries map[object.FileID]*Entry
+	}
+}
+
+// Config holds the dependencies of a Table.
+type Config struct {
+	Leader    *metastore.Leader
+	Namespace *namespace.Namespace
+	Fleet     *fleet.Fleet
+	Timing    recovery.Timing
+	// Fail ends the term when a change cannot be stored.
+	Fail func(error)
+}
+
+// New returns the table and the stored write intents by client. Its running time
+// depends on the number of intents, not on the number of files or of pending repairs.
+func New(config Config) (*Table, map[recovery.ClientKey][]object.FileID, error) {
+	t := &Table{leader: config.Leader, namespace: config.Namespace, fleet: config.Fleet, timing: config.Timing, fail: config.Fail}
+	for index := range t.shards {
+		t.shards[index].entries = map[object.FileID]*Entry{}
+	}
+	intents, err := t.loadIntents()
+	if err != nil {
+		return nil, nil, err
+	}
+	t.startPendingCount()
+	return t, intents, nil
+}
+
+// SetObserver sets the function that receives all effects. Call it before any Lock.
+func (t *Table) SetObserver(observe func(*Entry, recovery.Effects)) { t.observe = observe }
+
+// Lock returns the locked entry of a regular file, or ESTALE if there is none.
+func (t *Table) Lock(id object.FileID) (*Entry, error) { return t.lock(id, true) }
+
+// LockIfActive is Lock for a file that is in memory. It returns nil for any other.
+func (t *Table) LockIfActive(id object.FileID) *Entry {
+	entry, _ := t.lock(id, false)
+	return entry
+}
+
+func (t *Table) lock(id object.FileID, canLoad bool) (*Entry, error) {
+	shard := &t.shards[id%shardCount]
+	shard.mutex.Lock()
+	entry := shard.entries[id]
+	if entry == nil {
+		if !canLoad {
+			shard.mutex.Unlock()
+			return nil, nil
+		}
+		entry = &Entry{id: id}
+		shard.entries[id] = entry
+	}
+	entry.pinCount++
+	shard.mutex.Unlock()
+
+	entry.mutex.Lock()
+	var err error
+	if entry.isDeleted {
+		err = syscall.ESTALE
+	} else if entry.File == nil {
+		err = t.load(entry)
+	}
+	if err != nil {
+		t.Unlock(entry)
+		return nil, err
+	}
+	return entry, nil
+}
+
+// Unlock stores the entry's effects, and unlocks and unpins it.
+func (t *Table) Unlock(entry *Entry) {
+	t.Flush(entry)
+	shard := &t.shards[entry.id%shardCount]
+	shard.mutex.Lock()
+	entry.pinCount--
+	if entry.pinCount == 0 && len(entry.Layouts) == 0 && (entry.File == nil || !entry.File.HasIntent()) {
+		delete(shard.entries, entry.id)
+	}
+	shard.mutex.Unlock()
+	entry.mutex.Unlock()
+}
+
+// Pin keeps a locked entry in memory for another goroutine, which continues
+// with Resume and ends with Unlock.
+func (t *Table) Pin(entry *Entry) {
+	shard := &t.shards[entry.id%shardCount]
+	shard.mutex.Lock()
+	entry.pinCount++
+	shard.mutex.Unlock()
+}
+
+// Suspend stores the entry's effects and unlocks it, but keeps it pinned.
+func (t *Table) Suspend(entry *Entry) {
+	t.Flush(entry)
+	entry.mutex.Unlock()
+}
+
+// Resume locks an entry after Suspend or Pin.
+func (t *Table) Resume(entry *Entry) { entry.mutex.Lock() }
+
+// ListActiveFiles returns the files that are in memory.
+func (t *Table) ListActiveFiles() []object.FileID {
+	var files []object.FileID
+	for index := range t.shards {
+		shard := &t.shards[index]
+		shard.mutex.Lock()
+		for id := range shard.entries {
+			files = append(files, id)
+		}
+		shard.mutex.Unlock()
+	}
+	return files
+}

@@ -1,0 +1,135 @@
+package fleet
+
+import (
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// maxQueuedDeletionCount limits the deletions of one server that are held in memory.
+const maxQueuedDeletionCount = 16 * control.MaxFenceCount
+
+// deletionQueue caches a server's durable deletion records.
+type deletionQueue struct {
+	// wake is signaled by every probe, which batches the deletions in between.
+	wake chan struct{}
+
+	mutex   sync.Mutex
+	objects []object.ID
+	// sendingCount is the number of deletions that were taken and are not finished.
+	sendingCount int
+	// isIncomplete means that the metastore may hold records that objects lacks.
+	isIncomplete bool
+}
+
+func makeDeletionKey(store object.StoreID, id object.ID) []byte {
+	return records.MakeKey(records.PrefixDeletion, uint64(store), uint64(id.File), uint64(id.Serial))
+}
+
+// RecordDeletion adds the deletion of an object to batch. The caller submits the
+// batch and then calls ScheduleDeletion.
+func RecordDeletion(batch *metastore.Batch, store object.StoreID, id object.ID) {
+	batch.Set(makeDeletionKey(store, id), nil)
+}
+
+// ScheduleDeletion queues a submitted deletion. It runs when the server is up.
+func (f *Fleet) ScheduleDeletion(store object.StoreID, id object.ID) {
+	queue := &f.findServer(store).deletions
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if len(queue.objects) < maxQueuedDeletionCount {
+		queue.objects = append(queue.objects, id)
+	} else {
+		queue.isIncomplete = true
+	}
+}
+
+// CountPendingDeletions returns a lower bound of the objects to delete on servers that are not dead.
+func (f *Fleet) CountPendingDeletions() (count int) {
+	for _, s := range f.servers.Load().list {
+		if s.view.Load().State != recovery.ServerDead {
+			s.deletions.mutex.Lock()
+			count += len(s.deletions.objects) + s.deletions.sendingCount
+			s.deletions.mutex.Unlock()
+		}
+	}
+	return count
+}
+
+func (s *server) sendDeletions() {
+	for {
+		select {
+		case <-s.deletions.wake:
+		case <-s.fleet.ctx.Done():
+			return
+		}
+		for {
+			objects, err := s.takeDeletions()
+			if err == nil && len(objects) > 0 {
+				err = s.deleteObjects(objects)
+			}
+			s.deletions.mutex.Lock()
+			s.deletions.sendingCount = 0
+			s.deletions.isIncomplete = s.deletions.isIncomplete || err != nil
+			s.deletions.mutex.Unlock()
+			if err != nil || len(objects) < control.MaxFenceCount {
+				break
+			}
+		}
+	}
+}
+
+// takeDeletions returns the next batch, from memory or else from the metastore.
+func (s *server) takeDeletions() (objects []object.ID, err error) {
+	queue := &s.deletions
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.isIncomplete && len(queue.objects) < control.MaxFenceCount {
+		queue.objects = nil
+		prefix := records.MakeKey(records.PrefixDeletion, uint64(s.view.Load().Store))
+		err = records.ScanKeys(s.fleet.config.Leader, prefix, nil, func(key, _ []byte) bool {
+			id := object.ID{File: object.FileID(records.GetKeyField(key, 1)), Serial: object.Epoch(records.GetKeyField(key, 2))}
+			queue.objects = append(queue.objects, id)
+			return len(queue.objects) < control.MaxFenceCount
+		})
+		queue.isIncomplete = len(queue.objects) == control.MaxFenceCount
+	}
+	count := min(len(queue.objects), control.MaxFenceCount)
+	objects, queue.objects, queue.sendingCount = queue.objects[:count], queue.objects[count:], count
+	return objects, err
+}
+
+// deleteObjects deletes objects once the records that dropped them are durable.
+func (s *server) deleteObjects(objects []object.ID) error {
+	leader, view := s.fleet.config.Leader, s.view.Load()
+	if view.connection == nil {
+		return errUnavailable
+	}
+	if err := leader.WaitDurable(s.fleet.ctx); err != nil {
+		return err
+	}
+	var batch metastore.Batch
+	epoch := s.fleet.AllocateEpoch()
+	fences := make([]control.Fence, len(objects))
+	for index, id := range objects {
+		fences[index] = control.Fence{Object: id, Epoch: epoch, Purpose: control.FenceToDelete, Cut: control.NoCut}
+		batch.Delete(makeDeletionKey(view.Store, id))
+	}
+	if _, err := s.callFence(view.connection, fences); err != nil {
+		return err
+	}
+	leader.Submit(&batch)
+	return nil
+}
+
+// DeleteOrphan queues the deletion of an object that no file lists.
+func (f *Fleet) DeleteOrphan(store object.StoreID, id object.ID) {
+	var batch metastore.Batch
+	RecordDeletion(&batch, store, id)
+	f.config.Leader.Submit(&batch)
+	f.ScheduleDeletion(store, id)
+}

@@ -1,0 +1,271 @@
+// Package fleet is the metadata server's view of the data servers. It admits
+// and probes them, detects wiped and rolled-back disks, places new mirrors, and
+// carries the fence, copy and delete calls.
+package fleet
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// MaxServerCount limits the stores that a cluster has ever had.
+const MaxServerCount = 4096
+
+// ErrUnknownServer means that no data server has the given name.
+var ErrUnknownServer = errors.New("unknown data server")
+
+// Config holds the settings of a Fleet.
+type Config struct {
+	Leader *metastore.Leader
+	TLS    *tls.Config
+	// DeadTimeout is how long a server is down before its files are re-mirrored.
+	DeadTimeout time.Duration
+	// Fail stops the metadata server when a data server proves that its metadata is outdated.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Fleet holds the data servers for one leadership term. It implements
+// recovery.Environment and is safe for concurrent use.
+type Fleet struct {
+	config  Config
+	ctx     context.Context
+	tasks   sync.WaitGroup
+	history *history
+
+	// servers is replaced, never modified, under mutex.
+	servers atomic.Pointer[serverSet]
+	mutex   sync.Mutex
+	changed atomic.Pointer[chan struct{}]
+	version atomic.Uint64
+
+	medianSyncLatency atomic.Int64
+	watermark         atomic.Uint64
+}
+
+type serverSet struct {
+	byStore map[object.StoreID]*server
+	list    []*server
+}
+
+// Start loads the known servers and monitors them until ctx ends.
+func Start(ctx context.Context, config Config) (*Fleet, error) {
+	history, err := beginHistory(ctx, config.Leader)
+	if err != nil {
+		return nil, err
+	}
+	records, err := loadServerRecords(config.Leader)
+	if err != nil {
+		return nil, err
+	}
+	f := &Fleet{config: config, ctx: ctx, history: history}
+	f.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
+	f.changed.Store(new(make(chan struct{})))
+	f.version.Store(1)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, record := range records {
+		f.addServer(record)
+	}
+	f.tasks.Go(f.updateStatistics)
+	return f, nil
+}
+
+// Wait returns once the context of Start has ended and all calls have stopped.
+func (f *Fleet) Wait() { f.tasks.Wait() }
+
+// GetClusterID returns the random identity of the cluster.
+func (f *Fleet) GetClusterID() uint64 { return f.history.clusterID }
+
+// addServer needs f.mutex.
+func (f *Fleet) addServer(record serverRecord) {
+	added := newServer(f, record)
+	old := f.servers.Load()
+	set := &serverSet{byStore: maps.Clone(old.byStore), list: append(slices.Clone(old.list), added)}
+	set.byStore[record.Store] = added
+	f.servers.Store(set)
+	f.tasks.Go(added.monitor)
+	f.tasks.Go(added.sendFences)
+	f.tasks.Go(added.sendDeletions)
+}
+
+func (f *Fleet) findServer(store object.StoreID) *server { return f.servers.Load().byStore[store] }
+
+// Announce registers a new store, or notes that a known one waits for admission.
+func (f *Fleet) Announce(identity control.Identity) error {
+	if _, err := netip.ParseAddrPort(identity.NFSAddress); err != nil {
+		return fmt.Errorf("data server %q: NFS address %q is not IP:port: %w", identity.Name, identity.NFSAddress, err)
+	}
+	if err := f.checkCluster(identity); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	if known := f.findServer(identity.Store); known != nil {
+		f.mutex.Unlock()
+		known.noteAnnouncement(identity.ControlAddress)
+		return nil
+	}
+	defer f.mutex.Unlock()
+	if len(f.servers.Load().list) >= MaxServerCount {
+		return fmt.Errorf("data server %q: the cluster already has %d stores", identity.Name, MaxServerCount)
+	}
+	if f.ctx.Err() == nil {
+		f.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress})
+	}
+	return nil
+}
+
+// checkCluster refuses a store of another cluster. If this metadata server has
+// never admitted a store, its own directory is the wrong or empty one, and it stops.
+func (f *Fleet) checkCluster(identity control.Identity) error {
+	if identity.ClusterID == 0 || identity.ClusterID == f.history.clusterID {
+		return nil
+	}
+	err := fmt.Errorf("data server %q belongs to cluster %016x, but the metadata belongs to cluster %016x",
+		identity.Name, identity.ClusterID, f.history.clusterID)
+	if !slices.ContainsFunc(f.servers.Load().list, func(s *server) bool { return s.view.Load().Boot != 0 }) {
+		f.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
+	}
+	return err
+}
+
+// AwaitFirstContact returns once every known server has been admitted or has
+// failed, or shortly after the first admission. An outdated metadata server
+// therefore stops before it answers a client.
+func (f *Fleet) AwaitFirstContact(ctx context.Context) {
+	const stragglerTimeout = 50 * time.Millisecond
+	var deadline <-chan time.Time
+	for changed := f.Changed(); f.hasServerInState(recovery.ServerConnecting); changed = f.Changed() {
+		if deadline == nil && f.hasServerInState(recovery.ServerUp) {
+			deadline = time.After(stragglerTimeout)
+		}
+		select {
+		case <-changed:
+		case <-deadline:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *Fleet) hasServerInState(state recovery.ServerState) bool {
+	return slices.ContainsFunc(f.servers.Load().list, func(s *server) bool { return s.view.Load().State == state })
+}
+
+// Changed returns a channel that is closed at the next change of a recovery.Server.
+func (f *Fleet) Changed() <-chan struct{} { return *f.changed.Load() }
+
+func (f *Fleet) notifyChange() {
+	f.version.Add(1)
+	close(*f.changed.Swap(new(make(chan struct{}))))
+}
+
+// Now implements recovery.Environment.
+func (f *Fleet) Now() time.Time { return time.Now() }
+
+// AllocateEpoch implements recovery.Environment.
+func (f *Fleet) AllocateEpoch() object.Epoch { return object.Epoch(f.config.Leader.AllocateID()) }
+
+// GetFleetVersion implements recovery.Environment.
+func (f *Fleet) GetFleetVersion() uint64 { return f.version.Load() }
+
+// GetServer implements recovery.Environment.
+func (f *Fleet) GetServer(store object.StoreID) recovery.Server { return f.GetView(store).Server }
+
+// GetView returns the state of a server. An unknown store is dead.
+func (f *Fleet) GetView(store object.StoreID) *View {
+	if found := f.findServer(store); found != nil {
+		return found.view.Load()
+	}
+	return &View{Store: store, Server: recovery.Server{State: recovery.ServerDead}}
+}
+
+// ListViews returns the state of every server, ordered by name.
+func (f *Fleet) ListViews() []*View {
+	var views []*View
+	for _, s := range f.servers.Load().list {
+		views = append(views, s.view.Load())
+	}
+	slices.SortFunc(views, func(a, b *View) int {
+		if len(a.Name) != len(b.Name) {
+			return len(a.Name) - len(b.Name)
+		}
+		return strings.Compare(a.Name, b.Name)
+	})
+	return views
+}
+
+// SetPolicy sets the operator's policy for every store of the named server.
+func (f *Fleet) SetPolicy(name string, policy Policy) error {
+	err := fmt.Errorf("%w %q", ErrUnknownServer, name)
+	for _, s := range f.servers.Load().list {
+		if s.view.Load().Name == name {
+			s.updateRecord(func(record *serverRecord) { record.Policy = policy })
+			err = nil
+		}
+	}
+	return err
+}
+
+// FinishRollbackScan records that every file of store has been told of the rollback at epoch.
+func (f *Fleet) FinishRollbackScan(store object.StoreID, epoch object.Epoch) {
+	f.findServer(store).updateRecord(func(record *serverRecord) { record.ScannedRollbackEpoch = epoch })
+}
+
+// GetSpace returns the raw capacity and free space of the servers that are not dead.
+func (f *Fleet) GetSpace() (totalBytes, freeBytes uint64) {
+	for _, s := range f.servers.Load().list {
+		if view := s.view.Load(); view.State != recovery.ServerDead {
+			totalBytes += view.Health.CapacityBytes
+			freeBytes += view.Health.FreeBytes
+		}
+	}
+	return totalBytes, freeBytes
+}
+
+// updateStatistics maintains the values that compare servers, and the watermark.
+func (f *Fleet) updateStatistics() {
+	// A read handle, or a handle of an object that was never written, lasts at least this long.
+	const handleLifetime = time.Hour
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	sampleTime, sampleEpoch := time.Now(), f.AllocateEpoch()
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var latencies []time.Duration
+		for _, s := range f.servers.Load().list {
+			s.recentPlacementCount.Store(s.recentPlacementCount.Load() * 7 / 8)
+			if view := s.view.Load(); view.State == recovery.ServerUp {
+				latencies = append(latencies, view.Health.SyncLatency)
+			}
+		}
+		if len(latencies) > 0 {
+			slices.Sort(latencies)
+			f.medianSyncLatency.Store(int64(latencies[(len(latencies)-1)/2]))
+		}
+		if time.Since(sampleTime) > handleLifetime {
+			f.watermark.Store(uint64(sampleEpoch))
+			sampleTime, sampleEpoch = time.Now(), f.AllocateEpoch()
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+)
+
+const (
+	probeInterval = 200 * time.Millisecond
+	// A server that answers no probe for probeTickCount ticks is down. Ticks are
+	// counted, not timed, so a pause of this process condemns no server.
+	probeTick      = 100 * time.Millisecond
+	probeTickCount = 11
+	// admissionTickCount is larger because an admission syncs the server's disk.
+	admissionTickCount = 100
+
+	// A disk is an outlier if its sync latency is outlierFactor times the median.
+	outlierFactor = 10
+	// An outlier is slow above slowLatency for slowProbeCount probes, and stays so for slowPeriod.
+	slowLatency    = 200 * time.Millisecond
+	slowProbeCount = 15
+	slowPeriod     = 30 * time.Second
+	// An outlier above hungLatency counts as down.
+	hungLatency = 5 * time.Second
+)
+
+var errNoReply = errors.New("no reply")
+
+// callWithTicks runs call with a context that ends after tickCount ticks.
+func callWithTicks(parent context.Context, tickCount int, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	var countTick func(remaining int)
+	countTick = func(remaining int) {
+		if remaining == 0 {
+			cancel(errNoReply)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(probeTick, func() { countTick(remaining - 1) })
+		}
+	}
+	countTick(tickCount)
+	err := call(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errNoReply) {
+		return fmt.Errorf("%w within %v", errNoReply, time.Duration(tickCount)*probeTick)
+	}
+	return err
+}
+
+// monitor admits and probes the server until the term ends.
+func (s *server) monitor() {
+	for ctx := s.fleet.ctx; ; {
+		err := s.admitAndProbe(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s.update(func() {
+			if s.downTime.IsZero() {
+				s.downTime = time.Now()
+				s.fleet.config.Logger.Warn("data server is unreachable", "server", s.record.Name, "error", err)
+			}
+			s.connection = nil
+		})
+		retry := time.After(probeInterval)
+		if s.view.Load().IsReplaced {
+			retry = nil
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.announcements:
+		case <-retry:
+		}
+	}
+}
+
+// admitAndProbe serves one period of reachability and returns what ended it.
+func (s *server) admitAndProbe(ctx context.Context) error {
+	var probeClient, callClient *control.Client
+	defer func() {
+		for _, client := range []*control.Client{probeClient, callClient} {
+			if client != nil {
+				client.Close()
+			}
+		}
+	}()
+	var identity control.Identity
+	address := s.view.Load().ControlAddress
+	err := callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+		if probeClient, err = control.Dial(ctx, address, s.fleet.config.TLS); err != nil {
+			return err
+		}
+		if callClient, err = control.Dial(ctx, address, s.fleet.config.TLS); err != nil {
+			return err
+		}
+		identity, err = probeClient.Identify(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.admit(ctx, callClient, identity); err != nil {
+		return err
+	}
+	header := control.Header{Term: s.fleet.config.Leader.Term(), Boot: identity.Boot}
+	return s.probeUntilFailure(ctx, probeClient, &connection{Client: callClient, header: header})
+}
+
+// admit checks the server's identity and history, records its run, and lets it serve.
+func (s *server) admit(ctx context.Context, client *control.Client, identity control.Identity) error {
+	f := s.fleet
+	if expected := s.view.Load().Store; identity.Store != expected {
+		return fmt.Errorf("store %016x answers at %s, expected %016x", identity.Store, identity.ControlAddress, expected)
+	}
+	if err := f.checkCluster(identity); err != nil {
+		return err
+	}
+	if err := f.history.checkPosition(ctx, identity); err != nil {
+		if errors.Is(err, ErrOutdatedMetadata) {
+			f.config.Fail(err)
+		}
+		return err
+	}
+	s.updateRecord(func(record *serverRecord) {
+		if record.Boot != identity.Boot && identity.BootSequence < record.Sequence {
+			f.config.Logger.Error("data server has an old disk; its files will be checked and repaired",
+				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
+			record.RollbackEpoch, record.Sequence = f.AllocateEpoch(), identity.BootSequence
+		}
+		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress
+		record.Boot, record.IsReplaced = identity.Boot, false
+	})
+	for _, other := range f.servers.Load().list {
+		if view := other.view.Load(); other != s && view.Name == identity.Name && view.connection == nil {
+			other.updateRecord(func(record *serverRecord) { record.IsReplaced = true })
+		}
+	}
+	return callWithTicks(ctx, admissionTickCount, func(ctx context.Context) error {
+		return client.Admit(ctx, control.AdmitRequest{Boot: identity.Boot, ClusterID: f.history.clusterID, History: f.history.getPosition()})
+	})
+}
+
+// probeUntilFailure publishes admitted as the server's connection for as long as it is healthy.
+func (s *server) probeUntilFailure(ctx context.Context, probeClient *control.Client, admitted *connection) error {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	var slowUntil time.Time
+	for outlierCount := 0; ; {
+		var health control.ProbeReply
+		err := callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+			health, err = probeClient.Probe(ctx, s.fleet.makeProbe(admitted.header))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		isOutlier := health.SyncLatency > max(slowLatency, outlierFactor*time.Duration(s.fleet.medianSyncLatency.Load()))
+		if isOutlier && health.SyncLatency > hungLatency {
+			return fmt.Errorf("a disk sync has taken %v", health.SyncLatency)
+		}
+		if outlierCount++; !isOutlier {
+			outlierCount = 0
+		} else if outlierCount >= slowProbeCount {
+			slowUntil = time.Now().Add(slowPeriod)
+		}
+		s.update(func() {
+			isSlow := time.Now().Before(slowUntil)
+			if isSlow && !s.isSlow {
+				s.fleet.config.Logger.Warn("data server has a slow disk", "server", s.record.Name, "sync_latency", health.SyncLatency)
+			}
+			if !s.downTime.IsZero() {
+				s.fleet.config.Logger.Info("data server is reachable", "server", s.record.Name)
+			}
+			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
+			s.record.Sequence = max(s.record.Sequence, health.Sequence)
+		})
+		signal(s.deletions.wake)
+		select {
+		case <-ticker.C:
+		case <-admitted.Done():
+			return errors.New("the control connection was closed")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

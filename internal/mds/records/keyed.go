@@ -1,0 +1,97 @@
+package records
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// Prefix is the first byte of a key whose other fields are big-endian 64-bit integers.
+type Prefix byte
+
+// The records of mirrors and data servers, with their key fields.
+const (
+	PrefixCluster     Prefix = 'g' // no field: the cluster's identity
+	PrefixTerm        Prefix = 'h' // term: the start of a leadership term
+	PrefixServer      Prefix = 'v' // store: a data server
+	PrefixDeletion    Prefix = 'q' // store, file, serial: an object to delete
+	PrefixFile        Prefix = 'f' // file: its mirrors, intent and evidence
+	PrefixIntent      Prefix = 'w' // file, client: index of write intents
+	PrefixPending     Prefix = 'r' // priority, file: index of repairs and verifications
+	PrefixStoreMirror Prefix = 'x' // store, file: index of the mirrors on each store
+)
+
+// keyedVersion is the format version of the values under a Prefix.
+const keyedVersion = 1
+
+const fieldSize = 8
+
+// MakeKey returns the key, or the start of the keys, with the given fields.
+func MakeKey(prefix Prefix, fields ...uint64) []byte {
+	key := append(make([]byte, 0, 1+fieldSize*len(fields)), byte(prefix))
+	for _, field := range fields {
+		key = binary.BigEndian.AppendUint64(key, field)
+	}
+	return key
+}
+
+// GetKeyField returns the field of key at index.
+func GetKeyField(key []byte, index int) uint64 {
+	return binary.BigEndian.Uint64(key[1+fieldSize*index:])
+}
+
+func withVersion(value xdr.Value) xdr.Value {
+	return xdr.Func(func(c *xdr.Codec) {
+		CodeVersion(c, keyedVersion)
+		value.CodeXDR(c)
+	})
+}
+
+// SetValue adds a versioned record to batch.
+func SetValue(batch *metastore.Batch, key []byte, value xdr.Value) {
+	batch.Set(key, xdr.Append(make([]byte, 0, 256), withVersion(value)))
+}
+
+// GetValue decodes the record that SetValue stored under key.
+func GetValue(leader *metastore.Leader, key []byte, value xdr.Value) (found bool, err error) {
+	encoded, found, err := leader.Get(key)
+	if !found || err != nil {
+		return false, err
+	}
+	return true, decodeValue(key, encoded, value)
+}
+
+func decodeValue(key, encoded []byte, value xdr.Value) error {
+	if err := xdr.Unmarshal(encoded, withVersion(value)); err != nil {
+		return fmt.Errorf("record %x: %w", key, err)
+	}
+	return nil
+}
+
+// ScanKeys visits the records whose keys start with prefix and follow after,
+// which may be nil, until visit returns false.
+func ScanKeys(leader *metastore.Leader, prefix, after []byte, visit func(key, value []byte) bool) error {
+	// No key has more than three fields, so every key with the prefix is below upper.
+	upper := slices.Concat(prefix, slices.Repeat([]byte{0xff}, 3*fieldSize+1))
+	if after != nil {
+		prefix = slices.Concat(after, []byte{0})
+	}
+	return leader.Scan(prefix, upper, visit)
+}
+
+// ScanValues decodes and visits every record whose key starts with prefix.
+func ScanValues[T any, P xdr.Pointer[T]](leader *metastore.Leader, prefix []byte, visit func(key []byte, value *T)) error {
+	var decodeErr error
+	scanErr := ScanKeys(leader, prefix, nil, func(key, encoded []byte) bool {
+		var value T
+		if decodeErr = decodeValue(key, encoded, P(&value)); decodeErr == nil {
+			visit(key, &value)
+		}
+		return decodeErr == nil
+	})
+	return errors.Join(scanErr, decodeErr)
+}

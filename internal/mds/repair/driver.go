@@ -1,0 +1,152 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
+
+// driver performs the actions of one file, one at a time. Its methods are
+// entered and left with the entry locked.
+type driver struct {
+	*Scheduler
+	entry *filestate.Entry
+	wake  chan struct{}
+	// heldSlot is the copy semaphore that the driver holds, or nil.
+	heldSlot chan struct{}
+}
+
+// startDriver starts or wakes the driver of a locked entry. It calls onExit,
+// which may be nil, when a new driver exits, or at once if one is running.
+func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
+	if onExit == nil {
+		onExit = func() {}
+	}
+	if entry.Driver != nil {
+		signal(entry.Driver)
+		onExit()
+		return
+	}
+	d := &driver{Scheduler: s, entry: entry, wake: make(chan struct{}, 1)}
+	entry.Driver = d.wake
+	s.Files.Pin(entry)
+	go func() {
+		defer onExit()
+		s.Files.Resume(entry)
+		d.run()
+		d.releaseSlot()
+		entry.Driver = nil
+		entry.WakeWaiters()
+		s.Files.Unlock(entry)
+	}()
+}
+
+func (d *driver) run() {
+	for file := d.entry.File; d.ctx.Err() == nil && !d.entry.IsDeleted(); {
+		action := file.Plan()
+		if file.Evidence != 0 || action.Blocker.Cause == recovery.BlockedByServer {
+			d.setBlocker(file.ID, action.Blocker)
+		}
+		if action.Kind != recovery.ActionCopy {
+			d.releaseSlot()
+		}
+		var err error
+		switch action.Kind {
+		case recovery.ActionNone:
+			return
+		case recovery.ActionWait:
+			d.wait(action.Until)
+		case recovery.ActionSync:
+			err = d.sync(action)
+		case recovery.ActionFence:
+			err = d.fence(action)
+		case recovery.ActionCopy:
+			err = d.copy(action.Copy)
+		}
+		if err != nil {
+			if d.ctx.Err() == nil && !d.entry.IsDeleted() {
+				d.Logger.Error("repair step failed", "file", file.ID, "error", err)
+			}
+			return
+		}
+	}
+}
+
+// runUnlocked stores the file's effects and runs work without the entry's lock.
+func (d *driver) runUnlocked(work func()) {
+	d.Files.Suspend(d.entry)
+	work()
+	d.Files.Resume(d.entry)
+}
+
+func (d *driver) wait(until time.Time) {
+	d.runUnlocked(func() {
+		timer := time.NewTimer(time.Until(until))
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-d.wake:
+		case <-d.ctx.Done():
+		}
+	})
+}
+
+func (d *driver) sync(action recovery.Action) (err error) {
+	d.runUnlocked(func() { err = d.Leader.WaitDurable(d.ctx) })
+	if err == nil {
+		d.entry.File.ApplySync(action)
+	}
+	return err
+}
+
+func (d *driver) fence(action recovery.Action) (err error) {
+	var results []recovery.FenceResult
+	d.runUnlocked(func() { results, err = d.Fleet.Fence(action.Fences) })
+	if err != nil {
+		return err
+	}
+	inode, err := d.Namespace.GetInode(d.entry.File.ID)
+	if err == nil {
+		d.entry.File.ApplyFences(action, results, inode.Size)
+	}
+	return err
+}
+
+// copy runs a planned copy. One that no client waits for first takes a slot on
+// its target and is then planned again, so that waiting for the slot blocks no writer.
+func (d *driver) copy(planned recovery.Copy) error {
+	if slots := d.getCopySlots(planned.Target.Store); !planned.IsUrgent && d.heldSlot != slots {
+		d.releaseSlot()
+		d.runUnlocked(func() {
+			select {
+			case slots <- struct{}{}:
+				d.heldSlot = slots
+			case <-d.wake:
+			case <-d.ctx.Done():
+			}
+		})
+		return nil
+	}
+	file := d.entry.File
+	if err := file.StartCopy(planned); err != nil {
+		return err
+	}
+	d.Files.Suspend(d.entry)
+	reply, err := d.Fleet.Copy(planned)
+	d.releaseSlot()
+	d.Files.Resume(d.entry)
+	if err != nil && d.ctx.Err() == nil {
+		d.Logger.Warn("copy failed and will be retried", "file", file.ID, "target", d.Fleet.GetView(planned.Target.Store).Name, "error", err)
+	}
+	d.bytesCopied.Add(reply.BytesCopied)
+	file.ApplyCopy(planned, reply, err)
+	return nil
+}
+
+func (d *driver) releaseSlot() {
+	if d.heldSlot != nil {
+		<-d.heldSlot
+		d.heldSlot = nil
+	}
+}

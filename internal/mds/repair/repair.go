@@ -1,0 +1,128 @@
+// Package repair schedules and performs the fences and copies that package
+// recovery plans. It makes no decision about their order within a file.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// maxBackgroundFileCount limits the files from the stored queue that are in progress.
+	maxBackgroundFileCount = 2048
+	// maxCopiesPerServer limits the copies to one server that no client waits for.
+	maxCopiesPerServer = 8
+	// maxBlockerCount limits the blocked files that are remembered for operators.
+	maxBlockerCount = 100
+)
+
+// Config holds the dependencies of a Scheduler.
+type Config struct {
+	Leader    *metastore.Leader
+	Namespace *namespace.Namespace
+	Fleet     *fleet.Fleet
+	Files     *filestate.Table
+	Logger    *slog.Logger
+}
+
+// Scheduler runs one goroutine for each file whose plan can make progress. A
+// blocked file leaves memory, and the next scan of the stored queue retries it.
+type Scheduler struct {
+	Config
+	ctx             context.Context
+	backgroundSlots chan struct{}
+	rescan          chan struct{}
+	bytesCopied     atomic.Uint64
+
+	mutex     sync.Mutex
+	copySlots map[object.StoreID]chan struct{}
+	blockers  map[object.FileID]recovery.Blocker
+	// scanned holds the condition for which each server's files were last scanned.
+	scanned map[object.StoreID]serverCondition
+}
+
+// New returns a Scheduler whose work ends with ctx.
+func New(ctx context.Context, config Config) *Scheduler {
+	return &Scheduler{
+		Config: config, ctx: ctx,
+		backgroundSlots: make(chan struct{}, maxBackgroundFileCount),
+		rescan:          make(chan struct{}, 1),
+		copySlots:       map[object.StoreID]chan struct{}{},
+		blockers:        map[object.FileID]recovery.Blocker{},
+		scanned:         map[object.StoreID]serverCondition{},
+	}
+}
+
+// Run finds the work that no client request triggers, until the context of New ends.
+func (s *Scheduler) Run() {
+	var tasks sync.WaitGroup
+	tasks.Go(s.watchActiveFiles)
+	tasks.Go(s.watchServers)
+	tasks.Go(s.drainQueue)
+	tasks.Wait()
+}
+
+// Schedule runs the plan of a locked entry, if it has anything to do.
+func (s *Scheduler) Schedule(entry *filestate.Entry) {
+	if entry.Driver != nil || entry.File.NeedsPlan() {
+		s.startDriver(entry, nil)
+	}
+}
+
+// GetBytesCopied returns the number of bytes that repairs have copied in this term.
+func (s *Scheduler) GetBytesCopied() uint64 { return s.bytesCopied.Load() }
+
+// ListBlockers returns some of the files whose pending work makes no progress.
+func (s *Scheduler) ListBlockers() map[object.FileID]recovery.Blocker {
+	s.mutex.Lock()
+	blockers := maps.Clone(s.blockers)
+	s.mutex.Unlock()
+	for id := range blockers {
+		entry, err := s.Files.Lock(id)
+		if err != nil || !entry.File.NeedsWork() {
+			delete(blockers, id)
+			s.setBlocker(id, recovery.Blocker{})
+		}
+		if err == nil {
+			s.Files.Unlock(entry)
+		}
+	}
+	return blockers
+}
+
+func (s *Scheduler) setBlocker(id object.FileID, blocker recovery.Blocker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isKnown := s.blockers[id]; blocker.Cause == recovery.NotBlocked {
+		delete(s.blockers, id)
+	} else if isKnown || len(s.blockers) < maxBlockerCount {
+		s.blockers[id] = blocker
+	}
+}
+
+func (s *Scheduler) getCopySlots(store object.StoreID) chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.copySlots[store] == nil {
+		s.copySlots[store] = make(chan struct{}, maxCopiesPerServer)
+	}
+	return s.copySlots[store]
+}
+
+// signal wakes the reader of a channel with a buffer of one.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

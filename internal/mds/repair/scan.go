@@ -1,0 +1,190 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// queueRescanInterval retries blocked files even if no server changes.
+	queueRescanInterval = time.Minute
+	serverCheckInterval = 200 * time.Millisecond
+)
+
+// updateFile runs update on the locked entry of a file, unless the file is gone.
+func (s *Scheduler) updateFile(id object.FileID, update func(*filestate.Entry)) error {
+	entry, err := s.Files.Lock(id)
+	if errors.Is(err, syscall.ESTALE) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	update(entry)
+	s.Files.Unlock(entry)
+	return nil
+}
+
+func (s *Scheduler) logFailure(message string, err error) {
+	if err != nil && s.ctx.Err() == nil {
+		s.Logger.Error(message, "error", err)
+	}
+}
+
+// watchActiveFiles tells the files in memory of every change of a server, so
+// that a writer on a failed server is recalled without waiting for its timeout.
+func (s *Scheduler) watchActiveFiles() {
+	for changed := s.Fleet.Changed(); ; {
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+			return
+		}
+		changed = s.Fleet.Changed()
+		for _, id := range s.Files.ListActiveFiles() {
+			if entry := s.Files.LockIfActive(id); entry != nil {
+				entry.File.ObserveFleet()
+				s.Schedule(entry)
+				s.Files.Unlock(entry)
+			}
+		}
+		signal(s.rescan)
+	}
+}
+
+// drainQueue starts the stored repairs and verifications in priority order.
+func (s *Scheduler) drainQueue() {
+	releaseSlot := func() { <-s.backgroundSlots }
+	for {
+		s.logFailure("scan of the repair queue failed", s.Files.ScanPending(func(id object.FileID) bool {
+			select {
+			case s.backgroundSlots <- struct{}{}:
+			case <-s.ctx.Done():
+				return false
+			}
+			if entry, err := s.Files.Lock(id); err != nil {
+				releaseSlot()
+			} else {
+				s.startDriver(entry, releaseSlot)
+				s.Files.Unlock(entry)
+			}
+			return true
+		}))
+		select {
+		case <-s.rescan:
+		case <-time.After(queueRescanInterval):
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// serverCondition is the part of a server's state that concerns its idle files.
+type serverCondition struct {
+	isEvacuated   bool
+	rollbackEpoch object.Epoch
+}
+
+// getUnscannedCondition returns the condition of view and whether its files have yet to learn of it.
+func (s *Scheduler) getUnscannedCondition(view *fleet.View) (serverCondition, bool) {
+	condition := serverCondition{isEvacuated: view.State == recovery.ServerDead || view.IsDraining}
+	if view.NeedsRollbackScan {
+		condition.rollbackEpoch = view.RollbackEpoch
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !condition.isEvacuated {
+		delete(s.scanned, view.Store)
+	}
+	return condition, view.NeedsRollbackScan || condition.isEvacuated && !s.scanned[view.Store].isEvacuated
+}
+
+// CountPendingServers returns the number of servers with failures that are not yet in the queue.
+func (s *Scheduler) CountPendingServers() (count int) {
+	for _, view := range s.Fleet.ListViews() {
+		if _, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
+			count++
+		}
+	}
+	return count
+}
+
+// watchServers queues the files of dead, draining and rolled-back servers, and those with damaged blocks.
+func (s *Scheduler) watchServers() {
+	ticker := time.NewTicker(serverCheckInterval)
+	defer ticker.Stop()
+	for {
+		for _, view := range s.Fleet.ListViews() {
+			if condition, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
+				s.logFailure("scan of a data server's files failed", s.scanServer(view.Store, condition))
+			}
+			for _, id := range view.Health.Damaged {
+				s.logFailure("recording damage failed", s.updateFile(id.File, func(entry *filestate.Entry) {
+					if view.State == recovery.ServerUp && hasObject(entry.File, id) && entry.File.ReportDamage(view.Store) {
+						s.Schedule(entry)
+					}
+				}))
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func hasObject(file *recovery.File, id object.ID) bool {
+	return slices.ContainsFunc(file.Mirrors, func(mirror recovery.Mirror) bool { return mirror.Serial == id.Serial })
+}
+
+// scanServer lets every file of store observe the server's condition. It reads
+// the store's own index, not the namespace.
+func (s *Scheduler) scanServer(store object.StoreID, condition serverCondition) error {
+	var updateErr error
+	scanErr := s.Files.ScanStore(store, func(id object.FileID) bool {
+		updateErr = s.updateFile(id, func(entry *filestate.Entry) { entry.File.ObserveFleet() })
+		signal(s.rescan)
+		return updateErr == nil && s.ctx.Err() == nil
+	})
+	if err := errors.Join(scanErr, updateErr, s.ctx.Err()); err != nil {
+		return err
+	}
+	if condition.rollbackEpoch != 0 {
+		if s.Fleet.GetServer(store).State == recovery.ServerUp {
+			s.logFailure("collection of orphan objects failed", s.collectOrphans(store))
+		}
+		s.Fleet.FinishRollbackScan(store, condition.rollbackEpoch)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scanned[store] = condition
+	return nil
+}
+
+// collectOrphans deletes the objects that an old disk has brought back. A mirror
+// is recorded before its object can exist, and a Serial is never reused, so an
+// object that its file does not list was dropped for good.
+func (s *Scheduler) collectOrphans(store object.StoreID) error {
+	for after := (object.ID{}); ; {
+		objects, err := s.Fleet.ListObjects(store, after)
+		if err != nil || len(objects) == 0 {
+			return err
+		}
+		for _, after = range objects {
+			isListed := false
+			if err := s.updateFile(after.File, func(entry *filestate.Entry) { isListed = hasObject(entry.File, after) }); err != nil {
+				return err
+			}
+			if !isListed {
+				s.Fleet.DeleteOrphan(store, after)
+			}
+		}
+	}
+}
