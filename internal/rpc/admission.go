@@ -68,7 +68,7 @@ func (c *Conn) waitForBacklog() {
 	}
 }
 
-// startRequest passes request to a worker if the limits permit it. The caller
+// startRequest starts the handler of request if the limits permit it. The caller
 // holds c.mutex.
 func (c *Conn) startRequest(request *Request) bool {
 	a := &c.admission
@@ -79,8 +79,7 @@ func (c *Conn) startRequest(request *Request) bool {
 	a.callCount++
 	a.argumentBytes += len(request.record)
 	request.inFlightCount = a.callCount
-	c.handlers.Add(1)
-	startWorker(request)
+	c.handlers.Go(func() { c.dispatchRequest(request) })
 	return true
 }
 

@@ -2,40 +2,9 @@ package rpc
 
 import (
 	"math"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
-
-// workerIdleTimeout is how long a goroutine waits for another request. Reusing
-// goroutines avoids growing a new stack for every call.
-const workerIdleTimeout = time.Second
-
-// idleWorkers is unbuffered, so a send succeeds only if a worker is waiting.
-var idleWorkers = make(chan *Request)
-
-func startWorker(request *Request) {
-	select {
-	case idleWorkers <- request:
-	default:
-		go runWorker(request)
-	}
-}
-
-func runWorker(request *Request) {
-	timer := time.NewTimer(workerIdleTimeout)
-	for {
-		conn := request.conn
-		conn.dispatchRequest(request)
-		conn.handlers.Done()
-		timer.Reset(workerIdleTimeout)
-		select {
-		case request = <-idleWorkers:
-		case <-timer.C:
-			return
-		}
-	}
-}
 
 // dispatchRequest decodes the call header, then rejects the call or runs its handler.
 func (c *Conn) dispatchRequest(request *Request) {
