@@ -159,9 +159,9 @@ func (c *testClient) createSession() { c.createSessionWithLimits(testChannel) }
 
 func (c *testClient) createSessionWithLimits(limits nfs4.ChannelAttributes) {
 	var exchanged nfs4.ExchangeIDResult
-	require.Equal(c.t, nfs4.OK, c.send(newOperation(&nfs4.ExchangeIDArgs{OwnerID: c.name, Verifier: c.verifier}, &exchanged)))
+	c.requireOK(c.send(newOperation(&nfs4.ExchangeIDArgs{OwnerID: c.name, Verifier: c.verifier}, &exchanged)))
 	var created nfs4.CreateSessionResult
-	require.Equal(c.t, nfs4.OK, c.send(newOperation(&nfs4.CreateSessionArgs{
+	c.requireOK(c.send(newOperation(&nfs4.CreateSessionArgs{
 		ClientID: exchanged.ClientID, SequenceID: exchanged.SequenceID, Flags: nfs4.SessionBackchannel,
 		ForeChannel: limits, BackChannel: testChannel,
 		CallbackProgram: nfs4.CallbackProgram, CallbackCredentials: []rpc.Credential{c.credential},
@@ -198,22 +198,21 @@ func (c *testClient) trySend(operations ...nfs4.Operation) (nfs4.Status, error) 
 }
 
 func (c *testClient) send(operations ...nfs4.Operation) nfs4.Status {
-	c.t.Helper()
 	status, err := c.trySend(operations...)
-	require.NoError(c.t, err)
+	if err != nil { // The checks of package require take a lock, which would distort the benchmarks.
+		c.t.Fatal(err)
+	}
 	return status
 }
 
 // call sends SEQUENCE and operations as a new request.
 func (c *testClient) call(operations ...nfs4.Operation) nfs4.Status {
-	c.t.Helper()
 	c.sequenceID++
 	return c.retry(operations...)
 }
 
 // retry is call with the sequence ID of the previous request.
 func (c *testClient) retry(operations ...nfs4.Operation) nfs4.Status {
-	c.t.Helper()
 	var result nfs4.SequenceResult
 	sequence := newOperation(&nfs4.SequenceArgs{SessionID: c.sessionID, SequenceID: c.sequenceID}, &result)
 	status := c.send(append([]nfs4.Operation{sequence}, operations...)...)
@@ -222,8 +221,13 @@ func (c *testClient) retry(operations ...nfs4.Operation) nfs4.Status {
 }
 
 func (c *testClient) mustCall(operations ...nfs4.Operation) {
-	c.t.Helper()
-	require.Equal(c.t, nfs4.OK, c.call(operations...))
+	c.requireOK(c.call(operations...))
+}
+
+func (c *testClient) requireOK(status nfs4.Status) {
+	if status != nfs4.OK {
+		require.NoError(c.t, status)
+	}
 }
 
 // testOpen is an open file of a testClient.
@@ -245,7 +249,7 @@ func (c *testClient) tryOpen(file object.FileID, args *nfs4.OpenArgs) (testOpen,
 func (c *testClient) mustOpen(file object.FileID, args *nfs4.OpenArgs) testOpen {
 	c.t.Helper()
 	opened, status := c.tryOpen(file, args)
-	require.Equal(c.t, nfs4.OK, status)
+	c.requireOK(status)
 	return opened
 }
 

@@ -41,6 +41,8 @@ type client struct {
 	sessions            atomic.Pointer[[]*session]
 	isRenewed           atomic.Bool
 	hasCompletedReclaim atomic.Bool
+	// isInGrace mirrors Manager.grace for readers that hold no lock.
+	isInGrace atomic.Bool
 	// referenceCount counts the registration in the Manager and each session
 	// that may still execute a request. The state is released when it reaches 0.
 	referenceCount atomic.Int32
@@ -147,6 +149,7 @@ func (m *Manager) confirmClient(c *client) {
 	previous := m.confirmedByOwner[c.owner]
 	if previous != nil && previous.id == 0 && previous.identity == c.identity {
 		c.key, c.recordedLease = previous.key, previous.recordedLease
+		c.isInGrace.Store(true)
 		m.saveRecord(c)
 	} else {
 		if previous != nil {
@@ -155,7 +158,7 @@ func (m *Manager) confirmClient(c *client) {
 		c.key = recovery.ClientKey(m.leader.AllocateID())
 	}
 	delete(m.unconfirmedByOwner, c.owner)
-	m.confirmedByOwner[c.owner], m.clientByKey[c.key] = c, c
+	m.registerClient(c)
 }
 
 // DestroyClientID implements RFC 8881 section 18.50.
@@ -182,7 +185,7 @@ func (m *Manager) CompleteReclaim(request *Request) error {
 	m.mutex.Lock()
 	defer m.unlock()
 	switch {
-	case m.clientByKey[c.key] != c:
+	case m.findClient(c.key) != c:
 		return nfs4.ErrDeadSession
 	case c.hasCompletedReclaim.Load():
 		return nfs4.ErrCompleteAlready
@@ -211,7 +214,7 @@ func (m *Manager) removeClient(c *client) {
 		records.Delete(m.leader, makeRecordKey(c.key))
 	}
 	delete(m.confirmedByOwner, c.owner)
-	delete(m.clientByKey, c.key)
+	m.clientByKey.Delete(c.key)
 	delete(m.clientByID, c.id)
 	m.endGrace(c)
 	for _, s := range c.getSessions() {
@@ -227,6 +230,7 @@ func (m *Manager) dropClientReference(c *client) {
 }
 
 func (m *Manager) endGrace(c *client) {
+	c.isInGrace.Store(false)
 	now := m.toServiceTime(time.Now())
 	if m.grace.RemoveClient(now, c.key) && !m.grace.IsActive() {
 		m.isGraceActive.Store(false)

@@ -32,7 +32,7 @@ func (m *Manager) Tick(now time.Time) {
 	m.pausedTime += elapsed - step
 
 	for _, key := range m.grace.ListExpiredClients(m.toServiceTime(now)) {
-		m.revokeClient(m.clientByKey[key], "grace period expired")
+		m.revokeClient(m.findClient(key), "grace period expired")
 	}
 	for _, c := range m.clientByID {
 		// A request renews the lease before it stops being in progress, so

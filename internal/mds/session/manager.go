@@ -74,22 +74,24 @@ type StateKeeper interface {
 }
 
 // Manager holds the clients and sessions of one leadership term. It is safe for
-// concurrent use. BeginRequest takes no lock that two sessions share.
+// concurrent use. BeginRequest and the queries about one client take no lock
+// that two sessions share.
 type Manager struct {
 	leader      *metastore.Leader
 	leasePeriod time.Duration
 	logger      *slog.Logger
 	keeper      StateKeeper
 
+	// These fields are read without the mutex.
 	sessionByID   sync.Map // nfs4.SessionID to *session
+	clientByKey   sync.Map // recovery.ClientKey to each *client of confirmedByOwner
 	isGraceActive atomic.Bool
 	graceEnded    chan struct{}
 
-	mutex sync.RWMutex
-	// confirmedByOwner and clientByKey hold the confirmed clients, and the
-	// recorded ones that have not reconnected.
+	mutex sync.Mutex
+	// confirmedByOwner holds the confirmed clients, and the recorded ones that
+	// have not reconnected.
 	confirmedByOwner   map[string]*client
-	clientByKey        map[recovery.ClientKey]*client
 	unconfirmedByOwner map[string]*client
 	clientByID         map[nfs4.ClientID]*client
 	grace              *recovery.Grace
@@ -109,7 +111,6 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		graceEnded:         make(chan struct{}),
 		confirmedByOwner:   make(map[string]*client),
-		clientByKey:        make(map[recovery.ClientKey]*client),
 		unconfirmedByOwner: make(map[string]*client),
 		clientByID:         make(map[nfs4.ClientID]*client),
 	}
@@ -120,9 +121,9 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 		return nil, fmt.Errorf("load client records: %w", err)
 	}
 	gracePeriod := cmp.Or(config.GracePeriod, DefaultGracePeriod)
-	keys := make([]recovery.ClientKey, 0, len(m.clientByKey))
-	for key, c := range m.clientByKey {
-		keys = append(keys, key)
+	keys := make([]recovery.ClientKey, 0, len(m.confirmedByOwner))
+	for _, c := range m.confirmedByOwner {
+		keys = append(keys, c.key)
 		gracePeriod = max(gracePeriod, c.recordedLease)
 	}
 	m.lastTickTime = time.Now()
@@ -139,7 +140,7 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 // SetStateKeeper must be called once, before any method that changes a client.
 func (m *Manager) SetStateKeeper(keeper StateKeeper) { m.keeper = keeper }
 
-// unlock releases the write lock, then runs the deferred actions.
+// unlock releases the mutex, then runs the deferred actions.
 func (m *Manager) unlock() {
 	actions := m.afterUnlock
 	m.afterUnlock = nil
@@ -163,9 +164,8 @@ func (m *Manager) IsInGrace(key recovery.ClientKey) bool {
 	if !m.IsGraceActive() {
 		return false
 	}
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.grace.HasClient(key)
+	c := m.findClient(key)
+	return c != nil && c.isInGrace.Load()
 }
 
 // HasClient reports whether a client is confirmed or may still reclaim.
@@ -189,9 +189,14 @@ func (m *Manager) GetClientID(key recovery.ClientKey) nfs4.ClientID {
 }
 
 func (m *Manager) findClient(key recovery.ClientKey) *client {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.clientByKey[key]
+	value, _ := m.clientByKey.Load(key)
+	c, _ := value.(*client)
+	return c
+}
+
+func (m *Manager) registerClient(c *client) {
+	m.confirmedByOwner[c.owner] = c
+	m.clientByKey.Store(c.key, c)
 }
 
 // EvictClient revokes all state of the client with that name, and ends its
@@ -199,7 +204,7 @@ func (m *Manager) findClient(key recovery.ClientKey) *client {
 func (m *Manager) EvictClient(name string) error {
 	m.mutex.Lock()
 	defer m.unlock()
-	for _, c := range m.clientByKey {
+	for _, c := range m.confirmedByOwner {
 		if c.formatName() == name {
 			m.revokeClient(c, "evicted by the operator")
 			return nil
@@ -224,8 +229,8 @@ type Status struct {
 
 // GetStatus returns the current Status.
 func (m *Manager) GetStatus() Status {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.unlock()
 	now := m.toServiceTime(time.Now())
 	status := Status{
 		ClientCount:    len(m.clientByID) - len(m.unconfirmedByOwner),
@@ -234,7 +239,7 @@ func (m *Manager) GetStatus() Status {
 		GraceDuration:  m.grace.GetDuration(now),
 	}
 	for _, key := range m.grace.ListMissingClients() {
-		status.MissingClients = append(status.MissingClients, m.clientByKey[key].formatName())
+		status.MissingClients = append(status.MissingClients, m.findClient(key).formatName())
 	}
 	slices.Sort(status.MissingClients)
 	return status

@@ -63,6 +63,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	c := newClient(loaded.identity, 0)
 	c.key = recovery.ClientKey(binary.BigEndian.Uint64(key[1:]))
 	c.recordedLease = loaded.leasePeriod
-	m.confirmedByOwner[c.owner], m.clientByKey[c.key] = c, c
+	c.isInGrace.Store(true)
+	m.registerClient(c)
 	return nil
 }
