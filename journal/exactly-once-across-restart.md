@@ -1,0 +1,50 @@
+# Exactly-once namespace changes across a restart
+
+## Problem
+
+A session's reply cache is in memory. If the server commits a RENAME and is killed before the reply,
+the client sends it again and gets NOENT; a repeated `mkdir` gets EEXIST, and a repeated REMOVE can
+delete a file that another host has since created under that name. Tools that write under a
+temporary name and rename hit this in every restart under load, and a restart must cause no
+application error.
+
+## Options
+
+Only the last one was built, so there are no comparative numbers.
+
+| Option | Why not |
+|---|---|
+| The client treats EEXIST or NOENT after a retry as success | It is a guess: a `mkdir` used as a lock would succeed for two hosts. It also does nothing for Linux. |
+| Persistent sessions (RFC 8881 §2.10.6.5) | Every slot's sequence ID and reply must commit, also for GETATTR and LAYOUTCOMMIT. The reply is complete only after the change has been submitted, so they would not be in one batch. |
+| A request ID chosen by the client | A private extension, which Linux does not send. |
+| **A small record in the batch of the change** | Chosen: 53 bytes of key and value, and no additional commit. |
+
+## Design
+
+CREATE, LINK, REMOVE, RENAME, SETXATTR and REMOVEXATTR store (session, slot) → (sequence ID,
+fingerprint, client, resulting file) atomically with their change. A client learns of a restart
+only by retransmitting on its old session, so the server sees the old slot and sequence ID first.
+
+- If the record matches, the compound runs again with the change replaced by its success. The
+  directory's change information is marked as not atomic, so the client drops its cache.
+- Otherwise the answer is BADSESSION. It proves that the change was not made, and the client sends
+  it on a new session.
+
+That proof also has to hold without a restart, when a client is evicted while its request executes.
+A destroyed session therefore stays visible until its last request has ended, and a retry waits on
+the slot before it looks for the record.
+
+The fingerprint covers the user ID and the opcodes. It omits the arguments, because a client may
+encode a retry afresh.
+
+## Limits
+
+- The compound must have exactly one such change, and otherwise only filehandle operations, LOOKUP,
+  LOOKUPP, ACCESS and GETATTR. Those run again, and can fail if their file has been removed since.
+- Records of a session that has ended are deleted by the second hourly sweep. A client that is cut
+  off for more than an hour can repeat a change.
+- OPEN returns state, so it cannot be answered on a lost session. An exclusive creation is
+  recognized by its stored verifier. Other creations are repeated: a guarded one gets EXIST, and an
+  unchecked one gets ACCESS if its mode forbids the access that it asks for.
+- The server does not promise `CREATE_SESSION4_FLAG_PERSIST`. With it, Linux would replace exclusive
+  creations by guarded ones.

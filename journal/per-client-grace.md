@@ -1,0 +1,64 @@
+# Per-client grace
+
+## Problem
+
+With one grace period for the whole server, one dead client stops 1,199 live ones for 90 s after a
+restart. RFC 8881 §8.4.2.1 lets a server grant new state earlier if its durable records prove that
+no reclaim can conflict. The question is how little has to be durable for that proof.
+
+## Options
+
+Only the last one was built; the first three were rejected by reasoning.
+
+| Durable | Consequence |
+|---|---|
+| Client records only | Any lock could conflict with a reclaim, so all locks wait for the dead client. Workflow engines and SQLite stall for 90 s. |
+| One flag for each locked file | Cheap, but one dead client's lock blocks every range of a shared file. |
+| All opens, locks and denials | Exact, but each open and close of a reference file waits for a commit. |
+| **Locks and denials, not plain opens** | A plain open conflicts only with a denial, and POSIX clients set none. Reading costs no commit. |
+
+The chosen option has one record for each client and file. Two things can conflict with a plain
+open that the server has forgotten, and both wait until no client is in grace: a new share denial,
+and the deletion of an unlinked file. Files created since the restart are exempt, which their IDs show.
+
+## When the client record is written
+
+The obvious moment is CREATE_SESSION, and it is wrong. A client that lost its lease reconnects and
+gets a record. If the server restarts before the client has tried to reclaim, that record lets it
+reclaim a lock that another client has held in the meantime (RFC 8881 §8.4.3). The record is
+therefore written at the first RECLAIM_COMPLETE. Its removal is submitted before the client's state
+is released, and batches commit in order, so no extra wait is needed.
+
+Completing a later reclaim writes nothing. A reclaim storm needs no commit from these packages, and
+a second restart puts every recorded client back in grace. The old lock record stays until
+RECLAIM_COMPLETE, for the same reason.
+
+A reclaim may name a lock that is not in the record: the LOCKU was executed and its reply was lost.
+Refusing it would give the application an I/O error, so it is granted unless it conflicts.
+A reclaim checks no file permission, because a mode change does not affect a file that is open.
+
+## Time
+
+Leases and grace count ticks of at most 0.5 s, not wall time. After a pause of the server, the first
+tick therefore expires nobody. A request sets a flag instead of reading the clock, and a request in
+progress, including its wait for the disk, holds the lease.
+
+## Measurements
+
+`go test -bench ReclaimStorm ./internal/mds/nfsserver`: every client reconnects, reclaims 21 opens
+and completes, with a cold inode cache. Clients and server share one process and use in-memory
+pipes, and the layout manager is a fake. The machine had 32 cores and a load average of 12 to 22
+from other work. Runs alternated; each figure is the mean of two restarts.
+
+| Client table | 1,200 clients, 25,200 opens | 6,000 clients, 126,000 opens |
+|---|---|---|
+| One `sync.RWMutex` | 255, 282, 289 ms | 1,395, 1,629, 1,365 ms |
+| `sync.Mutex`, with lock-free queries | 120, 117, 99 ms | 487, 389, 452 ms |
+
+The wrong guess was that a read lock for each reclaimed open is free, since the critical sections
+are a few map operations. The mutex profile showed EXCHANGE_ID, CREATE_SESSION and RECLAIM_COMPLETE
+queued on that lock. The likely cause is that each writer waits for the readers admitted before it,
+which are behind thousands of other runnable goroutines.
+
+`go test -bench Sequence ./internal/mds/session`: SEQUENCE with its reply cache takes 70 ns on one
+core and no allocation, and 8 cores reach 95 million a second.
