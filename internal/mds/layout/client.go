@@ -1,0 +1,163 @@
+package layout
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// faultMemory is how long a client's failure on a server influences its layouts.
+const faultMemory = time.Minute
+
+// clientState indexes what one client holds. Its mutex is a leaf lock.
+type clientState struct {
+	mutex sync.Mutex
+	// storedIntents lists the files on which the client had an intent at the restart.
+	storedIntents []object.FileID
+	isUndecided   atomic.Bool
+	fileByLayout  map[uint64]object.FileID
+	// faultTimes holds the latest failure of each mirror, and avoidTimes that of
+	// each server on which one mirror failed twice.
+	faultTimes map[mirrorKey]time.Time
+	avoidTimes map[object.StoreID]time.Time
+}
+
+type mirrorKey struct {
+	file  object.FileID
+	store object.StoreID
+}
+
+type layoutKey struct {
+	client recovery.ClientKey
+	file   object.FileID
+}
+
+func (m *Manager) getClient(client recovery.ClientKey) *clientState {
+	state, found := m.clients.Load(client)
+	if !found {
+		state, _ = m.clients.LoadOrStore(client, &clientState{
+			fileByLayout: map[uint64]object.FileID{},
+			faultTimes:   map[mirrorKey]time.Time{},
+			avoidTimes:   map[object.StoreID]time.Time{},
+		})
+	}
+	return state.(*clientState)
+}
+
+// recordFault notes a failed write. One failure is repaired in place, which
+// copies little; a second one on the same mirror makes the client avoid the server.
+func (c *clientState) recordFault(file object.FileID, store object.StoreID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, key := time.Now(), mirrorKey{file, store}
+	if now.Sub(c.faultTimes[key]) < faultMemory {
+		c.avoidTimes[store] = now
+	}
+	const pruneThreshold = 1024
+	if len(c.faultTimes)%pruneThreshold == pruneThreshold-1 {
+		maps.DeleteFunc(c.faultTimes, func(_ mirrorKey, faultTime time.Time) bool { return now.Sub(faultTime) >= faultMemory })
+	}
+	c.faultTimes[key] = now
+}
+
+func (c *clientState) listAvoidedServers() []object.StoreID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.avoidTimes) == 0 {
+		return nil
+	}
+	maps.DeleteFunc(c.avoidTimes, func(_ object.StoreID, faultTime time.Time) bool { return time.Since(faultTime) >= faultMemory })
+	return slices.Collect(maps.Keys(c.avoidTimes))
+}
+
+func (c *clientState) listLayoutFiles() []object.FileID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.fileByLayout))
+}
+
+// layoutStateIDKind is the first byte of a layout stateid; its last 8 bytes are the layout's ID.
+const layoutStateIDKind = 'L'
+
+func makeStateID(layout *filestate.Layout) nfs4.StateID {
+	stateID := nfs4.StateID{Sequence: layout.Sequence, Other: [12]byte{layoutStateIDKind}}
+	binary.BigEndian.PutUint64(stateID.Other[4:], layout.ID)
+	return stateID
+}
+
+// parseStateID returns the layout ID in stateID, or zero if it is no layout stateid.
+func parseStateID(stateID nfs4.StateID) uint64 {
+	if stateID.Other[0] != layoutStateIDKind {
+		return 0
+	}
+	return binary.BigEndian.Uint64(stateID.Other[4:])
+}
+
+// findLayout returns client's layout if stateID names it. Any seqid that has been issued is accepted.
+func findLayout(entry *filestate.Entry, client recovery.ClientKey, stateID nfs4.StateID) *filestate.Layout {
+	if layout := entry.Layouts[client]; layout != nil && layout.ID == parseStateID(stateID) && stateID.Sequence <= layout.Sequence {
+		return layout
+	}
+	return nil
+}
+
+// addLayout creates the layout state of client.
+func (m *Manager) addLayout(entry *filestate.Entry, client recovery.ClientKey, id uint64) *filestate.Layout {
+	if entry.Layouts == nil {
+		entry.Layouts = map[recovery.ClientKey]*filestate.Layout{}
+	}
+	layout := &filestate.Layout{ID: id, Sequence: 1}
+	entry.Layouts[client] = layout
+	state := m.getClient(client)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.fileByLayout[id] = entry.File.ID
+	return layout
+}
+
+// removeLayout discards the layout state of client, if it has any. The caller ends its intent.
+func (m *Manager) removeLayout(entry *filestate.Entry, client recovery.ClientKey) {
+	layout := entry.Layouts[client]
+	if layout == nil {
+		return
+	}
+	delete(entry.Layouts, client)
+	if layout.Returned != nil {
+		close(layout.Returned)
+	}
+	if layout.IsStale {
+		m.staleLayouts.Delete(layoutKey{client, entry.File.ID})
+		m.staleLayoutCount.Add(-1)
+	}
+	state := m.getClient(client)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	delete(state.fileByLayout, layout.ID)
+}
+
+// TestStateID returns nil if stateID names a layout of client.
+func (m *Manager) TestStateID(client recovery.ClientKey, stateID nfs4.StateID) error {
+	state := m.getClient(client)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if _, found := state.fileByLayout[parseStateID(stateID)]; !found {
+		return nfs4.ErrBadStateID
+	}
+	return nil
+}
+
+// FreeStateID refuses, because a layout stateid exists only while its layout is held.
+func (m *Manager) FreeStateID(client recovery.ClientKey, stateID nfs4.StateID) error {
+	if err := m.TestStateID(client, stateID); err != nil {
+		return err
+	}
+	return nfs4.ErrLocksHeld
+}

@@ -1,0 +1,86 @@
+package layout
+
+import (
+	"context"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// CommitLayout records a writer's size and mtime. It is honored for as long as
+// the intent lasts, with a stateid from before a restart too. After that the
+// size has been, or will be, recovered from the mirrors.
+func (m *Manager) CommitLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+	var end uint64
+	if args.LastWriteOffset != nil {
+		if *args.LastWriteOffset >= object.MaxLength {
+			return nil, nfs4.ErrFBig
+		}
+		end = *args.LastWriteOffset + 1
+	}
+	layoutID := parseStateID(args.StateID)
+	switch {
+	case args.Reclaim && !m.Sessions.IsInGrace(client):
+		return nil, nfs4.ErrNoGrace
+	case layoutID == 0:
+		return nil, nfs4.ErrBadStateID
+	}
+	entry, err := m.Files.Lock(file)
+	if err != nil {
+		return nil, err
+	}
+	defer m.Files.Unlock(entry)
+	if !entry.File.IsHeldBy(client) || layoutID < entry.File.Intent.LayoutID {
+		return nil, nfs4.ErrBadLayout
+	}
+	hasGrown, err := m.recordWrite(file, end)
+	if err != nil {
+		return nil, err
+	}
+	result := &nfs4.LayoutCommitResult{}
+	if hasGrown {
+		result.NewSize = &end
+	}
+	return result, nil
+}
+
+// recordWrite updates the inode for saved writes that end at end.
+func (m *Manager) recordWrite(file object.FileID, end uint64) (hasGrown bool, err error) {
+	_, err = m.Namespace.Update(file, nil, func(inode *namespace.Inode) error {
+		hasGrown = end > inode.Size
+		inode.Size = max(inode.Size, end)
+		inode.ModifyTime = m.Namespace.Now()
+		inode.ChangeTime = inode.ModifyTime
+		return nil
+	})
+	return hasGrown, err
+}
+
+// SetAttributes truncates a file or sets its mtime. It first recalls the writer,
+// the caller included, so that no earlier write or commit can follow the change.
+func (m *Manager) SetAttributes(ctx context.Context, _ recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
+	if size != nil && *size > object.MaxLength {
+		return inode, nfs4.ErrFBig
+	}
+	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
+		return m.awaitTurn(ctx, entry, recovery.AttributeWaiter, func() (err error) {
+			if !entry.File.CanSetAttributes() {
+				return recovery.ErrMustWait
+			}
+			entry.File.ObserveFleet()
+			inode, err = m.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+				if err := change(inode); err != nil || size == nil {
+					return err
+				}
+				entry.File.Truncate(*size)
+				inode.Size = *size
+				return nil
+			})
+			return err
+		})
+	})
+	return inode, toStatus(err, nfs4.ErrDelay)
+}

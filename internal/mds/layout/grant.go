@@ -1,0 +1,190 @@
+package layout
+
+import (
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+// Data servers check the signed filehandle and ignore these synthetic IDs
+// (RFC 8435 section 2.2), but clients need values to send.
+const (
+	writerUser    = "19452"
+	readerUser    = "19453"
+	layoutGroup   = "28418"
+	maxDeviceIO   = 1 << 20
+	topEfficiency = 255
+)
+
+// minimumLayoutBytes is the encoded size of a layout with two mirrors, rounded down.
+const minimumLayoutBytes = 256
+
+// GetLayout grants a layout of the whole file. Layouts of part of a mirrored
+// file are never granted, because Linux misdirects writes under them.
+func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+	if err := checkLayoutGetArgs(args); err != nil {
+		return nil, err
+	}
+	entry, err := m.Files.Lock(file)
+	if err != nil {
+		return nil, err
+	}
+	defer m.unlock(entry)
+	hasLayoutStateID := parseStateID(args.StateID) != 0
+	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
+		return nil, nfs4.ErrBadStateID
+	}
+
+	var body nfs4.FlexFilesLayout
+	var layoutID uint64
+	// A client returns a recalled layout only after its LAYOUTGET has been answered.
+	checkRecall := func() error {
+		if layout := entry.Layouts[client]; layout == nil {
+			layoutID = m.Leader.AllocateID()
+		} else if layoutID = layout.ID; layout.Returned != nil {
+			return nfs4.ErrRecallConflict
+		}
+		return nil
+	}
+	if args.IOMode == nfs4.IOModeReadWrite {
+		err = m.awaitTurn(ctx, entry, client, func() error {
+			if err := checkRecall(); err != nil {
+				return err
+			}
+			intent := recovery.Intent{Client: client, LayoutID: layoutID}
+			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
+			body = m.describeLayout(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
+			if grant.IsWriteOnly {
+				body.Flags = nfs4.FlexFilesNoReadIO
+			}
+			return err
+		})
+	} else {
+		err = m.retryUntilAvailable(ctx, entry, func() error {
+			if len(entry.File.Mirrors) == 0 && !entry.File.PlaceMirrors() {
+				return nfs4.ErrLayoutUnavailable
+			}
+			locations, err := m.grantRead(entry)
+			if recallErr := checkRecall(); recallErr != nil {
+				return recallErr
+			}
+			body = m.describeLayout(locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead)
+			return err
+		}, nil)
+	}
+	if err != nil {
+		return nil, toStatus(err, nfs4.ErrLayoutTryLater)
+	}
+
+	// Linux discards the reply to a LAYOUTGET inside an OPEN if it already has a
+	// layout. A new seqid there would make it defer every later recall.
+	layout := entry.Layouts[client]
+	if layout == nil {
+		layout = m.addLayout(entry, client, layoutID)
+	} else if hasLayoutStateID {
+		layout.Sequence++
+	}
+	layout.GrantCount++
+	layout.HasWrite = layout.HasWrite || args.IOMode == nfs4.IOModeReadWrite
+	layout.HasRead = layout.HasRead || args.IOMode == nfs4.IOModeRead
+	return &nfs4.LayoutGetResult{
+		ReturnOnClose: true,
+		StateID:       makeStateID(layout),
+		Layouts:       []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: args.IOMode, FlexFiles: body}},
+	}, nil
+}
+
+func checkLayoutGetArgs(args *nfs4.LayoutGetArgs) error {
+	overflows := func(length uint64) bool { return length != nfs4.LengthToEOF && args.Offset+length < args.Offset }
+	switch {
+	case args.IOMode != nfs4.IOModeRead && args.IOMode != nfs4.IOModeReadWrite:
+		return nfs4.ErrBadIOMode
+	case args.Length < args.MinimumLength || overflows(args.Length) || overflows(args.MinimumLength):
+		return nfs4.ErrInval
+	case args.MaxCount < minimumLayoutBytes:
+		return nfs4.ErrTooSmall
+	}
+	return nil
+}
+
+// grantRead returns the mirrors to read, the preferred one first.
+func (m *Manager) grantRead(entry *filestate.Entry) ([]recovery.Location, error) {
+	locations, err := entry.File.GrantRead()
+	// Effects of this call concern the earlier layouts, not the new one.
+	m.Files.Flush(entry)
+	if len(locations) > 1 {
+		first := int(m.readRotation.Add(1) % uint32(len(locations)))
+		locations = slices.Concat(locations[first:], locations[:first])
+	}
+	return locations, err
+}
+
+// SignHandle returns the data server filehandle of location.
+func (m *Manager) SignHandle(location recovery.Location, epoch object.Epoch, access filehandle.Access) []byte {
+	if location.IsPartial && access == filehandle.AccessReadWrite {
+		access = filehandle.AccessPartial
+	}
+	return m.Signer.Sign(location.Store, filehandle.Handle{
+		Object: location.Object, Epoch: epoch, Boot: location.Boot, MinimumLength: location.MinimumLength, Access: access,
+	})
+}
+
+// describeLayout lists the mirrors in order of falling efficiency, which is the order in which clients read them.
+func (m *Manager) describeLayout(locations []recovery.Location, epoch object.Epoch, access filehandle.Access) nfs4.FlexFilesLayout {
+	user := writerUser
+	if access == filehandle.AccessRead {
+		user = readerUser
+	}
+	mirrors := make([]nfs4.Mirror, len(locations))
+	for index, location := range locations {
+		mirrors[index].DataServers = []nfs4.DataServer{{
+			DeviceID:    makeDeviceID(location.Store, location.Boot),
+			Efficiency:  topEfficiency - uint32(index),
+			FileHandles: []nfs4.FileHandle{m.SignHandle(location, epoch, access)},
+			User:        user,
+			Group:       layoutGroup,
+		}}
+	}
+	return nfs4.FlexFilesLayout{Mirrors: mirrors}
+}
+
+// makeDeviceID names one run of a server, so that a device's address never changes.
+func makeDeviceID(store object.StoreID, boot object.BootID) (id nfs4.DeviceID) {
+	binary.BigEndian.PutUint64(id[:8], uint64(store))
+	binary.BigEndian.PutUint64(id[8:], uint64(boot))
+	return id
+}
+
+func parseDeviceID(id nfs4.DeviceID) (object.StoreID, object.BootID) {
+	return object.StoreID(binary.BigEndian.Uint64(id[:8])), object.BootID(binary.BigEndian.Uint64(id[8:]))
+}
+
+// GetDeviceInfo returns the address of a data server. It grants the requested
+// notifications, without which Linux drops the connection with its last layout.
+func (m *Manager) GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error) {
+	store, _ := parseDeviceID(args.DeviceID)
+	endpoint, err := netip.ParseAddrPort(m.Fleet.GetView(store).NFSAddress)
+	if err != nil {
+		return nil, nfs4.ErrNoEnt
+	}
+	result := &nfs4.GetDeviceInfoResult{
+		Address: nfs4.DeviceAddress{
+			Addresses: []nfs4.NetworkAddress{nfs4.NewNetworkAddress(endpoint)},
+			Versions:  []nfs4.DeviceVersion{{Version: 3, ReadSize: maxDeviceIO, WriteSize: maxDeviceIO}},
+		},
+		Notifications: args.Notifications,
+	}
+	// The layout type and the length of the body precede the address.
+	if size := uint32(len(xdr.Marshal(&result.Address))) + 8; args.MaxCount != 0 && args.MaxCount < size {
+		return &nfs4.GetDeviceInfoResult{MinimumCount: size}, nfs4.ErrTooSmall
+	}
+	return result, nil
+}

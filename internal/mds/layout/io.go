@@ -1,0 +1,129 @@
+package layout
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Epoch, access filehandle.Access) []mirrorio.Mirror {
+	mirrors := make([]mirrorio.Mirror, len(locations))
+	for index, location := range locations {
+		mirrors[index] = mirrorio.Mirror{Address: m.Fleet.GetView(location.Store).NFSAddress, Handle: m.SignHandle(location, epoch, access)}
+	}
+	return mirrors
+}
+
+// Read serves a READ that a client sends to the metadata server.
+func (m *Manager) Read(ctx context.Context, _ recovery.ClientKey, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
+	var locations []recovery.Location
+	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
+		return m.retryUntilAvailable(ctx, entry, func() error {
+			inode, err := m.Namespace.GetInode(file)
+			if err != nil {
+				return err
+			}
+			remaining := inode.Size - min(inode.Size, offset)
+			data, eof = make([]byte, min(uint64(count), remaining)), remaining <= uint64(count)
+			if len(data) > 0 && len(entry.File.Mirrors) > 0 {
+				locations, err = m.grantRead(entry)
+			}
+			return err
+		}, nil)
+	})
+	if err != nil || len(locations) == 0 {
+		return data, eof, toStatus(err, nfs4.ErrDelay)
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
+	defer cancel()
+	_, failures, err := m.DataServers.Read(ctx, m.describeMirrors(locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead), offset, data)
+	isKnownDamage := len(failures) > 0
+	for _, failure := range failures {
+		if !errors.Is(failure.Err, nfs3.ErrIO) {
+			isKnownDamage = false
+			continue
+		}
+		m.notifyFile(file, func(entry *filestate.Entry) {
+			if entry.File.ReportDamage(locations[failure.MirrorIndex].Store) {
+				isKnownDamage = false
+			}
+		})
+	}
+	switch {
+	case err == nil:
+		return data, eof, nil
+	case isKnownDamage:
+		return nil, false, nfs4.ErrIO
+	}
+	return nil, false, nfs4.ErrDelay
+}
+
+// Write serves a WRITE that a client sends to the metadata server. The server
+// takes the file's intent like any other writer, for this one write.
+func (m *Manager) Write(ctx context.Context, _ recovery.ClientKey, file object.FileID, offset uint64, data []byte) error {
+	if offset > object.MaxLength || offset+uint64(len(data)) > object.MaxLength {
+		return nfs4.ErrFBig
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	for deadline := time.Now().Add(holdTimeout); ; {
+		err := m.UpdateFile(file, func(entry *filestate.Entry) error { return m.writeOnce(ctx, entry, offset, data) })
+		if !errors.Is(err, recovery.ErrMustWait) || time.Now().After(deadline) || ctx.Err() != nil {
+			return toStatus(err, nfs4.ErrDelay)
+		}
+	}
+}
+
+// writeOnce returns recovery.ErrMustWait if the write must be repeated under a new intent.
+func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset uint64, data []byte) error {
+	const writer = recovery.ServerWriter
+	file := entry.File
+	var grant recovery.Grant
+	err := m.awaitTurn(ctx, entry, writer, func() (err error) {
+		if entry.Layouts[writer] != nil {
+			return recovery.ErrMustWait
+		}
+		grant, err = file.GrantWrite(recovery.Intent{Client: writer}, m.getClient(writer).listAvoidedServers())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	layout := m.addLayout(entry, writer, m.Leader.AllocateID())
+	layout.HasWrite, layout.CancelWrite = true, cancel
+	defer m.returnModes(entry, writer, nfs4.IOModeAny)
+
+	m.Scheduler.Schedule(entry)
+	m.Files.Suspend(entry)
+	if err = m.Leader.WaitDurable(ctx); err == nil {
+		err = m.DataServers.WriteStable(ctx, m.describeMirrors(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite), offset, data)
+	}
+	m.Files.Resume(entry)
+
+	if err == nil && file.IsHeldBy(writer) {
+		_, err = m.recordWrite(file.ID, offset+uint64(len(data)))
+		return err
+	}
+	var mirrorErr *mirrorio.Error
+	if errors.As(err, &mirrorErr) {
+		var deviceErrors []nfs4.DeviceError
+		for _, failure := range mirrorErr.Failures {
+			location := grant.Mirrors[failure.MirrorIndex]
+			deviceErrors = append(deviceErrors, failure.ToDeviceError(makeDeviceID(location.Store, location.Boot)))
+		}
+		m.recordReport(entry, writer, deviceErrors)
+	}
+	return recovery.ErrMustWait
+}

@@ -1,0 +1,122 @@
+package layout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// returnAfterCloseTimeout is how long a layout may outlive its last open before it is recalled.
+const returnAfterCloseTimeout = time.Second
+
+// loadIntents brings the stored intents into memory, where they learn of server
+// failures, and revokes those whose client has no record and so cannot reclaim.
+func (m *Manager) loadIntents(intents map[recovery.ClientKey][]object.FileID) {
+	for client, files := range intents {
+		isLost := !m.Sessions.HasClient(client)
+		for _, file := range files {
+			m.notifyFile(file, func(entry *filestate.Entry) {
+				entry.File.ObserveFleet()
+				// The server's own layout, if there is one, is from this term.
+				if isLost && entry.Layouts[client] == nil {
+					m.loseClient(entry, client)
+				}
+			})
+		}
+		if isLost {
+			m.markDecided(client)
+		}
+	}
+}
+
+// ReclaimOpen records that client has reclaimed an open for writing.
+func (m *Manager) ReclaimOpen(client recovery.ClientKey, file object.FileID) {
+	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.ReclaimOpen(client) })
+}
+
+// CompleteReclaim gives the verdict on each intent that client had at the restart.
+func (m *Manager) CompleteReclaim(client recovery.ClientKey) {
+	files := m.getClient(client).storedIntents
+	for _, file := range files {
+		m.notifyFile(file, func(entry *filestate.Entry) {
+			if !entry.File.IsHeldBy(client) {
+				return
+			}
+			if entry.File.CompleteReclaim(client) {
+				m.reclaimedIntentCount.Add(1)
+			} else {
+				m.unreclaimedIntentCount.Add(1)
+			}
+		})
+	}
+	if len(files) > 0 {
+		m.reclaimDuration.Store(int64(time.Since(m.startTime)))
+	}
+	m.markDecided(client)
+}
+
+// markDecided records that every stored intent of client has its verdict.
+func (m *Manager) markDecided(client recovery.ClientKey) {
+	if m.getClient(client).isUndecided.Swap(false) {
+		m.undecidedClientCount.Add(-1)
+	}
+}
+
+// HasUndecidedIntents reports whether an intent from before the restart still lacks its verdict.
+func (m *Manager) HasUndecidedIntents() bool { return m.undecidedClientCount.Load() > 0 }
+
+// ReleaseClient revokes the layouts and intents of a client that is gone.
+func (m *Manager) ReleaseClient(client recovery.ClientKey) {
+	state := m.getClient(client)
+	files := slices.Concat(state.storedIntents, state.listLayoutFiles())
+	slices.Sort(files)
+	for _, file := range slices.Compact(files) {
+		m.notifyFile(file, func(entry *filestate.Entry) { m.loseClient(entry, client) })
+	}
+	m.markDecided(client)
+	m.clients.Delete(client)
+}
+
+func (m *Manager) loseClient(entry *filestate.Entry, client recovery.ClientKey) {
+	m.removeLayout(entry, client)
+	if entry.File.LoseClient(client) {
+		m.unreclaimedIntentCount.Add(1)
+	}
+}
+
+// CloseFile ends what client still holds after its last open of file.
+func (m *Manager) CloseFile(client recovery.ClientKey, file object.FileID) {
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return
+	}
+	layout := entry.Layouts[client]
+	if layout != nil {
+		m.recallUnlessUsed(client, file, layout)
+	}
+	if entry.File.IsHeldBy(client) && (layout == nil || !layout.HasWrite) {
+		entry.File.AbandonIntent(client)
+		m.Scheduler.Schedule(entry)
+	}
+	m.Files.Unlock(entry)
+}
+
+// recallUnlessUsed recalls a layout that is neither returned nor requested again
+// in time. Linux can hold one that it does not know of.
+func (m *Manager) recallUnlessUsed(client recovery.ClientKey, file object.FileID, layout *filestate.Layout) {
+	grantCount := layout.GrantCount
+	time.AfterFunc(returnAfterCloseTimeout, func() {
+		if entry := m.Files.LockIfActive(file); entry != nil {
+			if entry.Layouts[client] == layout && layout.GrantCount == grantCount {
+				m.startRecall(entry, client, layout)
+			}
+			m.Files.Unlock(entry)
+		}
+	})
+}
+
+// DeleteFile destroys a file that has no link and no open.
+func (m *Manager) DeleteFile(file object.FileID) { m.notifyFile(file, m.Files.Destroy) }

@@ -1,0 +1,205 @@
+// Package layout implements the pNFS layout operations of the metadata server
+// (RFC 8435, RFC 9737), and its own reads, writes and truncates. It translates
+// between NFS state and the decisions of package recovery.
+package layout
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// holdTimeout is how long a request waits for its file before the client is told to retry.
+const holdTimeout = 3 * time.Second
+
+// Sessions is what the Manager needs to know about clients.
+type Sessions interface {
+	IsInGrace(recovery.ClientKey) bool
+	HasClient(recovery.ClientKey) bool
+	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
+	RecallLayout(context.Context, recovery.ClientKey, object.FileID, nfs4.StateID) error
+}
+
+// Scheduler runs the recalls, verifications and repairs of a locked entry.
+type Scheduler interface {
+	Schedule(*filestate.Entry)
+}
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	Leader    *metastore.Leader
+	Namespace *namespace.Namespace
+	Sessions  Sessions
+	Fleet     *fleet.Fleet
+	Files     *filestate.Table
+	Scheduler Scheduler
+	Signer    *filehandle.Signer
+	// DataServers carries the reads and writes that go through the metadata server.
+	DataServers *mirrorio.Pool
+	// MirrorCount is the default, by which free space is divided.
+	MirrorCount uint32
+	Logger      *slog.Logger
+}
+
+// Manager holds the layouts of one leadership term. It is safe for concurrent
+// use. Its callers wait for durability before they reply to a client.
+type Manager struct {
+	Config
+	ctx context.Context
+	// clients maps a recovery.ClientKey to its *clientState.
+	clients sync.Map
+	// staleLayouts holds the layoutKey of each stale layout; staleLayoutCount is their number.
+	staleLayouts     sync.Map
+	staleLayoutCount atomic.Int64
+	// undecidedClientCount is the number of clients whose stored intents lack a verdict.
+	undecidedClientCount atomic.Int64
+	// readRotation spreads readers over the mirrors.
+	readRotation atomic.Uint32
+
+	reclaimedIntentCount, unreclaimedIntentCount atomic.Uint64
+	acceptedReportCount, rejectedReportCount     atomic.Uint64
+	startTime                                    time.Time
+	reclaimDuration                              atomic.Int64
+}
+
+// Counters summarizes the recovery of the current term.
+type Counters struct {
+	ReclaimedIntents, UnreclaimedIntents uint64
+	AcceptedReports, RejectedReports     uint64
+	// ReclaimDuration is the time until the latest verdict on a reclaimed intent.
+	ReclaimDuration time.Duration
+}
+
+// New returns a Manager that knows the stored intents. Its recalls end with ctx.
+func New(ctx context.Context, config Config, intents map[recovery.ClientKey][]object.FileID) *Manager {
+	m := &Manager{Config: config, ctx: ctx, startTime: time.Now()}
+	config.Files.SetObserver(m.applyEffects)
+	for client, files := range intents {
+		state := m.getClient(client)
+		state.storedIntents = files
+		state.isUndecided.Store(true)
+	}
+	m.undecidedClientCount.Store(int64(len(intents)))
+	go m.loadIntents(intents)
+	return m
+}
+
+// GetCounters returns the current Counters.
+func (m *Manager) GetCounters() Counters {
+	return Counters{
+		ReclaimedIntents: m.reclaimedIntentCount.Load(), UnreclaimedIntents: m.unreclaimedIntentCount.Load(),
+		AcceptedReports: m.acceptedReportCount.Load(), RejectedReports: m.rejectedReportCount.Load(),
+		ReclaimDuration: time.Duration(m.reclaimDuration.Load()),
+	}
+}
+
+// GetSpace returns the capacity and the free space for files with the default mirror count.
+func (m *Manager) GetSpace() (totalBytes, freeBytes uint64) {
+	totalBytes, freeBytes = m.Fleet.GetSpace()
+	return totalBytes / uint64(m.MirrorCount), freeBytes / uint64(m.MirrorCount)
+}
+
+// UpdateFile runs update on the locked entry of file, then schedules whatever it made due.
+func (m *Manager) UpdateFile(file object.FileID, update func(*filestate.Entry) error) error {
+	entry, err := m.Files.Lock(file)
+	if err != nil {
+		return err
+	}
+	defer m.unlock(entry)
+	return update(entry)
+}
+
+// notifyFile is UpdateFile for an event that has no reply. A deleted file ignores it.
+func (m *Manager) notifyFile(file object.FileID, update func(*filestate.Entry)) {
+	err := m.UpdateFile(file, func(entry *filestate.Entry) error {
+		update(entry)
+		return nil
+	})
+	if err != nil && err != syscall.ESTALE && m.ctx.Err() == nil { //nolint:errorlint // The table returns the bare errno.
+		m.Logger.Error("cannot load the state of a file", "file", file, "error", err)
+	}
+}
+
+func (m *Manager) unlock(entry *filestate.Entry) {
+	entry.WakeWaiters()
+	m.Scheduler.Schedule(entry)
+	m.Files.Unlock(entry)
+}
+
+// retryUntilAvailable calls attempt, with entry locked, whenever the file or a
+// server has changed, for as long as it returns recovery.ErrMustWait and
+// holdTimeout has not passed. onFirstWait, which may be nil, runs before the first wait.
+func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entry, attempt func() error, onFirstWait func()) error {
+	var timeout <-chan time.Time
+	for {
+		fleetChanged, version := m.Fleet.Changed(), entry.File.GetVersion()
+		err := attempt()
+		if err != recovery.ErrMustWait { //nolint:errorlint // The sentinel is never wrapped.
+			return err
+		}
+		isFirst := timeout == nil
+		if isFirst {
+			timeout = time.After(holdTimeout)
+			if onFirstWait != nil {
+				onFirstWait()
+			}
+		}
+		if isFirst || entry.File.GetVersion() != version {
+			m.Scheduler.Schedule(entry)
+		}
+		// Watching before the flush makes the attempt see its own effects, such as a recall.
+		changed, isOver := entry.WatchChanges(), false
+		m.Files.Suspend(entry)
+		select {
+		case <-changed:
+		case <-fleetChanged:
+		case <-timeout:
+			isOver = true
+		case <-ctx.Done():
+			isOver = true
+		}
+		m.Files.Resume(entry)
+		if entry.IsDeleted() {
+			return syscall.ESTALE
+		} else if isOver {
+			return err
+		}
+	}
+}
+
+// awaitTurn is retryUntilAvailable for a request that takes the file from its writer.
+func (m *Manager) awaitTurn(ctx context.Context, entry *filestate.Entry, waiter recovery.ClientKey, attempt func() error) error {
+	isQueued := false
+	err := m.retryUntilAvailable(ctx, entry, attempt, func() {
+		entry.File.AddWaiter(waiter)
+		isQueued = true
+	})
+	if isQueued {
+		entry.File.RemoveWaiter(waiter)
+	}
+	return err
+}
+
+// toStatus converts the refusals of package recovery.
+func toStatus(err error, retryStatus nfs4.Status) error {
+	switch err { //nolint:errorlint // The sentinels are never wrapped.
+	case recovery.ErrMustWait:
+		return retryStatus
+	case recovery.ErrNoSpace:
+		return nfs4.ErrNoSpc
+	}
+	return err
+}

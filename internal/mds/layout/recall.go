@@ -1,0 +1,117 @@
+package layout
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// A refused recall is repeated after a delay that doubles between these bounds.
+	// An accepted one is repeated after the upper bound.
+	minimumRecallDelay = 5 * time.Millisecond
+	maximumRecallDelay = 2 * time.Second
+	// callbackTimeout limits one CB_LAYOUTRECALL.
+	callbackTimeout = 10 * time.Second
+	// serverWriteDrain is how long a recalled write through the metadata server may continue.
+	serverWriteDrain = 500 * time.Millisecond
+)
+
+// applyEffects sends the recalls that a change of a locked file requires.
+func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects) {
+	if entry.IsDeleted() {
+		for client := range entry.Layouts {
+			m.removeLayout(entry, client)
+		}
+		return
+	}
+	if layout := entry.Layouts[effects.RecalledWriter]; layout != nil {
+		m.startRecall(entry, effects.RecalledWriter, layout)
+	}
+	// A revoked writer can still read from a mirror that could not be fenced.
+	if layout := entry.Layouts[effects.RevokedWriter]; layout != nil && layout.HasWrite {
+		m.markStale(entry, effects.RevokedWriter, layout)
+	}
+	if effects.AreReadersStale {
+		for client, layout := range entry.Layouts {
+			if layout.HasRead {
+				m.markStale(entry, client, layout)
+			}
+		}
+	}
+}
+
+func (m *Manager) markStale(entry *filestate.Entry, client recovery.ClientKey, layout *filestate.Layout) {
+	if !layout.IsStale {
+		layout.IsStale = true
+		m.staleLayouts.Store(layoutKey{client, entry.File.ID}, nil)
+		m.staleLayoutCount.Add(1)
+	}
+	m.startRecall(entry, client, layout)
+}
+
+// CheckAttributeAccess withholds the size and change attribute from a client
+// whose layout may name a mirror without the saved data that they would announce.
+// A writer therefore never waits for a reader, not even a dead one.
+func (m *Manager) CheckAttributeAccess(client recovery.ClientKey, file object.FileID) error {
+	if m.staleLayoutCount.Load() != 0 {
+		if _, isStale := m.staleLayouts.Load(layoutKey{client, file}); isStale {
+			return nfs4.ErrDelay
+		}
+	}
+	return nil
+}
+
+// startRecall recalls the whole layout until the client has returned or forgotten it.
+func (m *Manager) startRecall(entry *filestate.Entry, client recovery.ClientKey, layout *filestate.Layout) {
+	if layout.Returned != nil {
+		return
+	}
+	layout.Returned = make(chan struct{})
+	entry.WakeWaiters()
+	if client == recovery.ServerWriter {
+		time.AfterFunc(serverWriteDrain, layout.CancelWrite)
+		return
+	}
+	layout.Sequence++
+	go m.repeatRecall(client, entry.File.ID, layout, makeStateID(layout))
+}
+
+func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
+	for delay := minimumRecallDelay; ; delay = min(2*delay, maximumRecallDelay) {
+		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
+		err := m.Sessions.RecallLayout(ctx, client, file, stateID)
+		cancel()
+		if errors.Is(err, nfs4.ErrNoMatchingLayout) {
+			m.notifyFile(file, func(entry *filestate.Entry) {
+				if entry.Layouts[client] == layout {
+					m.removeLayout(entry, client)
+					entry.File.AbandonIntent(client)
+				}
+			})
+			return
+		} else if err == nil {
+			delay = maximumRecallDelay
+		}
+		select {
+		case <-layout.Returned:
+			return
+		case <-m.ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		// The next recall must follow the seqid of a partial return.
+		if entry := m.Files.LockIfActive(file); entry != nil {
+			if layout.Sequence != stateID.Sequence {
+				layout.Sequence++
+				stateID = makeStateID(layout)
+			}
+			m.Files.Unlock(entry)
+		}
+	}
+}

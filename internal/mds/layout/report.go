@@ -1,0 +1,137 @@
+package layout
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// ReturnLayout ends layouts. It records the error reports whatever status it
+// returns, because Linux never sends a report twice.
+func (m *Manager) ReturnLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
+	if args.IOMode < nfs4.IOModeRead || args.IOMode > nfs4.IOModeAny {
+		return nil, nfs4.ErrBadIOMode
+	}
+	result := &nfs4.LayoutReturnResult{}
+	if args.ReturnType != nfs4.ReturnFile {
+		for _, file := range m.getClient(client).listLayoutFiles() {
+			m.notifyFile(file, func(entry *filestate.Entry) { m.returnModes(entry, client, args.IOMode) })
+		}
+		return result, nil
+	}
+	var deviceErrors []nfs4.DeviceError
+	for _, report := range args.FlexFiles.IOErrors {
+		deviceErrors = append(deviceErrors, report.Errors...)
+	}
+	isInGrace, isAnonymous := m.Sessions.IsInGrace(client), args.StateID == nfs4.StateID{}
+	return result, m.UpdateFile(file, func(entry *filestate.Entry) error {
+		m.recordReport(entry, client, deviceErrors)
+		// RFC 9737 section 2: in grace, and only then, the stateid must be anonymous.
+		switch {
+		case isInGrace && isAnonymous:
+			return nil
+		case isInGrace:
+			return nfs4.ErrGrace
+		case isAnonymous || args.Reclaim:
+			return nfs4.ErrNoGrace
+		}
+		layout := findLayout(entry, client, args.StateID)
+		if layout == nil {
+			return nfs4.ErrBadStateID
+		}
+		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
+			m.returnModes(entry, client, args.IOMode)
+		}
+		if entry.Layouts[client] != nil {
+			layout.Sequence++
+			result.StateID = new(makeStateID(layout))
+		}
+		return nil
+	})
+}
+
+func (m *Manager) returnModes(entry *filestate.Entry, client recovery.ClientKey, mode nfs4.IOMode) {
+	layout := entry.Layouts[client]
+	if layout == nil {
+		return
+	}
+	if mode != nfs4.IOModeRead && layout.HasWrite {
+		layout.HasWrite = false
+		entry.File.ReturnIntent(client)
+	}
+	layout.HasRead = layout.HasRead && mode == nfs4.IOModeReadWrite
+	if !layout.HasRead && !layout.HasWrite {
+		m.removeLayout(entry, client)
+	}
+}
+
+// ReportLayoutError records the errors of a LAYOUTERROR. They count as evidence,
+// because Linux does not repeat them in its LAYOUTRETURN.
+func (m *Manager) ReportLayoutError(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutErrorArgs) error {
+	return m.UpdateFile(file, func(entry *filestate.Entry) error {
+		m.recordReport(entry, client, args.Errors)
+		return nil
+	})
+}
+
+// RecordLostReports records errors from a session that a restart has ended. Only
+// the holder of the intent can have a layout that names the current mirrors.
+func (m *Manager) RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError) {
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		holder := entry.File.Intent.Client
+		if stores := listWriteErrorStores(deviceErrors, holder != 0); len(stores) > 0 {
+			entry.File.ReportWriteErrors(holder, stores)
+		}
+	})
+}
+
+// recordReport turns a client's errors into evidence.
+func (m *Manager) recordReport(entry *filestate.Entry, client recovery.ClientKey, deviceErrors []nfs4.DeviceError) {
+	if len(deviceErrors) == 0 {
+		return
+	}
+	file := entry.File
+	var faulty []object.StoreID
+	for _, failure := range deviceErrors {
+		store, boot := parseDeviceID(failure.DeviceID)
+		switch {
+		case boot != m.Fleet.GetServer(store).Boot:
+		case failure.Opcode == nfs4.OpRead && failure.Status == nfs4.ErrIO:
+			file.ReportDamage(store)
+		case isServerFault(failure.Status) && !slices.Contains(faulty, store):
+			faulty = append(faulty, store)
+			m.getClient(client).recordFault(file.ID, store)
+		}
+	}
+	stores := listWriteErrorStores(deviceErrors, file.IsHeldBy(client))
+	if len(stores) == 0 {
+		return
+	}
+	if file.ReportWriteErrors(client, stores) {
+		m.acceptedReportCount.Add(1)
+	} else {
+		m.rejectedReportCount.Add(1)
+	}
+}
+
+// listWriteErrorStores returns the servers on which a write may have failed. A
+// failed connect names no operation, and concerns writes only for a writer.
+func listWriteErrorStores(deviceErrors []nfs4.DeviceError, isWriter bool) (stores []object.StoreID) {
+	for _, failure := range deviceErrors {
+		isWrite := failure.Opcode == nfs4.OpWrite || failure.Opcode == nfs4.OpCommit ||
+			isWriter && failure.Opcode != nfs4.OpRead
+		if store, _ := parseDeviceID(failure.DeviceID); isWrite && !slices.Contains(stores, store) {
+			stores = append(stores, store)
+		}
+	}
+	return stores
+}
+
+// isServerFault reports whether status counts against the server. A fence or an
+// expired handle does not, and a full disk is known from the probes.
+func isServerFault(status nfs4.Status) bool {
+	return !slices.Contains([]nfs4.Status{nfs4.ErrAccess, nfs4.ErrStale, nfs4.ErrBadHandle, nfs4.ErrDelay, nfs4.ErrNoSpc}, status)
+}

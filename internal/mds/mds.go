@@ -1,0 +1,168 @@
+// Package mds wires the parts of a metadata server (MDS) member together. The
+// member that leads builds a service for its term; the others forward to it.
+package mds
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
+
+// Defaults of the Config fields that are zero.
+const (
+	DefaultMirrorCount       = 2
+	DefaultLeasePeriod       = 90 * time.Second
+	DefaultGracePeriod       = 90 * time.Second
+	DefaultDeadServerTimeout = 10 * time.Minute
+)
+
+// MaxMirrorCount is the largest mirror count of a file.
+const MaxMirrorCount = 3
+
+// Member holds the addresses of one MDS member.
+type Member struct {
+	ID           uint64
+	NFSAddress   string
+	AdminAddress string
+	RaftAddress  string
+}
+
+// Config describes one member. Run closes the listeners.
+type Config struct {
+	Directory string
+	Key       clusterkey.Key
+	MemberID  uint64
+	// Members lists every member, this one included.
+	Members       []Member
+	NFSListener   net.Listener
+	AdminListener net.Listener
+	// RaftListener is nil if there is only one member.
+	RaftListener net.Listener
+	// MirrorCount applies where no directory sets one.
+	MirrorCount uint32
+	LeasePeriod time.Duration
+	GracePeriod time.Duration
+	// RecallTimeout is how long a writer has to return a recalled layout before it is fenced.
+	RecallTimeout time.Duration
+	// DeadServerTimeout is how long a data server is down before its idle files are re-mirrored.
+	DeadServerTimeout time.Duration
+	Logger            *slog.Logger
+}
+
+func (c *Config) applyDefaults() {
+	c.MirrorCount = cmp.Or(c.MirrorCount, DefaultMirrorCount)
+	c.GracePeriod = cmp.Or(c.GracePeriod, DefaultGracePeriod)
+	// Grace lasts at least one lease, so a short grace period implies a short lease.
+	c.LeasePeriod = cmp.Or(c.LeasePeriod, min(DefaultLeasePeriod, c.GracePeriod))
+	c.RecallTimeout = cmp.Or(c.RecallTimeout, recovery.DefaultTiming.RecallTimeout)
+	c.DeadServerTimeout = cmp.Or(c.DeadServerTimeout, DefaultDeadServerTimeout)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+}
+
+func checkMirrorCount(count uint32) error {
+	if count < recovery.MinimumMirrorCount || count > MaxMirrorCount {
+		return fmt.Errorf("mirror count %d, expected %d to %d", count, recovery.MinimumMirrorCount, MaxMirrorCount)
+	}
+	return nil
+}
+
+func (c *Config) findMember(id uint64) (Member, bool) {
+	for _, member := range c.Members {
+		if member.ID == id {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// node is one running member.
+type node struct {
+	config Config
+	store  *metastore.Store
+	// service is nil unless this member leads.
+	service atomic.Pointer[service]
+	// serviceStarted holds a channel that is closed when service is next set.
+	serviceStarted atomic.Pointer[chan struct{}]
+}
+
+// Run serves until ctx ends, which returns nil, or until the member fails.
+func Run(ctx context.Context, config Config) error {
+	defer config.NFSListener.Close()
+	defer config.AdminListener.Close()
+	config.applyDefaults()
+	if err := checkMirrorCount(config.MirrorCount); err != nil {
+		return err
+	}
+	if _, found := config.findMember(config.MemberID); !found {
+		return fmt.Errorf("member ID %d is not among the %d members", config.MemberID, len(config.Members))
+	}
+	peers := map[uint64]string{}
+	for _, member := range config.Members {
+		peers[member.ID] = member.RaftAddress
+	}
+	store, err := metastore.Open(metastore.Config{
+		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.RaftListener,
+		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n := &node{config: config, store: store}
+	n.serviceStarted.Store(new(make(chan struct{})))
+
+	runCtx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { n.acceptConnections(runCtx, config.NFSListener, nfsPort) })
+	tasks.Go(func() { n.acceptConnections(runCtx, config.AdminListener, adminPort) })
+	for err == nil && ctx.Err() == nil {
+		err = n.serveNextTerm(runCtx)
+	}
+	stop()
+	tasks.Wait()
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return errors.Join(err, store.Close())
+}
+
+// serveNextTerm waits for leadership and serves until the term ends.
+func (n *node) serveNextTerm(ctx context.Context) error {
+	leader, err := n.store.AwaitLeadership(ctx)
+	if err != nil {
+		return err
+	}
+	termCtx, endTerm := context.WithCancelCause(ctx)
+	defer endTerm(nil)
+	go func() {
+		select {
+		case <-leader.Done():
+			endTerm(metastore.ErrNotLeader)
+		case <-termCtx.Done():
+		}
+	}()
+
+	startTime := time.Now()
+	current, err := startService(termCtx, n.config, leader, endTerm)
+	if err == nil {
+		n.config.Logger.Info("serving", "term", leader.Term(), "start_duration", time.Since(startTime))
+		n.service.Store(current)
+		close(*n.serviceStarted.Swap(new(make(chan struct{}))))
+		current.run()
+		n.service.Store(nil)
+	}
+	if err = cmp.Or(context.Cause(termCtx), err); errors.Is(err, metastore.ErrNotLeader) {
+		n.config.Logger.Info("leadership has ended", "term", leader.Term())
+		return nil
+	}
+	return err
+}

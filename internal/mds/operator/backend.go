@@ -1,0 +1,124 @@
+// Package operator implements the operator API on the state of one leadership term.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+)
+
+// Backend implements admin.Backend. Like an NFS reply, every result waits until
+// the state that it reveals is durable.
+type Backend struct {
+	MemberID         uint64
+	NFSAddress       string
+	CheckMirrorCount func(uint32) error
+	Leader           *metastore.Leader
+	Fleet            *fleet.Fleet
+	Sessions         *session.Manager
+	Namespace        *namespace.Namespace
+	Files            *filestate.Table
+	Repairs          *repair.Scheduler
+	Layouts          *layout.Manager
+}
+
+var _ admin.Backend = (*Backend)(nil)
+
+// finishCall waits for durability and gives err its cause in the operator API.
+func (b *Backend) finishCall(ctx context.Context, err error) error {
+	if durabilityErr := b.Leader.WaitDurable(ctx); durabilityErr != nil {
+		return fmt.Errorf("%w: %w", admin.ErrUnavailable, durabilityErr)
+	}
+	for _, cause := range []error{syscall.ENOENT, syscall.ESTALE, syscall.ENOTDIR, fleet.ErrUnknownServer, session.ErrUnknownClient} {
+		if errors.Is(err, cause) {
+			return fmt.Errorf("%w: %w", admin.ErrNotFound, err)
+		}
+	}
+	return err
+}
+
+// Announce implements admin.Backend.
+func (b *Backend) Announce(_ context.Context, identity control.Identity) error {
+	if err := b.Fleet.Announce(identity); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
+	}
+	return nil
+}
+
+var policyByState = map[admin.ServerState]fleet.Policy{
+	admin.ServerActive: fleet.PolicyActive, admin.ServerDraining: fleet.PolicyDraining, admin.ServerDead: fleet.PolicyDead,
+}
+
+// SetServerState implements admin.Backend.
+func (b *Backend) SetServerState(ctx context.Context, serverName string, state admin.ServerState) error {
+	if err := state.Validate(); err != nil {
+		return err
+	}
+	return b.finishCall(ctx, b.Fleet.SetPolicy(serverName, policyByState[state]))
+}
+
+// EvictClient implements admin.Backend.
+func (b *Backend) EvictClient(ctx context.Context, clientName string) error {
+	return b.finishCall(ctx, b.Sessions.EvictClient(clientName))
+}
+
+// updateFileAt runs update on the locked entry of the regular file at path.
+func (b *Backend) updateFileAt(path string, update func(*filestate.Entry) error) error {
+	inode, err := b.Namespace.ResolvePath(path)
+	if err != nil {
+		return fmt.Errorf("%q: %w", path, err)
+	}
+	if inode.Type != namespace.TypeRegular {
+		return fmt.Errorf("%w: %q is not a regular file", admin.ErrBadRequest, path)
+	}
+	return b.Layouts.UpdateFile(inode.ID, update)
+}
+
+// MoveMirror implements admin.Backend.
+func (b *Backend) MoveMirror(ctx context.Context, path, serverName string) error {
+	return b.finishCall(ctx, b.updateFileAt(path, func(entry *filestate.Entry) error {
+		for _, mirror := range entry.File.Mirrors {
+			if b.Fleet.GetView(mirror.Store).Name != serverName {
+				continue
+			}
+			if !entry.File.Relocate(mirror.Store) {
+				return fmt.Errorf("%w: no other data server can take the mirror of %q", admin.ErrBadRequest, path)
+			}
+			return nil
+		}
+		return fmt.Errorf("%w: %q has no mirror on data server %q", admin.ErrNotFound, path, serverName)
+	}))
+}
+
+// SetMirrorCount implements admin.Backend.
+func (b *Backend) SetMirrorCount(ctx context.Context, path string, count uint32) error {
+	if err := b.CheckMirrorCount(count); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
+	}
+	setCount := func(inode *namespace.Inode) error {
+		inode.MirrorCount = count
+		return nil
+	}
+	if inode, err := b.Namespace.ResolvePath(path); err == nil && inode.Type == namespace.TypeDirectory {
+		_, err := b.Namespace.Update(inode.ID, nil, setCount)
+		return b.finishCall(ctx, err)
+	}
+	return b.finishCall(ctx, b.updateFileAt(path, func(entry *filestate.Entry) error {
+		_, err := b.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+			entry.File.SetMirrorCount(count)
+			return setCount(inode)
+		})
+		return err
+	}))
+}

@@ -1,0 +1,114 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// ExplainFile implements admin.Backend.
+func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation admin.Explanation, err error) {
+	var holder recovery.ClientKey
+	err = b.updateFileAt(path, func(entry *filestate.Entry) error {
+		file := entry.File
+		inode, err := b.Namespace.GetInode(file.ID)
+		explanation = admin.Explanation{File: file.ID, Size: inode.Size, State: describeState(file)}
+		holder = file.Intent.Client
+		if file.Evidence != 0 {
+			explanation.Evidence = strings.Split(file.Evidence.String(), ", ")
+		}
+		for _, mirror := range file.Mirrors {
+			explanation.Mirrors = append(explanation.Mirrors, admin.Mirror{
+				ServerName: b.Fleet.GetView(mirror.Store).Name, Object: file.Locate(&mirror).Object, Role: describeRole(&mirror),
+			})
+		}
+		for _, event := range file.History {
+			explanation.History = append(explanation.History, admin.HistoryEvent{
+				Time: time.Unix(0, event.UnixNanoseconds), Kind: event.Kind.String(), Detail: b.describeEvent(event),
+			})
+		}
+		return err
+	})
+	if holder != 0 {
+		explanation.IntentHolder = b.getClientName(holder)
+	}
+	return explanation, b.finishCall(ctx, err)
+}
+
+func describeState(file *recovery.File) string {
+	switch {
+	case file.Evidence != 0:
+		return "repairing"
+	case file.HasIntent():
+		return "intent"
+	case file.IsUnverified:
+		return "unverified"
+	}
+	return "clean"
+}
+
+func describeRole(mirror *recovery.Mirror) string {
+	switch {
+	case mirror.Coverage == recovery.CoverageLost:
+		return "lost"
+	case mirror.Coverage == recovery.CoverageEmpty:
+		return "target"
+	case mirror.Until != 0:
+		return "replaced"
+	case mirror.Coverage == recovery.CoveragePartial:
+		return "partial"
+	}
+	return "complete"
+}
+
+func (b *Backend) describeEvent(event recovery.Event) string {
+	server := b.Fleet.GetView(event.Store).Name
+	switch event.Kind {
+	case recovery.EventEvidence:
+		if event.Store == 0 {
+			return recovery.Evidence(event.Value).String()
+		}
+		return fmt.Sprintf("%v on %s", recovery.Evidence(event.Value), server)
+	case recovery.EventFence:
+		return fmt.Sprintf("%s at epoch %x", server, event.Value)
+	case recovery.EventRelease:
+		return "the write intent ended"
+	case recovery.EventSource:
+		return server
+	case recovery.EventCopy:
+		return fmt.Sprintf("%d bytes to %s", event.Value, server)
+	case recovery.EventResume:
+		return "a writer continued between two pauses"
+	}
+	return fmt.Sprintf("all mirrors hold the same %d bytes", event.Value)
+}
+
+// GetMirrors implements admin.Backend. It lists the mirrors that hold all saved data.
+func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.MirrorSet, err error) {
+	err = b.Layouts.UpdateFile(id, func(entry *filestate.Entry) error {
+		file := entry.File
+		file.ObserveFleet()
+		inode, err := b.Namespace.GetInode(id)
+		set = admin.MirrorSet{Size: inode.Size, RequiredMirrorCount: file.MirrorCount, IsSettled: file.IsSettled()}
+		for _, mirror := range file.Mirrors {
+			if !mirror.IsComplete() {
+				continue
+			}
+			view, location := b.Fleet.GetView(mirror.Store), file.Locate(&mirror)
+			handle := admin.MirrorHandle{ServerName: view.Name, NFSAddress: view.NFSAddress, Object: location.Object}
+			if view.State == recovery.ServerUp {
+				handle.Handle = b.Layouts.SignHandle(location, b.Fleet.AllocateEpoch(), filehandle.AccessRead)
+			}
+			set.Mirrors = append(set.Mirrors, handle)
+		}
+		return err
+	})
+	return set, b.finishCall(ctx, err)
+}

@@ -1,0 +1,90 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
+
+// GetStatus implements admin.Backend.
+func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
+	// Work moves from grace and from server scans into the queue, so the queue is read last.
+	sessions := b.Sessions.GetStatus()
+	hasUndecidedIntents := b.Layouts.HasUndecidedIntents()
+	pendingServerCount := b.Repairs.CountPendingServers()
+	counts, counters := b.Files.GetCounts(), b.Layouts.GetCounters()
+	status := admin.Status{
+		MDSAddress: b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(),
+		Grace: admin.GraceStatus{
+			IsActive:       sessions.IsGraceActive || hasUndecidedIntents,
+			RemainingMS:    sessions.GraceRemaining.Milliseconds(),
+			MissingClients: sessions.MissingClients,
+		},
+		ClientCount:              sessions.ClientCount,
+		WriteIntentCount:         counts.WriteIntents,
+		PendingVerificationCount: counts.PendingVerifications,
+		PendingRepairCount:       max(counts.PendingRepairs, pendingServerCount),
+		PendingDeletionCount:     b.Fleet.CountPendingDeletions(),
+		RepairBytesCopied:        b.Repairs.GetBytesCopied(),
+		ReclaimedIntentCount:     counters.ReclaimedIntents,
+		UnreclaimedIntentCount:   counters.UnreclaimedIntents,
+		AcceptedReportCount:      counters.AcceptedReports,
+		RejectedReportCount:      counters.RejectedReports,
+		CompletedRepairCount:     counts.CompletedRepairs,
+		ReclaimDurationMS:        float64(counters.ReclaimDuration) / float64(time.Millisecond),
+	}
+	blockers := b.Repairs.ListBlockers()
+	for _, file := range slices.Sorted(maps.Keys(blockers)) {
+		path, _ := b.Namespace.FindPath(file) // An unlinked file has no path.
+		status.BlockedRepairs = append(status.BlockedRepairs, admin.BlockedRepair{File: file, Path: path, Reason: b.describeBlocker(blockers[file])})
+	}
+	for _, view := range b.Fleet.ListViews() {
+		if view.Boot != 0 && !view.IsReplaced {
+			status.DataServers = append(status.DataServers, describeServer(view))
+		}
+	}
+	return status, b.finishCall(ctx, nil)
+}
+
+func describeServer(view *fleet.View) admin.DataServer {
+	state := admin.ServerActive
+	if view.State == recovery.ServerDead || view.Policy == fleet.PolicyDead {
+		state = admin.ServerDead
+	} else if view.Policy == fleet.PolicyDraining {
+		state = admin.ServerDraining
+	}
+	return admin.DataServer{
+		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
+		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
+		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount,
+	}
+}
+
+func (b *Backend) getClientName(client recovery.ClientKey) string {
+	if client == recovery.ServerWriter {
+		return "the metadata server"
+	}
+	return b.Sessions.GetClientName(client)
+}
+
+func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
+	switch blocker.Cause {
+	case recovery.BlockedByGrace:
+		return fmt.Sprintf("client %q holds the write intent and is still in grace", b.getClientName(blocker.Client))
+	case recovery.BlockedByRecall:
+		return fmt.Sprintf("client %q has not returned its recalled layout", b.getClientName(blocker.Client))
+	case recovery.BlockedByServer:
+		return fmt.Sprintf("data server %q is unreachable", b.Fleet.GetView(blocker.Store).Name)
+	case recovery.BlockedByNoSource:
+		return "no reachable mirror holds all saved data"
+	case recovery.BlockedByNoTarget:
+		return "no data server can take another mirror"
+	}
+	return "some blocks are damaged on every mirror"
+}

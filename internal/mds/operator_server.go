@@ -1,0 +1,65 @@
+package mds
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/operator"
+)
+
+// operatorServer serves the operator API of one term. It is the net.Listener of
+// its own HTTP server, fed with the connections that the member routes to it.
+type operatorServer struct {
+	service     *service
+	connections chan net.Conn
+}
+
+func newOperatorServer(s *service) *operatorServer {
+	return &operatorServer{service: s, connections: make(chan net.Conn)}
+}
+
+func (o *operatorServer) run() {
+	s := o.service
+	self, _ := s.config.findMember(s.config.MemberID)
+	server := &http.Server{
+		Handler: admin.NewHandler(&operator.Backend{
+			MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
+			Leader: s.leader, Fleet: s.fleet, Sessions: s.sessions, Namespace: s.namespace,
+			Files: s.files, Repairs: s.repairs, Layouts: s.layouts,
+		}),
+		BaseContext:       func(net.Listener) context.Context { return s.ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+	defer server.Close()
+	_ = server.Serve(tls.NewListener(o, s.config.Key.ServerTLSConfig())) // It ends only with the term.
+}
+
+func (o *operatorServer) serveConnection(connection net.Conn) {
+	select {
+	case o.connections <- connection:
+	case <-o.service.ctx.Done():
+		connection.Close()
+	}
+}
+
+// Accept implements net.Listener.
+func (o *operatorServer) Accept() (net.Conn, error) {
+	select {
+	case connection := <-o.connections:
+		return connection, nil
+	case <-o.service.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener. The end of the term stops Accept.
+func (o *operatorServer) Close() error { return nil }
+
+// Addr implements net.Listener.
+func (o *operatorServer) Addr() net.Addr { return o.service.config.AdminListener.Addr() }

@@ -1,0 +1,88 @@
+package mds
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
+)
+
+// service is all the state of one leadership term. Nothing outlives it, so a
+// failover is the same as a restart.
+type service struct {
+	ctx       context.Context
+	config    Config
+	leader    *metastore.Leader
+	fleet     *fleet.Fleet
+	sessions  *session.Manager
+	namespace *namespace.Namespace
+	files     *filestate.Table
+	repairs   *repair.Scheduler
+	layouts   *layout.Manager
+	nfs       *nfsserver.Server
+	operator  *operatorServer
+}
+
+// startService loads the client and intent records. fail ends the term with an error.
+func startService(ctx context.Context, config Config, leader *metastore.Leader, fail func(error)) (s *service, err error) {
+	s = &service{ctx: ctx, config: config, leader: leader}
+	logger := config.Logger
+	s.fleet, err = fleet.Start(ctx, fleet.Config{
+		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.sessions, err = session.New(leader, session.Config{LeasePeriod: config.LeasePeriod, GracePeriod: config.GracePeriod, Logger: logger})
+	if err != nil {
+		return nil, err
+	}
+	if s.namespace, err = namespace.New(leader, namespace.Config{DefaultMirrorCount: config.MirrorCount}); err != nil {
+		return nil, err
+	}
+	timing := recovery.DefaultTiming
+	timing.RecallTimeout = config.RecallTimeout
+	files, intents, err := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Fleet: s.fleet, Timing: timing, Fail: fail})
+	if err != nil {
+		return nil, err
+	}
+	s.files = files
+	s.repairs = repair.New(ctx, repair.Config{Leader: leader, Namespace: s.namespace, Fleet: s.fleet, Files: files, Logger: logger})
+	dataServers := mirrorio.NewPool(nil)
+	context.AfterFunc(ctx, dataServers.Close)
+	s.layouts = layout.New(ctx, layout.Config{
+		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Fleet: s.fleet, Files: files, Scheduler: s.repairs,
+		Signer: filehandle.NewSigner(config.Key), DataServers: dataServers, MirrorCount: config.MirrorCount, Logger: logger,
+	}, intents)
+	s.nfs, err = nfsserver.New(nfsserver.Config{
+		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts,
+		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.fleet.GetClusterID()), Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.operator = newOperatorServer(s)
+	s.fleet.AwaitFirstContact(ctx)
+	return s, context.Cause(ctx)
+}
+
+// run performs the background work until the term ends.
+func (s *service) run() {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.nfs.Run(s.ctx) })
+	tasks.Go(s.repairs.Run)
+	tasks.Go(s.operator.run)
+	tasks.Wait()
+	s.fleet.Wait()
+}
