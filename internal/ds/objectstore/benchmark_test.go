@@ -44,7 +44,7 @@ func runWorkers(b *testing.B, workerCount int, operate func(worker, iteration in
 func BenchmarkStableAppend(b *testing.B) {
 	const objectsPerWorker = 8
 	for _, c := range []struct{ storeCount, workerCount, size int }{
-		{1, 1, 4096}, {1, 64, 4096}, {1, 1024, 4096}, {90, 1200, 4096}, {1, 64, 1000}, {1, 64, 65536},
+		{1, 1, 4096}, {1, 64, 4096}, {1, 1024, 4096}, {90, 1200, 4096}, {90, 2400, 4096}, {1, 64, 1000}, {1, 64, 65536},
 	} {
 		b.Run(fmt.Sprintf("stores=%d/workers=%d/bytes=%d", c.storeCount, c.workerCount, c.size), func(b *testing.B) {
 			stores := make([]*Store, c.storeCount)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/tidwall/btree"
 )
 
 const (
@@ -19,18 +18,6 @@ const (
 	// changeOverheadBytes approximates the memory of one change, without a page's pointers.
 	changeOverheadBytes = 160
 )
-
-type indexValue interface{ appendEncoding(buffer []byte) []byte }
-
-// indexChange overrides the database. A nil value is a deletion.
-type indexChange struct {
-	key   indexKey
-	value indexValue
-	// generation is the number of snapshots taken before the change.
-	generation uint64
-}
-
-type changeTree = btree.BTreeG[indexChange]
 
 // index is an ordered map: a Pebble database as of the last checkpoint, under
 // the later changes in memory. Pebble has no write-ahead log, and never holds
@@ -43,18 +30,15 @@ type index struct {
 	databaseMutex sync.RWMutex
 	database      *pebble.DB
 
-	mutex      sync.RWMutex
-	changes    *changeTree
-	generation uint64
+	shards [indexShardCount]*indexShard
 	// changedBytes approximates the memory of the changes since the last snapshot.
 	changedBytes atomic.Int64
 }
 
 func openIndex(s *Store, mustExist bool) (*index, error) {
-	x := &index{
-		lifetime: s.lifetime, stop: s.stop,
-		changes: btree.NewBTreeGOptions(func(a, b indexChange) bool { return a.key.isLess(b.key) },
-			btree.Options{NoLocks: true, Degree: 16}),
+	x := &index{lifetime: s.lifetime, stop: s.stop}
+	for i := range x.shards {
+		x.shards[i] = newIndexShard()
 	}
 	options := &pebble.Options{
 		FS:                 s.config.FileSystem,
@@ -72,7 +56,7 @@ func openIndex(s *Store, mustExist bool) (*index, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Checksums make up most of the index, and do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	database, err := pebble.Open(s.config.FileSystem.PathJoin(s.config.Directory, "index"), options)
+	database, err := pebble.Open(s.getIndexDirectory(), options)
 	if err != nil {
 		return nil, x.fail(err)
 	}
@@ -110,17 +94,18 @@ func (x *index) close() error {
 	return x.database.Close()
 }
 
+func (x *index) getShard(key indexKey) *indexShard {
+	return x.shards[hashObject(key.getObject())>>(64-indexShardBits)]
+}
+
 // getValue returns the zero V for an absent key. The caller holds the lock that
 // protects the key. A value may be changed in place only if isMutable is true,
 // and only until Store.changeGate is released.
 func getValue[V indexValue](x *index, key indexKey, decode func(*decoder) V) (value V, isMutable bool, err error) {
-	x.mutex.RLock()
-	change, isChanged := x.changes.Get(indexChange{key: key})
-	generation := x.generation
-	x.mutex.RUnlock()
-	if isChanged {
-		value, isPresent := change.value.(V)
-		return value, isPresent && change.generation == generation, nil
+	shard := x.getShard(key)
+	if found, isMutable, isFound := shard.findValue(key); isFound {
+		value, _ = found.(V)
+		return value, isMutable, nil
 	}
 	err = x.useDatabase(func(database *pebble.DB) error {
 		encoded, closer, err := database.Get(key.encode())
@@ -129,7 +114,9 @@ func getValue[V indexValue](x *index, key indexKey, decode func(*decoder) V) (va
 		} else if err != nil {
 			return err
 		}
-		value, err = decodeAll(encoded, decode)
+		if value, err = decodeAll(encoded, decode); err == nil {
+			shard.cacheValue(key, value)
+		}
 		return errors.Join(err, closer.Close())
 	})
 	return value, false, err
@@ -137,10 +124,7 @@ func getValue[V indexValue](x *index, key indexKey, decode func(*decoder) V) (va
 
 // setValue deletes key if value is nil. The caller holds Store.changeGate.
 func (x *index) setValue(key indexKey, value indexValue) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	previous, isReplaced := x.changes.Set(indexChange{key: key, value: value, generation: x.generation})
-	if !isReplaced || previous.generation != x.generation {
+	if x.getShard(key).setValue(key, value) {
 		x.changedBytes.Add(changeOverheadBytes)
 	}
 }
@@ -151,18 +135,19 @@ func scanValues[V indexValue](x *index, lower, upper indexKey, decode func(*deco
 	if !lower.isLess(upper) {
 		return nil
 	}
+	shards := x.shards[:]
+	if lower.table == upper.table && lower.table != tombstoneTable && lower.getObject() == upper.getObject() {
+		shards = []*indexShard{x.getShard(lower)}
+	}
 	// The changes are copied first: a checkpoint may then move them to the database, but cannot hide them.
-	x.mutex.Lock()
-	changes := x.changes.Copy().Iter()
-	x.mutex.Unlock()
-	defer changes.Release()
+	changes := newChangeIterator(shards, lower, upper)
 	return x.useDatabase(func(database *pebble.DB) (err error) {
 		stored, err := database.NewIter(&pebble.IterOptions{LowerBound: lower.encode(), UpperBound: upper.encode()})
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, stored.Close()) }()
-		hasChange, hasStored := changes.Seek(indexChange{key: lower}), stored.First()
+		hasStored := stored.First()
 		for {
 			storedKey := upper
 			if hasStored {
@@ -172,8 +157,7 @@ func scanValues[V indexValue](x *index, lower, upper indexKey, decode func(*deco
 				storedKey = decodeKey([indexKeyBytes]byte(stored.Key()))
 			}
 			isOverridden := false
-			for ; hasChange && changes.Item().key.isLess(upper) && !storedKey.isLess(changes.Item().key); hasChange = changes.Next() {
-				change := changes.Item()
+			for change, isFound := changes.takeUpTo(storedKey); isFound; change, isFound = changes.takeUpTo(storedKey) {
 				if value, isPresent := change.value.(V); isPresent && !visit(change.key, value) {
 					return nil
 				}
@@ -193,24 +177,24 @@ func scanValues[V indexValue](x *index, lower, upper indexKey, decode func(*deco
 	})
 }
 
-// takeSnapshot returns the current changes, whose values are immutable from now on.
-func (x *index) takeSnapshot() *changeTree {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.generation++
+// indexSnapshot holds the changes of each shard.
+type indexSnapshot [indexShardCount]*changeTree
+
+// takeSnapshot returns the current changes, whose values are immutable from now
+// on. The caller holds Store.changeGate exclusively.
+func (x *index) takeSnapshot() *indexSnapshot {
+	var snapshot indexSnapshot
+	for i, shard := range x.shards {
+		snapshot[i] = shard.copyChanges(true)
+	}
 	x.changedBytes.Store(0)
-	return x.changes.Copy()
+	return &snapshot
 }
 
-// storeSnapshot atomically and durably writes the latest snapshot, and drops
-// its changes from memory. It returns the size of the database.
-func (x *index) storeSnapshot(snapshot *changeTree) (databaseBytes uint64, err error) {
-	err = x.useDatabase(func(database *pebble.DB) error {
-		batch := database.NewBatch()
-		defer batch.Close()
-		var encoded []byte
-		var err error
-		snapshot.Scan(func(change indexChange) bool {
+func (snapshot *indexSnapshot) addToBatch(batch *pebble.Batch) (err error) {
+	var encoded []byte
+	for i := 0; i < len(snapshot) && err == nil; i++ {
+		snapshot[i].Scan(func(change indexChange) bool {
 			if change.value == nil {
 				err = batch.Delete(change.key.encode(), nil)
 			} else {
@@ -219,7 +203,17 @@ func (x *index) storeSnapshot(snapshot *changeTree) (databaseBytes uint64, err e
 			}
 			return err == nil
 		})
-		if err != nil {
+	}
+	return err
+}
+
+// storeSnapshot atomically and durably writes the latest snapshot, and drops
+// its changes from memory. It returns the size of the database.
+func (x *index) storeSnapshot(snapshot *indexSnapshot) (databaseBytes uint64, err error) {
+	err = x.useDatabase(func(database *pebble.DB) error {
+		batch := database.NewBatch()
+		defer batch.Close()
+		if err := snapshot.addToBatch(batch); err != nil {
 			return err
 		}
 		if err := batch.Commit(pebble.NoSync); err != nil {
@@ -240,14 +234,9 @@ func (x *index) storeSnapshot(snapshot *changeTree) (databaseBytes uint64, err e
 	if err != nil {
 		return 0, err
 	}
-	snapshot.Scan(func(stored indexChange) bool {
-		x.mutex.Lock()
-		defer x.mutex.Unlock()
-		if current, isFound := x.changes.Get(stored); isFound && current.generation != x.generation {
-			x.changes.Delete(stored)
-		}
-		return true
-	})
+	for i, shard := range x.shards {
+		shard.dropSnapshot(snapshot[i])
+	}
 	return databaseBytes, nil
 }
 

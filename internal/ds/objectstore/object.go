@@ -40,10 +40,14 @@ type lockedObject struct {
 	entry objectEntry
 }
 
+// hashObject uses Fibonacci hashing, so callers take the high bits.
+func hashObject(id object.ID) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return (uint64(id.File)*multiplier + uint64(id.Serial)) * multiplier
+}
+
 func (s *Store) lockObject(id object.ID, mode lockMode) (lockedObject, error) {
-	const multiplier = 0x9e3779b97f4a7c15 // Fibonacci hashing
-	hash := (uint64(id.File)*multiplier + uint64(id.Serial)) * multiplier
-	o := lockedObject{store: s, id: id, lock: &s.objectLocks[hash>>(64-objectLockBits)], mode: mode}
+	o := lockedObject{store: s, id: id, lock: &s.objectLocks[hashObject(id)>>(64-objectLockBits)], mode: mode}
 	if mode == lockExclusive {
 		o.lock.Lock()
 	} else {

@@ -69,10 +69,15 @@ func (s *Store) recoverState() error {
 
 // loadCheckpoint opens the superblock, the index and the space map. A new store has the zero checkpoint.
 func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState, err error) {
-	s.superblock, err = readSuperblock(s.config.FileSystem, s.config.Directory)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if err != nil && !isNew {
+	if err := s.loadSuperblock(segments); err != nil {
 		return checkpoint, err
+	}
+	isNew := s.superblock.checkpoint == 0
+	if isNew {
+		// An interrupted creation may have left a database that Pebble cannot open.
+		if err := s.config.FileSystem.RemoveAll(s.getIndexDirectory()); err != nil {
+			return checkpoint, err
+		}
 	}
 	if s.index, err = openIndex(s, !isNew); err != nil {
 		return checkpoint, err
@@ -80,12 +85,7 @@ func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState
 	if checkpoint, _, err = getValue(s.index, indexKey{table: checkpointTable}, decodeCheckpointState); err != nil {
 		return checkpoint, err
 	}
-	if isNew {
-		if err := s.checkNeverUsed(checkpoint, segments); err != nil {
-			return checkpoint, err
-		}
-		s.superblock, checkpoint = newSuperblock(), checkpointState{}
-	} else if checkpoint.store != s.superblock.id || checkpoint.head < s.superblock.checkpoint {
+	if !isNew && (checkpoint.store != s.superblock.id || checkpoint.head < s.superblock.checkpoint) {
 		return checkpoint, fmt.Errorf("index is of store %x at log position %x, but the superblock requires store %x at %x: %w",
 			checkpoint.store, checkpoint.head, s.superblock.id, s.superblock.checkpoint, ErrCorrupt)
 	}
@@ -105,21 +105,22 @@ func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState
 		})
 }
 
-// checkNeverUsed tells an interrupted creation from a store that has lost its superblock.
-func (s *Store) checkNeverUsed(checkpoint checkpointState, segments []segmentID) error {
-	if checkpoint.sequence > 0 {
-		return fmt.Errorf("superblock is missing, but the index has sequence number %d: %w", checkpoint.sequence, ErrCorrupt)
+func (s *Store) getIndexDirectory() string {
+	return s.config.FileSystem.PathJoin(s.config.Directory, "index")
+}
+
+// loadSuperblock writes the superblock of a new store before any other file, so
+// its absence beside other files is damage.
+func (s *Store) loadSuperblock(segments []segmentID) (err error) {
+	s.superblock, err = readSuperblock(s.config.FileSystem, s.config.Directory)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	for _, segment := range segments {
-		info, err := s.config.FileSystem.Stat(s.files.getPath(segment))
-		if err != nil {
-			return err
-		}
-		if info.Size() > 0 {
-			return fmt.Errorf("superblock is missing, but segment %d has %d bytes: %w", segment, info.Size(), ErrCorrupt)
-		}
+	if _, err := s.config.FileSystem.Stat(s.getIndexDirectory()); err == nil || len(segments) > 0 {
+		return fmt.Errorf("superblock is missing, but an index or segments exist: %w", ErrCorrupt)
 	}
-	return nil
+	s.superblock = newSuperblock()
+	return writeSuperblock(s.config.FileSystem, s.config.Directory, s.superblock)
 }
 
 type pageReference struct {

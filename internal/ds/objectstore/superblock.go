@@ -29,7 +29,7 @@ type superblock struct {
 	// block written by a client passes as a header.
 	salt uint64
 	// checkpoint is a log position that the index is known to cover. It reveals
-	// an index that has lost its latest state.
+	// an index that has lost its latest state. It is zero until creation is complete.
 	checkpoint location
 }
 
