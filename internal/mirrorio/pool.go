@@ -23,8 +23,8 @@ import (
 // for a silent server.
 const (
 	watchdogTick = time.Second
-	// After probeTickCount ticks without a reply, reads prefer other mirrors and
-	// the server gets NULL calls. A busy server answers those.
+	// After probeTickCount ticks without a reply, the server gets a NULL call. A
+	// busy server answers it.
 	probeTickCount = 2
 	// silenceTickCount ticks without any reply end the connection.
 	silenceTickCount = 10
@@ -66,6 +66,8 @@ type connection struct {
 	// them. Replies to NULL reset only silentTickCount.
 	silentTickCount, stalledTickCount atomic.Int32
 	hasTimedOut                       atomic.Bool
+	// Reads prefer other mirrors while slowTickCount, which counts down, is positive.
+	slowTickCount atomic.Int32
 }
 
 // NewPool returns an empty pool. A nil dial uses net.Dialer.
@@ -147,10 +149,16 @@ func (p *Pool) checkProgress() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for address, c := range p.connectionByAddress {
-		if c.hasEnded() {
+		if c.slowTickCount.Load() > 0 {
+			c.slowTickCount.Add(-1)
+		}
+		switch {
+		case c.hasEnded():
 			delete(p.connectionByAddress, address)
-		} else if c.pendingCount.Load() > 0 {
+		case c.pendingCount.Load() > 0:
 			c.countSilentTick()
+		default:
+			c.recordProgress()
 		}
 	}
 	if len(p.connectionByAddress) == 0 {
@@ -176,9 +184,20 @@ func (c *connection) countSilentTick() {
 	}
 }
 
-func (p *Pool) isStalled(address string) bool {
+func (c *connection) recordProgress() {
+	c.silentTickCount.Store(0)
+	c.stalledTickCount.Store(0)
+}
+
+func (p *Pool) markSlow(address string) {
+	if c := p.findConnection(address); c != nil {
+		c.slowTickCount.Store(silenceTickCount)
+	}
+}
+
+func (p *Pool) isSlow(address string) bool {
 	c := p.findConnection(address)
-	return c != nil && c.stalledTickCount.Load() >= probeTickCount
+	return c != nil && c.slowTickCount.Load() > 0
 }
 
 // call makes one call to a data server. payload may be nil.
@@ -205,8 +224,7 @@ func (p *Pool) call(ctx context.Context, address string, procedure uint32, args,
 	})
 	switch {
 	case err == nil:
-		c.silentTickCount.Store(0)
-		c.stalledTickCount.Store(0)
+		c.recordProgress()
 	case c.hasTimedOut.Load():
 		return fmt.Errorf("%w for %v", ErrNoProgress, time.Duration(c.stalledTickCount.Load())*watchdogTick)
 	}

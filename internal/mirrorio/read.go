@@ -30,7 +30,7 @@ func (p *Pool) Read(ctx context.Context, mirrors []Mirror, offset uint64, buffer
 	for position := 0; position < len(queue); position++ {
 		index := queue[position]
 		mayPostpone := position < len(mirrors) && position < len(queue)-1
-		if mayPostpone && p.isStalled(mirrors[index].Address) {
+		if mayPostpone && p.isSlow(mirrors[index].Address) {
 			queue = append(queue, index)
 			continue
 		}
@@ -48,6 +48,7 @@ func (p *Pool) Read(ctx context.Context, mirrors []Mirror, offset uint64, buffer
 		case ctx.Err() != nil:
 			return 0, failures, combineFailures(ctx, failures)
 		case isSlow:
+			p.markSlow(mirrors[index].Address)
 			queue = append(queue, index)
 		default:
 			failures = append(failures, Failure{index, mirrors[index].Address, OperationRead, offset, uint64(len(buffer)), err})

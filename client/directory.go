@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+)
+
+// directoryPageSize bounds the encoded entries of one READDIR, in bytes.
+const directoryPageSize = 128 << 10
+
+// MkdirAt creates a directory with the permission bits in mode.
+func (c *Client) MkdirAt(ctx context.Context, parent Handle, name string, mode uint32) (Attributes, error) {
+	return c.create(ctx, location{base: parent}, name, createRequest{mode: syscall.S_IFDIR | mode&permissionMask})
+}
+
+// SymlinkAt creates a symbolic link to target.
+func (c *Client) SymlinkAt(ctx context.Context, parent Handle, name, target string) (Attributes, error) {
+	return c.create(ctx, location{base: parent}, name, createRequest{mode: syscall.S_IFLNK | 0o777, target: target})
+}
+
+// MknodAt creates a node as mknod(2) does: mode holds its type and permission bits.
+func (c *Client) MknodAt(ctx context.Context, parent Handle, name string, mode, deviceMajor, deviceMinor uint32) (Attributes, error) {
+	switch mode & syscall.S_IFMT {
+	case 0, syscall.S_IFREG:
+		request := openRequest{target: location{base: parent}, leaf: name, name: name, flag: os.O_RDONLY | os.O_CREATE | os.O_EXCL, mode: mode}
+		file, err := c.open(ctx, request)
+		if err != nil {
+			return Attributes{}, err
+		}
+		return file.attributesAtOpen, file.CloseContext(ctx)
+	case syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFBLK, syscall.S_IFCHR:
+		device := nfs4.DeviceNumber{Major: deviceMajor, Minor: deviceMinor}
+		return c.create(ctx, location{base: parent}, name, createRequest{mode: mode, device: device})
+	default:
+		return Attributes{}, syscall.EINVAL
+	}
+}
+
+// createRequest describes a node other than a regular file.
+type createRequest struct {
+	mode   uint32
+	target string
+	device nfs4.DeviceNumber
+}
+
+func (c *Client) create(ctx context.Context, parent location, name string, request createRequest) (Attributes, error) {
+	if isDotName(name) {
+		return Attributes{}, syscall.EEXIST
+	}
+	args := &nfs4.CreateArgs{
+		Type:       getFileTypeOfMode(request.mode).wire,
+		LinkTarget: request.target,
+		Device:     request.device,
+		Name:       name,
+		Attributes: (&AttributeUpdate{Mode: &request.mode}).toWire(),
+	}
+	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+		parent.appendTo(compound)
+		compound.Add(args, &nfs4.CreateResult{})
+	})
+}
+
+// LinkAt creates name in parent as a hard link to file, and returns the file's attributes.
+func (c *Client) LinkAt(ctx context.Context, file, parent Handle, name string) (Attributes, error) {
+	return c.link(ctx, file, location{base: parent}, name)
+}
+
+func (c *Client) link(ctx context.Context, file Handle, parent location, name string) (Attributes, error) {
+	if isDotName(name) {
+		return Attributes{}, syscall.EEXIST
+	}
+	attributes, err := c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+		location{base: file}.appendTo(compound)
+		compound.Add(&nfs4.SaveFHArgs{}, nil)
+		parent.appendTo(compound)
+		compound.Add(&nfs4.LinkArgs{Name: name}, &nfs4.LinkResult{})
+		compound.Add(&nfs4.RestoreFHArgs{}, nil)
+	})
+	if errors.Is(err, syscall.EISDIR) {
+		err = syscall.EPERM // The errno of link(2) for a directory.
+	}
+	return attributes, err
+}
+
+// RemoveAt removes a file or an empty directory.
+func (c *Client) RemoveAt(ctx context.Context, parent Handle, name string) error {
+	return c.remove(ctx, location{base: parent}, name)
+}
+
+func (c *Client) remove(ctx context.Context, parent location, name string) error {
+	return c.callAt(ctx, parent, nfs4.Operation{Args: &nfs4.RemoveArgs{Name: name}, Result: &nfs4.RemoveResult{}})
+}
+
+// RenameAt moves an entry atomically, replacing any entry at the destination.
+func (c *Client) RenameAt(ctx context.Context, oldParent Handle, oldName string, newParent Handle, newName string) error {
+	return c.rename(ctx, location{base: oldParent}, oldName, location{base: newParent}, newName)
+}
+
+func (c *Client) rename(ctx context.Context, oldParent location, oldName string, newParent location, newName string) error {
+	return c.call(ctx, func(compound *nfs4client.Compound) {
+		oldParent.appendTo(compound)
+		compound.Add(&nfs4.SaveFHArgs{}, nil)
+		newParent.appendTo(compound)
+		compound.Add(&nfs4.RenameArgs{OldName: oldName, NewName: newName}, &nfs4.RenameResult{})
+	})
+}
+
+// ReadlinkHandle returns the target of a symbolic link.
+func (c *Client) ReadlinkHandle(ctx context.Context, handle Handle) (string, error) {
+	var result nfs4.ReadLinkResult
+	if err := c.callAt(ctx, location{base: handle}, nfs4.Operation{Args: &nfs4.ReadLinkArgs{}, Result: &result}); err != nil {
+		return "", err
+	}
+	return result.Target, nil
+}
+
+// DirectoryEntry is an entry of a directory, other than "." and "..".
+type DirectoryEntry struct {
+	Name string
+	// Cookie resumes the listing after this entry. It is greater than 2.
+	Cookie     uint64
+	Attributes Attributes
+}
+
+// ReadDirPage returns the next entries of a directory after cookie, which is 0
+// at the start. It returns at least one entry unless isEnd is true.
+func (c *Client) ReadDirPage(ctx context.Context, directory Handle, cookie uint64) (entries []DirectoryEntry, isEnd bool, err error) {
+	var result nfs4.ReadDirResult
+	args := &nfs4.ReadDirArgs{Cookie: cookie, DirectoryCount: directoryPageSize, MaxCount: directoryPageSize, Mask: getAttributesArgs.Mask}
+	if err := c.callAt(ctx, location{base: directory}, nfs4.Operation{Args: args, Result: &result}); err != nil {
+		return nil, false, err
+	}
+	if len(result.Entries) == 0 && !result.EOF {
+		return nil, false, fmt.Errorf("directory page after cookie %d is empty but not the last: %w", cookie, syscall.EIO)
+	}
+	entries = make([]DirectoryEntry, len(result.Entries))
+	for index := range entries {
+		wire := &result.Entries[index]
+		entries[index] = DirectoryEntry{wire.Name, wire.Cookie, decodeAttributes(&wire.Attributes)}
+		c.mergeOpenFile(&entries[index].Attributes)
+	}
+	return entries, result.EOF, nil
+}
+
+// directoryReader lists a directory one entry at a time.
+type directoryReader struct {
+	client *Client
+	handle Handle
+	cookie uint64
+	page   []DirectoryEntry
+	isEnd  bool
+}
+
+// readEntry returns nil after the last entry.
+func (r *directoryReader) readEntry(ctx context.Context) (entry *DirectoryEntry, err error) {
+	if len(r.page) == 0 && !r.isEnd {
+		r.page, r.isEnd, err = r.client.ReadDirPage(ctx, r.handle, r.cookie)
+	}
+	if len(r.page) == 0 {
+		return nil, err
+	}
+	entry, r.page = &r.page[0], r.page[1:]
+	r.cookie = entry.Cookie
+	return entry, nil
+}

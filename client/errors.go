@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+)
+
+var (
+	// ErrClientClosed is the result of calls that Close or Abort interrupted, and of later ones.
+	ErrClientClosed = errors.New("mirrorfs client is closed")
+	// ErrDataLost means that unsaved writes were discarded. It wraps syscall.EIO.
+	ErrDataLost = fmt.Errorf("unsaved writes were discarded because the lease expired and the file changed: %w", syscall.EIO)
+	// ErrLockLost is the result of I/O on a file after one of its locks could not
+	// be reclaimed. Open the file again to continue. It wraps syscall.EIO.
+	ErrLockLost = fmt.Errorf("a byte-range lock on the file was lost: %w", syscall.EIO)
+)
+
+// ToErrno returns the errno that describes err: 0 for nil, EINTR for a context's
+// error, and EIO if there is no closer one.
+func ToErrno(err error) syscall.Errno {
+	if errno, found := errors.AsType[syscall.Errno](err); found || err == nil {
+		return errno
+	}
+	switch {
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return syscall.EINTR
+	case errors.Is(err, fs.ErrClosed):
+		return syscall.EBADF
+	default:
+		return syscall.EIO
+	}
+}
+
+// translateError converts an error of the session to this package's conventions.
+func translateError(err error) error {
+	if errors.Is(err, nfs4client.ErrClosed) {
+		return ErrClientClosed
+	}
+	status, found := errors.AsType[nfs4.Status](err)
+	if !found {
+		return err
+	}
+	errno := status.Errno()
+	if errno == syscall.EIO {
+		return fmt.Errorf("metadata server answered %s: %w", status.Error(), errno)
+	}
+	return errno
+}

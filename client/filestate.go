@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+)
+
+// fileState is the client's state of one file, shared by all its Files.
+//
+// It is a state machine. Whoever changes it calls advanceAndUnlock, which starts
+// whatever request has become possible; each reply is another change. No
+// goroutine exists for an idle file, and no request is made under the mutex.
+// Unless they say otherwise, its methods require the mutex.
+type fileState struct {
+	client *Client
+	handle Handle
+	putFH  nfs4.PutFHArgs
+
+	mutex sync.Mutex
+	// changed, if not nil, is closed at the next change.
+	changed   chan struct{}
+	id        uint64
+	opens     []*File
+	isRemoved bool
+
+	// version is the newest that the server has reported. validatedAt is the time
+	// of the last report, and zero if the next read must ask again.
+	version     fileVersion
+	validatedAt time.Time
+	// dataGeneration increases whenever data that was read ahead may be out of date.
+	dataGeneration uint64
+
+	writes  writeState
+	layouts layoutState
+	reports []*errorReport
+	locks   lockState
+	// update is the request in progress that commits, returns or closes.
+	update fileUpdate
+}
+
+// fileVersion holds the attributes that tell whether a file's data changed.
+type fileVersion struct {
+	change, size uint64
+	modifyTime   time.Time
+}
+
+var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeModify)}
+
+func decodeVersion(wire *nfs4.Attributes) fileVersion {
+	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify)}
+}
+
+func newFileState(client *Client, handle Handle) *fileState {
+	s := &fileState{client: client, handle: handle, putFH: nfs4.PutFHArgs{FileHandle: nfs4.FileHandle(handle)}}
+	s.update.state = s
+	return s
+}
+
+func (s *fileState) advanceAndUnlock() {
+	s.advance()
+	s.mutex.Unlock()
+}
+
+// advance starts every request that is due, and wakes the waiters.
+func (s *fileState) advance() {
+	if s.client.lifetime.Err() == nil && !s.isRemoved {
+		s.closeLostOpens()
+		s.advanceRelease()
+		s.startLayoutFetches()
+		s.startWrites()
+		s.startUpdate()
+		s.removeIfUnused()
+	}
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+func (s *fileState) removeIfUnused() {
+	if len(s.opens) > 0 || s.layouts.isReleasing || s.update.isActive {
+		return
+	}
+	s.dropLayouts()
+	s.writes.stopTimer()
+	s.isRemoved = true
+	s.client.files.remove(s.handle)
+}
+
+// waitUntil releases the mutex until isDone returns true or ctx ends.
+func (s *fileState) waitUntil(ctx context.Context, isDone func() bool) error {
+	for !isDone() {
+		if s.client.lifetime.Err() != nil {
+			return ErrClientClosed
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+			s.mutex.Lock()
+		case <-ctx.Done():
+			s.mutex.Lock()
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// findOpen returns an open whose stateid permits access, or nil.
+func (s *fileState) findOpen(access nfs4.ShareAccess) *File {
+	index := slices.IndexFunc(s.opens, func(f *File) bool { return f.access&access != 0 && !f.isStateLost && !f.wasCloseSent })
+	if index < 0 {
+		index = slices.IndexFunc(s.opens, func(f *File) bool { return f.access&access != 0 && !f.isStateLost })
+	}
+	if index < 0 {
+		return nil
+	}
+	return s.opens[index]
+}
+
+// getSize returns the size of the file including unsaved writes.
+func (s *fileState) getSize() uint64 { return max(s.version.size, s.writes.log.GetEnd()) }
+
+// applyOwnVersion records the version that resulted from this client's write.
+func (s *fileState) applyOwnVersion(version fileVersion) {
+	if version.change >= s.version.change {
+		s.version, s.validatedAt = version, time.Now()
+	}
+}
+
+// applyVersion records a version that any client may have caused.
+func (s *fileState) applyVersion(version fileVersion) {
+	if version.change > s.version.change {
+		// Another client may have written under a layout that excludes one of our
+		// mirrors. If the recall did not reach us, our layouts are out of date.
+		s.dataGeneration++
+		s.dropReadLayout()
+		isOwnChangePossible := s.update.isActive || version.modifyTime.Equal(s.version.modifyTime)
+		if s.layouts.write != nil && !isOwnChangePossible {
+			s.beginRelease(drainTimeout)
+		}
+	}
+	s.applyOwnVersion(version)
+}
+
+// mergeAttributes records attributes from the server, and then amends them with
+// what the client knows beyond them.
+func (s *fileState) mergeAttributes(attributes *Attributes) {
+	if s.id == 0 {
+		s.id = attributes.FileID
+	}
+	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime})
+	attributes.Size, attributes.ModifyTime = s.getSize(), s.version.modifyTime
+	if s.writes.log.GetRecordCount() > 0 && s.writes.lastWriteAt.After(attributes.ModifyTime) {
+		attributes.ModifyTime = s.writes.lastWriteAt
+	}
+}
+
+// invalidate makes the next read fetch the size and the data again.
+func (s *fileState) invalidate() {
+	s.dataGeneration++
+	s.validatedAt = time.Time{}
+}
+
+// revalidate fetches the file's attributes. It releases the mutex meanwhile.
+func (s *fileState) revalidate(ctx context.Context) error {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	_, err := s.client.GetAttributes(ctx, s.handle)
+	return err
+}
+
+// failOpens discards the unsaved writes, and makes all I/O of the present opens fail with err.
+func (s *fileState) failOpens(err error) {
+	s.discardUnsaved(err)
+	for _, file := range s.opens {
+		if file.err == nil {
+			file.err = err
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+)
+
+// layoutRetryInterval is how long I/O goes through the metadata server after it refused a layout.
+const layoutRetryInterval = 3 * time.Second
+
+// layoutFetch tracks the requests for layouts of one mode. At most one is in progress.
+type layoutFetch struct {
+	// isActive includes the delay before a retry, and isInTransit does not.
+	isActive, isInTransit bool
+	waiterCount           int
+	// generation increases whenever a reply in transit may be out of date.
+	generation uint64
+	// failureCount counts failed requests and layouts since the last successful I/O.
+	failureCount     int
+	unavailableUntil time.Time
+	// refusal is replaced by every permanent error, so that waiters can detect a new one.
+	refusal *error
+}
+
+func (l *layoutState) getFetch(mode nfs4.IOMode) *layoutFetch {
+	return &l.fetches[mode-nfs4.IOModeRead]
+}
+
+// isUnavailable reports whether I/O of the given mode goes through the metadata server.
+func (l *layoutState) isUnavailable(mode nfs4.IOMode) bool {
+	until := l.getFetch(mode).unavailableUntil
+	return !until.IsZero() && l.getHeld(mode) == nil && !l.isReleasing && time.Now().Before(until)
+}
+
+func newLayoutGetArgs(mode nfs4.IOMode, stateID nfs4.StateID) nfs4.LayoutGetArgs {
+	return nfs4.LayoutGetArgs{
+		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode, StateID: stateID,
+		Length: nfs4.LengthToEOF, MaxCount: maxLayoutReplySize,
+	}
+}
+
+func getShareAccess(mode nfs4.IOMode) nfs4.ShareAccess {
+	if mode == nfs4.IOModeRead {
+		return nfs4.ShareAccessRead
+	}
+	return nfs4.ShareAccessWrite
+}
+
+// awaitLayout returns a usable layout, or nil if I/O must go through the metadata
+// server. It requires state.mutex, and may release it.
+func (f *File) awaitLayout(ctx context.Context, mode nfs4.IOMode) (current *layout, err error) {
+	s := f.state
+	fetch := s.layouts.getFetch(mode)
+	oldRefusal := fetch.refusal
+	isDone := func() bool {
+		current, err = s.layouts.getUsable(mode), f.checkAccess(getShareAccess(mode))
+		if err == nil && fetch.refusal != oldRefusal {
+			err = *fetch.refusal
+		}
+		return current != nil || err != nil || s.layouts.isUnavailable(mode)
+	}
+	if isDone() {
+		return current, err
+	}
+	fetch.waiterCount++
+	defer func() { fetch.waiterCount-- }()
+	s.advance()
+	if waitErr := s.waitUntil(ctx, isDone); waitErr != nil {
+		return nil, waitErr
+	}
+	return current, err
+}
+
+func (s *fileState) startLayoutFetches() {
+	for _, mode := range [...]nfs4.IOMode{nfs4.IOModeRead, nfs4.IOModeReadWrite} {
+		if fetch := s.layouts.getFetch(mode); !fetch.isActive && s.needsLayout(mode) {
+			fetch.isActive = true
+			go s.fetchLayout(mode, fetch.failureCount)
+		}
+	}
+}
+
+func (s *fileState) needsLayout(mode nfs4.IOMode) bool {
+	l := &s.layouts
+	isWrite := mode == nfs4.IOModeReadWrite
+	hasDemand := l.getFetch(mode).waiterCount > 0 || (isWrite && s.writes.log.HasStartable(s.writes.flushThrough))
+	if !hasDemand || l.isReleasing || l.getUsable(mode) != nil || l.isUnavailable(mode) {
+		return false
+	}
+	// The server must know of a failed mirror before it chooses the next layout.
+	return len(s.reports) == 0 && (!isWrite || l.metadataWriteCount == 0) && s.findOpen(getShareAccess(mode)) != nil
+}
+
+// fetchLayout makes one attempt to get a usable layout. It runs without the mutex.
+func (s *fileState) fetchLayout(mode nfs4.IOMode, failureCount int) {
+	ctx := s.client.lifetime
+	// The first failure is retried at once, because a new layout usually cures it.
+	if failureCount > 1 && nfs4client.WaitBeforeRetry(ctx, failureCount-2) != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	l, fetch := &s.layouts, s.layouts.getFetch(mode)
+	fetch.isInTransit = true
+	defer func() { fetch.isActive, fetch.isInTransit = false, false }()
+	if s.needsLayout(mode) && l.getHeld(mode) == nil {
+		s.requestLayout(mode)
+	}
+	held := l.getHeld(mode)
+	if held == nil || held.isResolved {
+		return
+	}
+	s.mutex.Unlock()
+	err := s.client.fetchDevices(ctx, held.devices)
+	s.mutex.Lock()
+	if s.resolveLayout(held); err != nil && !held.isEnded {
+		s.client.logger.Info("returning a layout with an unknown device", "file", s.id, "error", err)
+		fetch.failureCount++
+		s.beginRelease(drainTimeout)
+	}
+}
+
+// requestLayout sends one LAYOUTGET. It releases the mutex meanwhile.
+func (s *fileState) requestLayout(mode nfs4.IOMode) {
+	l, fetch := &s.layouts, s.layouts.getFetch(mode)
+	file := s.findOpen(getShareAccess(mode))
+	var (
+		args       nfs4.LayoutGetArgs
+		result     nfs4.LayoutGetResult
+		version    nfs4.GetAttrResult
+		isGranted  bool
+		generation uint64
+		decodeErr  error
+	)
+	s.mutex.Unlock()
+	err := s.client.session.Send(s.client.lifetime, nfs4client.Request{
+		Credential: file.credential,
+		Build: func(compound *nfs4client.Compound) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			args, generation = newLayoutGetArgs(mode, file.stateID), fetch.generation
+			if l.hasStateID {
+				args.StateID = l.stateID
+			}
+			compound.Add(&s.putFH, nil)
+			compound.Add(&args, &result)
+			if mode == nfs4.IOModeReadWrite {
+				compound.Add(getVersionArgs, &version)
+			}
+		},
+		Apply: func(compound *nfs4client.Compound) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if isGranted = compound.HasSucceeded(nfs4.OpLayoutGet); !isGranted || generation != fetch.generation {
+				return
+			}
+			hasVersion := compound.HasSucceeded(nfs4.OpGetAttr)
+			if hasVersion {
+				s.applyVersion(decodeVersion(&version.Attributes))
+			}
+			decodeErr = s.acceptLayout(&result, hasVersion)
+		},
+	})
+	s.mutex.Lock()
+	if nfs4client.IsAbandoned(err) || (isGranted && decodeErr == nil) {
+		return
+	}
+	fetch.failureCount++
+	switch status := nfs4.ToStatus(err); {
+	case nfs4client.IsTemporary(err), status == nfs4.ErrLayoutTryLater, status == nfs4.ErrRecallConflict:
+	case status == nfs4.ErrLayoutUnavailable:
+		fetch.unavailableUntil, fetch.failureCount = time.Now().Add(layoutRetryInterval), 0
+	case isStateIDError(err) && args.StateID != file.stateID:
+		if l.hasStateID && l.stateID == args.StateID {
+			s.beginRelease(drainTimeout)
+		}
+	case file.wasCloseSent || file.isStateLost:
+		// The open ended meanwhile. Any remaining demand comes from another one.
+	default:
+		refusal := cmp.Or(translateError(err), decodeErr)
+		fetch.refusal = &refusal
+		if mode == nfs4.IOModeReadWrite {
+			s.discardUnsaved(refusal)
+		}
+	}
+}

@@ -1,0 +1,261 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"strconv"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+)
+
+// LockType is the type of an advisory byte-range lock.
+type LockType int
+
+// Read locks conflict only with write locks.
+const (
+	ReadLock LockType = iota
+	WriteLock
+)
+
+// Lock describes a byte-range lock with the semantics of fcntl(2).
+type Lock struct {
+	// Owner is any number. Locks of different owners conflict, also within one
+	// client. A lock replaces its owner's other locks in the range.
+	Owner uint64
+	Type  LockType
+	// A Length of 0 extends to the end of the file, however it grows.
+	Offset, Length uint64
+}
+
+func (t LockType) toWire() nfs4.LockType {
+	if t == WriteLock {
+		return nfs4.LockWrite
+	}
+	return nfs4.LockRead
+}
+
+// lockOwner holds the locks of one owner on one file.
+type lockOwner struct {
+	// file is the open that the owner last locked through. Closing it releases the locks.
+	file *File
+	// stateID has sequence 0, which stands for the current one.
+	stateID nfs4.StateID
+	ranges  lockRanges
+}
+
+// lockState holds a file's locks. Requests that change them run one at a time.
+type lockState struct {
+	ownerByID map[uint64]*lockOwner
+	isBusy    bool
+}
+
+func (l *lockState) isHeldThrough(file *File) bool {
+	for _, owner := range l.ownerByID {
+		if owner.file == file {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *lockState) removeOwnersOf(file *File) {
+	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner *lockOwner) bool { return owner.file == file })
+}
+
+func encodeLockOwner(clientID nfs4.ClientID, ownerID uint64) nfs4.StateOwner {
+	return nfs4.StateOwner{ClientID: clientID, Owner: strconv.FormatUint(ownerID, 16)}
+}
+
+// newLockArgs requires state.mutex.
+func (f *File) newLockArgs(clientID nfs4.ClientID, ownerID uint64, locked lockRange) *nfs4.LockArgs {
+	return &nfs4.LockArgs{
+		Type: locked.lockType.toWire(), Offset: locked.offset, Length: locked.getWireLength(),
+		IsNewOwner: true, StateID: f.stateID, Owner: encodeLockOwner(clientID, ownerID),
+	}
+}
+
+// TestLock returns a lock that would conflict with lock. Its Owner is not set.
+func (f *File) TestLock(ctx context.Context, lock Lock) (conflict Lock, hasConflict bool, err error) {
+	if err := f.lockAndCheckAccess(nfs4.ShareAccessBoth); err != nil {
+		return Lock{}, false, f.wrapError("lock", err)
+	}
+	var result nfs4.LockTestResult
+	err = f.state.client.session.Call(ctx, nfs4client.Request{Credential: f.credential, Build: func(compound *nfs4client.Compound) {
+		compound.Add(&f.state.putFH, nil)
+		compound.Add(&nfs4.LockTestArgs{
+			Type: lock.Type.toWire(), Offset: lock.Offset, Length: newLockRange(lock).getWireLength(),
+			Owner: encodeLockOwner(compound.ClientID, lock.Owner),
+		}, &result)
+	}})
+	if !errors.Is(err, nfs4.ErrDenied) {
+		return Lock{}, false, f.wrapError("lock", translateError(err))
+	}
+	conflict.Offset = result.Denied.Offset
+	if result.Denied.Length != math.MaxUint64 {
+		conflict.Length = result.Denied.Length
+	}
+	if result.Denied.Type == nfs4.LockWrite || result.Denied.Type == nfs4.LockWriteBlocking {
+		conflict.Type = WriteLock
+	}
+	return conflict, true, nil
+}
+
+// TryLock takes a lock, or fails with EAGAIN. Reads after it see every write that
+// was saved before it.
+func (f *File) TryLock(ctx context.Context, lock Lock) error {
+	return f.wrapError("lock", f.acquireLock(ctx, lock, false))
+}
+
+// Lock is like TryLock, but polls until the lock is free. It detects no deadlocks.
+func (f *File) Lock(ctx context.Context, lock Lock) error {
+	return f.wrapError("lock", f.acquireLock(ctx, lock, true))
+}
+
+func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) error {
+	for attempt := 0; ; attempt++ {
+		err := f.changeLocks(ctx, lock, f.requestLock)
+		// GRACE means that a conflicting lock may still be reclaimed.
+		isConflict := errors.Is(err, nfs4.ErrDenied) || errors.Is(err, nfs4.ErrGrace)
+		if !errors.Is(err, nfs4.ErrDelay) && (!isConflict || !isBlocking) {
+			return translateError(err)
+		}
+		if err := nfs4client.WaitBeforeRetry(ctx, attempt); err != nil {
+			return err
+		}
+	}
+}
+
+// Unlock saves the unsaved writes, and releases the owner's locks in the range.
+// It ignores lock.Type.
+func (f *File) Unlock(ctx context.Context, lock Lock) error {
+	return f.wrapError("unlock", translateError(f.changeLocks(ctx, lock, f.requestUnlock)))
+}
+
+// changeLocks runs request exclusively. Once begun, request completes even if ctx
+// ends, so that the client's record of its locks stays equal to the server's.
+func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) error) error {
+	if lock.Offset == math.MaxUint64 {
+		return syscall.EINVAL
+	}
+	s := f.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The next holder must see the writes made under a lock that is released or downgraded.
+	if s.isLocked(lock) {
+		if err := s.saveAndWait(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.waitUntil(ctx, func() bool { return !s.locks.isBusy }); err != nil {
+		return err
+	}
+	s.locks.isBusy = true
+	wasLocked := s.isLocked(lock)
+	var isFinished, isAbandoned bool
+	var requestErr error
+	go func() {
+		err := request(lock)
+		s.mutex.Lock()
+		defer s.advanceAndUnlock()
+		if isAbandoned && !wasLocked {
+			// Nobody knows of this lock, so nobody would release it.
+			s.mutex.Unlock()
+			err = f.requestUnlock(lock)
+			s.mutex.Lock()
+		}
+		requestErr, isFinished, s.locks.isBusy = err, true, false
+	}()
+	if err := s.waitUntil(ctx, func() bool { return isFinished }); err != nil && !isFinished {
+		isAbandoned = true
+		return err
+	}
+	return requestErr
+}
+
+// isLocked reports whether the owner of lock holds any byte of its range.
+func (s *fileState) isLocked(lock Lock) bool {
+	owner := s.locks.ownerByID[lock.Owner]
+	return owner != nil && owner.ranges.overlaps(newLockRange(lock))
+}
+
+func (f *File) requestLock(lock Lock) error {
+	s, locked := f.state, newLockRange(lock)
+	if err := f.lockAndCheckAccess(nfs4.ShareAccessBoth); err != nil {
+		return err
+	}
+	var result nfs4.LockResult
+	return s.client.session.Send(s.client.lifetime, nfs4client.Request{
+		Credential: f.credential,
+		Build: func(compound *nfs4client.Compound) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			compound.Add(&s.putFH, nil)
+			compound.Add(f.newLockArgs(compound.ClientID, lock.Owner, locked), &result)
+		},
+		Apply: func(compound *nfs4client.Compound) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if compound.Status != nfs4.OK || f.isClosed {
+				return
+			}
+			owner := &lockOwner{file: f, stateID: nfs4.StateID{Other: result.StateID.Other}}
+			if old := s.locks.ownerByID[lock.Owner]; old != nil && old.stateID.Other == result.StateID.Other {
+				owner.ranges = old.ranges
+			}
+			owner.ranges = owner.ranges.add(locked)
+			if s.locks.ownerByID == nil {
+				s.locks.ownerByID = make(map[uint64]*lockOwner)
+			}
+			s.locks.ownerByID[lock.Owner] = owner
+			s.invalidate()
+		},
+	})
+}
+
+func (f *File) requestUnlock(lock Lock) error {
+	s, unlocked := f.state, newLockRange(lock)
+	s.mutex.Lock()
+	isLocked, fileErr := s.isLocked(lock), f.err
+	s.mutex.Unlock()
+	if !isLocked {
+		return fileErr
+	}
+	var owner *lockOwner
+	var isUnlocked bool
+	err := s.client.session.Call(s.client.lifetime, nfs4client.Request{
+		Credential: f.credential,
+		Build: func(compound *nfs4client.Compound) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if owner = s.locks.ownerByID[lock.Owner]; owner == nil {
+				return
+			}
+			compound.Add(&s.putFH, nil)
+			args := &nfs4.UnlockArgs{Type: nfs4.LockWrite, StateID: owner.stateID, Offset: unlocked.offset, Length: unlocked.getWireLength()}
+			compound.Add(args, &nfs4.UnlockResult{})
+			if len(owner.ranges.remove(unlocked)) == 0 {
+				compound.Add(&nfs4.FreeStateIDArgs{StateID: owner.stateID}, nil)
+			}
+		},
+		Apply: func(compound *nfs4client.Compound) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if isUnlocked = compound.HasSucceeded(nfs4.OpUnlock); !isUnlocked {
+				return
+			}
+			if owner.ranges = owner.ranges.remove(unlocked); len(owner.ranges) == 0 {
+				delete(s.locks.ownerByID, lock.Owner)
+			}
+		},
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isUnlocked || !s.isLocked(lock) {
+		return f.err
+	}
+	return err
+}

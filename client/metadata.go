@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+)
+
+// Root returns the handle of the root directory.
+func (c *Client) Root() Handle { return c.root }
+
+// Lookup returns the attributes of the entry name in parent. name may be "." or "..".
+func (c *Client) Lookup(ctx context.Context, parent Handle, name string) (Attributes, error) {
+	return c.lookup(ctx, location{base: parent}, name)
+}
+
+// GetAttributes returns the current attributes of a node.
+func (c *Client) GetAttributes(ctx context.Context, handle Handle) (Attributes, error) {
+	return c.lookup(ctx, location{base: handle}, ".")
+}
+
+func (c *Client) lookup(ctx context.Context, parent location, name string) (Attributes, error) {
+	if name == ".." && parent.base == c.root && len(parent.components) == 0 {
+		name = "."
+	}
+	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+		parent.appendTo(compound)
+		appendLookup(compound, name)
+	})
+}
+
+// callForAttributes runs the operations that build appends, and returns the
+// attributes of the resulting current filehandle as this client sees them.
+func (c *Client) callForAttributes(ctx context.Context, build func(*nfs4client.Compound)) (Attributes, error) {
+	for isRepeated := false; ; isRepeated = true {
+		var reply struct {
+			handle     nfs4.GetFHResult
+			attributes nfs4.GetAttrResult
+			isComplete bool
+		}
+		releaseClock := c.files.getReleaseClock()
+		err := c.session.Call(ctx, nfs4client.Request{
+			Credential: c.getCredential(ctx),
+			Build: func(compound *nfs4client.Compound) {
+				build(compound)
+				compound.Add(&nfs4.GetFHArgs{}, &reply.handle)
+				compound.Add(getAttributesArgs, &reply.attributes)
+			},
+			Apply: func(compound *nfs4client.Compound) { reply.isComplete = compound.HasSucceeded(nfs4.OpGetFH) },
+		})
+		// After a change, Call leaves a delayed GETATTR to its caller.
+		isDelayed := nfs4client.IsTemporary(err) && reply.isComplete
+		if err != nil && !isDelayed {
+			return Attributes{}, translateError(err)
+		}
+		handle := Handle(reply.handle.FileHandle)
+		if !isDelayed {
+			attributes := decodeAttributes(&reply.attributes.Attributes)
+			c.mergeOpenFile(&attributes)
+			// If a close overtook the reply, the reply may lack writes that are no longer retained.
+			if isRepeated || !attributes.isRegular() || !c.files.wasReleasedSince(handle, releaseClock) {
+				return attributes, nil
+			}
+		}
+		build = location{base: handle}.appendTo
+	}
+}
+
+// mergeOpenFile reconciles attributes with the client's state of that file, if it is open.
+func (c *Client) mergeOpenFile(attributes *Attributes) {
+	if state := c.files.find(attributes.Handle); state != nil {
+		state.mutex.Lock()
+		defer state.advanceAndUnlock()
+		state.mergeAttributes(attributes)
+	}
+}
+
+// SetAttributes saves this client's unsaved writes to a node, changes its
+// attributes and returns the new ones.
+func (c *Client) SetAttributes(ctx context.Context, handle Handle, update AttributeUpdate) (Attributes, error) {
+	return c.setAttributes(ctx, handle, nil, update)
+}
+
+// setAttributes uses the rights of file if it is not nil.
+func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, update AttributeUpdate) (Attributes, error) {
+	if state := c.files.find(handle); state != nil {
+		if err := state.awaitSaved(ctx); err != nil {
+			return Attributes{}, err
+		}
+	}
+	args := &nfs4.SetAttrArgs{Attributes: update.toWire()}
+	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+		if file != nil && update.Size != nil {
+			args.StateID = file.getStateID()
+		}
+		location{base: handle}.appendTo(compound)
+		compound.Add(args, &nfs4.SetAttrResult{})
+	})
+}
+
+// CheckAccess returns EACCES unless the caller has all rights in mask, a
+// combination of R_OK (4), W_OK (2) and X_OK (1).
+func (c *Client) CheckAccess(ctx context.Context, handle Handle, mask uint32) error {
+	// For each right, one of the bits must be granted: which applies depends on the node's type.
+	bitsByRight := [...]uint32{nfs4.AccessExecute | nfs4.AccessLookup, nfs4.AccessModify, nfs4.AccessRead}
+	var result nfs4.AccessResult
+	args := &nfs4.AccessArgs{Access: bitsByRight[0] | bitsByRight[1] | bitsByRight[2]}
+	if err := c.callAt(ctx, location{base: handle}, nfs4.Operation{Args: args, Result: &result}); err != nil {
+		return err
+	}
+	for index, bits := range bitsByRight {
+		if mask&(1<<index) != 0 && result.Access&bits == 0 {
+			return syscall.EACCES
+		}
+	}
+	return nil
+}
+
+// FileSystemStatus describes the capacity of the store.
+type FileSystemStatus struct {
+	TotalBytes, FreeBytes, AvailableBytes uint64
+	TotalFiles, FreeFiles                 uint64
+	MaxNameLength                         uint32
+}
+
+// StatFS returns the capacity of the store.
+func (c *Client) StatFS(ctx context.Context) (FileSystemStatus, error) {
+	var result nfs4.GetAttrResult
+	args := &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(
+		nfs4.AttrSpaceTotal, nfs4.AttrSpaceFree, nfs4.AttrSpaceAvailable,
+		nfs4.AttrFilesTotal, nfs4.AttrFilesFree, nfs4.AttrMaxName,
+	)}
+	if err := c.callAt(ctx, location{base: c.root}, nfs4.Operation{Args: args, Result: &result}); err != nil {
+		return FileSystemStatus{}, err
+	}
+	wire := &result.Attributes
+	return FileSystemStatus{
+		TotalBytes: wire.SpaceTotal, FreeBytes: wire.SpaceFree, AvailableBytes: wire.SpaceAvailable,
+		TotalFiles: wire.FilesTotal, FreeFiles: wire.FilesFree, MaxNameLength: wire.MaxName,
+	}, nil
+}

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+// DefaultMaxUnsavedBytes is the default of Options.MaxUnsavedBytes.
+const DefaultMaxUnsavedBytes = 256 << 20
+
+// Options configures a Client. The zero value is usable.
+type Options struct {
+	// Name identifies the client to the server and to operators. A new client
+	// with the name of an old one replaces it, as after a reboot, so running
+	// clients need different names. The default is unique.
+	Name string
+	// Credentials apply to calls without WithCredentials. The default is the
+	// identity of the process.
+	Credentials *Credentials
+	// DialContext opens the connections to metadata and data servers.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// MaxUnsavedBytes bounds the memory of writes that are not yet saved. At the
+	// bound, writers wait. Each concurrent writer can exceed it by 1 MiB.
+	MaxUnsavedBytes int64
+	// Trace observes layouts and recovery.
+	Trace Trace
+	// Logger receives failures that the client recovers from. The default discards them.
+	Logger *slog.Logger
+}
+
+func (o *Options) setDefaults() {
+	if o.Name == "" {
+		hostName, _ := os.Hostname() // The suffix alone makes the name unique.
+		o.Name = fmt.Sprintf("%s-%d-%s", hostName, os.Getpid(), rand.Text()[:12])
+	}
+	if o.Credentials == nil {
+		o.Credentials = &Credentials{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+		groups, _ := os.Getgroups() // Without them the client only has fewer rights.
+		for _, group := range groups {
+			o.Credentials.Groups = append(o.Credentials.Groups, uint32(group))
+		}
+	}
+	if o.DialContext == nil {
+		o.DialContext = new(net.Dialer).DialContext
+	}
+	if o.MaxUnsavedBytes <= 0 {
+		o.MaxUnsavedBytes = DefaultMaxUnsavedBytes
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+// Credentials are the identity against which the server checks permissions.
+// The protocol carries the first 16 groups.
+type Credentials struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+func (c *Credentials) toWire() *rpc.Credential {
+	groups := slices.Clone(c.Groups[:min(len(c.Groups), rpc.MaxGroupCount)])
+	return &rpc.Credential{Flavor: rpc.AuthSys, UID: c.UID, GID: c.GID, Groups: groups}
+}
+
+type credentialKey struct{}
+
+// WithCredentials returns a context whose calls use credentials. I/O on an open
+// file uses the credentials that opened it.
+func WithCredentials(ctx context.Context, credentials Credentials) context.Context {
+	return context.WithValue(ctx, credentialKey{}, credentials.toWire())
+}
+
+func (c *Client) getCredential(ctx context.Context) *rpc.Credential {
+	if credential, found := ctx.Value(credentialKey{}).(*rpc.Credential); found {
+		return credential
+	}
+	return c.credential
+}
+
+// Trace holds optional callbacks. They run synchronously and concurrently, must
+// return quickly, and must not call the client.
+type Trace struct {
+	// LayoutGranted runs before any I/O under a layout.
+	LayoutGranted func(LayoutEvent)
+	// LayoutReleased runs after the last write under a layout has ended and
+	// before the layout is returned, also if a restart or revocation ended it.
+	LayoutReleased func(LayoutEvent)
+	// ErrorReportCreated runs when I/O to a mirror fails.
+	ErrorReportCreated func(ErrorReport)
+	// ErrorReportAcknowledged runs when the metadata server has received a report.
+	ErrorReportAcknowledged func(ErrorReport)
+	// OpenReclaimed runs for each open file that a restarted server has restored.
+	OpenReclaimed func(fileID uint64, isWritable bool)
+	// RecoveryStarted runs when the server no longer knows the session.
+	RecoveryStarted func()
+	// RecoveryFinished runs when the reclaim is complete, before waiting calls continue.
+	RecoveryFinished func()
+}
+
+// LayoutEvent describes a layout.
+type LayoutEvent struct {
+	FileID          uint64
+	IsWritable      bool
+	MirrorAddresses []string
+}
+
+// ErrorReport describes failed I/O to one mirror.
+type ErrorReport struct {
+	FileID         uint64
+	MirrorAddress  string
+	Offset, Length uint64
+	IsWrite        bool
+	Err            error
+	// DuringGrace is set in an acknowledgment of a report that was part of a
+	// reclaim (RFC 9737).
+	DuringGrace bool
+}

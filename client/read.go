@@ -1,0 +1,208 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+)
+
+const (
+	maxReadSize = mirrorio.MaxTransferSize
+	// maxReadsInFlight bounds the parallel requests of one large read.
+	maxReadsInFlight = 8
+	// sizeLifetime is the age at which a read at the end of the file fetches the size again.
+	sizeLifetime = time.Second
+	// maxDamagedLayoutCount is the number of layouts on which a read must find every
+	// mirror damaged before it fails. A later layout can offer another mirror.
+	maxDamagedLayoutCount = 8
+	// maxReadAttemptCount bounds the repetitions of a read that races with truncation.
+	maxReadAttemptCount = 3
+)
+
+// read fills buffer from offset. It returns io.EOF if the file ends before minimumCount bytes.
+func (f *File) read(ctx context.Context, buffer []byte, offset uint64, minimumCount int) (int, error) {
+	minimumCount = min(minimumCount, len(buffer))
+	for attempt := 1; ; attempt++ {
+		view, err := f.beginRead(ctx, offset, minimumCount)
+		if err != nil {
+			return 0, err
+		}
+		count := int(min(uint64(len(buffer)), view.size-min(offset, view.size)))
+		hasHole, err := f.readWithReadAhead(ctx, buffer[:count], offset, view)
+		if err != nil {
+			return 0, err
+		}
+		if hasHole && attempt < maxReadAttemptCount {
+			// The bytes after the end of an object are zeros only if the file still extends that far.
+			attributes, err := f.state.client.GetAttributes(ctx, f.state.handle)
+			if err != nil {
+				return 0, err
+			}
+			if attributes.Change != view.change {
+				continue
+			}
+		}
+		if count < minimumCount {
+			return count, io.EOF
+		}
+		return count, nil
+	}
+}
+
+// readView is the state of a file at the start of a read.
+type readView struct {
+	size, change, dataGeneration uint64
+}
+
+// beginRead fetches the size again if the read would end at it, unless the size is
+// recent and this File has not yet reported the end. So reading a whole file
+// costs no further request, and polling a growing file always makes one.
+func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (readView, error) {
+	s := f.state
+	if err := s.client.session.AwaitLease(ctx); err != nil {
+		return readView{}, translateError(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := f.checkAccess(nfs4.ShareAccessRead); err != nil {
+		return readView{}, err
+	}
+	isAtEnd := minimumCount > 0 && offset+uint64(minimumCount) > s.getSize()
+	if s.validatedAt.IsZero() || (isAtEnd && (f.hasReportedEOF || time.Since(s.validatedAt) > sizeLifetime)) {
+		if err := s.revalidate(ctx); err != nil {
+			return readView{}, err
+		}
+	}
+	f.hasReportedEOF = f.hasReportedEOF || isAtEnd
+	return readView{s.getSize(), s.version.change, s.dataGeneration}, nil
+}
+
+// readRange fills buffer from the servers and the unsaved writes. hasHole reports
+// that it supplied zeros for saved bytes beyond the end of the mirror's object.
+func (f *File) readRange(ctx context.Context, buffer []byte, offset uint64) (hasHole bool, err error) {
+	if len(buffer) <= maxReadSize {
+		return f.readPiece(ctx, buffer, offset)
+	}
+	holes := make([]bool, (len(buffer)+maxReadSize-1)/maxReadSize)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxReadsInFlight)
+	for index := range holes {
+		group.Go(func() (err error) {
+			start := index * maxReadSize
+			holes[index], err = f.readPiece(ctx, buffer[start:min(start+maxReadSize, len(buffer))], offset+uint64(start))
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Contains(holes, true), err
+}
+
+func (f *File) readPiece(ctx context.Context, buffer []byte, offset uint64) (hasHole bool, err error) {
+	s := f.state
+	// The overlay is copied first: a write that is saved during the read leaves the log.
+	s.mutex.Lock()
+	overlay := s.writes.log.CopyRange(offset, len(buffer))
+	savedCount := int(min(uint64(len(buffer)), s.version.size-min(offset, s.version.size)))
+	s.mutex.Unlock()
+
+	clear(buffer[savedCount:])
+	if savedCount > 0 && !overlay.IsComplete(len(buffer)) {
+		count, err := f.readSaved(ctx, buffer[:savedCount], offset)
+		if err != nil {
+			return false, err
+		}
+		hasHole = count < savedCount
+	}
+	overlay.Apply(offset, buffer)
+	return hasHole, nil
+}
+
+// readSaved reads from a mirror, with as many layouts as it takes. It zero-fills buffer[count:].
+func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
+	s := f.state
+	for damagedLayoutCount := 0; ; {
+		s.mutex.Lock()
+		current, err := f.awaitLayout(ctx, nfs4.IOModeRead)
+		s.mutex.Unlock()
+		if err != nil {
+			return 0, err
+		}
+		if current == nil {
+			return s.readThroughMetadataServer(ctx, buffer, offset)
+		}
+		count, err := s.readFromMirrors(ctx, current, buffer, offset)
+		switch {
+		case err == nil:
+			return count, nil
+		case ctx.Err() != nil:
+			return 0, ctx.Err()
+		}
+		failures := getFailures(err)
+		mayRecover := func(failure mirrorio.Failure) bool { return !errors.Is(failure.Err, nfs3.ErrIO) }
+		if len(failures) == len(current.mirrors) && !slices.ContainsFunc(failures, mayRecover) {
+			if damagedLayoutCount++; damagedLayoutCount == maxDamagedLayoutCount {
+				return 0, fmt.Errorf("%d bytes at offset %d are damaged on every mirror: %w", len(buffer), offset, syscall.EIO)
+			}
+		}
+	}
+}
+
+// readFromMirrors runs without the mutex. After any failure it reports the
+// error and gives up the layout, so that later reads get one without that mirror.
+func (s *fileState) readFromMirrors(ctx context.Context, current *layout, buffer []byte, offset uint64) (int, error) {
+	readCtx := current.ctx
+	if ctx.Done() != nil {
+		var cancel context.CancelFunc
+		readCtx, cancel = context.WithCancel(current.ctx)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+	}
+	count, failures, err := s.client.dataServers.Read(readCtx, current.mirrors, offset, buffer)
+
+	s.mutex.Lock()
+	fetch := s.layouts.getFetch(nfs4.IOModeRead)
+	if len(failures) == 0 || current.isEnded {
+		if err == nil {
+			fetch.failureCount = 0
+		}
+		s.mutex.Unlock()
+		return count, err
+	}
+	defer s.advanceAndUnlock()
+	s.reportFailures(current, failures)
+	if err != nil {
+		fetch.failureCount++
+	}
+	s.beginRelease(drainTimeout)
+	return count, err
+}
+
+func (s *fileState) readThroughMetadataServer(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
+	for count < len(buffer) {
+		result := new(nfs4.ReadResult)
+		args := nfs4.ReadArgs{Offset: offset + uint64(count), Count: uint32(len(buffer) - count)}
+		err := s.callWithOpen(ctx, nfs4.ShareAccessRead, func(compound *nfs4client.Compound, stateID nfs4.StateID) {
+			args.StateID = stateID
+			compound.Add(&args, result)
+		})
+		if err != nil {
+			return 0, err
+		}
+		if count += copy(buffer[count:], result.Data); result.EOF || len(result.Data) == 0 {
+			break
+		}
+	}
+	clear(buffer[count:])
+	return count, nil
+}

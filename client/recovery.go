@@ -1,0 +1,231 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+// stateHolder restores a client's opens, locks and error reports after the server
+// has lost them. While it runs, the session sends no other request.
+type stateHolder struct{ client *Client }
+
+var _ nfs4client.StateHolder = stateHolder{}
+
+func (h stateHolder) RecallLayout(handle nfs4.FileHandle, stateID nfs4.StateID) nfs4.Status {
+	return h.client.recallLayout(Handle(handle), stateID)
+}
+
+func (h stateHolder) BeginRecovery() {
+	if callback := h.client.trace.RecoveryStarted; callback != nil {
+		callback()
+	}
+}
+
+func (h stateHolder) EndRecovery() {
+	if callback := h.client.trace.RecoveryFinished; callback != nil {
+		callback()
+	}
+}
+
+// Reclaim follows the order of RFC 9737: opens, locks, then error reports.
+func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery) error {
+	for _, collect := range []func(*fileState, *taskList){collectOpenReclaims, collectLockReclaims, collectErrorReports} {
+		if err := h.runTasks(ctx, recovery, collect); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Reopen opens the files whose reclaim was refused, because the lease had expired.
+func (h stateHolder) Reopen(ctx context.Context, recovery *nfs4client.Recovery) error {
+	return h.runTasks(ctx, recovery, func(s *fileState, tasks *taskList) {
+		for _, file := range s.opens {
+			if file.isStateLost && file.err == nil {
+				tasks.add(file.credential, &openTask{file: file, claim: nfs4.ClaimFH})
+			}
+		}
+	})
+}
+
+func (h stateHolder) runTasks(ctx context.Context, recovery *nfs4client.Recovery, collect func(*fileState, *taskList)) error {
+	var tasks taskList
+	for _, s := range h.client.files.list() {
+		s.mutex.Lock()
+		collect(s, &tasks)
+		s.advanceAndUnlock()
+	}
+	return recovery.RunTasks(ctx, tasks)
+}
+
+// taskList groups tasks by credential, because a compound has only one.
+type taskList []nfs4client.TaskGroup
+
+func (l *taskList) add(credential *rpc.Credential, task nfs4client.Task) {
+	for index := range *l {
+		if group := &(*l)[index]; isSameIdentity(group.Credential, credential) {
+			group.Tasks = append(group.Tasks, task)
+			return
+		}
+	}
+	*l = append(*l, nfs4client.TaskGroup{Credential: credential, Tasks: []nfs4client.Task{task}})
+}
+
+func isSameIdentity(a, b *rpc.Credential) bool {
+	return a.UID == b.UID && a.GID == b.GID && slices.Equal(a.Groups, b.Groups)
+}
+
+func collectOpenReclaims(s *fileState, tasks *taskList) {
+	// Layouts are not reclaimed. The writes in flight finish, and are committed with the old stateid.
+	s.layouts.hasStateID = false
+	s.beginRelease(0)
+	for _, file := range s.opens {
+		if !file.isStateLost {
+			tasks.add(file.credential, &openTask{file: file, claim: nfs4.ClaimPrevious})
+		}
+	}
+}
+
+// openTask reclaims an open (ClaimPrevious), or replaces a lost one (ClaimFH).
+type openTask struct {
+	file    *File
+	claim   nfs4.ClaimType
+	result  nfs4.OpenResult
+	version *nfs4.GetAttrResult
+}
+
+func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
+	args := t.file.newOpenArgs(t.claim)
+	args.Owner.ClientID = compound.ClientID
+	compound.Add(&t.file.state.putFH, nil)
+	compound.Add(&args, &t.result)
+	if t.claim == nfs4.ClaimFH {
+		t.version = new(nfs4.GetAttrResult)
+		compound.Add(getVersionArgs, t.version)
+	}
+}
+
+func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
+	if nfs4client.IsTemporary(results.Status) {
+		return false
+	}
+	file, s := t.file, t.file.state
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	switch {
+	case results.Status == nfs4.ErrStale:
+		s.abandon(translateError(results.Status))
+	case results.Status != nfs4.OK && t.claim == nfs4.ClaimPrevious:
+		s.loseOpen(file)
+	case results.Status != nfs4.OK:
+		file.err = fmt.Errorf("reopen after the lease expired: %w", translateError(results.Status))
+		if file.isWritable() {
+			s.discardUnsaved(file.err)
+		}
+	case t.claim == nfs4.ClaimPrevious:
+		file.stateID, file.wasCloseSent = t.result.StateID, false
+		if callback := s.client.trace.OpenReclaimed; callback != nil {
+			callback(s.id, file.isWritable())
+		}
+	default:
+		file.stateID, file.isStateLost, file.wasCloseSent = t.result.StateID, false, false
+		if version := decodeVersion(&t.version.Attributes); version.change != s.version.change {
+			s.discardUnsaved(ErrDataLost)
+			s.applyVersion(version)
+		}
+		s.invalidate()
+	}
+	return true
+}
+
+// loseOpen records that the server has released an open, and so fenced its writes.
+func (s *fileState) loseOpen(file *File) {
+	file.isStateLost = true
+	if current := s.layouts.write; current != nil {
+		current.isCommitRefused = true
+		s.beginRelease(drainTimeout)
+	}
+	if s.locks.isHeldThrough(file) {
+		s.locks.removeOwnersOf(file)
+		s.failOpens(ErrLockLost)
+	}
+}
+
+func collectLockReclaims(s *fileState, tasks *taskList) {
+	for ownerID, owner := range s.locks.ownerByID {
+		for _, locked := range owner.ranges {
+			tasks.add(owner.file.credential, &lockReclaim{ownerID: ownerID, owner: owner, locked: locked})
+		}
+	}
+}
+
+type lockReclaim struct {
+	ownerID uint64
+	owner   *lockOwner
+	locked  lockRange
+	result  nfs4.LockResult
+}
+
+func (t *lockReclaim) AppendOperations(compound *nfs4client.Compound) {
+	s := t.owner.file.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	args := t.owner.file.newLockArgs(compound.ClientID, t.ownerID, t.locked)
+	args.Reclaim = true
+	compound.Add(&s.putFH, nil)
+	compound.Add(args, &t.result)
+}
+
+func (t *lockReclaim) ApplyResults(results nfs4client.Results) (isDone bool) {
+	if nfs4client.IsTemporary(results.Status) {
+		return false
+	}
+	s := t.owner.file.state
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	if results.Status == nfs4.OK {
+		t.owner.stateID.Other = t.result.StateID.Other
+	} else {
+		s.failOpens(ErrLockLost)
+		// The owner's other locks last until it closes the file.
+		delete(s.locks.ownerByID, t.ownerID)
+	}
+	return true
+}
+
+func collectErrorReports(s *fileState, tasks *taskList) {
+	if len(s.reports) > 0 {
+		tasks.add(s.client.credential, &graceReport{state: s})
+	}
+}
+
+// graceReport sends a file's retained reports with the anonymous stateid.
+type graceReport struct {
+	state       *fileState
+	reportCount int
+}
+
+func (t *graceReport) AppendOperations(compound *nfs4client.Compound) {
+	s := t.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t.reportCount = len(s.reports)
+	compound.Add(&s.putFH, nil)
+	compound.Add(s.newLayoutReturnArgs(nfs4.AnonymousStateID), &nfs4.LayoutReturnResult{})
+}
+
+// ApplyResults keeps the reports only if PUTFH failed, so that they did not arrive.
+func (t *graceReport) ApplyResults(results nfs4client.Results) (isDone bool) {
+	s := t.state
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	if results.SuccessCount > 0 {
+		s.acknowledgeReports(t.reportCount, results.Status == nfs4.OK)
+	}
+	return true
+}

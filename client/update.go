@@ -1,0 +1,245 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
+)
+
+const (
+	// Written data is committed without a waiter once there is this much of it.
+	commitByteThreshold   = 8 << 20
+	commitRecordThreshold = 128
+	// maxClosesPerUpdate keeps an update within nfs4client.MaxTaskOperations.
+	maxClosesPerUpdate = 4
+)
+
+// fileUpdate tells the metadata server whatever is due for one file, in this
+// order: an error report, the layout commit, the layout return, and closes. The
+// session batches the updates of different files into one compound. An update
+// chooses its operations when it is sent, so it is valid after any recovery.
+type fileUpdate struct {
+	state    *fileState
+	isActive bool
+
+	committed writelog.Prefix
+	closed    []*File
+	// Storage for the operations of the common case.
+	commitArgs      nfs4.LayoutCommitArgs
+	commitResult    nfs4.LayoutCommitResult
+	lastWriteOffset uint64
+}
+
+func (s *fileState) startUpdate() {
+	if s.update.isActive {
+		return
+	}
+	if s.isReportDue() || s.isCommitDue() || s.isReturnDue() || slices.ContainsFunc(s.opens, s.isCloseDue) {
+		s.update.isActive = true
+		s.client.session.Submit(&s.update)
+	}
+}
+
+// getCommittable returns the written records that a commit can save.
+func (s *fileState) getCommittable() writelog.Prefix {
+	if current := s.layouts.write; current == nil || current.isCommitRefused {
+		return writelog.Prefix{}
+	}
+	return s.writes.log.GetWrittenPrefix()
+}
+
+// isReportDue reports whether an error needs LAYOUTERROR, because no layout return will carry it.
+func (s *fileState) isReportDue() bool {
+	return len(s.reports) > 0 && (!s.layouts.isReleasing || !s.layouts.hasStateID)
+}
+
+func (s *fileState) isCommitDue() bool {
+	prefix, target := s.getCommittable(), s.writes.commitTarget
+	switch {
+	case prefix.Count == 0:
+		return false
+	case s.layouts.isReleasing:
+		return s.isDrained()
+	default:
+		hasWaiter := target > s.writes.log.GetRemoved() && prefix.Last >= target
+		return hasWaiter || prefix.ByteCount >= commitByteThreshold || prefix.Count >= commitRecordThreshold
+	}
+}
+
+func (s *fileState) isReturnDue() bool {
+	return s.layouts.isReleasing && s.layouts.hasStateID && s.isDrained()
+}
+
+// isReadyToClose reports whether a commit is all that file's close still waits for.
+func (s *fileState) isReadyToClose(file *File) bool {
+	return file.isClosing && (file.closeAfter <= s.writes.log.GetRemoved() || file.closeAfter <= s.getCommittable().Last)
+}
+
+// isCloseDue holds a CLOSE back while it would end the layouts before their writes and reports.
+func (s *fileState) isCloseDue(file *File) bool {
+	if s.layouts.isReleasing && (!s.isDrained() || (len(s.reports) > 1 && !s.layouts.hasStateID)) {
+		return false
+	}
+	return s.isReadyToClose(file)
+}
+
+// isLastUserClosing reports whether the layouts must be returned, because every
+// open that could use them is about to close.
+func (s *fileState) isLastUserClosing() bool {
+	l := &s.layouts
+	if !l.hasStateID && l.write == nil {
+		return false
+	}
+	return !slices.ContainsFunc(s.opens, func(file *File) bool {
+		return (l.write == nil || file.isWritable()) && !s.isReadyToClose(file)
+	})
+}
+
+// closeLostOpens ends the closing opens that the server does not know.
+func (s *fileState) closeLostOpens() {
+	s.removeOpens(func(file *File) bool { return file.isClosing && file.isStateLost && file.err != nil })
+}
+
+func (s *fileState) removeOpens(isClosed func(*File) bool) {
+	s.opens = slices.DeleteFunc(s.opens, func(file *File) bool {
+		if file.isClosed = isClosed(file); file.isClosed {
+			s.locks.removeOwnersOf(file)
+		}
+		return file.isClosed
+	})
+}
+
+// AppendOperations implements nfs4client.Task.
+func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
+	s := u.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isLastUserClosing() {
+		s.beginRelease(drainTimeout)
+	}
+	if s.layouts.isReleasing && s.isDrained() {
+		s.endLayout(s.layouts.write)
+	}
+	u.committed, u.closed = s.getCommittable(), u.closed[:0]
+	for _, file := range s.opens {
+		if len(u.closed) < maxClosesPerUpdate && !file.isStateLost && s.isCloseDue(file) {
+			u.closed = append(u.closed, file)
+		}
+	}
+
+	compound.Add(&s.putFH, nil)
+	if s.isReportDue() {
+		report := nfs4.LayoutErrorArgs(s.reports[0].encode())
+		compound.Add(&report, nil)
+	}
+	if u.committed.Count > 0 {
+		u.lastWriteOffset = u.committed.End - 1
+		u.commitArgs = nfs4.LayoutCommitArgs{
+			Length: u.committed.End, StateID: s.layouts.write.stateID,
+			LastWriteOffset: &u.lastWriteOffset, LayoutType: nfs4.LayoutTypeFlexFiles,
+		}
+		compound.Add(&u.commitArgs, &u.commitResult)
+	}
+	if s.isReturnDue() {
+		compound.Add(s.newLayoutReturnArgs(s.layouts.stateID), &nfs4.LayoutReturnResult{})
+	}
+	if u.committed.Count > 0 && len(u.closed) < len(s.opens) {
+		// After a loss of the lease, this version tells whether others have written.
+		compound.Add(getVersionArgs, &nfs4.GetAttrResult{})
+	}
+	for _, file := range u.closed {
+		file.wasCloseSent = true
+		compound.Add(&nfs4.CloseArgs{StateID: file.stateID}, &nfs4.CloseResult{})
+	}
+}
+
+// ApplyResults implements nfs4client.Task.
+func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
+	s := u.state
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	closed := u.closed
+	for operation, status := range results.All() {
+		isTemporary := nfs4client.IsTemporary(status)
+		switch args := operation.Args.(type) {
+		case *nfs4.PutFHArgs:
+			if status != nfs4.OK && !isTemporary {
+				s.abandon(translateError(status))
+			}
+		case *nfs4.LayoutErrorArgs:
+			s.acknowledgeReports(1, false)
+		case *nfs4.LayoutCommitArgs:
+			if status != nfs4.OK || u.isVersionKnown(results) {
+				u.applyCommit(status)
+			}
+		case *nfs4.LayoutReturnArgs:
+			s.acknowledgeReports(len(args.FlexFiles.IOErrors), false)
+			u.applyReturn(args.StateID, status)
+		case *nfs4.GetAttrArgs:
+			if status == nfs4.OK {
+				s.applyOwnVersion(decodeVersion(&operation.Result.(*nfs4.GetAttrResult).Attributes))
+			}
+		case *nfs4.CloseArgs:
+			if !isTemporary {
+				s.removeOpens(func(file *File) bool { return file == closed[0] })
+				closed = closed[1:]
+			}
+		}
+	}
+	for _, file := range closed {
+		file.wasCloseSent = false
+	}
+	u.isActive = nfs4client.IsTemporary(results.Status)
+	return !u.isActive
+}
+
+// isVersionKnown reports whether the update returned the version that it asked for.
+// If not, an older reply could later lower the size, so the commit is repeated.
+func (u *fileUpdate) isVersionKnown(results nfs4client.Results) bool {
+	return !slices.ContainsFunc(results.Operations[results.SuccessCount:], func(operation nfs4.Operation) bool {
+		return operation.Args == getVersionArgs
+	})
+}
+
+func (u *fileUpdate) applyCommit(status nfs4.Status) {
+	s := u.state
+	fetch := s.layouts.getFetch(nfs4.IOModeReadWrite)
+	switch {
+	case status == nfs4.OK:
+		fetch.failureCount = 0
+		s.version.size = max(s.version.size, u.committed.End)
+		s.removeFromLog(u.committed.Last)
+	case nfs4client.IsTemporary(status):
+	case status == nfs4.ErrBadLayout, status == nfs4.ErrBadIOMode, status == nfs4.ErrNoGrace, isStateIDError(status):
+		fetch.failureCount++
+		s.layouts.write.isCommitRefused = true
+		s.beginRelease(drainTimeout)
+	default:
+		s.discardUnsaved(translateError(status))
+		s.beginRelease(drainTimeout)
+	}
+}
+
+func (u *fileUpdate) applyReturn(stateID nfs4.StateID, status nfs4.Status) {
+	l := &u.state.layouts
+	// A recall that arrived meanwhile has replaced the stateid, and may need a return of its own.
+	isSuperseded := l.stateID != stateID && (status != nfs4.OK || l.stateID.Other != stateID.Other)
+	if !nfs4client.IsTemporary(status) && !isSuperseded {
+		l.hasStateID = false
+	}
+}
+
+// abandon gives up a file that no longer exists at the server.
+func (s *fileState) abandon(err error) {
+	// An unanswered CLOSE may have ended the last open of an unlinked file.
+	s.removeOpens(func(file *File) bool { return file.wasCloseSent })
+	for _, file := range s.opens {
+		file.isStateLost = true
+	}
+	s.failOpens(err)
+	s.acknowledgeReports(len(s.reports), false)
+	s.layouts.hasStateID = false
+	s.beginRelease(drainTimeout)
+}

@@ -1,0 +1,322 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
+)
+
+const (
+	// maxWritesInFlight is the depth of one file's write pipeline.
+	maxWritesInFlight = 16
+	// One file retains at most this much, so that a blocked file leaves memory to others.
+	maxUnsavedBytesPerFile   = 48 << 20
+	maxUnsavedRecordsPerFile = 1024
+	// backgroundSaveDelay is the longest time for which a write waits to be sent.
+	backgroundSaveDelay = time.Second
+)
+
+// writeState tracks a file's unsaved writes. Every data server write is
+// FILE_SYNC; see journal/client-write-path.md.
+type writeState struct {
+	log writelog.Log
+	// Records through flushThrough are sent without waiting for more data.
+	flushThrough writelog.Sequence
+	// Records through saveThrough have a waiter. The next commit waits for the
+	// records through commitTarget, which later waiters do not postpone.
+	saveThrough, commitTarget writelog.Sequence
+	lastWriteAt               time.Time
+	isAppending               bool
+	saveTimer                 *time.Timer
+	isSaveScheduled           bool
+}
+
+func (w *writeState) stopTimer() {
+	if w.isSaveScheduled {
+		w.saveTimer.Stop()
+		w.isSaveScheduled = false
+	}
+}
+
+// write retains data for saving, and returns the offset at which it was written.
+func (f *File) write(ctx context.Context, data []byte, offset uint64) (actualOffset uint64, count int, err error) {
+	offset, count, err = f.retainData(ctx, data, offset)
+	if err == nil && f.flag&(os.O_SYNC|syscall.O_DSYNC) != 0 {
+		err = f.sync(ctx)
+	}
+	return offset, count, err
+}
+
+func (f *File) retainData(ctx context.Context, data []byte, offset uint64) (actualOffset uint64, count int, err error) {
+	s := f.state
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	if err := f.checkAccess(nfs4.ShareAccessWrite); err != nil || len(data) == 0 {
+		return offset, 0, err
+	}
+	if f.flag&os.O_APPEND != 0 {
+		if err := s.waitUntil(ctx, func() bool { return !s.writes.isAppending }); err != nil {
+			return offset, 0, err
+		}
+		s.writes.isAppending = true
+		defer func() { s.writes.isAppending = false }()
+		if err := f.awaitExactSize(ctx); err != nil {
+			return offset, 0, err
+		}
+		offset = s.getSize()
+	}
+	if offset+uint64(len(data)) > object.MaxLength {
+		return offset, 0, syscall.EFBIG
+	}
+	for count < len(data) {
+		if err := s.awaitMemory(ctx); err != nil {
+			return offset, count, err
+		}
+		if err := f.checkAccess(nfs4.ShareAccessWrite); err != nil {
+			return offset, count, err
+		}
+		count += s.appendToLog(offset+uint64(count), data[count:])
+		if count < len(data) {
+			s.advance()
+		}
+	}
+	return offset, count, nil
+}
+
+// awaitExactSize returns once getSize includes every other client's saved
+// writes. While the client holds the read-write layout, nobody else writes.
+func (f *File) awaitExactSize(ctx context.Context) error {
+	s := f.state
+	for {
+		current, err := f.awaitLayout(ctx, nfs4.IOModeReadWrite)
+		if err != nil || (current != nil && current.isSizeKnown) {
+			return err
+		}
+		if err := s.revalidate(ctx); err != nil || current == nil {
+			return err
+		}
+		current.isSizeKnown = true
+	}
+}
+
+// awaitMemory applies backpressure. It may release the mutex.
+func (s *fileState) awaitMemory(ctx context.Context) error {
+	budget, log := &s.client.unsavedMemory, &s.writes.log
+	hasRoom := func() bool {
+		return log.GetMemorySize() <= min(maxUnsavedBytesPerFile, budget.limit/2) && log.GetRecordCount() < maxUnsavedRecordsPerFile
+	}
+	for {
+		if !hasRoom() {
+			// Half of the log keeps the pipeline full while the other half is committed.
+			s.requestSave(log.GetRemoved() + writelog.Sequence(log.GetRecordCount()+1)/2)
+			s.advance()
+			removed := log.GetRemoved()
+			if err := s.waitUntil(ctx, func() bool { return log.GetRemoved() > removed }); err != nil {
+				return err
+			}
+			continue
+		}
+		available, isFirstWaiter := budget.checkExhausted()
+		if available == nil {
+			return nil
+		}
+		s.mutex.Unlock()
+		err := s.client.awaitBudget(ctx, available, isFirstWaiter)
+		s.mutex.Lock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) awaitBudget(ctx context.Context, available <-chan struct{}, isFirstWaiter bool) error {
+	if isFirstWaiter {
+		for _, state := range c.files.list() {
+			state.saveInBackground()
+		}
+	}
+	select {
+	case <-available:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-c.lifetime.Done():
+		return ErrClientClosed
+	}
+}
+
+func (s *fileState) appendToLog(offset uint64, data []byte) int {
+	w := &s.writes
+	memorySize := w.log.GetMemorySize()
+	count := w.log.Append(offset, data)
+	s.client.unsavedMemory.add(w.log.GetMemorySize() - memorySize)
+	s.dataGeneration++
+	w.lastWriteAt = time.Now()
+	if !w.isSaveScheduled {
+		w.isSaveScheduled = true
+		if w.saveTimer == nil {
+			w.saveTimer = time.AfterFunc(backgroundSaveDelay, s.saveInBackground)
+		} else {
+			w.saveTimer.Reset(backgroundSaveDelay)
+		}
+	}
+	return count
+}
+
+// removeFromLog frees the records through last.
+func (s *fileState) removeFromLog(last writelog.Sequence) {
+	w := &s.writes
+	memorySize := w.log.GetMemorySize()
+	w.log.RemoveThrough(last)
+	s.client.unsavedMemory.add(w.log.GetMemorySize() - memorySize)
+	if w.commitTarget <= last {
+		w.commitTarget = w.saveThrough
+	}
+	if w.log.GetRecordCount() == 0 {
+		w.stopTimer()
+	}
+}
+
+// discardUnsaved drops writes that cannot be saved, and tells every present open.
+func (s *fileState) discardUnsaved(err error) {
+	if s.writes.log.GetRecordCount() == 0 {
+		return
+	}
+	s.client.logger.Warn("discarding unsaved writes", "file", s.id, "error", err)
+	s.removeFromLog(s.writes.log.GetLast())
+	s.invalidate()
+	for _, file := range s.opens {
+		if file.writeErr == nil {
+			file.writeErr = err
+		}
+	}
+}
+
+func (s *fileState) requestSave(last writelog.Sequence) {
+	w := &s.writes
+	w.flushThrough, w.saveThrough = max(w.flushThrough, last), max(w.saveThrough, last)
+	if w.commitTarget <= w.log.GetRemoved() {
+		w.commitTarget = w.saveThrough
+	}
+}
+
+// saveInBackground starts saving all writes. The mutex must not be held.
+func (s *fileState) saveInBackground() {
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	s.writes.stopTimer()
+	s.requestSave(s.writes.log.GetLast())
+}
+
+// saveAndWait returns once all earlier writes are saved or discarded.
+func (s *fileState) saveAndWait(ctx context.Context) error {
+	last := s.writes.log.GetLast()
+	s.requestSave(last)
+	s.advance()
+	return s.waitUntil(ctx, func() bool { return s.writes.log.GetRemoved() >= last })
+}
+
+// awaitSaved is saveAndWait for a caller without the mutex.
+func (s *fileState) awaitSaved(ctx context.Context) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.saveAndWait(ctx)
+}
+
+// startWrites fills the pipeline, through the layout or the metadata server.
+func (s *fileState) startWrites() {
+	current := s.layouts.getUsable(nfs4.IOModeReadWrite)
+	if current == nil && !s.layouts.isUnavailable(nfs4.IOModeReadWrite) {
+		return
+	}
+	for s.writes.log.GetInFlightCount() < maxWritesInFlight {
+		record := s.writes.log.Start(s.writes.flushThrough)
+		switch {
+		case record == nil:
+			return
+		case current != nil:
+			go s.writeToMirrors(current, record)
+		default:
+			s.layouts.metadataWriteCount++
+			go s.writeThroughMetadataServer(record)
+		}
+	}
+}
+
+// writeToMirrors runs without the mutex. A write that fails is never repeated
+// under the same layout, because the first attempt could still arrive.
+func (s *fileState) writeToMirrors(current *layout, record *writelog.Record) {
+	err := s.client.dataServers.WriteStable(current.ctx, current.mirrors, record.Offset, record.Data)
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	s.writes.log.Finish(record, err == nil)
+	if err != nil {
+		s.reportFailures(current, getFailures(err))
+		if !s.layouts.isReleasing {
+			s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
+		}
+		s.beginRelease(drainTimeout)
+	}
+}
+
+// writeThroughMetadataServer runs without the mutex. The reply means saved.
+func (s *fileState) writeThroughMetadataServer(record *writelog.Record) {
+	var result nfs4.WriteResult
+	var version nfs4.GetAttrResult
+	err := s.callWithOpen(s.client.lifetime, nfs4.ShareAccessWrite, func(compound *nfs4client.Compound, stateID nfs4.StateID) {
+		compound.Add(&nfs4.WriteArgs{StateID: stateID, Offset: record.Offset, Stability: nfs4.FileSync, Data: record.Data}, &result)
+		compound.Add(getVersionArgs, &version)
+	})
+	if err == nil && (int(result.Count) != len(record.Data) || result.Stability != nfs4.FileSync) {
+		err = fmt.Errorf("metadata server wrote %d of %d bytes with stability %d: %w", result.Count, len(record.Data), result.Stability, syscall.EIO)
+	}
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	s.layouts.metadataWriteCount--
+	s.writes.log.Finish(record, err == nil)
+	if err != nil {
+		s.discardUnsaved(err)
+		return
+	}
+	s.applyVersion(decodeVersion(&version.Attributes))
+	s.removeFromLog(s.writes.log.GetWrittenPrefix().Last)
+}
+
+// callWithOpen runs operations on the file with the stateid of an open that has
+// access. The mutex must not be held.
+func (s *fileState) callWithOpen(ctx context.Context, access nfs4.ShareAccess, build func(*nfs4client.Compound, nfs4.StateID)) error {
+	for {
+		s.mutex.Lock()
+		file := s.findOpen(access)
+		s.mutex.Unlock()
+		if file == nil {
+			return syscall.EBADF
+		}
+		err := s.client.session.Call(ctx, nfs4client.Request{Credential: file.credential, Build: func(compound *nfs4client.Compound) {
+			compound.Add(&s.putFH, nil)
+			build(compound, file.getStateID())
+		}})
+		s.mutex.Lock()
+		wasClosed := file.wasCloseSent || file.isStateLost
+		s.mutex.Unlock()
+		if !wasClosed || !isStateIDError(err) {
+			return translateError(err)
+		}
+	}
+}
+
+func isStateIDError(err error) bool {
+	switch nfs4.ToStatus(err) {
+	case nfs4.ErrBadStateID, nfs4.ErrOldStateID, nfs4.ErrStaleStateID, nfs4.ErrExpired, nfs4.ErrAdminRevoked, nfs4.ErrDelegRevoked:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,184 @@
+package nfs4client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+const (
+	// Silence is counted in ticks, so that a pause of this process is not taken for it.
+	silenceTick = 250 * time.Millisecond
+	// A connection that stays silent for this many ticks gets a competitor: soon
+	// if another member could have taken over, later if only the path can be at fault.
+	failoverTickCount  = 3
+	reconnectTickCount = 12
+
+	// The timeout of one attempt to connect grows with the length of the outage.
+	minConnectTimeout = 300 * time.Millisecond
+	maxConnectTimeout = 5 * time.Second
+	// So does the delay between attempts.
+	minReconnectDelay = 8 * time.Millisecond
+	maxReconnectDelay = 250 * time.Millisecond
+)
+
+var nullCall = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureNull}
+
+// connection is an RPC connection that counts its progress.
+type connection struct {
+	*rpc.Conn
+	addressIndex int
+	pendingCount atomic.Int64
+	replyCount   atomic.Uint64
+}
+
+func (c *connection) call(ctx context.Context, call rpc.Call) error {
+	c.pendingCount.Add(1)
+	defer c.pendingCount.Add(-1)
+	err := c.Call(ctx, call)
+	if err == nil {
+		c.replyCount.Add(1)
+	}
+	return err
+}
+
+// connector keeps one working connection to any of the members.
+//
+// It gives up a silent connection only after another one has answered. A busy
+// server answers neither, so load alone causes no reconnection.
+type connector struct {
+	session *Session
+	current atomic.Pointer[connection]
+
+	mutex sync.Mutex
+	// connected is closed and replaced whenever current is set.
+	connected chan struct{}
+}
+
+// await returns a connection that has not ended.
+func (c *connector) await(ctx context.Context) (*connection, error) {
+	if current := c.current.Load(); current != nil && current.Err() == nil {
+		return current, ctx.Err()
+	}
+	for {
+		c.mutex.Lock()
+		current, connected := c.current.Load(), c.connected
+		c.mutex.Unlock()
+		if current != nil && current.Err() == nil {
+			return current, nil
+		}
+		if err := c.session.waitFor(ctx, connected); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *connector) maintain(ctx context.Context) {
+	var current *connection
+	for ctx.Err() == nil {
+		if replacement := c.connect(ctx, current); replacement != nil {
+			c.mutex.Lock()
+			c.current.Store(replacement)
+			close(c.connected)
+			c.connected = make(chan struct{})
+			c.mutex.Unlock()
+			if current != nil {
+				current.Close()
+				c.session.requestBinding()
+			}
+			current = replacement
+		}
+		if current != nil {
+			c.watch(ctx, current)
+		}
+	}
+	if current != nil {
+		current.Close()
+	}
+}
+
+// watch returns when the connection has ended or stays silent. The server may
+// hold a request for seconds, so silence means that a NULL call is unanswered too.
+func (c *connector) watch(ctx context.Context, watched *connection) {
+	tickLimit := failoverTickCount
+	if len(c.session.config.Addresses) == 1 {
+		tickLimit = reconnectTickCount
+	}
+	ticker := time.NewTicker(silenceTick)
+	defer ticker.Stop()
+	replyCount := watched.replyCount.Load()
+	for silentTickCount := 0; silentTickCount < tickLimit; {
+		select {
+		case <-ticker.C:
+		case <-watched.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+		previousCount := replyCount
+		if replyCount = watched.replyCount.Load(); replyCount != previousCount || watched.pendingCount.Load() == 0 {
+			silentTickCount = 0
+		} else if silentTickCount++; silentTickCount == 1 {
+			go func() { _ = watched.call(ctx, nullCall) }() // Its reply counts as progress.
+		}
+	}
+}
+
+// connect returns a connection that has answered a call. It returns nil if ctx
+// ends, or if old, which may be nil, answers first.
+func (c *connector) connect(ctx context.Context, old *connection) *connection {
+	addresses := c.session.config.Addresses
+	index, oldReplyCount := rand.N(len(addresses)), uint64(0)
+	if old != nil {
+		index, oldReplyCount = old.addressIndex, old.replyCount.Load()
+	}
+	isOldOpen := func() bool { return old != nil && old.Err() == nil }
+	for startedAt := time.Now(); ; {
+		index = (index + 1) % len(addresses)
+		elapsed := time.Since(startedAt)
+		timeout := min(max(elapsed/4, minConnectTimeout), maxConnectTimeout)
+		switch {
+		case len(addresses) == 1:
+			timeout = maxConnectTimeout
+		case isOldOpen() && index == old.addressIndex && elapsed < maxConnectTimeout:
+			continue
+		}
+		candidate, err := c.dial(ctx, index, timeout)
+		if isOldOpen() && old.replyCount.Load() != oldReplyCount {
+			if err == nil {
+				candidate.Close()
+			}
+			return nil
+		}
+		if err == nil {
+			return candidate
+		}
+		c.session.recordFailure(err)
+		if sleepWithJitter(ctx, min(max(elapsed/16, minReconnectDelay), maxReconnectDelay)) != nil {
+			return nil
+		}
+	}
+}
+
+func (c *connector) dial(ctx context.Context, addressIndex int, timeout time.Duration) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	address := c.session.config.Addresses[addressIndex]
+	transport, err := c.session.config.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
+	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), addressIndex: addressIndex}
+	if err := dialed.call(ctx, nullCall); err != nil {
+		dialed.Close()
+		return nil, fmt.Errorf("NULL call to %s: %w", address, err)
+	}
+	return dialed, nil
+}
