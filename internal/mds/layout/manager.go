@@ -5,6 +5,7 @@ package layout
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -128,7 +129,7 @@ func (m *Manager) notifyFile(file object.FileID, update func(*filestate.Entry)) 
 		update(entry)
 		return nil
 	})
-	if err != nil && err != syscall.ESTALE && m.ctx.Err() == nil { //nolint:errorlint // The table returns the bare errno.
+	if err != nil && !errors.Is(err, syscall.ESTALE) && m.ctx.Err() == nil {
 		m.Logger.Error("cannot load the state of a file", "file", file, "error", err)
 	}
 }
@@ -147,7 +148,7 @@ func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entr
 	for {
 		fleetChanged, version := m.Fleet.Changed(), entry.File.GetVersion()
 		err := attempt()
-		if err != recovery.ErrMustWait { //nolint:errorlint // The sentinel is never wrapped.
+		if !errors.Is(err, recovery.ErrMustWait) {
 			return err
 		}
 		isFirst := timeout == nil
@@ -195,10 +196,10 @@ func (m *Manager) awaitTurn(ctx context.Context, entry *filestate.Entry, waiter 
 
 // toStatus converts the refusals of package recovery.
 func toStatus(err error, retryStatus nfs4.Status) error {
-	switch err { //nolint:errorlint // The sentinels are never wrapped.
-	case recovery.ErrMustWait:
+	switch {
+	case errors.Is(err, recovery.ErrMustWait):
 		return retryStatus
-	case recovery.ErrNoSpace:
+	case errors.Is(err, recovery.ErrNoSpace):
 		return nfs4.ErrNoSpc
 	}
 	return err
