@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+// shutdownTimeout limits the end of a command's session. Commands save their
+// files before it, so a longer wait would only release state sooner.
+const shutdownTimeout = 5 * time.Second
+
+func (g *globalFlags) dialClient(ctx context.Context, options client.Options) (*client.Client, error) {
+	addresses, err := g.getMDSAddresses()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.connectTimeout)
+	defer cancel()
+	files, err := client.Dial(ctx, addresses, options)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
+		return nil, fmt.Errorf("the metadata server at %s is unreachable after %s: %w", strings.Join(addresses, ", "), g.connectTimeout, err)
+	}
+	return files, err
+}
+
+// runWithClient returns a RunE function that gives run a connected client.
+func (g *globalFlags) runWithClient(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		files, err := g.dialClient(command.Context(), client.Options{})
+		if err != nil {
+			return err
+		}
+		err = run(command, files, arguments)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), shutdownTimeout)
+		defer cancel()
+		// If the session cannot be ended, its lease expires.
+		_ = files.Shutdown(ctx)
+		return err
+	}
+}
+
+// applyToPaths calls apply for the path of every argument, even after a failure.
+// It prints each error but the last, which it returns.
+func applyToPaths(ctx context.Context, arguments []string, apply func(path string) error) error {
+	var lastError error
+	for _, argument := range arguments {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err := errEmptyPath
+		if argument != "" {
+			err = apply(toRemotePath(argument))
+		}
+		if err != nil {
+			if lastError != nil {
+				printError(lastError)
+			}
+			lastError = err
+		}
+	}
+	return lastError
+}
+
+var errEmptyPath = errors.New("a path is empty; the root directory is /")

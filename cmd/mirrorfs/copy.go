@@ -1,0 +1,113 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/transfer"
+)
+
+func newCopyCommand(global *globalFlags) *cobra.Command {
+	var options transfer.Options
+	var isQuiet bool
+	command := &cobra.Command{
+		Use:   "cp SOURCE... DESTINATION",
+		Short: "Copy files to, from or within the cluster",
+		Long: `Copy files to, from or within the cluster. A path in the cluster is written mirrorfs:/path.
+
+If DESTINATION is a directory, each SOURCE is copied into it; SOURCE/. copies a directory's contents.
+Modes, modification times and holes are kept, and with -r so are symbolic links and FIFOs.
+When the command succeeds, every file that it wrote to the cluster is saved on all its mirrors.`,
+		Example: `  mirrorfs cp --cluster demo -r results mirrorfs:/
+  mirrorfs cp --cluster demo mirrorfs:/results/sample.bam .`,
+		Args: cobra.MatchAll(cobra.MinimumNArgs(2), validateCopyArguments),
+		RunE: global.runWithClient(func(command *cobra.Command, files *client.Client, arguments []string) error {
+			if options.ParallelFileCount < 1 || options.ParallelFileCount > transfer.MaxParallelFileCount {
+				return fmt.Errorf("--parallel %d, expected 1 to %d", options.ParallelFileCount, transfer.MaxParallelFileCount)
+			}
+			locations := parseLocations(files, arguments)
+			sources, destination := locations[:len(locations)-1], locations[len(locations)-1]
+			startTime := time.Now()
+			summary, err := copyWithProgress(command.Context(), sources, destination, options, !isQuiet && isTerminal(os.Stderr))
+			if err != nil {
+				return err
+			}
+			err = global.printResult(command, summary, func(output io.Writer) {
+				// Standard output may be the destination, unless it is a terminal.
+				if !isQuiet && isOutputTerminal && summary.ErrorCount == 0 {
+					fmt.Fprintf(output, "Copied %s (%s) in %s.\n", formatCount(summary.FileCount, "file"),
+						humanize.IBytes(summary.ByteCount), time.Since(startTime).Round(time.Millisecond))
+				}
+			})
+			if summary.ErrorCount > 0 {
+				return fmt.Errorf("%s could not be copied", formatCount(summary.ErrorCount, "path"))
+			}
+			return err
+		}),
+	}
+	command.Flags().BoolVarP(&options.IsRecursive, "recursive", "r", false, "copy directories and their contents")
+	command.Flags().IntVarP(&options.ParallelFileCount, "parallel", "j", transfer.DefaultParallelFileCount, "number of files to copy at once")
+	command.Flags().BoolVarP(&isQuiet, "quiet", "q", false, "print no progress bar and no summary")
+	return command
+}
+
+func isRemoteArgument(argument string) bool { return strings.HasPrefix(argument, remotePrefix) }
+
+func validateCopyArguments(_ *cobra.Command, arguments []string) error {
+	if !slices.ContainsFunc(arguments, isRemoteArgument) {
+		return errors.New("every path is local; write a path in the cluster as mirrorfs:/path")
+	}
+	if slices.Contains(arguments, "") {
+		return errEmptyPath
+	}
+	return nil
+}
+
+func parseLocations(files *client.Client, arguments []string) []transfer.Location {
+	locations := make([]transfer.Location, len(arguments))
+	for index, argument := range arguments {
+		locations[index] = transfer.Location{FileSystem: transfer.Local{}, Path: argument}
+		if isRemoteArgument(argument) {
+			locations[index] = transfer.Location{FileSystem: transfer.NewRemote(files), Path: toRemotePath(argument)}
+		}
+	}
+	return locations
+}
+
+func copyWithProgress(ctx context.Context, sources []transfer.Location, destination transfer.Location, options transfer.Options, showsProgress bool) (transfer.Summary, error) {
+	options.ReportError = printError
+	if !showsProgress {
+		return transfer.Copy(ctx, sources, destination, options)
+	}
+	// A total of -1 selects a spinner, for a source of unknown size such as a pipe.
+	totalBytes := cmp.Or(transfer.MeasureSources(ctx, sources, options.IsRecursive), -1)
+	bar := progressbar.NewOptions64(totalBytes,
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionShowBytes(true),
+		progressbar.OptionUseIECUnits(true),
+		progressbar.OptionShowCount(),
+		progressbar.OptionFullWidth(),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish(),
+	)
+	// A failure to draw the bar does not affect the copy.
+	defer func() { _ = bar.Clear() }()
+	options.ReportProgress = func(byteCount int) { _ = bar.Add(byteCount) }
+	options.ReportError = func(err error) {
+		_ = bar.Clear()
+		printError(err)
+	}
+	return transfer.Copy(ctx, sources, destination, options)
+}

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+const permissionMask = 0o7777
+
+var typeNameByMode = map[fs.FileMode]string{
+	0:                                 "file",
+	fs.ModeDir:                        "directory",
+	fs.ModeSymlink:                    "symlink",
+	fs.ModeNamedPipe:                  "fifo",
+	fs.ModeSocket:                     "socket",
+	fs.ModeDevice:                     "block device",
+	fs.ModeDevice | fs.ModeCharDevice: "character device",
+}
+
+// fileReport is the output of stat, and of ls for one entry.
+type fileReport struct {
+	Name string `json:"name"`
+	Path string `json:"path"`
+	// RawPath is set if Path is not valid UTF-8, which a JSON string cannot hold.
+	RawPath    []byte    `json:"path_base64,omitempty"`
+	Type       string    `json:"type"`
+	Size       uint64    `json:"size"`
+	Mode       string    `json:"mode"`
+	FileID     uint64    `json:"file_id"`
+	LinkCount  uint32    `json:"link_count"`
+	UID        uint32    `json:"uid"`
+	GID        uint32    `json:"gid"`
+	AccessTime time.Time `json:"access_time"`
+	ModifyTime time.Time `json:"modify_time"`
+	ChangeTime time.Time `json:"change_time"`
+	LinkTarget string    `json:"link_target,omitempty"`
+
+	fileMode fs.FileMode
+}
+
+func newFileReport(ctx context.Context, files *client.Client, path, name string, attributes *client.Attributes) (report fileReport, err error) {
+	fileMode := attributes.FileMode()
+	report = fileReport{
+		Name: name, Path: path, Type: typeNameByMode[fileMode.Type()], Size: attributes.Size,
+		Mode: fmt.Sprintf("%04o", attributes.Mode&permissionMask), FileID: attributes.FileID,
+		LinkCount: attributes.LinkCount, UID: attributes.UID, GID: attributes.GID,
+		AccessTime: attributes.AccessTime, ModifyTime: attributes.ModifyTime, ChangeTime: attributes.ChangeTime,
+		fileMode: fileMode,
+	}
+	if !utf8.ValidString(path) {
+		report.RawPath = []byte(path)
+	}
+	if fileMode.Type() == fs.ModeSymlink {
+		if report.LinkTarget, err = files.ReadlinkHandle(ctx, attributes.Handle); err != nil {
+			err = &fs.PathError{Op: "readlink", Path: path, Err: err}
+		}
+	}
+	return report, err
+}
+
+// describePath does not follow a symbolic link at the end of path.
+func describePath(ctx context.Context, files *client.Client, path string) (fileReport, error) {
+	info, err := files.Lstat(ctx, path)
+	if err != nil {
+		return fileReport{}, err
+	}
+	return newFileReport(ctx, files, path, info.Name(), info.Sys().(*client.Attributes))
+}
+
+func (r *fileReport) appendLinkTarget(name string) string {
+	if r.LinkTarget == "" {
+		return name
+	}
+	return name + " -> " + r.LinkTarget
+}
+
+func newStatCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "stat PATH...",
+		Short:   "Show the attributes of files",
+		Example: "  mirrorfs stat --cluster demo /results/sample.bam",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: global.runWithClient(func(command *cobra.Command, files *client.Client, arguments []string) error {
+			return applyToPaths(command.Context(), arguments, func(path string) error {
+				report, err := describePath(command.Context(), files, path)
+				if err != nil {
+					return err
+				}
+				return global.printResult(command, report, report.printAttributes)
+			})
+		}),
+	}
+}
+
+func (r *fileReport) printAttributes(output io.Writer) {
+	const timeLayout = "2006-01-02 15:04:05.000000000 -0700"
+	var attributes table
+	attributes.addRow("Path:", r.appendLinkTarget(r.Path))
+	attributes.addRow("Type:", r.Type)
+	attributes.addRow("Size:", formatExactSize(r.Size))
+	attributes.addRow("Mode:", fmt.Sprintf("%s (%s)", r.Mode, r.fileMode))
+	attributes.addRow("Owner:", fmt.Sprintf("%d:%d", r.UID, r.GID))
+	attributes.addRow("File ID:", r.FileID)
+	attributes.addRow("Links:", r.LinkCount)
+	attributes.addRow("Accessed:", r.AccessTime.Format(timeLayout))
+	attributes.addRow("Modified:", r.ModifyTime.Format(timeLayout))
+	attributes.addRow("Changed:", r.ChangeTime.Format(timeLayout))
+	attributes.print(output)
+}
+
+// listing prints the entries of the ls command. With isJSON they form one array.
+type listing struct {
+	isJSON, isLong, isUnsorted bool
+	hasHeadings                bool
+	files                      *client.Client
+	output                     *bufio.Writer
+	entryCount                 int
+}
+
+func newListCommand(global *globalFlags) *cobra.Command {
+	var list listing
+	command := &cobra.Command{
+		Use:     "ls [PATH...]",
+		Short:   "List directories",
+		Long:    "List directories, by default the root. Names that start with a dot are included.",
+		Example: "  mirrorfs ls --cluster demo -l /results",
+		Args:    cobra.ArbitraryArgs,
+		RunE: global.runWithClient(func(command *cobra.Command, files *client.Client, arguments []string) error {
+			if len(arguments) == 0 {
+				arguments = []string{"/"}
+			}
+			list.isJSON, list.hasHeadings = global.isJSON, len(arguments) > 1 && !global.isJSON
+			list.files, list.output = files, bufio.NewWriter(command.OutOrStdout())
+			if list.isJSON {
+				fmt.Fprint(list.output, "[")
+			}
+			err := applyToPaths(command.Context(), arguments, func(path string) error { return list.printPath(command.Context(), path) })
+			if list.isJSON {
+				fmt.Fprint(list.output, "\n]\n")
+			}
+			return errors.Join(err, list.output.Flush())
+		}),
+	}
+	command.Flags().BoolVarP(&list.isLong, "long", "l", false, "also print mode, link count, owner, group, size and mtime")
+	command.Flags().BoolVarP(&list.isUnsorted, "unsorted", "U", false, "print entries as they arrive, in constant memory")
+	return command
+}
+
+func (l *listing) printPath(ctx context.Context, path string) error {
+	if info, err := l.files.Stat(ctx, path); err != nil || !info.IsDir() {
+		report, err := describePath(ctx, l.files, path)
+		if err != nil {
+			return err
+		}
+		return l.printEntry(&report, path)
+	}
+	if l.hasHeadings {
+		fmt.Fprintf(l.output, "%s:\n", escapeForOutput(path))
+	}
+	var reports []*fileReport
+	for entry, err := range l.files.ReadDir(ctx, path) {
+		if err != nil {
+			return err
+		}
+		report, err := newFileReport(ctx, l.files, strings.TrimSuffix(path, "/")+"/"+entry.Name, entry.Name, &entry.Attributes)
+		if err != nil {
+			return err
+		}
+		if !l.isUnsorted {
+			reports = append(reports, &report)
+		} else if err := l.printEntry(&report, report.Name); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(reports, func(left, right *fileReport) int { return strings.Compare(left.Name, right.Name) })
+	for _, report := range reports {
+		if err := l.printEntry(report, report.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *listing) printEntry(report *fileReport, name string) (err error) {
+	switch {
+	case l.isJSON:
+		var encoded []byte
+		if encoded, err = json.Marshal(report); err != nil {
+			return err
+		}
+		if l.entryCount > 0 {
+			fmt.Fprint(l.output, ",")
+		}
+		_, err = fmt.Fprintf(l.output, "\n  %s", encoded)
+	case l.isLong:
+		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12d %s %s\n", report.fileMode, report.LinkCount, report.UID, report.GID,
+			report.Size, report.ModifyTime.Format(time.DateTime), escapeForOutput(report.appendLinkTarget(name)))
+	default:
+		_, err = fmt.Fprintln(l.output, escapeForOutput(name))
+	}
+	l.entryCount++
+	return err
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+)
+
+// nodeReport is a local node with the state of its process.
+type nodeReport struct {
+	localcluster.Node
+	localcluster.NodeStatus
+}
+
+func listNodeReports(cluster *localcluster.Cluster) ([]nodeReport, error) {
+	var reports []nodeReport
+	for _, node := range cluster.Nodes() {
+		status, err := cluster.GetNodeStatus(node.Name)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, nodeReport{node, status})
+	}
+	return reports, nil
+}
+
+func newNodeCommand(global *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Kill, start, pause, resume or list the nodes of a local cluster",
+		Example: `  mirrorfs node kill --cluster demo mds0
+  mirrorfs node start --cluster demo mds0`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newNodeActionCommand(global, "kill", "Send SIGKILL to a node and wait for its exit", (*localcluster.Cluster).KillNode),
+		newNodeActionCommand(global, "start", "Start a node and wait until it listens or is mounted", (*localcluster.Cluster).StartNode),
+		newNodeActionCommand(global, "pause", "Send SIGSTOP to a node", (*localcluster.Cluster).PauseNode),
+		newNodeActionCommand(global, "resume", "Send SIGCONT to a node", (*localcluster.Cluster).ResumeNode),
+		newNodeListCommand(global),
+	)
+	return command
+}
+
+func newNodeActionCommand(global *globalFlags, verb, summary string, apply func(*localcluster.Cluster, string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:     verb + " NAME",
+		Short:   summary,
+		Example: fmt.Sprintf("  mirrorfs node %s --cluster demo ds0", verb),
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := global.openLocalCluster()
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			node, err := cluster.GetNode(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := apply(cluster, node.Name); err != nil {
+				return err
+			}
+			status, err := cluster.GetNodeStatus(node.Name)
+			if err != nil {
+				return err
+			}
+			return global.printLine(command, nodeReport{node, status}, "%s is %s", node.Name, status.State)
+		},
+	}
+}
+
+func newNodeListCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the nodes with their states and addresses",
+		Example: "  mirrorfs node list --cluster demo",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := global.openLocalCluster()
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			reports, err := listNodeReports(cluster)
+			if err != nil {
+				return err
+			}
+			return global.printResult(command, reports, func(output io.Writer) {
+				var nodes table
+				nodes.addRow("NAME", "STATE", "PID", "NFS", "PPROF", "DIRECTORY")
+				for _, node := range reports {
+					var pid any = "-"
+					if node.PID != 0 {
+						pid = node.PID
+					}
+					nodes.addRow(node.Name, node.State, pid, cmp.Or(node.NFSAddress, "-"), cmp.Or(node.PprofAddress, "-"), node.Directory)
+				}
+				nodes.print(output)
+			})
+		},
+	}
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+)
+
+func newSetMirrorsCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "set-mirrors PATH COUNT",
+		Short:   "Set the mirror count of a file, or of a directory's future children",
+		Example: "  mirrorfs set-mirrors --cluster demo /references 3",
+		Args:    cobra.ExactArgs(2),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			path := toRemotePath(arguments[0])
+			count, err := strconv.ParseUint(arguments[1], 10, 32)
+			if err != nil {
+				return fmt.Errorf("mirror count %q, expected 2 or 3", arguments[1])
+			}
+			if err := operator.SetMirrorCount(command.Context(), path, uint32(count)); err != nil {
+				return err
+			}
+			return global.printLine(command, map[string]any{"path": path, "mirror_count": count}, "The mirror count of %s is %d.", path, count)
+		}),
+	}
+}
+
+func newMoveMirrorCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "move-mirror PATH SERVER",
+		Short:   "Move a file's mirror off a data server",
+		Long:    "Move a file's mirror off a data server. The copy runs in the background; mirrorfs wait waits for it.",
+		Example: "  mirrorfs move-mirror --cluster demo /results/sample.bam ds2",
+		Args:    cobra.ExactArgs(2),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			path, serverName := toRemotePath(arguments[0]), arguments[1]
+			if err := operator.MoveMirror(command.Context(), path, serverName); err != nil {
+				return err
+			}
+			return global.printLine(command, map[string]any{"path": path, "server_name": serverName}, "Moving the mirror of %s off %s.", path, serverName)
+		}),
+	}
+}
+
+func newSetServerStateCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "set-server-state SERVER active|draining|dead",
+		Short: "Activate a data server, drain it, or declare it dead",
+		Long: `Set the state of a data server.
+
+  active    it receives new mirrors
+  draining  it receives no new mirrors, and its mirrors are moved off
+  dead      it counts as lost, so its files are mirrored again now instead of after the timeout`,
+		Example: "  mirrorfs set-server-state --cluster demo ds2 draining",
+		Args:    cobra.ExactArgs(2),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			serverName, state := arguments[0], admin.ServerState(arguments[1])
+			if err := operator.SetServerState(command.Context(), serverName, state); err != nil {
+				return err
+			}
+			return global.printLine(command, map[string]any{"server_name": serverName, "state": state}, "%s is %s.", serverName, state)
+		}),
+	}
+}
+
+func newEvictCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "evict CLIENT",
+		Short: "Release a dead client's opens, locks and write intents",
+		Long: `Release a dead client's opens, locks and write intents, without waiting for its lease or its
+grace period to end. If the client is alive, it is fenced and can lose its unsaved writes.
+mirrorfs status and mirrorfs explain show client names.`,
+		Example: "  mirrorfs evict --cluster demo mount0",
+		Args:    cobra.ExactArgs(1),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			if err := operator.EvictClient(command.Context(), arguments[0]); err != nil {
+				return err
+			}
+			return global.printLine(command, map[string]any{"client_name": arguments[0]}, "Evicted %s.", arguments[0])
+		}),
+	}
+}

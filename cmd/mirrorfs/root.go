@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/configfile"
+)
+
+func newRootCommand() *cobra.Command {
+	global := &globalFlags{}
+	root := &cobra.Command{
+		Use:   "mirrorfs",
+		Short: "A parallel file store on pNFS flexible files, with client-side mirroring",
+		Example: `  mirrorfs up demo --detach
+  mirrorfs cp --cluster demo -r results mirrorfs:/
+  mirrorfs verify --cluster demo /
+  mirrorfs down demo`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if global.configPath == "" {
+				return nil
+			}
+			return configfile.Apply(global.configPath, command)
+		},
+	}
+	global.register(root.PersistentFlags())
+	root.SetFlagErrorFunc(addUsageHint)
+	addCommandGroup(root, "Local cluster",
+		newUpCommand(global),
+		newDownCommand(global),
+		newNodeCommand(global),
+	)
+	addCommandGroup(root, "Nodes",
+		newKeygenCommand(global),
+		newMDSCommand(global),
+		newDSCommand(global),
+	)
+	addCommandGroup(root, "Files",
+		newCopyCommand(global),
+		newListCommand(global),
+		newCatCommand(global),
+		newRemoveCommand(global),
+		newMkdirCommand(global),
+		newMoveCommand(global),
+		newStatCommand(global),
+	)
+	addCommandGroup(root, "Health",
+		newStatusCommand(global),
+		newWaitCommand(global),
+		newVerifyCommand(global),
+		newExplainCommand(global),
+	)
+	addCommandGroup(root, "Operation",
+		newSetMirrorsCommand(global),
+		newMoveMirrorCommand(global),
+		newSetServerStateCommand(global),
+		newEvictCommand(global),
+	)
+	root.AddCommand(newVersionCommand(global))
+	addUsageHintToArgumentErrors(root)
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+func addUsageHint(command *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nusage: %s (see %s --help)", err, command.UseLine(), command.CommandPath())
+}
+
+func addUsageHintToArgumentErrors(parent *cobra.Command) {
+	for _, child := range parent.Commands() {
+		if validate := child.Args; validate != nil {
+			child.Args = func(command *cobra.Command, arguments []string) error {
+				return addUsageHint(command, validate(command, arguments))
+			}
+		}
+		addUsageHintToArgumentErrors(child)
+	}
+}
+
+func newVersionCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print the version",
+		Example: "  mirrorfs version",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			version := "unknown"
+			if info, ok := debug.ReadBuildInfo(); ok {
+				version = info.Main.Version
+			}
+			result := map[string]string{"version": version, "go_version": runtime.Version()}
+			return global.printResult(command, result, func(output io.Writer) {
+				fmt.Fprintf(output, "mirrorfs %s, built with %s\n", version, runtime.Version())
+			})
+		},
+	}
+}

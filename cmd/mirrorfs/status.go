@@ -1,0 +1,205 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+)
+
+const (
+	watchInterval = time.Second
+	// clearScreen is the ANSI sequence that homes the cursor and erases the display.
+	clearScreen = "\x1b[H\x1b[2J"
+	// maxListedClientCount limits the missing clients in text output.
+	maxListedClientCount = 10
+)
+
+// runWithAdmin returns a RunE function that gives run a client of the operator API.
+func (g *globalFlags) runWithAdmin(run func(*cobra.Command, *admin.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		operator, err := g.newAdminClient()
+		if err != nil {
+			return err
+		}
+		defer operator.Close()
+		return run(command, operator, arguments)
+	}
+}
+
+func newStatusCommand(global *globalFlags) *cobra.Command {
+	var isWatching bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the cluster",
+		Example: `  mirrorfs status --cluster demo
+  mirrorfs status --admin-address 192.0.2.1:7401 --key-file cluster.key --json`,
+		Args: cobra.NoArgs,
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {
+			if isWatching {
+				return watchStatus(global, command, operator)
+			}
+			status, err := operator.GetStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			return global.printResult(command, status, func(output io.Writer) { printStatus(output, status) })
+		}),
+	}
+	command.Flags().BoolVarP(&isWatching, "watch", "w", false, "print the status every second until interrupted")
+	return command
+}
+
+func watchStatus(global *globalFlags, command *cobra.Command, operator *admin.Client) error {
+	ctx := command.Context()
+	for {
+		status, err := operator.GetStatus(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if isOutputTerminal && !global.isJSON {
+			fmt.Fprint(command.OutOrStdout(), clearScreen)
+		}
+		if err != nil {
+			printError(err)
+		} else if err := global.printResult(command, status, func(output io.Writer) { printStatus(output, status) }); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(watchInterval):
+		}
+	}
+}
+
+func printStatus(output io.Writer, status admin.Status) {
+	var summary table
+	summary.addRow("Metadata server:", fmt.Sprintf("%s (member %d, term %d)", status.MDSAddress, status.LeaderID, status.Term))
+	summary.addRow("Grace:", formatGrace(status.Grace))
+	summary.addRow("Clients:", status.ClientCount)
+	summary.addRow("Write intents:", status.WriteIntentCount)
+	summary.addRow("Pending:", strings.Join([]string{
+		formatCount(status.PendingVerificationCount, "verification"),
+		formatCount(status.PendingRepairCount, "repair"),
+		formatCount(status.PendingDeletionCount, "deletion"),
+	}, ", "))
+	summary.addRow("Reclaims:", fmt.Sprintf("%s reclaimed in %.0f ms, %d not reclaimed",
+		formatCount(status.ReclaimedIntentCount, "intent"), status.ReclaimDurationMS, status.UnreclaimedIntentCount))
+	summary.addRow("Error reports:", fmt.Sprintf("%d accepted, %d rejected", status.AcceptedReportCount, status.RejectedReportCount))
+	summary.addRow("Repairs:", fmt.Sprintf("%d completed, %s copied", status.CompletedRepairCount, humanize.IBytes(status.RepairBytesCopied)))
+	summary.addRow("Data servers:", fmt.Sprintf("%d of %d online", status.CountOnlineServers(), len(status.DataServers)))
+	summary.print(output)
+
+	if len(status.BlockedRepairs) > 0 {
+		var blocked table
+		blocked.addRow("BLOCKED REPAIR", "FILE ID", "REASON")
+		for _, repair := range status.BlockedRepairs {
+			blocked.addRow(repair.Path, repair.File, repair.Reason)
+		}
+		fmt.Fprintln(output)
+		blocked.print(output)
+	}
+
+	var servers table
+	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS")
+	for _, server := range status.DataServers {
+		online := "no"
+		if server.IsOnline {
+			online = "yes"
+		}
+		servers.addRow(server.Name, server.State, online, server.FailureDomain, server.NFSAddress,
+			humanize.IBytes(server.CapacityBytes), humanize.IBytes(server.FreeBytes), server.ObjectCount)
+	}
+	fmt.Fprintln(output)
+	servers.print(output)
+}
+
+func formatGrace(grace admin.GraceStatus) string {
+	if !grace.IsActive {
+		return "ended"
+	}
+	names := strings.Join(grace.MissingClients[:min(len(grace.MissingClients), maxListedClientCount)], ", ")
+	if len(grace.MissingClients) > maxListedClientCount {
+		names += ", ..."
+	}
+	remaining := (time.Duration(grace.RemainingMS) * time.Millisecond).Round(time.Second)
+	return fmt.Sprintf("%s left, %s missing: %s", remaining, formatCount(len(grace.MissingClients), "client"), names)
+}
+
+func newWaitCommand(global *globalFlags) *cobra.Command {
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "wait",
+		Short: "Wait until grace has ended and no verification or repair is pending",
+		Long: `Wait until grace has ended and no verification or repair is pending.
+
+It also waits through a metadata server restart. After --timeout it fails and names what is pending.`,
+		Example: "  mirrorfs wait --cluster demo --timeout 90s",
+		Args:    cobra.NoArgs,
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {
+			if timeout <= 0 {
+				return fmt.Errorf("--timeout %s, expected a positive duration", timeout)
+			}
+			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the cluster is not settled after %s", timeout))
+			defer cancel()
+			status, err := operator.WaitUntilSettled(ctx)
+			if err != nil {
+				return err
+			}
+			return global.printLine(command, status, "Grace has ended, and no verification or repair is pending.")
+		}),
+	}
+	command.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait")
+	return command
+}
+
+func newExplainCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "explain PATH",
+		Short:   "Show a file's mirrors, write intent and repair history",
+		Example: "  mirrorfs explain --cluster demo /results/sample.bam",
+		Args:    cobra.ExactArgs(1),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			path := toRemotePath(arguments[0])
+			explanation, err := operator.ExplainFile(command.Context(), path)
+			if err != nil {
+				return err
+			}
+			return global.printResult(command, explanation, func(output io.Writer) { printExplanation(output, path, explanation) })
+		}),
+	}
+}
+
+func printExplanation(output io.Writer, path string, explanation admin.Explanation) {
+	var summary table
+	summary.addRow("File:", fmt.Sprintf("%s (ID %d)", path, explanation.File))
+	summary.addRow("Size:", formatExactSize(explanation.Size))
+	summary.addRow("State:", explanation.State)
+	summary.addRow("Write intent:", cmp.Or(explanation.IntentHolder, "none"))
+	for _, evidence := range explanation.Evidence {
+		summary.addRow("Evidence:", evidence)
+	}
+	for _, mirror := range explanation.Mirrors {
+		summary.addRow("Mirror:", fmt.Sprintf("%s, object %s, %s", mirror.ServerName, mirror.Object, mirror.Role))
+	}
+	summary.print(output)
+	if len(explanation.History) == 0 {
+		fmt.Fprintln(output, "\nThe file has no repair history.")
+		return
+	}
+	var history table
+	history.addRow("TIME", "EVENT", "DETAIL")
+	for _, event := range explanation.History {
+		history.addRow(event.Time.Local().Format("2006-01-02 15:04:05.000"), event.Kind, event.Detail)
+	}
+	fmt.Fprintln(output)
+	history.print(output)
+}

@@ -1,0 +1,262 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Limits of Options.ParallelFileCount.
+const (
+	DefaultParallelFileCount = 32
+	MaxParallelFileCount     = 1024
+)
+
+// Options configures Copy.
+type Options struct {
+	// IsRecursive copies directories, and copies symbolic links and FIFOs instead of reading through them.
+	IsRecursive       bool
+	ParallelFileCount int
+	// ReportProgress, if not nil, is called concurrently for each chunk that was copied.
+	ReportProgress func(byteCount int)
+	// ReportError, if not nil, is called serially for each path that could not be copied.
+	ReportError func(error)
+}
+
+// Summary counts what Copy copied. FileCount includes symbolic links and FIFOs.
+type Summary struct {
+	FileCount      uint64 `json:"file_count"`
+	DirectoryCount uint64 `json:"directory_count"`
+	ByteCount      uint64 `json:"byte_count"`
+	ErrorCount     uint64 `json:"error_count"`
+}
+
+// copier is the state of one Copy. One goroutine walks the sources and creates
+// directories, and a bounded number of workers copies everything else, so
+// memory use depends on the depth of a tree but not on its size.
+type copier struct {
+	options Options
+	workers errgroup.Group
+
+	summaryMutex sync.Mutex
+	summary      Summary
+}
+
+// pendingDirectory is a target directory that still receives entries. Its mode
+// may forbid that and each entry changes its mtime, so both are set last.
+type pendingDirectory struct {
+	source entry
+	target Location
+	// root is the target of the Copy argument that contains this directory.
+	root   entry
+	parent *pendingDirectory
+	// isNew means that this Copy created the directory, so no target in it exists.
+	isNew bool
+	// referenceCount counts the walk and the unfinished entries.
+	referenceCount atomic.Int64
+}
+
+// Copy copies sources to destination and keeps their modes and mtimes. As cp(1)
+// does, it continues after a path fails: such failures are counted in the
+// Summary, and the error is only for an invalid destination or the end of ctx.
+func Copy(ctx context.Context, sources []Location, destination Location, options Options) (Summary, error) {
+	resolved, err := ResolveDestination(ctx, destination, len(sources))
+	if err != nil {
+		return Summary{}, err
+	}
+	c := &copier{options: options}
+	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
+	isTargetUsed := make(map[string]bool)
+	for _, source := range sources {
+		c.recordError(ctx, c.copyArgument(ctx, source, resolved, isTargetUsed))
+	}
+	c.waitForWorkers()
+	return c.summary, context.Cause(ctx)
+}
+
+func (c *copier) waitForWorkers() {
+	// Workers record their errors instead of returning them.
+	_ = c.workers.Wait()
+}
+
+func (c *copier) copyArgument(ctx context.Context, location Location, destination Destination, isTargetUsed map[string]bool) error {
+	source, err := statEntry(ctx, location, !c.options.IsRecursive)
+	if err != nil {
+		return err
+	}
+	if source.info.IsDir() && !c.options.IsRecursive {
+		return fmt.Errorf("%s is a directory; pass -r to copy it", source.Path)
+	}
+	target, err := destination.GetTarget(source.Path, source.info.IsDir())
+	if err != nil {
+		return err
+	}
+	if isTargetUsed[target.Path] && !source.info.IsDir() {
+		return fmt.Errorf("%s would overwrite %s, which is the copy of another source", source.Path, target.Path)
+	}
+	isTargetUsed[target.Path] = true
+	c.copyEntry(ctx, source, target, nil)
+	if source.info.IsDir() {
+		// A later source may be merged into the same directory.
+		c.waitForWorkers()
+	}
+	return nil
+}
+
+// copyEntry starts the copy of source. parent is nil for an argument of Copy.
+func (c *copier) copyEntry(ctx context.Context, source entry, target Location, parent *pendingDirectory) {
+	if source.info.IsDir() {
+		c.recordError(ctx, c.copyDirectory(ctx, source, target, parent))
+		return
+	}
+	parent.acquire()
+	c.workers.Go(func() error {
+		defer c.release(ctx, parent)
+		existing, err := inspectTarget(ctx, source, target, parent)
+		if err == nil {
+			err = c.copyFile(ctx, source, existing)
+		}
+		c.recordError(ctx, err)
+		return nil
+	})
+}
+
+// inspectTarget follows a symbolic link only at the target of an argument, so
+// that a link in the target tree cannot redirect writes out of that tree.
+func inspectTarget(ctx context.Context, source entry, location Location, parent *pendingDirectory) (entry, error) {
+	if parent != nil && parent.isNew {
+		return entry{Location: location}, nil
+	}
+	target, err := statTarget(ctx, location, parent == nil && source.info.Mode().Type() != fs.ModeSymlink)
+	switch {
+	case err != nil || target.info == nil:
+		return target, err
+	case source.isSameFile(target):
+		return target, newSameFileError(source, target)
+	case source.info.IsDir() != target.info.IsDir():
+		return target, fmt.Errorf("cannot overwrite %s with %s: only one of them is a directory", target.Path, source.Path)
+	}
+	return target, nil
+}
+
+func newSameFileError(source, target entry) error {
+	return fmt.Errorf("%s and %s are the same file", source.Path, target.Path)
+}
+
+func (c *copier) copyDirectory(ctx context.Context, source entry, location Location, parent *pendingDirectory) error {
+	if parent != nil && isInsideItself(source, parent.root) {
+		return fmt.Errorf("cannot copy a directory into itself: %s is the destination", source.Path)
+	}
+	target, err := inspectTarget(ctx, source, location, parent)
+	if err != nil {
+		return err
+	}
+	directory := &pendingDirectory{source: source, target: location, parent: parent, isNew: target.info == nil}
+	if directory.isNew {
+		const ownerPermissions = 0o700
+		if err := location.FileSystem.Mkdir(ctx, location.Path, source.info.Mode().Perm()|ownerPermissions); err != nil {
+			return err
+		}
+	}
+	if parent != nil {
+		directory.root = parent.root
+	} else if directory.root, err = statEntry(ctx, location, true); err != nil {
+		return err
+	}
+	parent.acquire()
+	directory.acquire()
+	defer c.release(ctx, directory)
+	for info, err := range source.FileSystem.ListDirectory(ctx, source.Path) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		c.copyEntry(ctx, entry{Location: source.join(info.Name()), info: info}, location.join(info.Name()), directory)
+	}
+	return nil
+}
+
+// isInsideItself reports whether the walk has reached the directory that it writes to.
+func isInsideItself(source, root entry) bool {
+	return source.isSameFile(root) || source.mayBeSameFile(root) && source.info.Name() == root.info.Name()
+}
+
+// acquire does nothing on a nil directory.
+func (d *pendingDirectory) acquire() {
+	if d != nil {
+		d.referenceCount.Add(1)
+	}
+}
+
+// release finishes the directory with its last reference, and then releases its parent.
+func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
+	for ; directory != nil && directory.referenceCount.Add(-1) == 0; directory = directory.parent {
+		// A destination that only receives a source's contents keeps its attributes.
+		if path.Base(directory.target.Path) != "." {
+			c.recordError(ctx, copyAttributes(ctx, directory.source, directory.target))
+		}
+		c.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })
+	}
+}
+
+// copyAttributes drops the set-ID bits of a file whose copy gets another owner.
+func copyAttributes(ctx context.Context, source entry, target Location) error {
+	mode, owner := source.info.Mode(), source.getIdentity()
+	if mode.IsRegular() && (int(owner.UID) != os.Geteuid() || int(owner.GID) != os.Getegid()) {
+		mode &^= fs.ModeSetuid | fs.ModeSetgid
+	}
+	return target.FileSystem.SetAttributes(ctx, target.Path, mode, source.info.ModTime())
+}
+
+// recordError ignores nil, and the errors that follow from the end of ctx.
+func (c *copier) recordError(ctx context.Context, err error) {
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	c.updateSummary(func(summary *Summary) {
+		summary.ErrorCount++
+		if c.options.ReportError != nil {
+			c.options.ReportError(err)
+		}
+	})
+}
+
+func (c *copier) updateSummary(update func(*Summary)) {
+	c.summaryMutex.Lock()
+	defer c.summaryMutex.Unlock()
+	update(&c.summary)
+}
+
+// MeasureSources returns the total size of the regular files that Copy would
+// read. It skips unreadable paths, which Copy reports.
+func MeasureSources(ctx context.Context, sources []Location, isRecursive bool) int64 {
+	var totalBytes int64
+	for _, location := range sources {
+		if source, err := statEntry(ctx, location, !isRecursive); err == nil && (isRecursive || !source.info.IsDir()) {
+			totalBytes += measureEntry(ctx, source)
+		}
+	}
+	return totalBytes
+}
+
+func measureEntry(ctx context.Context, source entry) int64 {
+	if source.info.Mode().IsRegular() {
+		return source.info.Size()
+	}
+	var totalBytes int64
+	if source.info.IsDir() {
+		for info, err := range source.FileSystem.ListDirectory(ctx, source.Path) {
+			if err != nil || ctx.Err() != nil {
+				break
+			}
+			totalBytes += measureEntry(ctx, entry{Location: source.join(info.Name()), info: info})
+		}
+	}
+	return totalBytes
+}

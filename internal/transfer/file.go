@@ -1,0 +1,159 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// chunkSize is the unit of reads, writes and hole detection, in bytes.
+const chunkSize = 1 << 20
+
+var (
+	chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
+	zeroChunk [chunkSize]byte
+)
+
+// writeMode is how the content of a file reaches its target.
+type writeMode int
+
+const (
+	// writeSparse empties the target first, and leaves holes for chunks of zeros.
+	writeSparse writeMode = iota
+	// writeInPlace writes every byte and sets the size last. It is for a target
+	// that may be the source itself, which it then leaves unchanged.
+	writeInPlace
+	// writeStream only writes, to a pipe or a device.
+	writeStream
+)
+
+// copyFile copies anything but a directory.
+func (c *copier) copyFile(ctx context.Context, source, target entry) error {
+	var err error
+	var byteCount int64
+	switch fileType := source.info.Mode().Type(); {
+	case fileType.IsRegular() || !c.options.IsRecursive:
+		byteCount, err = c.copyContent(ctx, source, target)
+	case fileType == fs.ModeSymlink || fileType == fs.ModeNamedPipe:
+		err = copySpecialFile(ctx, source, target)
+	default:
+		err = fmt.Errorf("cannot copy %s: it is a device or a socket", source.Path)
+	}
+	if err == nil {
+		c.updateSummary(func(summary *Summary) {
+			summary.FileCount++
+			summary.ByteCount += uint64(byteCount)
+		})
+	}
+	return err
+}
+
+// copySpecialFile recreates a symbolic link or a FIFO.
+func copySpecialFile(ctx context.Context, source, target entry) error {
+	create := func() error { return target.FileSystem.Mkfifo(ctx, target.Path, source.info.Mode()) }
+	if source.info.Mode().Type() == fs.ModeSymlink {
+		linkTarget, err := source.FileSystem.Readlink(ctx, source.Path)
+		if err != nil {
+			return err
+		}
+		create = func() error { return target.FileSystem.Symlink(ctx, linkTarget, target.Path) }
+	}
+	if target.info != nil {
+		// Replacing a file by a link to that file would destroy it.
+		if referent, err := statEntry(ctx, source.Location, true); err == nil && target.info.Mode().IsRegular() && referent.mayBeSameFile(target) {
+			return newSameFileError(source, target)
+		}
+		if err := target.FileSystem.Remove(ctx, target.Path); err != nil {
+			return err
+		}
+	}
+	if err := create(); err != nil {
+		return err
+	}
+	return copyAttributes(ctx, source, target.Location)
+}
+
+func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, error) {
+	input, err := source.FileSystem.Open(ctx, source.Path, os.O_RDONLY, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer input.Close()
+	output, mode, err := openTarget(ctx, source, target)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err := c.copyChunks(ctx, input, output, mode)
+	if err := cmp.Or(err, output.Close()); err != nil {
+		return 0, fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
+	}
+	if mode == writeStream || !source.info.Mode().IsRegular() {
+		return byteCount, nil
+	}
+	// The mtime is set after the close, so that no write changes it and no layout is recalled.
+	return byteCount, copyAttributes(ctx, source, target.Location)
+}
+
+func openTarget(ctx context.Context, source, target entry) (File, writeMode, error) {
+	const streamPermissions, ownerPermissions = 0o644, 0o600
+	permissions := source.info.Mode().Perm() | ownerPermissions
+	if !source.info.Mode().IsRegular() {
+		permissions = streamPermissions
+	}
+	flag, mode := os.O_WRONLY|os.O_CREATE|os.O_EXCL, writeSparse
+	switch {
+	case target.info == nil:
+	case target.info.Mode().Type() == fs.ModeSymlink:
+		if err := target.FileSystem.Remove(ctx, target.Path); err != nil {
+			return nil, mode, err
+		}
+	case !target.info.Mode().IsRegular():
+		flag, mode = os.O_WRONLY, writeStream
+	case source.mayBeSameFile(target):
+		flag, mode = os.O_WRONLY, writeInPlace
+	default:
+		flag = os.O_WRONLY | os.O_TRUNC
+	}
+	output, err := target.FileSystem.Open(ctx, target.Path, flag, permissions)
+	return output, mode, err
+}
+
+func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, mode writeMode) (size int64, err error) {
+	buffer := chunkPool.Get().(*[chunkSize]byte)
+	defer chunkPool.Put(buffer)
+	endsInHole := false
+	for isEnd := false; !isEnd; {
+		count, err := input.Read(buffer[:])
+		if isEnd = errors.Is(err, io.EOF); isEnd {
+			err = nil
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return size, err
+		}
+		if count == 0 {
+			continue
+		}
+		if endsInHole = mode == writeSparse && bytes.Equal(buffer[:count], zeroChunk[:count]); endsInHole {
+			_, err = output.Seek(int64(count), io.SeekCurrent)
+		} else {
+			_, err = output.Write(buffer[:count])
+		}
+		if err != nil {
+			return size, err
+		}
+		size += int64(count)
+		if c.options.ReportProgress != nil {
+			c.options.ReportProgress(count)
+		}
+	}
+	if endsInHole || mode == writeInPlace {
+		return size, output.Truncate(size)
+	}
+	return size, nil
+}

@@ -1,0 +1,45 @@
+// Package transfer copies files and directory trees between the local file
+// system and a cluster, with the destination rules of cp(1).
+package transfer
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"iter"
+	"time"
+)
+
+// FileSystem is one side of a copy. Its methods behave as those of package os.
+type FileSystem interface {
+	Stat(ctx context.Context, path string) (fs.FileInfo, error)
+	Lstat(ctx context.Context, path string) (fs.FileInfo, error)
+	// ListDirectory yields the Lstat result of each entry, in constant memory.
+	ListDirectory(ctx context.Context, path string) iter.Seq2[fs.FileInfo, error]
+	// Open returns a File whose calls end with ctx where that is possible.
+	Open(ctx context.Context, path string, flag int, mode fs.FileMode) (File, error)
+	Mkdir(ctx context.Context, path string, mode fs.FileMode) error
+	Mkfifo(ctx context.Context, path string, mode fs.FileMode) error
+	Symlink(ctx context.Context, target, path string) error
+	Readlink(ctx context.Context, path string) (string, error)
+	Remove(ctx context.Context, path string) error
+	// SetAttributes sets the mode and mtime. If mode has fs.ModeSymlink, it
+	// sets only the mtime, of the link itself.
+	SetAttributes(ctx context.Context, path string, mode fs.FileMode, modifyTime time.Time) error
+	// GetIdentity extracts the identity from one of this file system's results.
+	GetIdentity(info fs.FileInfo) Identity
+}
+
+// File is an open file. Close reports a write that could not be saved.
+type File interface {
+	io.ReadWriteSeeker
+	io.Closer
+	Truncate(size int64) error
+}
+
+// Identity is the inode and the owner of a file.
+type Identity struct {
+	// Device is zero in a cluster.
+	Device, Inode uint64
+	UID, GID      uint32
+}

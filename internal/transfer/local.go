@@ -1,0 +1,107 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const directoryPageSize = 1024
+
+// Local is the file system of this host.
+type Local struct{}
+
+var _ FileSystem = Local{}
+
+// Stat implements FileSystem.
+func (Local) Stat(_ context.Context, path string) (fs.FileInfo, error) { return os.Stat(path) }
+
+// Lstat implements FileSystem.
+func (Local) Lstat(_ context.Context, path string) (fs.FileInfo, error) { return os.Lstat(path) }
+
+// ListDirectory implements FileSystem.
+func (Local) ListDirectory(_ context.Context, path string) iter.Seq2[fs.FileInfo, error] {
+	return func(yield func(fs.FileInfo, error) bool) {
+		directory, err := os.Open(path)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer directory.Close()
+		for err == nil {
+			var page []fs.FileInfo
+			page, err = directory.Readdir(directoryPageSize)
+			for _, info := range page {
+				if !yield(info, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, err)
+		}
+	}
+}
+
+// Open implements FileSystem.
+func (Local) Open(_ context.Context, path string, flag int, mode fs.FileMode) (File, error) {
+	file, err := os.OpenFile(path, flag, mode)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// Mkdir implements FileSystem.
+func (Local) Mkdir(_ context.Context, path string, mode fs.FileMode) error {
+	return os.Mkdir(path, mode)
+}
+
+// Mkfifo implements FileSystem.
+func (Local) Mkfifo(_ context.Context, path string, mode fs.FileMode) error {
+	return wrapPathError("mkfifo", path, unix.Mkfifo(path, uint32(mode.Perm())))
+}
+
+// Symlink implements FileSystem.
+func (Local) Symlink(_ context.Context, target, path string) error { return os.Symlink(target, path) }
+
+// Readlink implements FileSystem.
+func (Local) Readlink(_ context.Context, path string) (string, error) { return os.Readlink(path) }
+
+// Remove implements FileSystem.
+func (Local) Remove(_ context.Context, path string) error { return os.Remove(path) }
+
+// SetAttributes implements FileSystem.
+func (Local) SetAttributes(_ context.Context, path string, mode fs.FileMode, modifyTime time.Time) error {
+	flags := 0
+	if mode.Type() == fs.ModeSymlink {
+		flags = unix.AT_SYMLINK_NOFOLLOW
+	} else if err := os.Chmod(path, mode); err != nil {
+		return err
+	}
+	timespec, err := unix.TimeToTimespec(modifyTime)
+	if err == nil {
+		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, timespec}, flags)
+	}
+	return wrapPathError("set the mtime of", path, err)
+}
+
+// GetIdentity implements FileSystem.
+func (Local) GetIdentity(info fs.FileInfo) Identity {
+	status := info.Sys().(*syscall.Stat_t)
+	return Identity{Device: status.Dev, Inode: status.Ino, UID: status.Uid, GID: status.Gid}
+}
+
+func wrapPathError(operation, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: operation, Path: path, Err: err}
+}

@@ -1,0 +1,104 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+// remote adapts a client to FileSystem. It inherits the methods whose signatures match.
+type remote struct{ *client.Client }
+
+// NewRemote returns the file system of the cluster to which files is connected.
+func NewRemote(files *client.Client) FileSystem { return remote{files} }
+
+func (r remote) ListDirectory(ctx context.Context, name string) iter.Seq2[fs.FileInfo, error] {
+	return func(yield func(fs.FileInfo, error) bool) {
+		for entry, err := range r.ReadDir(ctx, name) {
+			if !yield(entry.Attributes.FileInfo(entry.Name), err) {
+				return
+			}
+		}
+	}
+}
+
+func (r remote) Open(ctx context.Context, name string, flag int, mode fs.FileMode) (File, error) {
+	file, err := r.OpenFile(ctx, name, flag, mode)
+	if err != nil {
+		return nil, err
+	}
+	return remoteFile{File: file, ctx: ctx}, nil
+}
+
+func (r remote) Mkfifo(ctx context.Context, name string, mode fs.FileMode) error {
+	parentName, baseName := path.Split(name)
+	parent, err := r.Resolve(ctx, parentName)
+	if err != nil {
+		return err
+	}
+	_, err = r.MknodAt(ctx, parent.Handle, baseName, syscall.S_IFIFO|uint32(mode.Perm()), 0, 0)
+	return wrapPathError("mkfifo", name, err)
+}
+
+func (r remote) SetAttributes(ctx context.Context, name string, mode fs.FileMode, modifyTime time.Time) error {
+	update := client.AttributeUpdate{ModifyTime: &modifyTime}
+	getInfo := r.Lstat
+	if mode.Type() != fs.ModeSymlink {
+		getInfo, update.Mode = r.Stat, new(toPermissionBits(mode))
+	}
+	info, err := getInfo(ctx, name)
+	if err != nil {
+		return err
+	}
+	_, err = r.Client.SetAttributes(ctx, info.Sys().(*client.Attributes).Handle, update)
+	return wrapPathError("set the mode and mtime of", name, err)
+}
+
+func toPermissionBits(mode fs.FileMode) uint32 {
+	bits := uint32(mode.Perm())
+	if mode&fs.ModeSetuid != 0 {
+		bits |= syscall.S_ISUID
+	}
+	if mode&fs.ModeSetgid != 0 {
+		bits |= syscall.S_ISGID
+	}
+	if mode&fs.ModeSticky != 0 {
+		bits |= syscall.S_ISVTX
+	}
+	return bits
+}
+
+func (r remote) GetIdentity(info fs.FileInfo) Identity {
+	attributes := info.Sys().(*client.Attributes)
+	return Identity{Inode: attributes.FileID, UID: attributes.UID, GID: attributes.GID}
+}
+
+// remoteFile binds the blocking calls of a file to one context.
+type remoteFile struct {
+	*client.File
+	ctx context.Context
+}
+
+func (f remoteFile) Read(buffer []byte) (int, error) { return f.ReadContext(f.ctx, buffer) }
+func (f remoteFile) Write(data []byte) (int, error)  { return f.WriteContext(f.ctx, data) }
+func (f remoteFile) Truncate(size int64) error       { return f.TruncateContext(f.ctx, size) }
+func (f remoteFile) Close() error                    { return f.CloseContext(f.ctx) }
+
+// StreamFile writes the content of a file in the cluster to output.
+func StreamFile(ctx context.Context, files *client.Client, name string, output io.Writer) error {
+	file, err := remote{files}.Open(ctx, name, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	// The wrappers hide ReadFrom and WriteTo, which would ignore the buffer.
+	_, err = io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{file}, make([]byte, chunkSize))
+	return errors.Join(err, file.Close())
+}
