@@ -297,3 +297,12 @@ func TestDamagedWrittenRangeFailsTheOverlay(t *testing.T) {
 	_, err := target.control.Copy(t.Context(), prepareCopy(source, target, control.CopyWrittenRanges, 2))
 	require.ErrorIs(t, err, control.ErrDamaged)
 }
+
+func TestShorterSourceReplacesTheDamagedLastBlock(t *testing.T) {
+	t.Parallel()
+	data := generateData(1, 2*blockSize)
+	source, target := startServer(t, Config{}), startDamagedServer(t, filehandle.AccessReadWrite, data, 1)
+	source.writeObject(0, data[:blockSize+100])
+	target.runCopy(prepareCopy(source, target, control.CopyDifferences, 2))
+	target.requireContent(data[:blockSize+100])
+}

@@ -36,8 +36,8 @@ func (t *transfer) copyChunk(ctx context.Context, chunk object.Range) (uint64, e
 	buffer := chunkBuffers.Get().(*[control.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
 	var reply control.CompareReply
-	if err := t.callSource(ctx, request.MaxDelay, func(ctx context.Context) error {
-		if reply, err = t.client.ReadDifferences(ctx, request, buffer[:chunk.Length]); err != nil {
+	if err := t.callSource(ctx, chunk.Offset, request.MaxDelay, func(ctx context.Context, client *control.Client) error {
+		if reply, err = client.ReadDifferences(ctx, request, buffer[:chunk.Length]); err != nil {
 			return err
 		}
 		return checkChunkReply(reply, chunk)

@@ -3,6 +3,7 @@ package mirrorcopy
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"maps"
 	"sync"
 
@@ -11,51 +12,64 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
 )
 
-// connectionPool keeps one connection for each source, so that a small copy
-// needs no TLS handshake. It holds at most one entry for each data server.
+// connectionsPerSource spreads the chunks of a large copy over several TLS
+// streams, because one core encrypts and sends a stream more slowly than a disk
+// reads. See journal/copy-protocol.md.
+const connectionsPerSource = 4
+
+// connectionKey names one of the connections to a source.
+type connectionKey struct {
+	address string
+	index   uint64
+}
+
+// connectionPool keeps the connections to sources open, so that a small copy
+// needs no TLS handshake.
 type connectionPool struct {
 	tlsConfig *tls.Config
 	dials     singleflight.Group
 
-	mutex           sync.Mutex
-	clientByAddress map[string]*control.Client // nil after closeAll
+	mutex       sync.Mutex
+	clientByKey map[connectionKey]*control.Client // nil after closeAll
 }
 
 func newConnectionPool(tlsConfig *tls.Config) *connectionPool {
-	return &connectionPool{tlsConfig: tlsConfig, clientByAddress: make(map[string]*control.Client)}
+	return &connectionPool{tlsConfig: tlsConfig, clientByKey: make(map[connectionKey]*control.Client)}
 }
 
-// getClient returns an open connection to address. Concurrent callers share one attempt.
-func (p *connectionPool) getClient(ctx context.Context, address string) (*control.Client, error) {
+// getClient returns an open connection to address, for the chunk at offset.
+// Concurrent callers share one attempt to connect.
+func (p *connectionPool) getClient(ctx context.Context, address string, offset uint64) (*control.Client, error) {
+	key := connectionKey{address: address, index: offset / control.ChunkSize % connectionsPerSource}
 	select {
-	case result := <-p.dials.DoChan(address, func() (any, error) { return p.findOrDial(address) }):
+	case result := <-p.dials.DoChan(fmt.Sprint(key), func() (any, error) { return p.findOrDial(key) }):
 		return result.Val.(*control.Client), result.Err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
 }
 
-func (p *connectionPool) findOrDial(address string) (*control.Client, error) {
+func (p *connectionPool) findOrDial(key connectionKey) (*control.Client, error) {
 	p.mutex.Lock()
-	client := p.clientByAddress[address]
+	client := p.clientByKey[key]
 	p.mutex.Unlock()
 	if client != nil && !isClosed(client) {
 		return client, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), sourceTimeout)
 	defer cancel()
-	client, err := control.Dial(ctx, address, p.tlsConfig)
+	client, err := control.Dial(ctx, key.address, p.tlsConfig)
 	if err != nil {
 		return nil, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.clientByAddress == nil {
+	if p.clientByKey == nil {
 		client.Close()
 		return nil, control.ErrInterrupted
 	}
-	maps.DeleteFunc(p.clientByAddress, func(_ string, pooled *control.Client) bool { return isClosed(pooled) })
-	p.clientByAddress[address] = client
+	maps.DeleteFunc(p.clientByKey, func(_ connectionKey, pooled *control.Client) bool { return isClosed(pooled) })
+	p.clientByKey[key] = client
 	return client, nil
 }
 
@@ -71,8 +85,8 @@ func isClosed(client *control.Client) bool {
 func (p *connectionPool) closeAll() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, client := range p.clientByAddress {
+	for _, client := range p.clientByKey {
 		client.Close()
 	}
-	p.clientByAddress = nil
+	p.clientByKey = nil
 }

@@ -25,7 +25,7 @@ type transfer struct {
 	service  *Service
 	store    *objectstore.Store
 	request  control.CopyRequest
-	client   *control.Client
+	sources  *connectionPool
 	deadline time.Time
 	// The statuses at the start of the copy.
 	sourceStatus, targetStatus object.Status
@@ -40,11 +40,11 @@ type transfer struct {
 // Copy runs one copy to this store. When it returns, with or without an error,
 // the copy no longer changes the target.
 func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (control.CopyReply, error) {
-	t := &transfer{service: s, store: s.config.Store, request: request, deadline: time.Now().Add(request.Budget)}
 	class := s.throttled
 	if request.IsUrgent {
 		class = s.urgent
 	}
+	t := &transfer{service: s, store: s.config.Store, sources: class.sources, request: request, deadline: time.Now().Add(request.Budget)}
 	if err := class.slots.Acquire(ctx, 1); err != nil {
 		return control.CopyReply{}, context.Cause(ctx)
 	}
@@ -55,10 +55,7 @@ func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (contro
 		return control.CopyReply{}, err
 	}
 	t.targetStatus = info.Status
-	if t.client, err = class.sources.getClient(ctx, request.SourceAddress); err != nil {
-		return control.CopyReply{}, t.wrapSourceError(ctx, err)
-	}
-	if t.sourceStatus, err = t.sendNotice(ctx, t.client.BeginCopy, false, nil); err != nil {
+	if t.sourceStatus, err = t.sendNotice(ctx, (*control.Client).BeginCopy, false, nil); err != nil {
 		return control.CopyReply{}, err
 	}
 	s.config.RecordEvent(t.newEvent(eventlog.KindCopyStart, false, nil), info)
@@ -80,10 +77,10 @@ func (t *transfer) runToEnd(ctx context.Context) (control.CopyReply, error) {
 	if err != nil {
 		noticeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), failureNoticeTimeout)
 		defer cancel()
-		_, _ = t.sendNotice(noticeContext, t.client.EndCopy, false, err) // only the source's event log depends on it
+		_, _ = t.sendNotice(noticeContext, (*control.Client).EndCopy, false, err) // only the source's event log depends on it
 		return control.CopyReply{}, err
 	}
-	sourceStatus, err := t.sendNotice(ctx, t.client.EndCopy, isFinished, nil)
+	sourceStatus, err := t.sendNotice(ctx, (*control.Client).EndCopy, isFinished, nil)
 	if err != nil {
 		return control.CopyReply{}, err
 	}
@@ -123,30 +120,33 @@ func (t *transfer) getSource() control.CopySource {
 }
 
 func (t *transfer) sendNotice(
-	ctx context.Context, send func(context.Context, control.CopyNotice) (object.Status, error), isFinished bool, outcome error,
+	ctx context.Context, send func(*control.Client, context.Context, control.CopyNotice) (object.Status, error), isFinished bool, outcome error,
 ) (status object.Status, err error) {
 	notice := control.CopyNotice{
 		Source: t.getSource(), Target: t.request.Target, TargetAddress: t.service.config.ControlAddress,
 		BytesCopied: t.bytesCopied.Load(), IsFinished: isFinished, Error: control.FormatError(outcome),
 	}
-	err = t.callSource(ctx, 0, func(ctx context.Context) error {
-		status, err = send(ctx, notice)
+	err = t.callSource(ctx, 0, 0, func(ctx context.Context, client *control.Client) error {
+		status, err = send(client, ctx, notice)
 		return err
 	})
 	return status, err
 }
 
-// callSource runs call with a timeout. It closes a connection that timed out,
-// because the network may have lost it.
-func (t *transfer) callSource(ctx context.Context, throttleDelay time.Duration, call func(context.Context) error) error {
+// callSource runs call with a timeout, on the connection for offset. It closes
+// a connection that timed out, because the network may have lost it.
+func (t *transfer) callSource(ctx context.Context, offset uint64, throttleDelay time.Duration, call func(context.Context, *control.Client) error) error {
 	callContext, cancel := context.WithTimeout(ctx, sourceTimeout+throttleDelay)
 	defer cancel()
-	err := call(callContext)
-	if err == nil {
+	client, err := t.sources.getClient(callContext, t.request.SourceAddress, offset)
+	if err != nil {
+		return t.wrapSourceError(ctx, err)
+	}
+	if err = call(callContext, client); err == nil {
 		return nil
 	}
 	if callContext.Err() != nil && ctx.Err() == nil {
-		t.client.Close()
+		client.Close()
 	}
 	return t.wrapSourceError(ctx, err)
 }

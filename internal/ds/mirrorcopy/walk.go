@@ -72,8 +72,8 @@ func (w *walk) visitRange(ctx context.Context, bounds object.Range) error {
 		return err
 	}
 	var reply control.CompareReply
-	if err := w.callSource(ctx, 0, func(ctx context.Context) error {
-		reply, err = w.client.FindDifferences(ctx, request)
+	if err := w.callSource(ctx, bounds.Offset, 0, func(ctx context.Context, client *control.Client) error {
+		reply, err = client.FindDifferences(ctx, request)
 		return err
 	}); err != nil {
 		return err
