@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -35,6 +36,18 @@ type Entry struct {
 type bucket struct {
 	nameHash uint64
 	entries  []Entry
+}
+
+// bucketVersions lets a transaction validate a bucket that was read without a lock, without reading
+// it again. Buckets share counters, which can cause a needless retry but never a wrong result.
+//
+// Invariant: a writer increments the bucket's counter after its submission and before it unlocks
+// the directory. So a bucket is current if, under that lock, the counter has the value that it had
+// before the bucket was read.
+type bucketVersions [1 << 16]atomic.Uint64
+
+func (v *bucketVersions) getCounter(directory object.FileID, nameHash uint64) *atomic.Uint64 {
+	return &v[(uint64(directory)+nameHash)%uint64(len(v))]
 }
 
 func makeCookie(nameHash uint64, slot uint32) uint64 {
@@ -95,6 +108,7 @@ func (n *Namespace) readBucket(directory object.FileID, nameHash uint64) (*bucke
 }
 
 func (t *transaction) writeBucket(directory object.FileID, b *bucket) {
+	t.writtenBuckets = append(t.writtenBuckets, t.namespace.bucketVersions.getCounter(directory, b.nameHash))
 	if key := makeBucketKey(directory, b.nameHash); len(b.entries) == 0 {
 		t.batch.Delete(key)
 	} else {

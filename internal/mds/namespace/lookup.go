@@ -33,10 +33,8 @@ func CheckName(name string) error {
 // resolution is the state of a Location, read without a lock.
 type resolution struct {
 	Location
-	// directoryChange was read before bucket, so bucket is current while the directory's Change has
-	// this value.
-	directoryChange uint64
-	bucket          *bucket
+	bucket        *bucket
+	bucketVersion uint64
 	// fileID is 0 if the name is absent.
 	fileID object.FileID
 
@@ -44,17 +42,14 @@ type resolution struct {
 	directory, file *Inode
 }
 
-// resolveLocation checks the name and search permission, and reads the entry of r.Location.
-func (n *Namespace) resolveLocation(caller Credentials, r *resolution) error {
-	directory, err := n.getDirectory(caller, r.Directory, PermissionExecute)
-	if err != nil {
-		return err
-	}
+// resolveLocation checks the name of r and reads its entry. It does not check the directory.
+func (n *Namespace) resolveLocation(r *resolution) (err error) {
 	if err := CheckName(r.Name); err != nil {
 		return err
 	}
-	r.directoryChange = directory.Change
-	if r.bucket, err = n.readBucket(r.Directory, n.hashName(r.Name)); err != nil {
+	nameHash := n.hashName(r.Name)
+	r.bucketVersion = n.bucketVersions.getCounter(r.Directory, nameHash).Load()
+	if r.bucket, err = n.readBucket(r.Directory, nameHash); err != nil {
 		return err
 	}
 	r.fileID = r.bucket.findFile(r.Name)
@@ -82,7 +77,7 @@ func (n *Namespace) lockLocations(
 			ids = append(ids, otherID)
 		}
 		for _, r := range locations {
-			if err := n.resolveLocation(caller, r); err != nil {
+			if err := n.resolveLocation(r); err != nil {
 				return nil, err
 			}
 			ids = append(ids, r.Directory, r.fileID)
@@ -105,20 +100,17 @@ func (n *Namespace) lockLocations(
 	}
 }
 
-// validateResolution reports whether the name of r still refers to r.fileID, and if so sets the
-// working copies. It returns false with every error.
+// validateResolution checks search permission on the directory of r. It reports whether the bucket
+// is still current, and if so sets the working copies. It returns false with every error.
 func (t *transaction) validateResolution(caller Credentials, r *resolution) (isValid bool, err error) {
 	if r.directory, err = t.getInode(r.Directory); err != nil {
 		return false, err
 	}
-	if r.directory.Change != r.directoryChange {
-		if err := caller.CheckPermission(r.directory, PermissionExecute); err != nil {
-			return false, err
-		}
-		r.bucket, err = t.namespace.readBucket(r.Directory, r.bucket.nameHash)
-		if err != nil || r.bucket.findFile(r.Name) != r.fileID {
-			return false, err
-		}
+	if err := caller.checkDirectory(r.directory, PermissionExecute); err != nil {
+		return false, err
+	}
+	if t.namespace.bucketVersions.getCounter(r.Directory, r.bucket.nameHash).Load() != r.bucketVersion {
+		return false, nil
 	}
 	r.file = nil
 	if r.fileID != 0 {
@@ -139,7 +131,10 @@ func (n *Namespace) Lookup(caller Credentials, directory object.FileID, name str
 	r := resolution{Location: Location{directory, name}}
 	for {
 		previousID := r.fileID
-		if err := n.resolveLocation(caller, &r); err != nil {
+		if _, err := n.getDirectory(caller, directory, PermissionExecute); err != nil {
+			return Inode{}, err
+		}
+		if err := n.resolveLocation(&r); err != nil {
 			return Inode{}, err
 		}
 		if r.fileID == 0 {

@@ -62,10 +62,11 @@ type Namespace struct {
 	defaultMirrorCount uint32
 	hashSeed           uint64
 	// hashBitCount is the width of a name hash. Tests lower it to force collisions.
-	hashBitCount uint
-	cache        inodeCache
-	clock        clock
-	fileCounter  fileCounter
+	hashBitCount   uint
+	cache          inodeCache
+	bucketVersions bucketVersions
+	clock          clock
+	fileCounter    fileCounter
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
 	directoryMoveMutex sync.Mutex

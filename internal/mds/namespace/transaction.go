@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -21,6 +22,8 @@ type transaction struct {
 	members        []member
 	batch          *metastore.Batch
 	fileCountDelta int64
+	// writtenBuckets holds the version counters to increment.
+	writtenBuckets []*atomic.Uint64
 
 	memberBuffer [maxLockedInodes]member
 	ownBatch     metastore.Batch
@@ -96,7 +99,8 @@ func (t *transaction) unpinMembers() {
 		t.namespace.cache.unpin(t.members[i].node)
 		t.members[i].node = nil
 	}
-	t.namespace, t.batch = nil, nil
+	clear(t.writtenBuckets)
+	t.namespace, t.batch, t.writtenBuckets = nil, nil, t.writtenBuckets[:0]
 	transactionPool.Put(t)
 }
 
@@ -189,4 +193,7 @@ func (t *transaction) commit(hook BatchHook, file object.FileID) {
 		hook(t.batch, file)
 	}
 	t.namespace.fileCounter.submitWithDelta(t.batch, t.fileCountDelta)
+	for _, version := range t.writtenBuckets {
+		version.Add(1)
+	}
 }
