@@ -61,7 +61,7 @@ func TestConcurrentOperationsKeepTreeConsistent(t *testing.T) {
 			var err error
 			switch random.IntN(9) {
 			case 0, 1:
-				// Without a limit on directories the tree grows thousands of levels deep.
+				// The limit on directories bounds the depth, and so the time of checkConsistency.
 				request := CreateRequest{Type: TypeRegular}
 				if random.IntN(2) == 0 && directoryBudget.Add(-1) >= 0 {
 					request.Type = TypeDirectory
