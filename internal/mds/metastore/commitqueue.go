@@ -20,6 +20,8 @@ type group struct {
 	sequence uint64
 	data     []byte
 	cost     int64
+	// lastBatchSequence is the overlay sequence of the last batch in data.
+	lastBatchSequence uint64
 	// finished is closed after err is set.
 	finished chan struct{}
 	err      error
@@ -27,8 +29,8 @@ type group struct {
 
 // unappliedGroup is a proposed group that still occupies the overlay and the backlog.
 type unappliedGroup struct {
-	sequence, index uint64
-	cost            int64
+	lastBatchSequence, index uint64
+	cost                     int64
 }
 
 // commitQueue collects submitted batches and WaitDurable callers into groups.
@@ -47,6 +49,8 @@ type commitQueue struct {
 	// newest is the unfinished group with the highest sequence, or nil.
 	newest      atomic.Pointer[group]
 	backlogCost atomic.Int64
+	// overlay is modified under mutex.
+	overlay overlay
 
 	mutex           sync.Mutex
 	capacityChanged sync.Cond
@@ -60,6 +64,7 @@ type commitQueue struct {
 func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
 	q := &commitQueue{needsConfirmation: needsConfirmation, ready: ready, done: make(chan struct{})}
 	q.capacityChanged.L = &q.mutex
+	q.overlay.initialize()
 	return q
 }
 
@@ -82,9 +87,9 @@ func (q *commitQueue) reserveCapacity(cost int64) bool {
 	return false
 }
 
-// enqueueBatch appends an encoded batch, whose cost is reserved, to the open group and returns
-// that group's sequence.
-func (q *commitQueue) enqueueBatch(data []byte, cost int64) uint64 {
+// enqueueBatch appends an encoded batch, whose cost is reserved, to the open group and makes its
+// writes visible. One lock covers both, so the log order is the order of visibility.
+func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	open := q.getOpenGroupLocked()
@@ -94,7 +99,7 @@ func (q *commitQueue) enqueueBatch(data []byte, cost int64) uint64 {
 	}
 	open.data = append(open.data, data...)
 	open.cost += cost
-	return open.sequence
+	open.lastBatchSequence = q.overlay.insertBatch(nodes, cost)
 }
 
 func (q *commitQueue) getOpenGroupLocked() *group {
@@ -147,7 +152,7 @@ func (q *commitQueue) sealGroup(acceptsData, acceptsEmpty bool, index uint64) *g
 	}
 	if len(open.data) > 0 {
 		q.lastDataLength = min(len(open.data), maxBacklogCost)
-		q.unapplied = append(q.unapplied, unappliedGroup{open.sequence, index, open.cost})
+		q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
 	}
 	q.open = nil
 	q.sealed = append(q.sealed, open)
@@ -165,23 +170,14 @@ func (q *commitQueue) finishOldest() {
 	oldest.finish(nil)
 }
 
-// takeApplied removes the groups up to entry index from the unapplied list. It returns the
-// sequence of the last one, or 0, and their total cost.
-func (q *commitQueue) takeApplied(index uint64) (sequence uint64, cost int64) {
+// releaseApplied removes the groups up to entry index from the overlay and the backlog.
+func (q *commitQueue) releaseApplied(index uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.unapplied) > 0 && q.unapplied[0].index <= index {
-		sequence, cost = q.unapplied[0].sequence, cost+q.unapplied[0].cost
-		q.unapplied = q.unapplied[1:]
+	for ; len(q.unapplied) > 0 && q.unapplied[0].index <= index; q.unapplied = q.unapplied[1:] {
+		q.overlay.evictBatches(q.unapplied[0].lastBatchSequence)
+		q.backlogCost.Add(-q.unapplied[0].cost)
 	}
-	return sequence, cost
-}
-
-// releaseCapacity removes applied writes from the backlog.
-func (q *commitQueue) releaseCapacity(cost int64) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.backlogCost.Add(-cost)
 	q.capacityChanged.Broadcast()
 }
 

@@ -98,7 +98,7 @@ func (d *database) applyWrites(writes []write, previous, last entryID) error {
 	}
 	partitions := make([][]int32, min(1+len(writes)/minPartitionWrites, maxPartitionCount, runtime.GOMAXPROCS(0)))
 	for i := range writes {
-		partition := &partitions[int(getShardIndex(writes[i].key))%len(partitions)]
+		partition := &partitions[hashScanPrefix(writes[i].key)%uint64(len(partitions))]
 		*partition = append(*partition, int32(i))
 	}
 	var workers errgroup.Group

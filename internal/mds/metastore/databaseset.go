@@ -106,10 +106,13 @@ func (s *databaseSet) createDatabase() (*database, error) {
 func (s *databaseSet) openDatabase(generation uint64, mustExist bool) (*database, error) {
 	options := s.buildOptions()
 	options.ErrorIfNotExists = mustExist
+	scheduler := newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	engine, err := pebble.Open(s.getPath(generation), options)
 	if err != nil {
 		return nil, fmt.Errorf("open database %s: %w", s.getPath(generation), err)
 	}
+	scheduler.startGranting()
 	opened := &database{engine: engine, generation: generation, unused: make(chan struct{}, 1)}
 	opened.references.Store(1)
 	s.mutex.Lock()

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -84,7 +86,14 @@ func (d directory) acquireLock() (io.Closer, error) {
 	if err := d.createDurably(); err != nil {
 		return nil, err
 	}
-	lock, err := d.fileSystem.Lock(d.getChild(lockFileName).path)
+	// A killed process keeps its lock until the kernel has released its memory.
+	const lockTimeout, retryInterval = 2 * time.Second, 2 * time.Millisecond
+	path := d.getChild(lockFileName).path
+	lock, err := d.fileSystem.Lock(path)
+	for start := time.Now(); errors.Is(err, syscall.EAGAIN) && time.Since(start) < lockTimeout; {
+		time.Sleep(retryInterval)
+		lock, err = d.fileSystem.Lock(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("lock directory %s, which another metadata server may be using: %w", d.path, err)
 	}

@@ -26,7 +26,6 @@ type Leader struct {
 	database       *database
 	queue          *commitQueue
 	committedIndex atomic.Uint64
-	overlay        overlay
 	idCounter      atomic.Uint64
 }
 
@@ -67,15 +66,7 @@ func (l *Leader) Submit(batch *Batch) {
 	}
 	cost := int64(len(data) + len(writes)*writeOverheadCost)
 	if l.queue.reserveCapacity(cost) {
-		l.overlay.insert(writes, func() uint64 { return l.queue.enqueueBatch(data, cost) })
-	}
-}
-
-// releaseApplied frees the overlay and the backlog of the groups up to entry index.
-func (l *Leader) releaseApplied(index uint64) {
-	if sequence, cost := l.queue.takeApplied(index); sequence != 0 {
-		l.overlay.evict(sequence)
-		l.queue.releaseCapacity(cost)
+		l.queue.enqueueBatch(data, buildOverlayNodes(writes), cost)
 	}
 }
 
@@ -88,7 +79,7 @@ func (l *Leader) WaitDurable(ctx context.Context) error {
 
 // Get returns the value of key after all submitted batches. The caller owns the result.
 func (l *Leader) Get(key []byte) (value []byte, found bool, err error) {
-	if pending, isPending := l.overlay.get(key); isPending {
+	if pending := l.queue.overlay.findWrite(key); pending != nil {
 		value, found = bytes.Clone(pending.value), !pending.isDelete
 	} else if string(key) >= minimumKey {
 		value, found, err = l.database.getValue(key)
@@ -104,7 +95,7 @@ func (l *Leader) Get(key []byte) (value []byte, found bool, err error) {
 // is unbounded. Scan sees exactly the batches submitted before one instant during the call. The
 // arguments of visit are read-only and valid until it returns; visit may use the Leader.
 //
-// A range whose keys share their first 9 bytes is cheaper than a wider one.
+// A range whose keys share their first 9 bytes is cheap. A wider one examines all pending writes.
 func (l *Leader) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	if string(lower) < minimumKey {
 		lower = []byte(minimumKey)
@@ -116,27 +107,37 @@ func (l *Leader) Scan(lower, upper []byte, visit func(key, value []byte) bool) e
 		return ErrNotLeader
 	}
 	defer l.database.release()
-	var iterator *pebble.Iterator
-	var err error
-	pending := l.overlay.collectRange(lower, upper, func() {
-		iterator, err = l.database.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	})
+	iterator, view, err := l.openIterator(lower, upper)
 	if err != nil {
 		return fmt.Errorf("scan from key %q: %w", lower, err)
 	}
 	if l.queue.isStopped.Load() {
 		return errors.Join(ErrNotLeader, iterator.Close())
 	}
-	visitMerged(pending, iterator, visit)
+	visitMerged(view.collectRange(lower, upper), iterator, visit)
 	if err := iterator.Close(); err != nil {
 		return fmt.Errorf("scan from key %q: %w", lower, err)
 	}
 	return nil
 }
 
+// openIterator returns a database iterator and the overlay view that completes it.
+func (l *Leader) openIterator(lower, upper []byte) (*pebble.Iterator, overlayView, error) {
+	for {
+		view := l.queue.overlay.beginView()
+		iterator, err := l.database.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil || l.queue.overlay.finishView(&view) {
+			return iterator, view, err
+		}
+		if err := iterator.Close(); err != nil {
+			return nil, view, err
+		}
+	}
+}
+
 // visitMerged visits the union of pending and iterator in key order; pending takes precedence.
 // It stops at an iterator error, which Close then returns.
-func visitMerged(pending []write, iterator *pebble.Iterator, visit func(key, value []byte) bool) {
+func visitMerged(pending []*overlayNode, iterator *pebble.Iterator, visit func(key, value []byte) bool) {
 	isValid := iterator.First()
 	for (isValid || len(pending) > 0) && iterator.Error() == nil {
 		if len(pending) == 0 || isValid && bytes.Compare(iterator.Key(), pending[0].key) < 0 {

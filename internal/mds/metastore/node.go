@@ -248,7 +248,7 @@ func (n *node) onLogDurable(requests []logRequest) {
 func (n *node) onApplied(index uint64) {
 	n.index.evictCache(index)
 	if leader := n.leader.getValue(); leader != nil {
-		leader.releaseApplied(index)
+		leader.queue.releaseApplied(index)
 	} else {
 		sendSignal(n.wakeup)
 	}

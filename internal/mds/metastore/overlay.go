@@ -2,139 +2,176 @@ package metastore
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"sync"
-	"unsafe"
+	"sync/atomic"
 
-	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 )
 
 const (
-	shardCount = 256
-	// shardPrefixLength is the length of a table byte plus a 64-bit ID. Keys that share this
-	// prefix share a shard, so a scan of one directory or one inode locks a single shard.
-	shardPrefixLength = 9
+	// scanPrefixLength is the length of a table byte plus a 64-bit ID. Keys that share this prefix
+	// are on one chain, so a scan of one directory or one inode skips all other pending writes.
+	scanPrefixLength = 9
+	// overlayTableCost is the cost of writes at which a table is full.
+	overlayTableCost  = 2 << 20
+	keyBucketCount    = 1 << 15
+	prefixBucketCount = 1 << 12
 )
 
-// overlay holds the latest write of each key that is submitted but not yet in the database.
+// overlay holds the writes that are submitted but possibly not in the database yet. It is a list
+// of insert-only hash tables. Readers take no lock; insertBatch and evictBatches must be serialized.
 //
-// Invariant: a write is removed only after the database holds it, so a key that is absent from
-// the overlay has its latest value in the database. A batch holds the locks of all its shards,
-// taken in ascending order, so readers see all of it or none of it.
+// Invariants: readers ignore batches above visibleSequence, so they see all of a batch or none of
+// it. A table is dropped, oldest first, only after the database holds all its writes, so a key
+// that is absent from the overlay has its latest value in the database.
 type overlay struct {
-	shards [shardCount]overlayShard
+	// tables is ordered from oldest to newest, and is replaced rather than modified.
+	tables          atomic.Pointer[[]*overlayTable]
+	appliedSequence atomic.Uint64
+	visibleSequence atomic.Uint64
 }
 
-type overlayShard struct {
-	mutex       sync.Mutex
-	writesByKey btree.Map[string, overlayWrite]
-	_           [64]byte // Keeps the mutexes of adjacent shards on different cache lines.
+type overlayTable struct {
+	// Each chain is ordered from newest to oldest.
+	keyChains    [keyBucketCount]atomic.Pointer[overlayNode]
+	prefixChains [prefixBucketCount]atomic.Pointer[overlayNode]
+	// cost and lastSequence belong to the writer.
+	cost         int64
+	lastSequence uint64
 }
 
-type overlayWrite struct {
-	value         []byte
-	groupSequence uint64
-	isDelete      bool
+// overlayNode is one write. It does not change after it is inserted.
+type overlayNode struct {
+	write
+	keyBucket, prefixBucket uint16
+	// position orders the writes of one batch.
+	position uint32
+	sequence uint64
+	// nextOtherKey is the first node after this one on the key chain that has a different key. It
+	// lets a lookup skip the many versions of a hot key.
+	nextByKey, nextOtherKey, nextByPrefix *overlayNode
 }
 
-func getShardIndex(key []byte) uint8 {
-	return uint8(xxh3.Hash(key[:min(len(key), shardPrefixLength)]))
-}
+func hashScanPrefix(key []byte) uint64 { return xxh3.Hash(key[:min(len(key), scanPrefixLength)]) }
 
-// castToString aliases data, which must not change while the result is in use.
-func castToString(data []byte) string {
-	return unsafe.String(unsafe.SliceData(data), len(data))
-}
-
-// insert adds writes atomically and keeps their bytes. It calls enqueue while their shards are
-// locked, so the log order of two writes to one key is the order in which they became visible.
-func (o *overlay) insert(writes []write, enqueue func() (groupSequence uint64)) {
-	var indexBuffer, lockBuffer [16]uint8
-	shardIndexes := indexBuffer[:0]
-	for i := range writes {
-		shardIndexes = append(shardIndexes, getShardIndex(writes[i].key))
-	}
-	lockOrder := append(lockBuffer[:0], shardIndexes...)
-	slices.Sort(lockOrder)
-	lockOrder = slices.Compact(lockOrder)
-	for _, index := range lockOrder {
-		o.shards[index].mutex.Lock()
-	}
-	groupSequence := enqueue()
+// buildOverlayNodes does the part of an insertion that needs no lock. It keeps the writes' bytes.
+func buildOverlayNodes(writes []write) []overlayNode {
+	nodes := make([]overlayNode, len(writes))
 	for i, w := range writes {
-		o.shards[shardIndexes[i]].writesByKey.Set(castToString(w.key), overlayWrite{w.value, groupSequence, w.isDelete})
+		nodes[i] = overlayNode{
+			write: w, position: uint32(i),
+			keyBucket: uint16(xxh3.Hash(w.key) % keyBucketCount), prefixBucket: uint16(hashScanPrefix(w.key) % prefixBucketCount),
+		}
 	}
-	for _, index := range lockOrder {
-		o.shards[index].mutex.Unlock()
+	return nodes
+}
+
+func (o *overlay) initialize() { o.tables.Store(&[]*overlayTable{{}}) }
+
+// insertBatch makes nodes visible atomically and returns their batch sequence.
+func (o *overlay) insertBatch(nodes []overlayNode, cost int64) uint64 {
+	tables := *o.tables.Load()
+	table := tables[len(tables)-1]
+	sequence := o.visibleSequence.Load() + 1
+	for i := range nodes {
+		node := &nodes[i]
+		keyChain, prefixChain := &table.keyChains[node.keyBucket], &table.prefixChains[node.prefixBucket]
+		node.sequence, node.nextByKey, node.nextByPrefix = sequence, keyChain.Load(), prefixChain.Load()
+		if node.nextOtherKey = node.nextByKey; node.nextByKey != nil && bytes.Equal(node.nextByKey.key, node.key) {
+			node.nextOtherKey = node.nextByKey.nextOtherKey
+		}
+		keyChain.Store(node)
+		prefixChain.Store(node)
+	}
+	o.visibleSequence.Store(sequence)
+	table.lastSequence = sequence
+	if table.cost += cost; table.cost >= overlayTableCost {
+		o.tables.Store(new(append(slices.Clip(tables), new(overlayTable))))
+	}
+	return sequence
+}
+
+// evictBatches records that the database holds all batches up to sequence, and drops the full
+// tables that have no later batch.
+func (o *overlay) evictBatches(sequence uint64) {
+	o.appliedSequence.Store(sequence)
+	for tables := *o.tables.Load(); len(tables) > 1 && tables[0].lastSequence <= sequence; tables = tables[1:] {
+		o.tables.Store(new(slices.Clone(tables[1:])))
 	}
 }
 
-func (o *overlay) get(key []byte) (overlayWrite, bool) {
-	shard := &o.shards[getShardIndex(key)]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	return shard.writesByKey.Get(castToString(key))
-}
-
-// collectRange returns the writes in [lower, upper) in key order; a nil upper is unbounded. It
-// calls whileLocked while no key of the range can change.
-func (o *overlay) collectRange(lower, upper []byte, whileLocked func()) []write {
-	shards := o.shards[:]
-	if isWithinOnePrefix(lower, upper) {
-		index := int(getShardIndex(lower))
-		shards = shards[index : index+1]
-	}
-	for i := range shards {
-		shards[i].mutex.Lock()
-	}
-	whileLocked()
-	var writes []write
-	for i := range shards {
-		shards[i].writesByKey.Ascend(castToString(lower), func(key string, w overlayWrite) bool {
-			if upper != nil && key >= string(upper) {
-				return false
+// findWrite returns the latest write of key, or nil.
+func (o *overlay) findWrite(key []byte) *write {
+	visibleSequence := o.visibleSequence.Load()
+	bucket := xxh3.Hash(key) % keyBucketCount
+	for _, table := range slices.Backward(*o.tables.Load()) {
+		for node := table.keyChains[bucket].Load(); node != nil; {
+			switch {
+			case !bytes.Equal(node.key, key):
+				node = node.nextOtherKey
+			case node.sequence > visibleSequence:
+				node = node.nextByKey
+			default:
+				return &node.write
 			}
-			writes = append(writes, write{[]byte(key), w.value, w.isDelete})
-			return true
-		})
-		shards[i].mutex.Unlock()
+		}
 	}
-	if len(shards) > 1 {
-		slices.SortFunc(writes, func(a, b write) int { return bytes.Compare(a.key, b.key) })
-	}
-	return writes
+	return nil
 }
 
-// isWithinOnePrefix reports whether all keys in [lower, upper) have the shard prefix of lower.
+// overlayView is the batches in (appliedSequence, visibleSequence].
+type overlayView struct {
+	tables                           *[]*overlayTable
+	appliedSequence, visibleSequence uint64
+}
+
+// beginView must precede, and finishView follow, the creation of a database iterator. If
+// finishView returns true, the iterator holds every batch below the view and none above it.
+func (o *overlay) beginView() overlayView {
+	tables := o.tables.Load()
+	return overlayView{tables: tables, appliedSequence: o.appliedSequence.Load()}
+}
+
+func (o *overlay) finishView(view *overlayView) bool {
+	view.visibleSequence = o.visibleSequence.Load()
+	return o.tables.Load() == view.tables
+}
+
+// collectRange returns the latest write of each key in [lower, upper), in key order. A nil upper
+// is unbounded.
+func (v overlayView) collectRange(lower, upper []byte) []*overlayNode {
+	firstBucket, bucketCount := uint64(0), prefixBucketCount
+	if isWithinOnePrefix(lower, upper) {
+		firstBucket, bucketCount = hashScanPrefix(lower)%prefixBucketCount, 1
+	}
+	var nodes []*overlayNode
+	for _, table := range *v.tables {
+		chains := table.prefixChains[firstBucket:][:bucketCount]
+		for i := range chains {
+			for node := chains[i].Load(); node != nil && node.sequence > v.appliedSequence; node = node.nextByPrefix {
+				if node.sequence <= v.visibleSequence && bytes.Compare(node.key, lower) >= 0 && (upper == nil || bytes.Compare(node.key, upper) < 0) {
+					nodes = append(nodes, node)
+				}
+			}
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *overlayNode) int {
+		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.sequence, a.sequence), cmp.Compare(b.position, a.position))
+	})
+	return slices.CompactFunc(nodes, func(a, b *overlayNode) bool { return bytes.Equal(a.key, b.key) })
+}
+
+// isWithinOnePrefix reports whether all keys in [lower, upper) have the scan prefix of lower.
 func isWithinOnePrefix(lower, upper []byte) bool {
-	if len(lower) < shardPrefixLength || len(upper) < shardPrefixLength {
+	if len(lower) < scanPrefixLength || upper == nil {
 		return false
 	}
-	successor := [shardPrefixLength]byte(lower)
-	for i := shardPrefixLength - 1; i >= 0; i-- {
+	successor := [scanPrefixLength]byte(lower)
+	for i := scanPrefixLength - 1; i >= 0; i-- {
 		if successor[i]++; successor[i] != 0 {
 			return bytes.Compare(upper, successor[:i+1]) <= 0
 		}
 	}
 	return true
-}
-
-// evict removes the writes of all groups up to and including groupSequence.
-func (o *overlay) evict(groupSequence uint64) {
-	for i := range o.shards {
-		shard := &o.shards[i]
-		shard.mutex.Lock()
-		if shard.writesByKey.Len() > 0 {
-			var remaining btree.Map[string, overlayWrite]
-			shard.writesByKey.Scan(func(key string, w overlayWrite) bool {
-				if w.groupSequence > groupSequence {
-					remaining.Load(key, w)
-				}
-				return true
-			})
-			shard.writesByKey = remaining
-		}
-		shard.mutex.Unlock()
-	}
 }

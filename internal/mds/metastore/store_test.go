@@ -174,8 +174,7 @@ func TestSubmitIsVisibleDuringASyncAndBlocksOnlyWhenTheBacklogIsFull(t *testing.
 	require.NoError(t, leader.WaitDurable(newTestContext(t)))
 	requireValue(t, leader, "c", "1")
 	waitUntil(t, "backlog is released", func() bool { return leader.queue.backlogCost.Load() == 0 })
-	_, isPending := leader.overlay.get([]byte("c"))
-	require.False(t, isPending)
+	require.Nil(t, leader.queue.overlay.findWrite([]byte("b")))
 }
 
 func TestReadersNeverSeePartOfABatch(t *testing.T) {
