@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// applyInterval is the pause between two rounds. Larger rounds merge more writes to one key.
+	// applyInterval is the pause between two rounds. It spreads the fixed cost of a round over many entries.
 	applyInterval = 4 * time.Millisecond
 	// entryOverheadCost charges an entry for its log frame, so that small entries also lead to
 	// checkpoints and the log tail stays short.
@@ -50,7 +50,6 @@ type applier struct {
 	roundMutex sync.Mutex
 
 	// The remaining fields belong to the goroutine of run.
-	writes          []write
 	unflushedCost   int64
 	checkpointIndex uint64
 	// checkpointDone is nil unless a flush up to checkpointIndex is in progress.
@@ -127,21 +126,13 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 	if first := entries[0].GetIndex(); first != current.id.Index+1 {
 		panic(fmt.Sprintf("metastore: entry %d follows applied index %d", first, current.id.Index))
 	}
-	writes := a.writes[:0]
-	for _, entry := range entries {
-		var err error
-		if writes, err = decodeWrites(writes, entry.Data); err != nil {
-			return fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
-		}
-	}
 	last := getEntryID(entries[len(entries)-1])
-	if err := current.database.applyWrites(writes, current.id, last); err != nil {
+	writeCount, err := current.database.applyEntries(current.id, entries)
+	if err != nil {
 		return fmt.Errorf("apply entries %d to %d: %w", current.id.Index+1, last.Index, err)
 	}
 	a.applied.setValue(appliedState{current.database, last})
-	a.unflushedCost += countDataBytes(entries) + int64(len(writes)*writeOverheadCost+len(entries)*entryOverheadCost)
-	clear(writes)
-	a.writes = writes
+	a.unflushedCost += countDataBytes(entries) + writeCount*writeOverheadCost + int64(len(entries))*entryOverheadCost
 	return nil
 }
 

@@ -60,28 +60,36 @@ type write struct {
 	isDelete   bool
 }
 
+// decodeWrite decodes the first write of data and returns the bytes after it.
+func decodeWrite(data []byte) (decoded write, rest []byte, err error) {
+	header, headerSize := binary.Uvarint(data)
+	if headerSize <= 0 || header>>1 > uint64(len(data)-headerSize) {
+		return write{}, nil, fmt.Errorf("%w: key length %d with %d batch bytes left", ErrCorrupt, header>>1, len(data))
+	}
+	keyEnd := headerSize + int(header>>1)
+	key, data := data[headerSize:keyEnd:keyEnd], data[keyEnd:]
+	if string(key) < minimumKey {
+		return write{}, nil, fmt.Errorf("%w: batch writes reserved key %q", ErrCorrupt, key)
+	}
+	if header&1 == 1 {
+		return write{key: key, isDelete: true}, data, nil
+	}
+	length, lengthSize := binary.Uvarint(data)
+	if lengthSize <= 0 || length > uint64(len(data)-lengthSize) {
+		return write{}, nil, fmt.Errorf("%w: value length %d with %d batch bytes left", ErrCorrupt, length, len(data))
+	}
+	valueEnd := lengthSize + int(length)
+	return write{key: key, value: data[lengthSize:valueEnd:valueEnd]}, data[valueEnd:], nil
+}
+
 // decodeWrites appends the writes that data encodes to writes.
 func decodeWrites(writes []write, data []byte) ([]write, error) {
 	for len(data) > 0 {
-		header, headerSize := binary.Uvarint(data)
-		if headerSize <= 0 || header>>1 > uint64(len(data)-headerSize) {
-			return nil, fmt.Errorf("%w: key length %d with %d batch bytes left", ErrCorrupt, header>>1, len(data))
+		decoded, rest, err := decodeWrite(data)
+		if err != nil {
+			return nil, err
 		}
-		keyEnd := headerSize + int(header>>1)
-		decoded := write{key: data[headerSize:keyEnd:keyEnd], isDelete: header&1 == 1}
-		if string(decoded.key) < minimumKey {
-			return nil, fmt.Errorf("%w: batch writes reserved key %q", ErrCorrupt, decoded.key)
-		}
-		data = data[keyEnd:]
-		if !decoded.isDelete {
-			length, lengthSize := binary.Uvarint(data)
-			if lengthSize <= 0 || length > uint64(len(data)-lengthSize) {
-				return nil, fmt.Errorf("%w: value length %d with %d batch bytes left", ErrCorrupt, length, len(data))
-			}
-			valueEnd := lengthSize + int(length)
-			decoded.value, data = data[lengthSize:valueEnd:valueEnd], data[valueEnd:]
-		}
-		writes = append(writes, decoded)
+		writes, data = append(writes, decoded), rest
 	}
 	return writes, nil
 }

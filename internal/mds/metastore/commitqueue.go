@@ -9,7 +9,7 @@ import (
 const (
 	// maxBacklogCost bounds the submitted writes that the database does not hold yet. It limits
 	// the overlay's memory and is part of the log tail that a restart replays.
-	maxBacklogCost = 8 << 20
+	maxBacklogCost = 4 << 20
 	// writeOverheadCost is what a write costs in a memtable or the overlay beyond its bytes.
 	writeOverheadCost = 64
 )

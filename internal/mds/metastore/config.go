@@ -66,9 +66,9 @@ func (c *Config) applyDefaults() {
 	if c.tuning.dial == nil {
 		c.tuning.dial = new(net.Dialer).DialContext
 	}
-	c.tuning.segmentBytes = cmp.Or(c.tuning.segmentBytes, 8<<20)
-	c.tuning.retainedSegmentCount = cmp.Or(c.tuning.retainedSegmentCount, 32)
-	c.tuning.checkpointCost = cmp.Or(c.tuning.checkpointCost, 16<<20)
+	c.tuning.segmentBytes = cmp.Or(c.tuning.segmentBytes, 4<<20)
+	c.tuning.retainedSegmentCount = cmp.Or(c.tuning.retainedSegmentCount, 64)
+	c.tuning.checkpointCost = cmp.Or(c.tuning.checkpointCost, 8<<20)
 	c.tuning.stallTimeout = cmp.Or(c.tuning.stallTimeout, 5*time.Second)
 }
 

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -89,50 +89,58 @@ func (d *database) writePosition(position databasePosition) error {
 	return d.engine.Set(positionKey, value, pebble.NoSync)
 }
 
-// applyWrites advances the database from entry previous to entry last. It partitions writes by
-// key and inserts the partitions in parallel.
-func (d *database) applyWrites(writes []write, previous, last entryID) error {
-	const minPartitionWrites, maxPartitionCount = 1024, 8
+// applyEntries advances the database from entry previous to the last of entries, and returns their
+// number of writes. It partitions the writes by key and inserts the partitions in parallel.
+func (d *database) applyEntries(previous entryID, entries []*raftpb.Entry) (int64, error) {
+	const minPartitionBytes, maxPartitionCount = 64 << 10, 8
+	last := getEntryID(entries[len(entries)-1])
 	if err := d.writePosition(databasePosition{previous, last.Index}); err != nil {
-		return err
+		return 0, err
 	}
-	partitions := make([][]int32, min(1+len(writes)/minPartitionWrites, maxPartitionCount, runtime.GOMAXPROCS(0)))
-	for i := range writes {
-		partition := &partitions[hashScanPrefix(writes[i].key)%uint64(len(partitions))]
-		*partition = append(*partition, int32(i))
-	}
+	partitionCount := uint64(min(1+int(countDataBytes(entries)/minPartitionBytes), maxPartitionCount, runtime.GOMAXPROCS(0)))
+	var writeCount atomic.Int64
 	var workers errgroup.Group
-	for _, partition := range partitions {
-		workers.Go(func() error { return d.applyPartition(writes, partition) })
+	for partition := range partitionCount {
+		workers.Go(func() error {
+			count, err := d.applyPartition(entries, partition, partitionCount)
+			writeCount.Add(count)
+			return err
+		})
 	}
 	if err := workers.Wait(); err != nil {
-		return err
+		return 0, err
 	}
-	return d.writePosition(databasePosition{last, last.Index})
+	return writeCount.Load(), d.writePosition(databasePosition{last, last.Index})
 }
 
-// applyPartition inserts the last write of each key among writes[indexes], in key order, which
-// shortens the memtable searches.
-func (d *database) applyPartition(writes []write, indexes []int32) error {
-	slices.SortFunc(indexes, func(a, b int32) int {
-		if order := bytes.Compare(writes[a].key, writes[b].key); order != 0 {
-			return order
-		}
-		return int(b - a)
-	})
-	indexes = slices.CompactFunc(indexes, func(a, b int32) bool { return bytes.Equal(writes[a].key, writes[b].key) })
+// applyPartition inserts the writes of one partition in log order. It decodes all entries, which
+// is cheaper than allocating a list of writes for each partition.
+func (d *database) applyPartition(entries []*raftpb.Entry, partition, partitionCount uint64) (writeCount int64, err error) {
+	const commitBytes = 128 << 10
 	batch := d.engine.NewBatch()
 	defer batch.Close()
-	for _, i := range indexes {
-		var err error
-		if w := &writes[i]; w.isDelete {
-			err = batch.Delete(w.key, nil)
-		} else {
-			err = batch.Set(w.key, w.value, nil)
-		}
-		if err != nil {
-			return err
+	for _, entry := range entries {
+		for data := entry.Data; len(data) > 0; {
+			var next write
+			if next, data, err = decodeWrite(data); err != nil {
+				return 0, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+			}
+			if hashScanPrefix(next.key)%partitionCount != partition {
+				continue
+			}
+			if writeCount++; next.isDelete {
+				err = batch.Delete(next.key, nil)
+			} else {
+				err = batch.Set(next.key, next.value, nil)
+			}
+			if err == nil && batch.Len() >= commitBytes {
+				err = batch.Commit(pebble.NoSync)
+				batch.Reset()
+			}
+			if err != nil {
+				return 0, err
+			}
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return writeCount, batch.Commit(pebble.NoSync)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // maxSegmentCount limits the segments that are kept for a follower that is catching up.
-const maxSegmentCount = 1024
+const maxSegmentCount = 2048
 
 // raftLog is the durable log: consecutively numbered frames in consecutively numbered segments.
 // Only index is safe for concurrent use. After a failed write the log must not be used again.
