@@ -2,10 +2,13 @@ package metastore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -113,12 +116,10 @@ func (d *database) applyEntries(previous entryID, entries []*raftpb.Entry) (int6
 	return writeCount.Load(), d.writePosition(databasePosition{last, last.Index})
 }
 
-// applyPartition inserts the writes of one partition in log order. It decodes all entries, which
-// is cheaper than allocating a list of writes for each partition.
+// applyPartition inserts the writes of one partition. It decodes all entries, which is cheaper
+// than allocating a list of all writes.
 func (d *database) applyPartition(entries []*raftpb.Entry, partition, partitionCount uint64) (writeCount int64, err error) {
-	const commitBytes = 128 << 10
-	batch := d.engine.NewBatch()
-	defer batch.Close()
+	run := writeRunPool.Get().(*writeRun)
 	for _, entry := range entries {
 		for data := entry.Data; len(data) > 0; {
 			var next write
@@ -128,19 +129,49 @@ func (d *database) applyPartition(entries []*raftpb.Entry, partition, partitionC
 			if hashScanPrefix(next.key)%partitionCount != partition {
 				continue
 			}
-			if writeCount++; next.isDelete {
-				err = batch.Delete(next.key, nil)
-			} else {
-				err = batch.Set(next.key, next.value, nil)
-			}
-			if err == nil && batch.Len() >= commitBytes {
-				err = batch.Commit(pebble.NoSync)
-				batch.Reset()
-			}
-			if err != nil {
-				return 0, err
+			writeCount++
+			if run.writes = append(run.writes, next); len(run.writes) == maxRunLength {
+				if err := run.commitTo(d.engine); err != nil {
+					return 0, err
+				}
 			}
 		}
 	}
-	return writeCount, batch.Commit(pebble.NoSync)
+	defer writeRunPool.Put(run)
+	return writeCount, run.commitTo(d.engine)
+}
+
+const maxRunLength = 4096
+
+// writeRun is consecutive writes of one partition.
+type writeRun struct {
+	writes []write
+	order  []int32
+}
+
+var writeRunPool = sync.Pool{New: func() any { return new(writeRun) }}
+
+// commitTo inserts the last write of each key and empties the run. Key order shortens the memtable
+// searches.
+func (r *writeRun) commitTo(engine *pebble.DB) (err error) {
+	writes, order := r.writes, r.order[:0]
+	defer clear(writes)
+	for i := range writes {
+		order = append(order, int32(i))
+	}
+	r.writes, r.order = writes[:0], order
+	slices.SortFunc(order, func(a, b int32) int { return cmp.Or(bytes.Compare(writes[a].key, writes[b].key), int(b-a)) })
+	batch := engine.NewBatch()
+	defer batch.Close()
+	for _, i := range slices.CompactFunc(order, func(a, b int32) bool { return bytes.Equal(writes[a].key, writes[b].key) }) {
+		if w := &writes[i]; w.isDelete {
+			err = batch.Delete(w.key, nil)
+		} else {
+			err = batch.Set(w.key, w.value, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
 }
