@@ -143,3 +143,28 @@ func TestForegroundClusterEndsWithItsOwner(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 	}
 }
+
+func TestThreeMemberClusterServesCommandsAfterLeaderIsKilled(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{MDSMemberCount: 3, FailureDomainCount: 2})
+	uploadFile(t, cluster, "/file", "content")
+	leader, err := cluster.FindLeader(t.Context())
+	require.NoError(t, err)
+
+	runCommand(t, cluster, "node", "kill", leader.Name)
+	runCommand(t, cluster, "wait", "--timeout", "60s")
+	require.NotEqual(t, leader.NFSAddress, getStatus(t, cluster).MDSAddress)
+	require.Equal(t, "content", runCommand(t, cluster, "cat", "/file"))
+}
+
+func TestClusterIsReadyOnlyWithCurrentRunOfDataServer(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	oldServer := getStatus(t, cluster).DataServers[0]
+	cluster.RestartNode(oldServer.Name)
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	newServer := getStatus(t, cluster).DataServers[0]
+	require.True(t, newServer.IsOnline)
+	require.NotEqual(t, oldServer.Boot, newServer.Boot)
+	require.Equal(t, oldServer.NFSAddress, newServer.NFSAddress)
+}

@@ -90,7 +90,7 @@ func newRemoveCommand(global *globalFlags) *cobra.Command {
 
 func removePath(ctx context.Context, files *client.Client, name string, isRecursive bool) error {
 	if base := path.Base(name); base == "/" || base == "." || base == ".." {
-		return fmt.Errorf("refusing to remove %s: it is the root directory or ends in . or ..", name)
+		return fmt.Errorf("refusing to remove %s: it is the root directory, or its last component is . or .. instead of a name", name)
 	}
 	info, err := files.Lstat(ctx, name)
 	switch {

@@ -124,6 +124,7 @@ func TestFileCommands(t *testing.T) {
 		require.Len(t, entries, 2)
 		require.EqualValues(t, 2, entries[0].Size)
 		require.Equal(t, "1750", entries[1].Mode)
+		require.Regexp(t, `^-rw-.* 2 .* a\ndrwxr-x--T .* inner\n$`, runCommand(t, cluster, "ls", "-l", "/list"))
 	})
 
 	t.Run("cp replaces a longer file", func(t *testing.T) {

@@ -141,7 +141,7 @@ func (s *byteSize) Type() string { return "size" }
 
 // registerMDSTimeouts defines the flags that the up and mds commands share.
 func registerMDSTimeouts(flags *pflag.FlagSet, leasePeriod, gracePeriod, recallTimeout, deadServerTimeout *time.Duration) {
-	flags.DurationVar(leasePeriod, "lease-period", 0, "how long a silent client keeps its state (default 90s)")
+	flags.DurationVar(leasePeriod, "lease-period", 0, "how long a silent client keeps its state (default 90s, or the grace period if that is shorter)")
 	flags.DurationVar(gracePeriod, "grace-period", 0, "how long a client may reclaim after a metadata server restart (default 90s)")
 	flags.DurationVar(recallTimeout, "recall-timeout", 0, "how long a client may keep a recalled layout before it is fenced (default 5s)")
 	flags.DurationVar(deadServerTimeout, "dead-server-timeout", 0, "how long a data server may be offline before its files are mirrored again (default 10m)")

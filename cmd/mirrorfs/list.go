@@ -20,14 +20,34 @@ import (
 
 const permissionMask = 0o7777
 
-var typeNameByMode = map[fs.FileMode]string{
-	0:                                 "file",
-	fs.ModeDir:                        "directory",
-	fs.ModeSymlink:                    "symlink",
-	fs.ModeNamedPipe:                  "fifo",
-	fs.ModeSocket:                     "socket",
-	fs.ModeDevice:                     "block device",
-	fs.ModeDevice | fs.ModeCharDevice: "character device",
+// fileTypeByMode has the name of each type, and its letter in ls -l.
+var fileTypeByMode = map[fs.FileMode]struct{ name, letter string }{
+	0:                                 {"file", "-"},
+	fs.ModeDir:                        {"directory", "d"},
+	fs.ModeSymlink:                    {"symlink", "l"},
+	fs.ModeNamedPipe:                  {"fifo", "p"},
+	fs.ModeSocket:                     {"socket", "s"},
+	fs.ModeDevice:                     {"block device", "b"},
+	fs.ModeDevice | fs.ModeCharDevice: {"character device", "c"},
+}
+
+// formatMode returns the ten characters that ls -l prints for mode.
+func formatMode(mode fs.FileMode) string {
+	text := []byte(fileTypeByMode[mode.Type()].letter + mode.Perm().String()[1:])
+	for _, special := range []struct {
+		bit               fs.FileMode
+		index             int
+		letter, uppercase byte
+	}{{fs.ModeSetuid, 3, 's', 'S'}, {fs.ModeSetgid, 6, 's', 'S'}, {fs.ModeSticky, 9, 't', 'T'}} {
+		switch {
+		case mode&special.bit == 0:
+		case text[special.index] == 'x':
+			text[special.index] = special.letter
+		default:
+			text[special.index] = special.uppercase
+		}
+	}
+	return string(text)
 }
 
 // fileReport is the output of stat, and of ls for one entry.
@@ -54,7 +74,7 @@ type fileReport struct {
 func newFileReport(ctx context.Context, files *client.Client, path, name string, attributes *client.Attributes) (report fileReport, err error) {
 	fileMode := attributes.FileMode()
 	report = fileReport{
-		Name: name, Path: path, Type: typeNameByMode[fileMode.Type()], Size: attributes.Size,
+		Name: name, Path: path, Type: fileTypeByMode[fileMode.Type()].name, Size: attributes.Size,
 		Mode: fmt.Sprintf("%04o", attributes.Mode&permissionMask), FileID: attributes.FileID,
 		LinkCount: attributes.LinkCount, UID: attributes.UID, GID: attributes.GID,
 		AccessTime: attributes.AccessTime, ModifyTime: attributes.ModifyTime, ChangeTime: attributes.ChangeTime,
@@ -111,7 +131,7 @@ func (r *fileReport) printAttributes(output io.Writer) {
 	attributes.addRow("Path:", r.appendLinkTarget(r.Path))
 	attributes.addRow("Type:", r.Type)
 	attributes.addRow("Size:", formatExactSize(r.Size))
-	attributes.addRow("Mode:", fmt.Sprintf("%s (%s)", r.Mode, r.fileMode))
+	attributes.addRow("Mode:", fmt.Sprintf("%s (%s)", r.Mode, formatMode(r.fileMode)))
 	attributes.addRow("Owner:", fmt.Sprintf("%d:%d", r.UID, r.GID))
 	attributes.addRow("File ID:", r.FileID)
 	attributes.addRow("Links:", r.LinkCount)
@@ -206,7 +226,7 @@ func (l *listing) printEntry(report *fileReport, name string) (err error) {
 		}
 		_, err = fmt.Fprintf(l.output, "\n  %s", encoded)
 	case l.isLong:
-		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12d %s %s\n", report.fileMode, report.LinkCount, report.UID, report.GID,
+		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12d %s %s\n", formatMode(report.fileMode), report.LinkCount, report.UID, report.GID,
 			report.Size, report.ModifyTime.Format(time.DateTime), escapeForOutput(report.appendLinkTarget(name)))
 	default:
 		_, err = fmt.Fprintln(l.output, escapeForOutput(name))

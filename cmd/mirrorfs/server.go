@@ -107,7 +107,7 @@ For three members, give each its own --member-id and the same three --member fla
 	flags.StringVar(&options.raftAddress, "raft-listen", "127.0.0.1:7402", "serve the other members on `HOST:PORT`")
 	flags.Uint64Var(&config.MemberID, "member-id", 1, "`ID` of this member, from 1")
 	flags.StringArrayVar(&options.members, "member", nil, "`ID=NFS,ADMIN,RAFT`: the HOST:PORT addresses of one member; repeat it for every member")
-	flags.Uint32Var(&config.MirrorCount, "mirrors", 2, "default number of mirrors of a file, 2 or 3")
+	flags.Uint32Var(&config.MirrorCount, "mirrors", mds.DefaultMirrorCount, "default number of mirrors of a file, 2 or 3")
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout)
 	return command
 }
@@ -194,6 +194,9 @@ It announces itself to the metadata server at --admin-address, and serves once i
 	flags.StringVar(&config.Name, "name", "", "`NAME` that is unique in the cluster (default the host name)")
 	flags.StringVar(&config.FailureDomain, "failure-domain", "", "`NAME` shared by servers that can fail together (default the server's name)")
 	flags.Var((*byteSize)(&config.CapacityBytes), "capacity", "space to use (default that of the disk)")
+	config.MinimumCopyBytesPerSecond = ds.DefaultMinimumCopyBytesPerSecond
+	flags.Var((*byteSize)(&config.MinimumCopyBytesPerSecond), "minimum-copy-rate", "bytes per second that repair copies get, whatever the client latency")
+	flags.DurationVar(&config.ScrubPeriod, "scrub-period", ds.DefaultScrubPeriod, "time in which the scrub checks every stored block")
 	return command
 }
 

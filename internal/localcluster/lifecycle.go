@@ -3,14 +3,11 @@ package localcluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
 
 const (
@@ -81,66 +78,6 @@ func (c *Cluster) filterNodes(nodes []Node, states ...NodeState) ([]Node, error)
 func (c *Cluster) IsRunning() (bool, error) {
 	liveNodes, err := c.filterNodes(c.nodes, NodeRunning, NodePaused)
 	return len(liveNodes) > 0, err
-}
-
-// WaitUntilReady returns once an MDS member is active and every data server
-// that is neither stopped nor paused is online. It fails if a server exits.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	servers, err := c.filterNodes(slices.Concat(c.NodesOfKind(KindMDS), c.NodesOfKind(KindDS)), NodeRunning)
-	if err != nil {
-		return err
-	}
-	return c.waitForServers(ctx, servers)
-}
-
-func (c *Cluster) waitForServers(parentCtx context.Context, servers []Node) error {
-	ctx, cancel := context.WithCancelCause(parentCtx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer cancel(nil)
-	watcher.Go(func() { cancel(c.waitForExit(ctx, servers)) })
-
-	unpausedServers, err := c.filterNodes(servers, NodeRunning, NodeStopped)
-	if err != nil {
-		return err
-	}
-	_, err = c.admin.WaitForStatus(ctx, func(status admin.Status) error { return checkOnline(status, unpausedServers) })
-	if err != nil && parentCtx.Err() == nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-// waitForExit returns an error that describes the first of the nodes to exit, or nil once ctx ends.
-func (c *Cluster) waitForExit(ctx context.Context, nodes []Node) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(supervisionInterval):
-		}
-		stoppedNodes, err := c.filterNodes(nodes, NodeStopped)
-		if err != nil {
-			return err
-		}
-		if len(stoppedNodes) > 0 {
-			return newExitError(stoppedNodes[0])
-		}
-	}
-}
-
-// checkOnline exempts a data server that an operator has declared dead.
-func checkOnline(status admin.Status, servers []Node) error {
-	isReadyByName := make(map[string]bool)
-	for _, server := range status.DataServers {
-		isReadyByName[server.Name] = isReadyByName[server.Name] || server.IsOnline || server.State == admin.ServerDead
-	}
-	for _, node := range servers {
-		if node.Kind == KindDS && !isReadyByName[node.Name] {
-			return fmt.Errorf("data server %s is not online; its log is %s", node.Name, node.LogPath)
-		}
-	}
-	return nil
 }
 
 // Stop unmounts the mounts, which first save their open files, and then stops

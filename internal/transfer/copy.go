@@ -15,7 +15,7 @@ import (
 
 // Limits of Options.ParallelFileCount.
 const (
-	DefaultParallelFileCount = 32
+	DefaultParallelFileCount = 128
 	MaxParallelFileCount     = 1024
 )
 
