@@ -1,0 +1,50 @@
+package kernel
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	tracingDirectory = "/sys/kernel/tracing"
+	tracePath        = tracingDirectory + "/trace"
+
+	// fallbackPattern matches I/O through the metadata server.
+	fallbackPattern = `nfs4_(read|write|commit):|pnfs_mds_fallback`
+	// dataServerErrorPattern matches failed I/O on a data server.
+	dataServerErrorPattern = `ff_layout_\w+_error`
+)
+
+func (g *guest) enableTracepoints(t *testing.T) {
+	t.Helper()
+	_, err := g.runScript(tracingDirectory, `
+		echo 8192 >buffer_size_kb
+		for event in events/nfs4/*{layout,pnfs,deviceinfo,reclaim,setattr}* events/nfs4/nfs4_{read,write,commit,open_file,close}; do
+			echo 1 >"$event/enable"
+		done`)
+	require.NoError(t, err)
+}
+
+func (g *guest) clearTrace(t *testing.T) {
+	t.Helper()
+	g.writeFile(t, tracePath, nil)
+}
+
+// trace is the guest kernel's NFS events, oldest first.
+type trace []string
+
+// readTrace returns the events since the latest mount or clearTrace.
+func (g *guest) readTrace(t *testing.T) trace {
+	t.Helper()
+	return strings.Split(string(g.readFile(t, tracePath)), "\n")
+}
+
+// selectEvents returns the events that match the regular expression pattern.
+func (events trace) selectEvents(pattern string) trace {
+	expression := regexp.MustCompile(pattern)
+	return slices.DeleteFunc(slices.Clone(events), func(event string) bool { return !expression.MatchString(event) })
+}
