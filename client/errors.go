@@ -52,3 +52,12 @@ func translateError(err error) error {
 	}
 	return errno
 }
+
+func isStateIDError(err error) bool {
+	switch nfs4.ToStatus(err) {
+	case nfs4.ErrBadStateID, nfs4.ErrOldStateID, nfs4.ErrStaleStateID, nfs4.ErrExpired, nfs4.ErrAdminRevoked, nfs4.ErrDelegRevoked:
+		return true
+	default:
+		return false
+	}
+}

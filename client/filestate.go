@@ -45,13 +45,14 @@ type fileState struct {
 // fileVersion holds the attributes that tell whether a file's data changed.
 type fileVersion struct {
 	change, size uint64
-	modifyTime   time.Time
+	// Recovery and repair increase change, but only clients alter these times.
+	modifyTime, changeTime time.Time
 }
 
-var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeModify)}
+var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify)}
 
 func decodeVersion(wire *nfs4.Attributes) fileVersion {
-	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify)}
+	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify), decodeTime(wire.TimeMetadata)}
 }
 
 func newFileState(client *Client, handle Handle) *fileState {
@@ -156,7 +157,7 @@ func (s *fileState) mergeAttributes(attributes *Attributes) {
 	if s.id == 0 {
 		s.id = attributes.FileID
 	}
-	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime})
+	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime, attributes.ChangeTime})
 	attributes.Size, attributes.ModifyTime = s.getSize(), s.version.modifyTime
 	if s.writes.log.GetRecordCount() > 0 && s.writes.lastWriteAt.After(attributes.ModifyTime) {
 		attributes.ModifyTime = s.writes.lastWriteAt

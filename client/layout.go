@@ -72,9 +72,8 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 
 // layoutState holds a file's layouts.
 //
-// Invariants: every written record in the log was written under write, or
-// through the metadata server while write was nil. While isReleasing, no I/O
-// starts and no layout is accepted.
+// Invariants: every written record in the log was written under write. While
+// isReleasing, no I/O starts and no layout is accepted.
 type layoutState struct {
 	read, write *layout
 	// stateID is the newest layout stateid of the current server instance, if hasStateID.
@@ -82,9 +81,10 @@ type layoutState struct {
 	hasStateID bool
 	// isReleasing lasts from beginRelease until the writes have drained, the
 	// written ones are committed, errors are reported and the layout is returned.
-	isReleasing        bool
-	metadataWriteCount int
-	fetches            [2]layoutFetch
+	isReleasing bool
+	// Until unavailableUntil, reads go through the metadata server, which has refused a layout.
+	unavailableUntil time.Time
+	fetches          [2]layoutFetch
 }
 
 // getUsable returns a layout that permits new I/O of the given mode, or nil.
@@ -132,7 +132,7 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 	switch {
 	case err != nil || l.isReleasing:
 		return err
-	case granted.isWritable && l.write == nil && l.metadataWriteCount == 0:
+	case granted.isWritable && l.write == nil:
 		// An older read layout may list a mirror that this one does not write.
 		s.dropReadLayout()
 		l.write, granted.isSizeKnown = granted, isSizeKnown
@@ -196,9 +196,9 @@ func (s *fileState) beginRelease(timeout time.Duration) {
 	}
 }
 
-// isDrained reports whether no write is in flight under a layout.
+// isDrained reports whether no write is in flight.
 func (s *fileState) isDrained() bool {
-	return s.layouts.write == nil || s.writes.log.GetInFlightCount() == 0
+	return s.writes.log.GetInFlightCount() == 0
 }
 
 // advanceRelease ends a release once nothing is left to tell the server.

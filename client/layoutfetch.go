@@ -9,7 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
 )
 
-// layoutRetryInterval is how long I/O goes through the metadata server after it refused a layout.
+// layoutRetryInterval is how long reads go through the metadata server after it refused a layout.
 const layoutRetryInterval = 3 * time.Second
 
 // layoutFetch tracks the requests for layouts of one mode. At most one is in progress.
@@ -20,8 +20,7 @@ type layoutFetch struct {
 	// generation increases whenever a reply in transit may be out of date.
 	generation uint64
 	// failureCount counts failed requests and layouts since the last successful I/O.
-	failureCount     int
-	unavailableUntil time.Time
+	failureCount int
 	// refusal is replaced by every permanent error, so that waiters can detect a new one.
 	refusal *error
 }
@@ -32,8 +31,7 @@ func (l *layoutState) getFetch(mode nfs4.IOMode) *layoutFetch {
 
 // isUnavailable reports whether I/O of the given mode goes through the metadata server.
 func (l *layoutState) isUnavailable(mode nfs4.IOMode) bool {
-	until := l.getFetch(mode).unavailableUntil
-	return !until.IsZero() && l.getHeld(mode) == nil && !l.isReleasing && time.Now().Before(until)
+	return mode == nfs4.IOModeRead && l.getHeld(mode) == nil && time.Now().Before(l.unavailableUntil)
 }
 
 func newLayoutGetArgs(mode nfs4.IOMode, stateID nfs4.StateID) nfs4.LayoutGetArgs {
@@ -50,7 +48,7 @@ func getShareAccess(mode nfs4.IOMode) nfs4.ShareAccess {
 	return nfs4.ShareAccessWrite
 }
 
-// awaitLayout returns a usable layout, or nil if I/O must go through the metadata
+// awaitLayout returns a usable layout, or nil if a read must go through the metadata
 // server. It requires state.mutex, and may release it.
 func (f *File) awaitLayout(ctx context.Context, mode nfs4.IOMode) (current *layout, err error) {
 	s := f.state
@@ -92,7 +90,7 @@ func (s *fileState) needsLayout(mode nfs4.IOMode) bool {
 		return false
 	}
 	// The server must know of a failed mirror before it chooses the next layout.
-	return len(s.reports) == 0 && (!isWrite || l.metadataWriteCount == 0) && s.findOpen(getShareAccess(mode)) != nil
+	return len(s.reports) == 0 && s.findOpen(getShareAccess(mode)) != nil
 }
 
 // fetchLayout makes one attempt to get a usable layout. It runs without the mutex.
@@ -171,9 +169,9 @@ func (s *fileState) requestLayout(mode nfs4.IOMode) {
 	}
 	fetch.failureCount++
 	switch status := nfs4.ToStatus(err); {
-	case nfs4client.IsTemporary(err), status == nfs4.ErrLayoutTryLater, status == nfs4.ErrRecallConflict:
-	case status == nfs4.ErrLayoutUnavailable:
-		fetch.unavailableUntil, fetch.failureCount = time.Now().Add(layoutRetryInterval), 0
+	case status == nfs4.ErrLayoutUnavailable && mode == nfs4.IOModeRead:
+		l.unavailableUntil, fetch.failureCount = time.Now().Add(layoutRetryInterval), 0
+	case nfs4client.IsTemporary(err), status == nfs4.ErrLayoutTryLater, status == nfs4.ErrRecallConflict, status == nfs4.ErrLayoutUnavailable:
 	case isStateIDError(err) && args.StateID != file.stateID:
 		if l.hasStateID && l.stateID == args.StateID {
 			s.beginRelease(drainTimeout)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"syscall"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
@@ -156,8 +155,6 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 	case compound.HasSucceeded(nfs4.OpLayoutGet):
 		// The first I/O asks again for a layout that is unusable, and reports the error.
 		_ = s.acceptLayout(&o.layout, o.wasCreated())
-	case compound.Status == nfs4.ErrLayoutUnavailable:
-		s.layouts.getFetch(o.layoutArgs.IOMode).unavailableUntil = time.Now().Add(layoutRetryInterval)
 	}
 }
 

@@ -139,7 +139,7 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 			return 0, err
 		}
 		if current == nil {
-			return s.readThroughMetadataServer(ctx, buffer, offset)
+			return f.readThroughMetadataServer(ctx, buffer, offset)
 		}
 		count, err := s.readFromMirrors(ctx, current, buffer, offset)
 		switch {
@@ -188,16 +188,18 @@ func (s *fileState) readFromMirrors(ctx context.Context, current *layout, buffer
 	return count, err
 }
 
-func (s *fileState) readThroughMetadataServer(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
+// readThroughMetadataServer serves a file that has no objects, and so no layout.
+func (f *File) readThroughMetadataServer(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
 	for count < len(buffer) {
 		result := new(nfs4.ReadResult)
 		args := nfs4.ReadArgs{Offset: offset + uint64(count), Count: uint32(len(buffer) - count)}
-		err := s.callWithOpen(ctx, nfs4.ShareAccessRead, func(compound *nfs4client.Compound, stateID nfs4.StateID) {
-			args.StateID = stateID
+		err := f.state.client.session.Call(ctx, nfs4client.Request{Credential: f.credential, Build: func(compound *nfs4client.Compound) {
+			args.StateID = f.getStateID()
+			compound.Add(&f.state.putFH, nil)
 			compound.Add(&args, result)
-		})
+		}})
 		if err != nil {
-			return 0, err
+			return 0, translateError(err)
 		}
 		if count += copy(buffer[count:], result.Data); result.EOF || len(result.Data) == 0 {
 			break

@@ -134,11 +134,11 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		}
 	default:
 		file.stateID, file.isStateLost, file.wasCloseSent = t.result.StateID, false, false
-		if version := decodeVersion(&t.version.Attributes); version.change != s.version.change {
+		version := decodeVersion(&t.version.Attributes)
+		if !version.changeTime.Equal(s.version.changeTime) {
 			s.discardUnsaved(ErrDataLost)
-			s.applyVersion(version)
 		}
-		s.invalidate()
+		s.applyVersion(version)
 	}
 	return true
 }

@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
 )
@@ -96,10 +94,10 @@ func (f *File) awaitExactSize(ctx context.Context) error {
 	s := f.state
 	for {
 		current, err := f.awaitLayout(ctx, nfs4.IOModeReadWrite)
-		if err != nil || (current != nil && current.isSizeKnown) {
+		if err != nil || current.isSizeKnown {
 			return err
 		}
-		if err := s.revalidate(ctx); err != nil || current == nil {
+		if err := s.revalidate(ctx); err != nil {
 			return err
 		}
 		current.isSizeKnown = true
@@ -230,23 +228,15 @@ func (s *fileState) awaitSaved(ctx context.Context) error {
 	return s.saveAndWait(ctx)
 }
 
-// startWrites fills the pipeline, through the layout or the metadata server.
+// startWrites fills the pipeline.
 func (s *fileState) startWrites() {
 	current := s.layouts.getUsable(nfs4.IOModeReadWrite)
-	if current == nil && !s.layouts.isUnavailable(nfs4.IOModeReadWrite) {
-		return
-	}
-	for s.writes.log.GetInFlightCount() < maxWritesInFlight {
+	for current != nil && s.writes.log.GetInFlightCount() < maxWritesInFlight {
 		record := s.writes.log.Start(s.writes.flushThrough)
-		switch {
-		case record == nil:
+		if record == nil {
 			return
-		case current != nil:
-			go s.writeToMirrors(current, record)
-		default:
-			s.layouts.metadataWriteCount++
-			go s.writeThroughMetadataServer(record)
 		}
+		go s.writeToMirrors(current, record)
 	}
 }
 
@@ -263,60 +253,5 @@ func (s *fileState) writeToMirrors(current *layout, record *writelog.Record) {
 			s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
 		}
 		s.beginRelease(drainTimeout)
-	}
-}
-
-// writeThroughMetadataServer runs without the mutex. The reply means saved.
-func (s *fileState) writeThroughMetadataServer(record *writelog.Record) {
-	var result nfs4.WriteResult
-	var version nfs4.GetAttrResult
-	err := s.callWithOpen(s.client.lifetime, nfs4.ShareAccessWrite, func(compound *nfs4client.Compound, stateID nfs4.StateID) {
-		compound.Add(&nfs4.WriteArgs{StateID: stateID, Offset: record.Offset, Stability: nfs4.FileSync, Data: record.Data}, &result)
-		compound.Add(getVersionArgs, &version)
-	})
-	if err == nil && (int(result.Count) != len(record.Data) || result.Stability != nfs4.FileSync) {
-		err = fmt.Errorf("metadata server wrote %d of %d bytes with stability %d: %w", result.Count, len(record.Data), result.Stability, syscall.EIO)
-	}
-	s.mutex.Lock()
-	defer s.advanceAndUnlock()
-	s.layouts.metadataWriteCount--
-	s.writes.log.Finish(record, err == nil)
-	if err != nil {
-		s.discardUnsaved(err)
-		return
-	}
-	s.applyVersion(decodeVersion(&version.Attributes))
-	s.removeFromLog(s.writes.log.GetWrittenPrefix().Last)
-}
-
-// callWithOpen runs operations on the file with the stateid of an open that has
-// access. The mutex must not be held.
-func (s *fileState) callWithOpen(ctx context.Context, access nfs4.ShareAccess, build func(*nfs4client.Compound, nfs4.StateID)) error {
-	for {
-		s.mutex.Lock()
-		file := s.findOpen(access)
-		s.mutex.Unlock()
-		if file == nil {
-			return syscall.EBADF
-		}
-		err := s.client.session.Call(ctx, nfs4client.Request{Credential: file.credential, Build: func(compound *nfs4client.Compound) {
-			compound.Add(&s.putFH, nil)
-			build(compound, file.getStateID())
-		}})
-		s.mutex.Lock()
-		wasClosed := file.wasCloseSent || file.isStateLost
-		s.mutex.Unlock()
-		if !wasClosed || !isStateIDError(err) {
-			return translateError(err)
-		}
-	}
-}
-
-func isStateIDError(err error) bool {
-	switch nfs4.ToStatus(err) {
-	case nfs4.ErrBadStateID, nfs4.ErrOldStateID, nfs4.ErrStaleStateID, nfs4.ErrExpired, nfs4.ErrAdminRevoked, nfs4.ErrDelegRevoked:
-		return true
-	default:
-		return false
 	}
 }

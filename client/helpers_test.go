@@ -1,0 +1,237 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+const (
+	mebibyte     = 1 << 20
+	waitTimeout  = time.Minute
+	pollInterval = 5 * time.Millisecond
+)
+
+func makeData(seed uint64, length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(data)
+	return data
+}
+
+func openFile(t testing.TB, files *client.Client, name string, flag int) *client.File {
+	t.Helper()
+	file, err := files.OpenFile(t.Context(), name, flag, 0o644)
+	require.NoError(t, err)
+	return file
+}
+
+func createFile(t testing.TB, files *client.Client, name string) *client.File {
+	t.Helper()
+	return openFile(t, files, name, os.O_RDWR|os.O_CREATE)
+}
+
+func writeAt(t testing.TB, file *client.File, data []byte, offset int) {
+	t.Helper()
+	count, err := file.WriteAt(data, int64(offset))
+	require.NoError(t, err)
+	require.Equal(t, len(data), count)
+}
+
+func requireSameBytes(t testing.TB, expected, actual []byte) {
+	t.Helper()
+	require.Equal(t, len(expected), len(actual), "length")
+	if !bytes.Equal(expected, actual) {
+		index := 0
+		for expected[index] == actual[index] {
+			index++
+		}
+		require.Failf(t, "bytes differ", "index %d: %#x, expected %#x", index, actual[index], expected[index])
+	}
+}
+
+func requireContents(t testing.TB, files *client.Client, name string, expected []byte) {
+	t.Helper()
+	actual, err := files.ReadFile(t.Context(), name)
+	require.NoError(t, err)
+	requireSameBytes(t, expected, actual)
+}
+
+func requireIdenticalMirrors(t *testing.T, cluster *clustertest.Cluster) {
+	t.Helper()
+	cluster.WaitUntilSettled()
+	output, err := cluster.RunCommand("verify", "/")
+	require.NoError(t, err, output)
+}
+
+func findDataServer(t *testing.T, cluster *clustertest.Cluster, address string) string {
+	t.Helper()
+	nodes := cluster.Nodes()
+	index := slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.NFSAddress == address })
+	require.GreaterOrEqual(t, index, 0, "no node has address %s", address)
+	return nodes[index].Name
+}
+
+// traceRecorder collects the events of one client.
+type traceRecorder struct {
+	mutex  sync.Mutex
+	events traceEvents
+}
+
+type traceEvents struct {
+	lastMirrors                  []string
+	grantCount, releaseCount     int
+	reclaimCount, recoveryCount  int
+	createdReports, ackedReports []client.ErrorReport
+}
+
+func (r *traceRecorder) record(change func(*traceEvents)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.events)
+}
+
+func (r *traceRecorder) getEvents() (events traceEvents) {
+	r.record(func(e *traceEvents) { events = *e })
+	return events
+}
+
+func (r *traceRecorder) waitUntil(t *testing.T, condition func(traceEvents) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool { return condition(r.getEvents()) }, waitTimeout, pollInterval)
+}
+
+func (r *traceRecorder) newTrace() client.Trace {
+	return client.Trace{
+		LayoutGranted: func(event client.LayoutEvent) {
+			r.record(func(e *traceEvents) { e.grantCount, e.lastMirrors = e.grantCount+1, event.MirrorAddresses })
+		},
+		LayoutReleased:   func(client.LayoutEvent) { r.record(func(e *traceEvents) { e.releaseCount++ }) },
+		OpenReclaimed:    func(uint64, bool) { r.record(func(e *traceEvents) { e.reclaimCount++ }) },
+		RecoveryFinished: func() { r.record(func(e *traceEvents) { e.recoveryCount++ }) },
+		ErrorReportCreated: func(report client.ErrorReport) {
+			r.record(func(e *traceEvents) { e.createdReports = append(e.createdReports, report) })
+		},
+		ErrorReportAcknowledged: func(report client.ErrorReport) {
+			r.record(func(e *traceEvents) { e.ackedReports = append(e.ackedReports, report) })
+		},
+	}
+}
+
+// faultyNetwork is a DialContext hook that can cut a client off from addresses.
+type faultyNetwork struct {
+	mutex                sync.Mutex
+	isBlockedByAddress   map[string]bool
+	connectionsByAddress map[string][]*faultyConnection
+}
+
+func newFaultyNetwork() *faultyNetwork {
+	return &faultyNetwork{isBlockedByAddress: map[string]bool{}, connectionsByAddress: map[string][]*faultyConnection{}}
+}
+
+func (n *faultyNetwork) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isBlockedByAddress[address] {
+		return nil, errors.New("the test blocks this address")
+	}
+	transport, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	connection := &faultyConnection{Conn: transport}
+	n.connectionsByAddress[address] = append(n.connectionsByAddress[address], connection)
+	return connection, nil
+}
+
+// setBlocked also closes the connections to addresses that it blocks.
+func (n *faultyNetwork) setBlocked(isBlocked bool, addresses ...string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, address := range addresses {
+		n.isBlockedByAddress[address] = isBlocked
+		if isBlocked {
+			for _, connection := range n.connectionsByAddress[address] {
+				connection.Close()
+			}
+			delete(n.connectionsByAddress, address)
+		}
+	}
+}
+
+func (n *faultyNetwork) getConnection(address string) *faultyConnection {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	connections := n.connectionsByAddress[address]
+	return connections[len(connections)-1]
+}
+
+// countWrites returns the number of socket writes to addresses: one for each
+// small request, if requests are sequential.
+func (n *faultyNetwork) countWrites(addresses ...string) (count int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, address := range addresses {
+		for _, connection := range n.connectionsByAddress[address] {
+			connection.mutex.Lock()
+			count += connection.requestCount
+			connection.mutex.Unlock()
+		}
+	}
+	return count
+}
+
+type faultyConnection struct {
+	net.Conn
+	mutex        sync.Mutex
+	requestCount int
+	trigger      []byte
+	onLostReply  func()
+}
+
+// loseReplyTo ends the connection when the first reply arrives after a request
+// that contains trigger. It calls onLostReply first.
+func (c *faultyConnection) loseReplyTo(trigger string, onLostReply func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.trigger, c.onLostReply = []byte(trigger), onLostReply
+}
+
+func (c *faultyConnection) Write(data []byte) (int, error) {
+	// A NULL call or a lease renewal depends on timing, and is shorter than this.
+	const minRequestSize = 140
+	c.mutex.Lock()
+	if len(data) >= minRequestSize {
+		c.requestCount++
+	}
+	if c.trigger != nil && bytes.Contains(data, c.trigger) {
+		c.trigger = nil
+	}
+	c.mutex.Unlock()
+	return c.Conn.Write(data)
+}
+
+func (c *faultyConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.mutex.Lock()
+	onLostReply, isTriggered := c.onLostReply, c.trigger == nil
+	c.mutex.Unlock()
+	if onLostReply != nil && isTriggered {
+		onLostReply()
+		return 0, io.ErrUnexpectedEOF
+	}
+	return count, err
+}

@@ -1,0 +1,89 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+func incrementUnderLock(ctx context.Context, file *client.File) error {
+	lock, counter := client.Lock{Type: client.WriteLock}, []byte{0}
+	if err := file.Lock(ctx, lock); err != nil {
+		return err
+	}
+	if _, err := file.ReadAt(counter, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if _, err := file.WriteAt([]byte{counter[0] + 1}, 0); err != nil {
+		return err
+	}
+	return file.Unlock(ctx, lock)
+}
+
+func TestLocks(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	first, second := cluster.NewClient(client.Options{}), cluster.NewClient(client.Options{})
+	ctx := t.Context()
+
+	t.Run("SplitRangesSurviveARestart", func(t *testing.T) {
+		holder, rival := createFile(t, first, "ranges"), createFile(t, second, "ranges")
+		require.NoError(t, holder.TryLock(ctx, client.Lock{Owner: 1, Type: client.WriteLock}))
+		require.NoError(t, holder.Unlock(ctx, client.Lock{Owner: 1, Offset: 10, Length: 10}))
+		require.NoError(t, holder.TryLock(ctx, client.Lock{Owner: 1, Type: client.ReadLock, Offset: 30}))
+		cluster.RestartNode("mds0")
+
+		for offset, expected := range map[uint64]client.Lock{
+			5:  {Type: client.WriteLock, Length: 10},
+			25: {Type: client.WriteLock, Offset: 20, Length: 10},
+			99: {Type: client.ReadLock, Offset: 30},
+		} {
+			conflict, hasConflict, err := rival.TestLock(ctx, client.Lock{Type: client.WriteLock, Offset: offset, Length: 1})
+			require.NoError(t, err)
+			require.True(t, hasConflict)
+			require.Equal(t, expected, conflict)
+		}
+		require.NoError(t, rival.TryLock(ctx, client.Lock{Type: client.WriteLock, Offset: 10, Length: 10}))
+		require.ErrorIs(t, holder.TryLock(ctx, client.Lock{Owner: 2, Length: 1}), syscall.EAGAIN)
+		require.NoError(t, holder.Unlock(ctx, client.Lock{Owner: 1}))
+		require.NoError(t, rival.TryLock(ctx, client.Lock{Type: client.WriteLock}))
+	})
+
+	t.Run("BlockedLockEndsWithItsContextOrTheHoldersClose", func(t *testing.T) {
+		holder, rival, lock := createFile(t, first, "blocking"), createFile(t, second, "blocking"), client.Lock{Type: client.WriteLock}
+		require.NoError(t, holder.Lock(ctx, lock))
+		shortCtx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, rival.Lock(shortCtx, lock), context.DeadlineExceeded)
+		require.NoError(t, holder.Close())
+		require.NoError(t, rival.Lock(ctx, lock))
+	})
+
+	t.Run("LockOrdersReadsAndWritesThroughARestart", func(t *testing.T) {
+		const incrementCount = 60
+		var workers errgroup.Group
+		for _, files := range []*client.Client{first, second} {
+			file := createFile(t, files, "counter")
+			workers.Go(func() error {
+				for range incrementCount {
+					if err := incrementUnderLock(ctx, file); err != nil {
+						return err
+					}
+				}
+				return file.Close()
+			})
+		}
+		cluster.RestartNode("mds0")
+		require.NoError(t, workers.Wait())
+		requireContents(t, first, "counter", []byte{2 * incrementCount})
+	})
+}
