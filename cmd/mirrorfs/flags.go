@@ -37,10 +37,6 @@ func (g *globalFlags) register(flags *pflag.FlagSet) {
 	flags.DurationVar(&g.connectTimeout, "connect-timeout", 5*time.Second, "how long to retry an unreachable cluster")
 }
 
-func (g *globalFlags) isClusterSelected() bool {
-	return g.clusterDirectory != "" || len(g.mdsAddresses) > 0 || len(g.adminAddresses) > 0
-}
-
 // openLocalCluster opens the cluster of --cluster. Nodes that it starts outlive this process.
 func (g *globalFlags) openLocalCluster() (*localcluster.Cluster, error) {
 	switch {
