@@ -136,7 +136,7 @@ func (f *File) Write(p []byte) (int, error) { return f.WriteContext(context.Back
 func (f *File) WriteContext(ctx context.Context, p []byte) (int, error) {
 	f.cursorMutex.Lock()
 	defer f.cursorMutex.Unlock()
-	offset, count, err := f.write(ctx, p, uint64(f.cursor))
+	offset, count, err := f.write(ctx, p, uint64(f.cursor), f.flag&os.O_APPEND != 0)
 	f.cursor = int64(offset) + int64(count)
 	return count, f.wrapError("write", err)
 }
@@ -154,8 +154,15 @@ func (f *File) WriteAtContext(ctx context.Context, p []byte, offset int64) (int,
 	case offset < 0:
 		return 0, f.wrapError("write", syscall.EINVAL)
 	}
-	_, count, err := f.write(ctx, p, uint64(offset))
+	_, count, err := f.write(ctx, p, uint64(offset), false)
 	return count, f.wrapError("write", err)
+}
+
+// AppendContext writes p at the end of the file, as Write does with os.O_APPEND,
+// and returns the offset of its first byte. It does not move the cursor.
+func (f *File) AppendContext(ctx context.Context, p []byte) (offset uint64, count int, err error) {
+	offset, count, err = f.write(ctx, p, 0, true)
+	return offset, count, f.wrapError("write", err)
 }
 
 // Seek implements io.Seeker.

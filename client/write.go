@@ -44,22 +44,22 @@ func (w *writeState) stopTimer() {
 }
 
 // write retains data for saving, and returns the offset at which it was written.
-func (f *File) write(ctx context.Context, data []byte, offset uint64) (actualOffset uint64, count int, err error) {
-	offset, count, err = f.retainData(ctx, data, offset)
+func (f *File) write(ctx context.Context, data []byte, offset uint64, isAppend bool) (actualOffset uint64, count int, err error) {
+	offset, count, err = f.retainData(ctx, data, offset, isAppend)
 	if err == nil && f.flag&(os.O_SYNC|syscall.O_DSYNC) != 0 {
 		err = f.sync(ctx)
 	}
 	return offset, count, err
 }
 
-func (f *File) retainData(ctx context.Context, data []byte, offset uint64) (actualOffset uint64, count int, err error) {
+func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isAppend bool) (actualOffset uint64, count int, err error) {
 	s := f.state
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	if err := f.checkAccess(nfs4.ShareAccessWrite); err != nil || len(data) == 0 {
 		return offset, 0, err
 	}
-	if f.flag&os.O_APPEND != 0 {
+	if isAppend {
 		if err := s.waitUntil(ctx, func() bool { return !s.writes.isAppending }); err != nil {
 			return offset, 0, err
 		}
