@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newKeygenCommand(global),
 		newMDSCommand(global),
 		newDSCommand(global),
+		newMountCommand(global),
 	)
 	addCommandGroup(root, "Files",
 		newCopyCommand(global),

@@ -1,0 +1,108 @@
+package fusefs
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+const (
+	// attributeTimeout bounds the age of what fstat returns. A lookup refreshes
+	// the attributes, and an open or a lock revalidates them.
+	attributeTimeout = time.Second
+	// preferredBlockSize is st_blksize. It is the largest read buffer that htslib
+	// uses; more would only make stdio's random reads dearer.
+	preferredBlockSize = 128 << 10
+	statBlockSize      = 512
+	statFSBlockSize    = 4096
+)
+
+func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
+	n.observeChange(attributes.Change)
+	*out = fuse.Attr{
+		Ino:     attributes.FileID,
+		Size:    attributes.Size,
+		Blocks:  (max(attributes.SpaceUsed, attributes.Size) + statBlockSize - 1) / statBlockSize,
+		Mode:    attributes.Mode,
+		Nlink:   attributes.LinkCount,
+		Owner:   fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Rdev:    uint32(unix.Mkdev(attributes.DeviceMajor, attributes.DeviceMinor)),
+		Blksize: preferredBlockSize,
+	}
+	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+}
+
+func (fs *fileSystem) replyAttributes(out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
+	if err == nil {
+		fillAttributes(&out.Attr, n, attributes)
+		out.SetTimeout(attributeTimeout)
+	}
+	return fs.toStatus(err)
+}
+
+func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	n := fs.nodes.get(in.NodeId)
+	attributes, err := fs.client.GetAttributes(ctx, n.handle)
+	return fs.replyAttributes(out, n, &attributes, err)
+}
+
+func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	n, update := fs.nodes.get(in.NodeId), decodeAttributeUpdate(in)
+	var attributes client.Attributes
+	var err error
+	if openID, hasOpen := in.GetFh(); hasOpen && update.Size != nil {
+		attributes, err = getOpen[openFile](fs, openID).file.SetAttributes(ctx, update)
+	} else {
+		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
+	}
+	return fs.replyAttributes(out, n, &attributes, err)
+}
+
+func decodeAttributeUpdate(in *fuse.SetAttrIn) client.AttributeUpdate {
+	update := client.AttributeUpdate{
+		Mode:          toOptional(in.GetMode()),
+		UID:           toOptional(in.GetUID()),
+		GID:           toOptional(in.GetGID()),
+		Size:          toOptional(in.GetSize()),
+		AccessTimeNow: in.Valid&fuse.FATTR_ATIME_NOW != 0,
+		ModifyTimeNow: in.Valid&fuse.FATTR_MTIME_NOW != 0,
+	}
+	if !update.AccessTimeNow {
+		update.AccessTime = toOptional(in.GetATime())
+	}
+	if !update.ModifyTimeNow {
+		update.ModifyTime = toOptional(in.GetMTime())
+	}
+	return update
+}
+
+func toOptional[T any](value T, isPresent bool) *T {
+	if !isPresent {
+		return nil
+	}
+	return &value
+}
+
+func (fs *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	status, err := fs.client.StatFS(ctx)
+	*out = fuse.StatfsOut{
+		Blocks:  status.TotalBytes / statFSBlockSize,
+		Bfree:   status.FreeBytes / statFSBlockSize,
+		Bavail:  status.AvailableBytes / statFSBlockSize,
+		Files:   status.TotalFiles,
+		Ffree:   status.FreeFiles,
+		Bsize:   statFSBlockSize,
+		Frsize:  statFSBlockSize,
+		NameLen: status.MaxNameLength,
+	}
+	return fs.toStatus(err)
+}

@@ -1,0 +1,101 @@
+package fusefs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+// The offsets after "." and "..". Those after other entries are the server's
+// cookies, which are greater and stay valid while the directory changes.
+const (
+	dotOffset    = 1
+	dotDotOffset = 2
+)
+
+// openDirectory holds one page of a listing, so its memory does not depend on
+// the size of the directory.
+type openDirectory struct {
+	node *node
+
+	mutex sync.Mutex
+	// page holds the entries that follow pageOffset.
+	page       []client.DirectoryEntry
+	pageOffset uint64
+	isLastPage bool
+}
+
+func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	out.Fh = fs.registerOpen(&openDirectory{node: fs.nodes.get(in.NodeId)})
+	return fuse.OK
+}
+
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.openByID.Delete(in.Fh) }
+
+// FsyncDir has nothing to do: every change of a directory is durable when it returns.
+func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	directory := getOpen[openDirectory](fs, in.Fh)
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	entries, err := directory.readEntries(ctx, fs.client, in.Offset)
+	if err != nil {
+		return fs.toStatus(err)
+	}
+	// The kernel's buffer is at least a page, so these always fit.
+	for _, entry := range directory.listDotEntries(in.Offset) {
+		out.AddDirEntry(entry)
+	}
+	for index := range entries {
+		entry := &entries[index]
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (d *openDirectory) listDotEntries(offset uint64) []fuse.DirEntry {
+	entries := []fuse.DirEntry{
+		{Name: ".", Mode: syscall.S_IFDIR, Ino: d.node.id, Off: dotOffset},
+		{Name: "..", Mode: syscall.S_IFDIR, Ino: cmp.Or(d.node.parentID.Load(), d.node.id), Off: dotDotOffset},
+	}
+	return entries[min(offset, dotDotOffset):]
+}
+
+// readEntries returns some of the entries after offset, and none only at the end.
+func (d *openDirectory) readEntries(ctx context.Context, files *client.Client, offset uint64) ([]client.DirectoryEntry, error) {
+	cookie := offset
+	if offset <= dotDotOffset {
+		// A listing that starts again must show the present entries.
+		cookie = 0
+	} else if d.skipTo(offset) && (len(d.page) > 0 || d.isLastPage) {
+		return d.page, nil
+	}
+	page, isLastPage, err := files.ReadDirPage(ctx, d.node.handle, cookie)
+	if err == nil {
+		d.page, d.pageOffset, d.isLastPage = page, offset, isLastPage
+	}
+	return page, err
+}
+
+// skipTo drops the entries of the page through offset. It returns false if offset is elsewhere.
+func (d *openDirectory) skipTo(offset uint64) bool {
+	if offset == d.pageOffset {
+		return true
+	}
+	index := slices.IndexFunc(d.page, func(entry client.DirectoryEntry) bool { return entry.Cookie == offset })
+	if index >= 0 {
+		d.page, d.pageOffset = d.page[index+1:], offset
+	}
+	return index >= 0
+}

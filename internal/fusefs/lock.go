@@ -1,0 +1,209 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+const (
+	// flockOffset is the byte that stands for a flock lock. It follows the last
+	// byte that fcntl can lock, so the two kinds are independent, as on a local disk.
+	flockOffset = math.MaxInt64 + 1
+	// releaseTimeout is how long after a close a lock of that file may still be in release.
+	releaseTimeout       = 250 * time.Millisecond
+	releaseRetryInterval = 2 * time.Millisecond
+)
+
+// lockOwners records who may hold locks on one file through this mount.
+type lockOwners struct {
+	mutex     sync.Mutex
+	ownerByID map[uint64]lockOwner
+}
+
+type lockOwner struct {
+	// open is the file that the owner last locked through.
+	open            *openFile
+	mayHoldForWrite bool
+	// closedAt is the time when a descriptor of open was last closed.
+	closedAt time.Time
+}
+
+func (l *lockOwners) add(open *openFile, lock client.Lock) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.ownerByID == nil {
+		l.ownerByID = make(map[uint64]lockOwner)
+	}
+	l.ownerByID[lock.Owner] = lockOwner{open: open, mayHoldForWrite: l.ownerByID[lock.Owner].mayHoldForWrite || lock.Type == client.WriteLock}
+}
+
+func (l *lockOwners) get(ownerID uint64) (owner lockOwner, found bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	owner, found = l.ownerByID[ownerID]
+	return owner, found
+}
+
+func (l *lockOwners) remove(ownerID uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.ownerByID, ownerID)
+}
+
+func (l *lockOwners) removeOwnersOf(open *openFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner lockOwner) bool { return owner.open == open })
+}
+
+func (l *lockOwners) recordClose(open *openFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for ownerID, owner := range l.ownerByID {
+		if owner.open == open {
+			owner.closedAt = time.Now()
+			l.ownerByID[ownerID] = owner
+		}
+	}
+}
+
+// isReleaseExpected reports whether a recent close may be followed by a RELEASE that frees locks.
+func (l *lockOwners) isReleaseExpected() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, owner := range l.ownerByID {
+		if time.Since(owner.closedAt) < releaseTimeout {
+			return true
+		}
+	}
+	return false
+}
+
+func decodeLock(in *fuse.LkIn) client.Lock {
+	lock := client.Lock{Owner: in.Owner, Offset: in.Lk.Start, Length: in.Lk.End - in.Lk.Start + 1}
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		lock.Offset, lock.Length = flockOffset, 1
+	}
+	if in.Lk.Typ == syscall.F_WRLCK {
+		lock.Type = client.WriteLock
+	}
+	return lock
+}
+
+func encodeLock(lock client.Lock) fuse.FileLock {
+	encoded := fuse.FileLock{Typ: syscall.F_RDLCK, Start: lock.Offset, End: math.MaxInt64}
+	if lock.Length != 0 {
+		encoded.End = min(lock.Offset+lock.Length-1, math.MaxInt64)
+	}
+	if lock.Type == client.WriteLock {
+		encoded.Typ = syscall.F_WRLCK
+	}
+	return encoded
+}
+
+func (fs *fileSystem) GetLk(interrupted <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	conflict, hasConflict, err := getOpen[openFile](fs, in.Fh).file.TestLock(ctx, decodeLock(in))
+	out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
+	if hasConflict {
+		out.Lk = encodeLock(conflict)
+	}
+	return fs.toStatus(err)
+}
+
+func (fs *fileSystem) SetLk(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return fs.toStatus(fs.changeLock(interrupted, in, false))
+}
+
+func (fs *fileSystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return fs.toStatus(fs.changeLock(interrupted, in, true))
+}
+
+func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isBlocking bool) error {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	open, lock := getOpen[openFile](fs, in.Fh), decodeLock(in)
+	if in.Lk.Typ == syscall.F_UNLCK {
+		return fs.unlock(ctx, open, lock)
+	}
+	if lock.Type == client.ReadLock {
+		// This may downgrade a write lock.
+		if err := fs.writeMappedPages(open.node, lock.Owner); err != nil {
+			return err
+		}
+	}
+	err := open.tryLock(ctx, lock)
+	if isBlocking && errors.Is(err, syscall.EAGAIN) {
+		err = fs.waitForLock(ctx, interrupted, open, lock)
+	}
+	if err != nil {
+		return err
+	}
+	open.node.locks.add(open, lock)
+	attributes, err := open.file.GetAttributes(ctx)
+	if err != nil {
+		return err
+	}
+	return fs.revalidate(open.node, attributes.Change)
+}
+
+// tryLock tolerates that a flock lock outlives close(2) until the RELEASE is served.
+func (f *openFile) tryLock(ctx context.Context, lock client.Lock) error {
+	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(releaseRetryInterval) {
+		isReleaseExpected := f.node.locks.isReleaseExpected()
+		err := f.file.TryLock(ctx, lock)
+		if !isReleaseExpected || !errors.Is(err, syscall.EAGAIN) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// waitForLock ends at any signal, because programs bound the wait with alarm(2).
+func (fs *fileSystem) waitForLock(ctx context.Context, interrupted <-chan struct{}, open *openFile, lock client.Lock) error {
+	if lock.Offset == flockOffset {
+		// flock(2) drops the old lock before it waits, so two upgrades cannot deadlock.
+		if err := fs.unlock(ctx, open, lock); err != nil {
+			return err
+		}
+	}
+	return open.file.Lock(&fuse.Context{Cancel: interrupted}, lock)
+}
+
+func (fs *fileSystem) unlock(ctx context.Context, open *openFile, lock client.Lock) error {
+	if err := fs.writeMappedPages(open.node, lock.Owner); err != nil {
+		return err
+	}
+	err := open.file.Unlock(ctx, lock)
+	if err == nil && (lock.Offset == flockOffset || (lock.Offset == 0 && lock.Length == flockOffset)) {
+		open.node.locks.remove(lock.Owner)
+	}
+	return err
+}
+
+// writeMappedPages hands the pages that an owner may have dirtied through a mapping
+// to the client, which saves them before it gives up a lock.
+func (fs *fileSystem) writeMappedPages(n *node, ownerID uint64) error {
+	if owner, _ := n.locks.get(ownerID); !owner.mayHoldForWrite || n.readWriterCount.Load() == 0 {
+		return nil
+	}
+	return fs.invalidate(n, 0, 0)
+}
+
+// releaseProcessLocks releases the fcntl locks of a process that closes any descriptor of the file.
+func (fs *fileSystem) releaseProcessLocks(ctx context.Context, open *openFile, ownerID uint64) error {
+	open.node.locks.recordClose(open)
+	if _, found := open.node.locks.get(ownerID); !found {
+		return nil
+	}
+	return fs.unlock(ctx, open, client.Lock{Owner: ownerID, Length: flockOffset})
+}

@@ -1,0 +1,91 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+const permissionMask = 0o7777
+
+// fillEntry gives the kernel one reference to the node with these attributes.
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, parentID uint64, attributes *client.Attributes) *node {
+	n := fs.nodes.acquire(attributes)
+	n.parentID.Store(parentID)
+	out.NodeId = n.id
+	fillAttributes(&out.Attr, n, attributes)
+	out.SetAttrTimeout(attributeTimeout)
+	return n
+}
+
+func (fs *fileSystem) replyEntry(out *fuse.EntryOut, parentID uint64, attributes *client.Attributes, err error) fuse.Status {
+	if err == nil {
+		fs.fillEntry(out, parentID, attributes)
+	}
+	return fs.toStatus(err)
+}
+
+func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	attributes, err := fs.client.Lookup(ctx, fs.getHandle(header.NodeId), name)
+	return fs.replyEntry(out, header.NodeId, &attributes, err)
+}
+
+func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	attributes, err := fs.client.MkdirAt(ctx, fs.getHandle(in.NodeId), name, in.Mode&permissionMask)
+	return fs.replyEntry(out, in.NodeId, &attributes, err)
+}
+
+func (fs *fileSystem) Mknod(interrupted <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	device := uint64(in.Rdev)
+	attributes, err := fs.client.MknodAt(ctx, fs.getHandle(in.NodeId), name, in.Mode, unix.Major(device), unix.Minor(device))
+	return fs.replyEntry(out, in.NodeId, &attributes, err)
+}
+
+func (fs *fileSystem) Symlink(interrupted <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	attributes, err := fs.client.SymlinkAt(ctx, fs.getHandle(header.NodeId), name, target)
+	return fs.replyEntry(out, header.NodeId, &attributes, err)
+}
+
+func (fs *fileSystem) Readlink(interrupted <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	target, err := fs.client.ReadlinkHandle(ctx, fs.getHandle(header.NodeId))
+	return []byte(target), fs.toStatus(err)
+}
+
+func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	attributes, err := fs.client.LinkAt(ctx, fs.getHandle(in.Oldnodeid), fs.getHandle(in.NodeId), name)
+	return fs.replyEntry(out, in.NodeId, &attributes, err)
+}
+
+func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	return fs.toStatus(fs.client.RemoveAt(ctx, fs.getHandle(header.NodeId), name))
+}
+
+// Rmdir equals Unlink: NFS has one operation for both, and the kernel has checked the type.
+func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.Unlink(interrupted, header, name)
+}
+
+func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if in.Flags != 0 {
+		// NFS has no atomic RENAME_NOREPLACE or RENAME_EXCHANGE.
+		return fuse.EINVAL
+	}
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	return fs.toStatus(fs.client.RenameAt(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName))
+}
