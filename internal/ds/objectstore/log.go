@@ -262,10 +262,6 @@ func (l *writeLog) writeQueue() {
 		defer close(group.done)
 	}
 	buffers := l.queued
-	if group == nil {
-		// Appends refill one half of the queue while the disk takes the other.
-		buffers = buffers[:min(len(buffers), maxQueuedBuffers/2)]
-	}
 	l.diskBusySince = time.Now()
 
 	l.mutex.Unlock()

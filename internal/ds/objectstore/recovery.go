@@ -45,7 +45,7 @@ func (s *Store) recoverState() error {
 	if len(segments) > 0 {
 		head = segments[len(segments)-1] + 1
 	}
-	for segment := head; segment <= head+spareFileCount; segment++ {
+	for _, segment := range [...]segmentID{head, head + 1} {
 		if err := s.files.createFile(segment); err != nil {
 			return err
 		}

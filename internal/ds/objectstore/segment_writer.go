@@ -8,12 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// minPreallocationBytes is the first step of a file's growth. Later steps double the file.
-	minPreallocationBytes = 1 << 20
-	// spareFileCount files exist after the segment that is being written.
-	spareFileCount = 2
-)
+// minPreallocationBytes is the first step of a file's growth. Later steps double the file.
+const minPreallocationBytes = 1 << 20
 
 // segmentWriter writes log buffers to segment files, from one goroutine.
 //
@@ -27,11 +23,9 @@ type segmentWriter struct {
 	file           vfs.File
 	end            location
 	allocatedBytes int64
-	// These run in the background, so that the disk stays busy across segments.
-	closingPrevious, creatingSpare errgroup.Group
 }
 
-// writeBuffers writes consecutive buffers.
+// writeBuffers writes consecutive buffers. It syncs each segment that it leaves.
 func (w *segmentWriter) writeBuffers(buffers []*logBuffer) error {
 	for len(buffers) > 0 {
 		segment := buffers[0].start.getSegment()
@@ -78,17 +72,17 @@ func (w *segmentWriter) writeBuffer(buffer *logBuffer) error {
 }
 
 func (w *segmentWriter) switchSegment(segment segmentID) error {
-	// Recovery creates the first segment of a run and its spare files.
+	// Recovery creates the first segment of a run and its successor.
 	if w.file != nil {
-		if err := errors.Join(w.closingPrevious.Wait(), w.creatingSpare.Wait()); err != nil {
+		if err := errors.Join(w.sync(), w.close()); err != nil {
 			return err
 		}
-		previous, end := w.file, w.end
-		w.file = nil
-		w.closingPrevious.Go(func() error {
-			return errors.Join(previous.SyncData(), previous.Close(), w.files.trimFile(end))
-		})
-		w.creatingSpare.Go(func() error { return w.files.createFile(segment + spareFileCount) })
+		if err := w.files.trimFile(w.end); err != nil {
+			return err
+		}
+		if err := w.files.createFile(segment + 1); err != nil {
+			return err
+		}
 	}
 	file, err := w.files.openForWrite(segment)
 	if err != nil {
@@ -103,18 +97,18 @@ func (w *segmentWriter) switchSegment(segment segmentID) error {
 	return nil
 }
 
-// sync makes all written buffers durable.
 func (w *segmentWriter) sync() error {
-	if err := errors.Join(w.file.SyncData(), w.closingPrevious.Wait()); err != nil {
-		return fmt.Errorf("sync the log up to segment %d: %w", w.end.getSegment(), err)
+	if err := w.file.SyncData(); err != nil {
+		return fmt.Errorf("sync segment %d: %w", w.end.getSegment(), err)
 	}
 	return nil
 }
 
 func (w *segmentWriter) close() error {
-	err := errors.Join(w.closingPrevious.Wait(), w.creatingSpare.Wait())
-	if w.file != nil {
-		err = errors.Join(err, w.file.Close())
+	file := w.file
+	if file == nil {
+		return nil
 	}
-	return err
+	w.file = nil
+	return file.Close()
 }
