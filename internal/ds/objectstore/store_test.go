@@ -3,6 +3,7 @@ package objectstore
 import (
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -207,4 +208,31 @@ func TestFullStoreRefusesOnlyWrites(t *testing.T) {
 			requireContent(t, store, objectA, uint64(len(data)), data)
 		})
 	}
+}
+
+func TestOverdueCheckpointRunsBeforeTheNextWrite(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	stopBackgroundTasks(store)
+	for backlog, limit := range map[*atomic.Int64]int64{&store.tailBytes: checkpointTailBytes, &store.index.changedBytes: checkpointChangedBytes} {
+		writeStable(t, store, objectA, 0, []byte{1})
+		expected, _ := store.log.getPosition()
+		backlog.Store(2 * limit)
+		writeStable(t, store, objectA, 0, []byte{2})
+		require.Zero(t, store.getBacklog())
+		stored, err := readSuperblock(store.config.FileSystem, testDirectory)
+		require.NoError(t, err)
+		require.Equal(t, expected, stored.checkpoint)
+	}
+}
+
+func TestOpenReadersAreBounded(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	stopBackgroundTasks(store)
+	data := generateData(1, 2*maxOpenReaders*blockSize)
+	for block := range len(data) / blockSize {
+		writeStable(t, store, objectA, uint64(block)*blockSize, getBlockAt(data, block))
+		require.NoError(t, store.log.startSegment())
+	}
+	requireContent(t, store, objectA, 0, data)
+	require.Len(t, store.files.readerBySegment, maxOpenReaders)
 }
