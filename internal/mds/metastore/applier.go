@@ -17,6 +17,10 @@ const (
 	// entryOverheadCost charges an entry for its log frame, so that small entries also lead to
 	// checkpoints and the log tail stays short.
 	entryOverheadCost = 2048
+	// For each level-0 sublevel above throttleSublevelCount, applying a full backlog adds a pause
+	// of throttleInterval, which lets compactions catch up.
+	throttleSublevelCount = 32
+	throttleInterval      = 4 * time.Millisecond
 	// maxQueuedBytes is the applier backlog at which a follower stops accepting entries.
 	maxQueuedBytes = 16 << 20
 )
@@ -52,6 +56,8 @@ type applier struct {
 	// The remaining fields belong to the goroutine of run.
 	unflushedCost   int64
 	checkpointIndex uint64
+	// sublevelCount is the depth of level 0 after the last checkpoint.
+	sublevelCount int64
 	// checkpointDone is nil unless a flush up to checkpointIndex is in progress.
 	checkpointDone <-chan struct{}
 }
@@ -75,19 +81,27 @@ func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
 		}
 		select {
 		case <-a.requests.ready:
+			previousCost := a.unflushedCost
 			if err := a.handleRequests(a.requests.takeItems()); err != nil {
 				return err
 			}
 			onApplied(a.applied.getValue().id.Index)
-			if a.queuedBytes.Load() < maxBacklogCost/16 {
-				waitForDuration(ctx, applyInterval)
-			}
+			waitForDuration(ctx, a.computePause(a.unflushedCost-previousCost))
 		case <-a.checkpointDone:
 			a.finishCheckpoint()
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// computePause returns the pause after a round that applied entries of roundCost.
+func (a *applier) computePause(roundCost int64) time.Duration {
+	pause := throttleInterval * time.Duration(max(0, a.sublevelCount-throttleSublevelCount)*max(0, roundCost)) / maxBacklogCost
+	if a.queuedBytes.Load() < maxBacklogCost/16 {
+		return max(pause, applyInterval)
+	}
+	return pause
 }
 
 func (a *applier) handleRequests(requests []applyRequest) error {
@@ -157,6 +171,7 @@ func (a *applier) startCheckpointIfDue(ctx context.Context) (err error) {
 func (a *applier) finishCheckpoint() {
 	a.flushedIndex.Store(a.checkpointIndex)
 	a.checkpointDone = nil
+	a.sublevelCount = int64(a.applied.getValue().database.engine.Metrics().Levels[0].Sublevels)
 }
 
 // readConsistently calls read with an iterator over the callers' keys as of one applied entry.

@@ -45,9 +45,10 @@ func (s *databaseSet) buildOptions() *pebble.Options {
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               256 << 20,
-		MaxOpenFiles:                4096,
+		// The applier slows down long before this hard stop, which would also block a restart.
+		L0StopWritesThreshold: 1000,
+		LBaseMaxBytes:         256 << 20,
+		MaxOpenFiles:          4096,
 		// Open replays the manifest, so its size is part of the restart time.
 		MaxManifestFileSize:        1 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
