@@ -136,8 +136,8 @@ func (f *File) Write(p []byte) (int, error) { return f.WriteContext(context.Back
 func (f *File) WriteContext(ctx context.Context, p []byte) (int, error) {
 	f.cursorMutex.Lock()
 	defer f.cursorMutex.Unlock()
-	offset, count, err := f.write(ctx, p, uint64(f.cursor), f.flag&os.O_APPEND != 0)
-	f.cursor = int64(offset) + int64(count)
+	end, count, err := f.write(ctx, p, uint64(f.cursor), f.flag&os.O_APPEND != 0)
+	f.cursor = int64(end)
 	return count, f.wrapError("write", err)
 }
 
@@ -159,10 +159,11 @@ func (f *File) WriteAtContext(ctx context.Context, p []byte, offset int64) (int,
 }
 
 // AppendContext writes p at the end of the file, as Write does with os.O_APPEND,
-// and returns the offset of its first byte. It does not move the cursor.
+// and returns the offset of its first byte. It does not move the cursor. Until
+// the data is saved, an append by another client can move it to a later offset.
 func (f *File) AppendContext(ctx context.Context, p []byte) (offset uint64, count int, err error) {
-	offset, count, err = f.write(ctx, p, 0, true)
-	return offset, count, f.wrapError("write", err)
+	end, count, err := f.write(ctx, p, 0, true)
+	return end - uint64(count), count, f.wrapError("write", err)
 }
 
 // Seek implements io.Seeker.

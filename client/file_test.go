@@ -201,9 +201,9 @@ func TestCommonSequencesMakeTheFewestRequests(t *testing.T) {
 	require.NoError(t, files.Mkdir(t.Context(), "results", 0o755))
 	require.NoError(t, files.WriteFile(t.Context(), "results/fills-the-device-cache", data, 0o644))
 	countRequests := func(sequence func()) int {
-		before := network.countWrites(cluster.MDSAddresses()...)
+		before := network.countRequests(cluster.MDSAddresses()...)
 		sequence()
-		return network.countWrites(cluster.MDSAddresses()...) - before
+		return network.countRequests(cluster.MDSAddresses()...) - before
 	}
 
 	require.Equal(t, 2, countRequests(func() { require.NoError(t, files.WriteFile(t.Context(), "results/small", data, 0o644)) }))

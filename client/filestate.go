@@ -35,6 +35,7 @@ type fileState struct {
 	dataGeneration uint64
 
 	writes  writeState
+	appends appendState
 	layouts layoutState
 	reports []*errorReport
 	locks   lockState

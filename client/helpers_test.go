@@ -159,17 +159,23 @@ func (n *faultyNetwork) dial(ctx context.Context, network, address string) (net.
 
 // setBlocked also closes the connections to addresses that it blocks.
 func (n *faultyNetwork) setBlocked(isBlocked bool, addresses ...string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	for _, address := range addresses {
+		n.mutex.Lock()
 		n.isBlockedByAddress[address] = isBlocked
+		n.mutex.Unlock()
 		if isBlocked {
-			for _, connection := range n.connectionsByAddress[address] {
-				connection.Close()
-			}
-			delete(n.connectionsByAddress, address)
+			n.breakConnections(address)
 		}
 	}
+}
+
+func (n *faultyNetwork) breakConnections(address string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, connection := range n.connectionsByAddress[address] {
+		connection.Close()
+	}
+	delete(n.connectionsByAddress, address)
 }
 
 func (n *faultyNetwork) getConnection(address string) *faultyConnection {
@@ -179,9 +185,8 @@ func (n *faultyNetwork) getConnection(address string) *faultyConnection {
 	return connections[len(connections)-1]
 }
 
-// countWrites returns the number of socket writes to addresses: one for each
-// small request, if requests are sequential.
-func (n *faultyNetwork) countWrites(addresses ...string) (count int) {
+// countRequests returns the number of requests to addresses, if they were small and sequential.
+func (n *faultyNetwork) countRequests(addresses ...string) (count int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, address := range addresses {

@@ -132,7 +132,8 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 	switch {
 	case err != nil || l.isReleasing:
 		return err
-	case granted.isWritable && l.write == nil:
+	case granted.isWritable && l.write == nil && (isSizeKnown || !s.hasMovableWrites()):
+		s.relocateAppends()
 		// An older read layout may list a mirror that this one does not write.
 		s.dropReadLayout()
 		l.write, granted.isSizeKnown = granted, isSizeKnown

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -94,10 +95,10 @@ func (m *fileModel) runStep(ctx context.Context) error {
 
 // runModels runs seeded models on several files, and calls each fault after a
 // further stepsPerFault operations.
-func runModels(t *testing.T, cluster *clustertest.Cluster, faults ...func()) {
+func runModels(t *testing.T, cluster *clustertest.Cluster, options client.Options, faults ...func()) {
 	const modelCount, stepsPerFault = 4, 200
 	recorder := new(traceRecorder)
-	options := client.Options{Trace: recorder.newTrace(), MaxUnsavedBytes: 8 * mebibyte}
+	options.Trace, options.MaxUnsavedBytes = recorder.newTrace(), 8*mebibyte
 	clients := []*client.Client{cluster.NewClient(options), cluster.NewClient(options)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
@@ -138,13 +139,13 @@ func TestRandomIOMatchesTheModelThroughMetadataServerRestarts(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
 	restart := func() { cluster.RestartNode("mds0") }
-	runModels(t, cluster, restart, restart, restart)
+	runModels(t, cluster, client.Options{}, restart, restart, restart)
 }
 
 func TestRandomIOMatchesTheModelThroughDataServerFailures(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{})
-	runModels(t, cluster,
+	runModels(t, cluster, client.Options{},
 		func() { cluster.RestartNode("ds0") },
 		func() { require.NoError(t, cluster.KillNode("ds1")) },
 		func() { require.NoError(t, cluster.StartNode("ds1")) },
@@ -165,9 +166,20 @@ func TestRandomIOMatchesTheModelThroughFailovers(t *testing.T) {
 			require.NoError(t, stop(leaderName))
 		}
 	}
-	runModels(t, cluster,
+	runModels(t, cluster, client.Options{},
 		stopLeader(cluster.PauseNode),
 		func() { require.NoError(t, cluster.ResumeNode(leaderName)) },
 		stopLeader(cluster.KillNode),
 	)
+}
+
+func TestRandomIOMatchesTheModelThroughBrokenConnections(t *testing.T) {
+	t.Parallel()
+	cluster, network := clustertest.Start(t, clustertest.Options{}), newFaultyNetwork()
+	breakConnections := func() {
+		for _, node := range cluster.Nodes() {
+			network.breakConnections(node.NFSAddress)
+		}
+	}
+	runModels(t, cluster, client.Options{DialContext: network.dial}, slices.Repeat([]func(){breakConnections}, 4)...)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,7 +11,12 @@ import (
 	"path"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
+
+// removalConcurrency is the number of one directory's files that RemoveAll removes at a time.
+const removalConcurrency = 64
 
 func wrapPathError(operation, name string, err error) error {
 	if err == nil {
@@ -188,14 +194,20 @@ func (c *Client) removeChildren(ctx context.Context, parent location, name strin
 	if err != nil {
 		return err
 	}
+	removals, ctx := errgroup.WithContext(ctx)
+	removals.SetLimit(removalConcurrency)
 	reader := directoryReader{client: c, handle: directory.Handle}
 	for {
 		entry, err := reader.readEntry(ctx)
 		if entry == nil {
-			return err
+			return cmp.Or(removals.Wait(), err)
 		}
-		if err := c.removeTree(ctx, location{base: directory.Handle}, entry.Name); err != nil {
-			return err
+		remove := func() error { return c.removeTree(ctx, location{base: directory.Handle}, entry.Name) }
+		// Subdirectories are handled in turn, so the concurrency grows only with the depth.
+		if !entry.Attributes.IsDir() {
+			removals.Go(remove)
+		} else if err := remove(); err != nil {
+			return cmp.Or(removals.Wait(), err)
 		}
 	}
 }

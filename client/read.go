@@ -79,7 +79,9 @@ func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (
 		return readView{}, err
 	}
 	isAtEnd := minimumCount > 0 && offset+uint64(minimumCount) > s.getSize()
-	if s.validatedAt.IsZero() || (isAtEnd && (f.hasReportedEOF || time.Since(s.validatedAt) > sizeLifetime)) {
+	writable := s.layouts.getUsable(nfs4.IOModeReadWrite)
+	isSizeExact := writable != nil && writable.isSizeKnown
+	if s.validatedAt.IsZero() || (isAtEnd && !isSizeExact && (f.hasReportedEOF || time.Since(s.validatedAt) > sizeLifetime)) {
 		if err := s.revalidate(ctx); err != nil {
 			return readView{}, err
 		}

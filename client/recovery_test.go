@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -253,4 +254,27 @@ func TestFullClusterFailsSyncAndClose(t *testing.T) {
 	}
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.ErrorIs(t, file.CloseContext(ctx), syscall.ENOSPC)
+}
+
+func TestUnsavedAppendDoesNotOverwriteAnotherClientsAppend(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	recorder := new(traceRecorder)
+	first, second := cluster.NewClient(client.Options{Trace: recorder.newTrace()}), cluster.NewClient(client.Options{})
+	const flag = os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	early := openFile(t, first, "log", flag)
+	_, err := fmt.Fprintln(early, "early")
+	require.NoError(t, err)
+
+	cluster.RestartNode("mds0") // ends the layout under which "early" took its offset
+	recorder.waitUntil(t, func(e traceEvents) bool { return e.recoveryCount == 1 })
+	late := openFile(t, second, "log", flag)
+	_, err = fmt.Fprintln(late, "late")
+	require.NoError(t, err)
+	require.NoError(t, late.Close())
+	require.NoError(t, early.Close())
+
+	contents, err := first.ReadFile(t.Context(), "log")
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"early", "late"}, strings.Fields(string(contents)))
 }

@@ -31,7 +31,6 @@ type writeState struct {
 	// records through commitTarget, which later waiters do not postpone.
 	saveThrough, commitTarget writelog.Sequence
 	lastWriteAt               time.Time
-	isAppending               bool
 	saveTimer                 *time.Timer
 	isSaveScheduled           bool
 }
@@ -43,16 +42,16 @@ func (w *writeState) stopTimer() {
 	}
 }
 
-// write retains data for saving, and returns the offset at which it was written.
-func (f *File) write(ctx context.Context, data []byte, offset uint64, isAppend bool) (actualOffset uint64, count int, err error) {
-	offset, count, err = f.retainData(ctx, data, offset, isAppend)
+// write retains data for saving, and returns the offset after the last byte written.
+func (f *File) write(ctx context.Context, data []byte, offset uint64, isAppend bool) (end uint64, count int, err error) {
+	end, count, err = f.retainData(ctx, data, offset, isAppend)
 	if err == nil && f.flag&(os.O_SYNC|syscall.O_DSYNC) != 0 {
 		err = f.sync(ctx)
 	}
-	return offset, count, err
+	return end, count, err
 }
 
-func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isAppend bool) (actualOffset uint64, count int, err error) {
+func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isAppend bool) (end uint64, count int, err error) {
 	s := f.state
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
@@ -60,47 +59,34 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isApp
 		return offset, 0, err
 	}
 	if isAppend {
-		if err := s.waitUntil(ctx, func() bool { return !s.writes.isAppending }); err != nil {
+		if err := s.waitUntil(ctx, func() bool { return !s.appends.isBusy }); err != nil {
 			return offset, 0, err
 		}
-		s.writes.isAppending = true
-		defer func() { s.writes.isAppending = false }()
-		if err := f.awaitExactSize(ctx); err != nil {
-			return offset, 0, err
-		}
-		offset = s.getSize()
+		s.appends.isBusy = true
+		defer func() { s.appends.isBusy = false }()
 	}
-	if offset+uint64(len(data)) > object.MaxLength {
-		return offset, 0, syscall.EFBIG
-	}
-	for count < len(data) {
+	for {
 		if err := s.awaitMemory(ctx); err != nil {
 			return offset, count, err
+		}
+		if isAppend {
+			if err := f.awaitExactSize(ctx); err != nil {
+				return offset, count, err
+			}
+			offset = s.getSize()
 		}
 		if err := f.checkAccess(nfs4.ShareAccessWrite); err != nil {
 			return offset, count, err
 		}
-		count += s.appendToLog(offset+uint64(count), data[count:])
-		if count < len(data) {
-			s.advance()
+		if offset+uint64(len(data)-count) > object.MaxLength {
+			return offset, count, syscall.EFBIG
 		}
-	}
-	return offset, count, nil
-}
-
-// awaitExactSize returns once getSize includes every other client's saved
-// writes. While the client holds the read-write layout, nobody else writes.
-func (f *File) awaitExactSize(ctx context.Context) error {
-	s := f.state
-	for {
-		current, err := f.awaitLayout(ctx, nfs4.IOModeReadWrite)
-		if err != nil || current.isSizeKnown {
-			return err
+		s.recordWriteKind(isAppend)
+		retainedCount := s.appendToLog(offset, data[count:])
+		if offset, count = offset+uint64(retainedCount), count+retainedCount; count == len(data) {
+			return offset, count, nil
 		}
-		if err := s.revalidate(ctx); err != nil {
-			return err
-		}
-		current.isSizeKnown = true
+		s.advance()
 	}
 }
 

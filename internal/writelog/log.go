@@ -12,14 +12,14 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/bufferpool"
 )
 
-// MaxRecordSize is the largest record. No record crosses a multiple of it.
+// MaxRecordSize is the largest record. Append splits data at its multiples.
 const MaxRecordSize = 1 << 20
 
 // recordOverhead approximates the memory of a record apart from its data.
 const recordOverhead = 96
 
 // Record is one write, or several adjacent or overlapping writes merged. Its
-// fields do not change once Start has returned it.
+// fields do not change while it is in flight.
 type Record struct {
 	Offset uint64
 	Data   []byte
@@ -174,6 +174,16 @@ func (l *Log) Rewind() {
 		record.isWritten = false
 	}
 	l.startedCount, l.writtenCount = 0, 0
+}
+
+// MoveTo shifts all records so that the oldest begins at offset. The log must not
+// be empty, and every record must be pending.
+func (l *Log) MoveTo(offset uint64) {
+	distance := offset - l.records[0].Offset // wraps around for a move backwards
+	for _, record := range l.records {
+		record.Offset += distance
+	}
+	l.end += distance
 }
 
 // RemoveThrough drops the records up to sequence last, because they are saved
