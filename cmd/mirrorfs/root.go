@@ -63,7 +63,7 @@ func newRootCommand() *cobra.Command {
 		newSetServerStateCommand(global),
 		newEvictCommand(global),
 	)
-	root.AddCommand(newVersionCommand(global))
+	root.AddCommand(newBenchCommand(global), newVersionCommand(global))
 	addUsageHintToArgumentErrors(root)
 	return root
 }

@@ -1,0 +1,66 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sort"
+	"time"
+)
+
+// ClosedLoopDepth is the number of concurrent operations of each client at the maximum rate.
+const ClosedLoopDepth = 4
+
+// SleepUntil returns at deadline, or with the cause of ctx if that ends first.
+func SleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// runOpenLoop runs a stream as a Poisson process. Its schedule does not depend
+// on latencies, so an operation that starts late includes that wait.
+func (l *Load) runOpenLoop(ctx context.Context, s *stream, operationsPerSecond float64) {
+	end := l.start.Add(l.config.Duration)
+	for elapsedSeconds := 0.0; ctx.Err() == nil; {
+		if elapsedSeconds += s.arrivals.ExpFloat64() / operationsPerSecond; elapsedSeconds >= l.config.Duration.Seconds() {
+			return
+		}
+		scheduledAt := l.start.Add(time.Duration(elapsedSeconds * float64(time.Second)))
+		now := time.Now()
+		if now.After(end) {
+			l.recordLatency(&l.latencies.Unissued, scheduledAt)
+			continue
+		}
+		// Unlike a select on ctx, Sleep takes no lock that all streams share.
+		time.Sleep(scheduledAt.Sub(now))
+		if err := s.run(ctx, scheduledAt); err != nil {
+			l.addError(s.name, err)
+			return
+		}
+	}
+}
+
+// runClosedLoop runs operations back to back, choosing each stream by its share.
+func (l *Load) runClosedLoop(ctx context.Context, streams []*stream, random *rand.Rand) {
+	cumulativeShares, total := make([]float64, len(streams)), 0.0
+	for index, s := range streams {
+		total += s.share
+		cumulativeShares[index] = total
+	}
+	if SleepUntil(ctx, l.start) != nil {
+		return
+	}
+	for now := time.Now(); now.Sub(l.start) < l.config.Duration; now = time.Now() {
+		s := streams[sort.SearchFloat64s(cumulativeShares, random.Float64()*total)]
+		s.mutex.Lock()
+		err := s.run(ctx, now)
+		s.mutex.Unlock()
+		if err != nil {
+			l.addError(s.name, err)
+			return
+		}
+	}
+}
