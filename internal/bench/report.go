@@ -129,7 +129,8 @@ func Merge(reports []*Report) (*Report, error) {
 	first := reports[0]
 	merged := *first
 	merged.ClientCount, merged.OpenFileCount, merged.Rate = 0, 0, 0
-	merged.Findings, merged.Latencies = workload.Findings{}, workload.Latencies{}
+	var findings workload.Findings
+	var latencies workload.Latencies
 	for index, report := range reports {
 		switch {
 		case report.Version != reportVersion:
@@ -142,9 +143,10 @@ func Merge(reports []*Report) (*Report, error) {
 		merged.ClientCount += report.ClientCount
 		merged.OpenFileCount += report.OpenFileCount
 		merged.Rate += report.Rate
-		merged.Findings.Merge(report.Findings)
-		merged.Latencies.Merge(report.Latencies)
+		findings.Merge(report.Findings)
+		latencies.Merge(report.Latencies)
 	}
+	merged.Findings, merged.Latencies = findings, latencies
 	merged.deriveFigures()
 	return &merged, nil
 }

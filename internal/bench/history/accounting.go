@@ -49,12 +49,13 @@ func checkAccounting(input Input, repairs map[object.FileID]*fileRepair, result 
 
 	before, after := input.Before, input.After
 	accounting.AcceptedReports.Actual, accounting.RejectedReports.Actual = after.AcceptedReportCount, after.RejectedReportCount
-	if input.Crash != nil {
+	switch {
+	case input.Crash != nil:
 		accounting.ReclaimedIntents.Actual, accounting.UnreclaimedIntents.Actual = after.ReclaimedIntentCount, after.UnreclaimedIntentCount
-	} else if before.Term == after.Term {
+	case before.Term == after.Term:
 		accounting.AcceptedReports.Actual -= before.AcceptedReportCount
 		accounting.RejectedReports.Actual -= before.RejectedReportCount
-	} else {
+	default:
 		result.addProblem(errorCount, "the MDS term changed from %d to %d without an injected crash", before.Term, after.Term)
 	}
 	for name, comparison := range map[string]Comparison{
