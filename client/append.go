@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
 )
@@ -12,6 +16,10 @@ import (
 // while the client holds the read-write layout, which excludes other writers. If
 // the layout passes to another writer before the append is saved, the append
 // moves to the new end of the file instead of overwriting that writer's data.
+//
+// An append that may or may not be in the file can do neither. Its failure is
+// reported, which makes the server give this client the next turn. If the client
+// misses that turn, the application gets ErrAppendInterrupted.
 type appendState struct {
 	// isBusy serializes the appends of this client.
 	isBusy bool
@@ -19,9 +27,9 @@ type appendState struct {
 	isLogMovable bool
 	// ownModifyTime is the file's mtime after this client's last turn as the writer.
 	ownModifyTime time.Time
-	// The records through possiblyCommitted were in a commit that may have taken
-	// effect. That commit would explain another mtime, so they must not move.
-	possiblyCommitted writelog.Sequence
+	// The appends below writtenEnd were acknowledged by every mirror, so the file
+	// includes them. Those below reachedEnd may have reached a mirror.
+	writtenEnd, reachedEnd uint64
 }
 
 // awaitExactSize returns once getSize includes every other client's saved
@@ -44,20 +52,51 @@ func (f *File) awaitExactSize(ctx context.Context) error {
 func (s *fileState) recordWriteKind(isAppend bool) {
 	if s.writes.log.GetRecordCount() == 0 {
 		s.appends.isLogMovable, s.appends.ownModifyTime = true, s.version.modifyTime
+		s.appends.writtenEnd, s.appends.reachedEnd = 0, 0
 	}
 	s.appends.isLogMovable = s.appends.isLogMovable && isAppend
 }
 
 func (s *fileState) hasMovableWrites() bool {
-	log := &s.writes.log
-	return log.GetRecordCount() > 0 && s.appends.isLogMovable && s.appends.possiblyCommitted <= log.GetRemoved()
+	return s.writes.log.GetRecordCount() > 0 && s.appends.isLogMovable
+}
+
+// recordAppendOutcome follows the write of record under current, which ended with err.
+func (s *fileState) recordAppendOutcome(current *layout, record *writelog.Record, err error) {
+	failures := getFailures(err)
+	isFencedEverywhere := len(failures) == len(current.mirrors) &&
+		!slices.ContainsFunc(failures, func(failure mirrorio.Failure) bool { return !errors.Is(failure.Err, nfs3.ErrAccess) })
+	if !s.hasMovableWrites() || isFencedEverywhere {
+		return
+	}
+	s.appends.reachedEnd = max(s.appends.reachedEnd, record.Offset+uint64(len(record.Data)))
+	if err != nil && len(failures) == 0 {
+		// A recall canceled the write, which is no mirror's fault.
+		s.reportFailures(current, []mirrorio.Failure{{
+			MirrorIndex: len(current.mirrors) - 1, Operation: mirrorio.OperationWrite,
+			Offset: record.Offset, Length: uint64(len(record.Data)), Err: nfs3.ErrJukebox,
+		}})
+	}
 }
 
 // relocateAppends runs when a read-write layout arrives, together with the version.
 func (s *fileState) relocateAppends() {
-	if s.hasMovableWrites() && !s.version.modifyTime.Equal(s.appends.ownModifyTime) {
-		s.writes.log.MoveTo(s.version.size)
-		s.dataGeneration++
+	a, log := &s.appends, &s.writes.log
+	isChangedByOthers := !s.version.modifyTime.Equal(a.ownModifyTime)
+	a.ownModifyTime = s.version.modifyTime
+	if !s.hasMovableWrites() || !isChangedByOthers {
+		return
 	}
-	s.appends.ownModifyTime = s.version.modifyTime
+	start := log.FindOffset(a.writtenEnd)
+	if a.reachedEnd > start && s.version.size > start {
+		s.discardUnsaved(ErrAppendInterrupted)
+		return
+	}
+	if s.version.size < a.writtenEnd {
+		// A truncate has removed the written appends, so they move too.
+		start, a.writtenEnd = log.FindOffset(0), 0
+	}
+	log.Move(start, s.version.size)
+	a.reachedEnd = a.writtenEnd
+	s.dataGeneration++
 }

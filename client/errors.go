@@ -16,6 +16,9 @@ var (
 	ErrClientClosed = errors.New("mirrorfs client is closed")
 	// ErrDataLost means that unsaved writes were discarded. It wraps syscall.EIO.
 	ErrDataLost = fmt.Errorf("unsaved writes were discarded because the lease expired and the file changed: %w", syscall.EIO)
+	// ErrAppendInterrupted means that unsaved appends may or may not be in the file,
+	// because other clients wrote to it while this one was cut off. It wraps syscall.EIO.
+	ErrAppendInterrupted = fmt.Errorf("an append was interrupted and other clients have written since: %w", syscall.EIO)
 	// ErrLockLost is the result of I/O on a file after one of its locks could not
 	// be reclaimed. Open the file again to continue. It wraps syscall.EIO.
 	ErrLockLost = fmt.Errorf("a byte-range lock on the file was lost: %w", syscall.EIO)

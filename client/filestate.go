@@ -73,7 +73,7 @@ func (s *fileState) advance() {
 		s.closeLostOpens()
 		s.advanceRelease()
 		s.startLayoutFetches()
-		s.startWrites()
+		s.startWrites(maxWritesInFlight)
 		s.startUpdate()
 		s.removeIfUnused()
 	}

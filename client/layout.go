@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -223,6 +224,7 @@ func (s *fileState) dropLayouts() {
 	s.dropReadLayout()
 	if l.write != nil {
 		s.endLayout(l.write)
+		s.appends.writtenEnd = max(s.appends.writtenEnd, s.writes.log.GetWrittenPrefix().End)
 		s.writes.log.Rewind()
 	}
 	l.write, l.hasStateID, l.isReleasing = nil, false, false
@@ -261,7 +263,11 @@ func (c *Client) recallLayout(handle Handle, stateID nfs4.StateID) nfs4.Status {
 	}
 	s.layouts.adoptStateID(stateID)
 	s.writes.flushThrough = s.writes.log.GetLast()
-	s.startWrites()
+	if s.hasMovableWrites() {
+		// An append of several records must not be split between two turns.
+		s.startWrites(math.MaxInt)
+	}
+	s.startWrites(maxWritesInFlight)
 	s.beginRelease(drainTimeout)
 	return nfs4.OK
 }

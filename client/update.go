@@ -26,8 +26,6 @@ type fileUpdate struct {
 
 	committed writelog.Prefix
 	closed    []*File
-	// oldPossiblyCommitted is restored if the server refuses this commit.
-	oldPossiblyCommitted writelog.Sequence
 	// Storage for the operations of the common case.
 	commitArgs      nfs4.LayoutCommitArgs
 	commitResult    nfs4.LayoutCommitResult
@@ -137,8 +135,6 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		compound.Add(&report, nil)
 	}
 	if u.committed.Count > 0 {
-		u.oldPossiblyCommitted = s.appends.possiblyCommitted
-		s.appends.possiblyCommitted = max(u.oldPossiblyCommitted, u.committed.Last)
 		u.lastWriteOffset = u.committed.End - 1
 		u.commitArgs = nfs4.LayoutCommitArgs{
 			Length: u.committed.End, StateID: s.layouts.write.stateID,
@@ -219,7 +215,6 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 	case nfs4client.IsTemporary(status):
 	case status == nfs4.ErrBadLayout, status == nfs4.ErrBadIOMode, status == nfs4.ErrNoGrace, isStateIDError(status):
 		fetch.failureCount++
-		s.appends.possiblyCommitted = u.oldPossiblyCommitted
 		s.layouts.write.isCommitRefused = true
 		s.beginRelease(drainTimeout)
 	default:

@@ -17,6 +17,8 @@ const (
 	// One file retains at most this much, so that a blocked file leaves memory to others.
 	maxUnsavedBytesPerFile   = 48 << 20
 	maxUnsavedRecordsPerFile = 1024
+	// maxAtomicAppendSize is the largest append that is never interleaved with another client's.
+	maxAtomicAppendSize = 16 << 20
 	// backgroundSaveDelay is the longest time for which a write waits to be sent.
 	backgroundSaveDelay = time.Second
 )
@@ -66,10 +68,14 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isApp
 		defer func() { s.appends.isBusy = false }()
 	}
 	for {
-		if err := s.awaitMemory(ctx); err != nil {
-			return offset, count, err
+		// Waiting releases the mutex, which would let a recall split an append.
+		canWait := !isAppend || count == 0 || len(data) > maxAtomicAppendSize
+		if canWait {
+			if err := s.awaitMemory(ctx); err != nil {
+				return offset, count, err
+			}
 		}
-		if isAppend {
+		if isAppend && canWait {
 			if err := f.awaitExactSize(ctx); err != nil {
 				return offset, count, err
 			}
@@ -214,10 +220,10 @@ func (s *fileState) awaitSaved(ctx context.Context) error {
 	return s.saveAndWait(ctx)
 }
 
-// startWrites fills the pipeline.
-func (s *fileState) startWrites() {
+// startWrites starts writes until inFlightLimit of them are in flight.
+func (s *fileState) startWrites(inFlightLimit int) {
 	current := s.layouts.getUsable(nfs4.IOModeReadWrite)
-	for current != nil && s.writes.log.GetInFlightCount() < maxWritesInFlight {
+	for current != nil && s.writes.log.GetInFlightCount() < inFlightLimit {
 		record := s.writes.log.Start(s.writes.flushThrough)
 		if record == nil {
 			return
@@ -232,6 +238,7 @@ func (s *fileState) writeToMirrors(current *layout, record *writelog.Record) {
 	err := s.client.dataServers.WriteStable(current.ctx, current.mirrors, record.Offset, record.Data)
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
+	s.recordAppendOutcome(current, record, err)
 	s.writes.log.Finish(record, err == nil)
 	if err != nil {
 		s.reportFailures(current, getFailures(err))

@@ -66,7 +66,9 @@ Its cost at the metadata server was not measured separately.
   The likely cause of the duplicates: a failed write reaches one mirror, the server recovers the
   size from it, and another client appends before the rewrite. Two fixes were considered and not
   built. Reading the range back loses a line when two clients append equal bytes. Committing the
-  size of unwritten data shows zeros to readers.
+  size of unwritten data shows zeros to readers. A third one was built: the server gives the next
+  turn to a writer that reports an error (`recovery/turn.go`), so the rewrite lands in place. A
+  client that misses that turn gets an error instead of a duplicate.
 
 ## Measurements
 

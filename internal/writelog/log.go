@@ -176,14 +176,25 @@ func (l *Log) Rewind() {
 	l.startedCount, l.writtenCount = 0, 0
 }
 
-// MoveTo shifts all records so that the oldest begins at offset. The log must not
-// be empty, and every record must be pending.
-func (l *Log) MoveTo(offset uint64) {
-	distance := offset - l.records[0].Offset // wraps around for a move backwards
+// FindOffset returns the offset of the oldest record at or above minimum, or minimum if there is none.
+func (l *Log) FindOffset(minimum uint64) uint64 {
 	for _, record := range l.records {
-		record.Offset += distance
+		if record.Offset >= minimum {
+			return record.Offset
+		}
 	}
-	l.end += distance
+	return minimum
+}
+
+// Move shifts the records at or above the offset from, so that from becomes to.
+// The records must be pending and in ascending order.
+func (l *Log) Move(from, to uint64) {
+	for _, record := range l.records {
+		if record.Offset >= from {
+			record.Offset += to - from // wraps around for a move backwards
+		}
+		l.end = record.getEnd()
+	}
 }
 
 // RemoveThrough drops the records up to sequence last, because they are saved

@@ -12,6 +12,7 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Source)
 	xdr.Uint64(c, &r.Intent.Client)
 	xdr.Uint64(c, &r.Intent.LayoutID)
+	xdr.Uint64(c, &r.InterruptedWriter)
 	xdr.Uint64(c, &r.GrantEpoch)
 	xdr.Bool(c, &r.IsUnverified)
 	xdr.Uint32(c, &r.Evidence)

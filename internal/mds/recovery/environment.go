@@ -72,6 +72,8 @@ type Timing struct {
 	PauseBudget time.Duration
 	// WriteTurn is how long a writer runs between two pauses of one repair.
 	WriteTurn time.Duration
+	// TurnTimeout is how long other writers wait for one that an error interrupted.
+	TurnTimeout time.Duration
 	// RetryDelay follows a failed fence or copy.
 	RetryDelay time.Duration
 }
@@ -83,5 +85,6 @@ var DefaultTiming = Timing{
 	VerificationDelay: 200 * time.Millisecond,
 	PauseBudget:       400 * time.Millisecond,
 	WriteTurn:         time.Second,
+	TurnTimeout:       time.Second,
 	RetryDelay:        50 * time.Millisecond,
 }

@@ -69,6 +69,7 @@ func (f *File) ReportWriteErrors(client ClientKey, stores []object.StoreID) bool
 		f.addEvidence(EvidenceStaleReport, 0)
 		return false
 	}
+	f.reserveNextTurn(client)
 	for _, store := range stores {
 		f.findMirrorOnStore(store).HasError = true
 		f.addEvidence(EvidenceErrorReport, store)

@@ -21,6 +21,8 @@ type Record struct {
 	// Source is the Serial of the mirror that is read while the mirrors may differ.
 	Source object.Epoch
 	Intent Intent
+	// InterruptedWriter reported an error under the latest layout, and has the next turn.
+	InterruptedWriter ClientKey
 	// GrantEpoch is the epoch of the latest read-write layout.
 	GrantEpoch object.Epoch
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
@@ -72,6 +74,9 @@ type File struct {
 	// hasSeenOutage means that evidence covers an outage during the current intent.
 	hasSeenOutage bool
 	waiters       []ClientKey
+	// turnDeadline ends the wait for InterruptedWriter; extraTurnCount counts its turns in a row.
+	turnDeadline   time.Time
+	extraTurnCount int
 	// avoided lists the servers that the latest writer cannot reach.
 	avoided []object.StoreID
 
@@ -118,7 +123,7 @@ func (f *File) NeedsWork() bool {
 
 // NeedsPlan reports whether Plan may have anything to do.
 func (f *File) NeedsPlan() bool {
-	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter()
+	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter() || f.isTurnUnclaimed()
 }
 
 // IsSettled reports whether the mirrors are known to be identical and nobody writes to them.

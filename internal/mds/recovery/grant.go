@@ -36,7 +36,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		return f.describeGrant(), nil
 	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
 		return Grant{}, ErrMustWait
-	case !isHolder && (f.HasIntent() || !f.isNextWaiter(intent.Client)), f.isCopying:
+	case !isHolder && (f.HasIntent() || !f.hasNextTurn(intent.Client)), f.isCopying:
 		return Grant{}, ErrMustWait
 	}
 	f.avoided = avoided
@@ -68,6 +68,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	if !isHolder {
 		f.Intent = intent
 	}
+	f.beginTurn(intent.Client)
 	f.IsUnverified = true
 	f.holder, f.holderTime, f.hasSeenOutage = holderActive, now, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion

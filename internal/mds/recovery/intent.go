@@ -1,9 +1,5 @@
 package recovery
 
-import (
-	"slices"
-)
-
 // ServerWriter holds the intents of writes that go through the metadata server.
 // It never reclaims, so a restart repairs the files that it was writing.
 const ServerWriter ClientKey = 1
@@ -72,6 +68,9 @@ func (f *File) CompleteReclaim(client ClientKey) bool {
 // LoseClient records that client is gone without returning its layout. It
 // reports whether the intent was still waiting for a reclaim.
 func (f *File) LoseClient(client ClientKey) (wasUnreclaimed bool) {
+	if f.InterruptedWriter == client {
+		f.cancelReservedTurn()
+	}
 	if !f.IsHeldBy(client) {
 		return false
 	}
@@ -133,30 +132,6 @@ func (f *File) releaseRevokedIntent() bool {
 // wasGranted reports whether the latest layout listed mirror, which may have lost data since.
 func (f *File) wasGranted(mirror *Mirror) bool {
 	return mirror.Until == 0 && mirror.Coverage != CoverageEmpty && mirror.Serial < f.GrantEpoch
-}
-
-// AddWaiter queues a request that waits for the intent. Waiters are served in order.
-func (f *File) AddWaiter(client ClientKey) { f.waiters = append(f.waiters, client) }
-
-// RemoveWaiter undoes one AddWaiter.
-func (f *File) RemoveWaiter(client ClientKey) {
-	index := slices.Index(f.waiters, client)
-	f.waiters = slices.Delete(f.waiters, index, index+1)
-}
-
-// CanSetAttributes reports whether an AttributeWaiter may proceed.
-func (f *File) CanSetAttributes() bool { return !f.HasIntent() && f.isNextWaiter(AttributeWaiter) }
-
-func (f *File) isNextWaiter(client ClientKey) bool {
-	return len(f.waiters) == 0 || f.waiters[0] == client
-}
-
-func (f *File) hasConflictingWaiter() bool {
-	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != f.Intent.Client })
-}
-
-func (f *File) hasWaitingWriter() bool {
-	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != AttributeWaiter })
 }
 
 // planRecall takes the intent from its holder if a waiter or a repair needs the

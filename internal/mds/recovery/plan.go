@@ -8,6 +8,14 @@ import (
 // Plan advances the file as far as it can without I/O and returns the next
 // step. The caller performs one action of a file at a time.
 func (f *File) Plan() Action {
+	action := f.planMirrors()
+	if action.Kind == ActionNone && f.isTurnUnclaimed() {
+		return f.planTurnTimeout(action)
+	}
+	return action
+}
+
+func (f *File) planMirrors() Action {
 	f.ObserveFleet()
 	if f.HasIntent() && f.holder != holderRevoked {
 		if action := f.planRecall(); f.holder != holderRevoked {

@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+)
+
+// maxExtraTurnCount keeps a writer that always fails from starving the others.
+const maxExtraTurnCount = 8
+
+// AddWaiter queues a request that waits for the intent. Waiters are served in order.
+func (f *File) AddWaiter(client ClientKey) { f.waiters = append(f.waiters, client) }
+
+// RemoveWaiter undoes one AddWaiter.
+func (f *File) RemoveWaiter(client ClientKey) {
+	index := slices.Index(f.waiters, client)
+	f.waiters = slices.Delete(f.waiters, index, index+1)
+}
+
+// CanSetAttributes reports whether an AttributeWaiter may proceed.
+func (f *File) CanSetAttributes() bool { return !f.HasIntent() && f.isNextWaiter(AttributeWaiter) }
+
+func (f *File) isNextWaiter(client ClientKey) bool {
+	return len(f.waiters) == 0 || f.waiters[0] == client
+}
+
+func (f *File) hasConflictingWaiter() bool {
+	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != f.Intent.Client })
+}
+
+func (f *File) hasWaitingWriter() bool {
+	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != AttributeWaiter })
+}
+
+// reserveNextTurn lets a writer finish the writes that an error interrupted
+// before any other writer runs. Part of them may be on the source, and a client
+// cannot tell, so repeating an append after another client's would duplicate it.
+func (f *File) reserveNextTurn(client ClientKey) {
+	if client != ServerWriter && f.extraTurnCount < maxExtraTurnCount {
+		f.InterruptedWriter = client
+	}
+}
+
+func (f *File) cancelReservedTurn() {
+	f.InterruptedWriter, f.turnDeadline = 0, time.Time{}
+	f.markChanged()
+}
+
+func (f *File) hasNextTurn(client ClientKey) bool {
+	return f.InterruptedWriter == client || f.InterruptedWriter == 0 && f.isNextWaiter(client)
+}
+
+func (f *File) beginTurn(client ClientKey) {
+	if f.extraTurnCount++; f.InterruptedWriter != client {
+		f.extraTurnCount = 0
+	}
+	f.cancelReservedTurn()
+}
+
+// isTurnUnclaimed reports whether writers wait for an interrupted one that has not asked for its turn.
+func (f *File) isTurnUnclaimed() bool {
+	return f.InterruptedWriter != 0 && !f.HasIntent() && f.hasWaitingWriter() && !slices.Contains(f.waiters, f.InterruptedWriter)
+}
+
+// planTurnTimeout ends an unclaimed turn after Timing.TurnTimeout. idle is the plan apart from that.
+func (f *File) planTurnTimeout(idle Action) Action {
+	now := f.environment.Now()
+	if f.turnDeadline.IsZero() {
+		f.turnDeadline = now.Add(f.timing.TurnTimeout)
+	}
+	if now.Before(f.turnDeadline) {
+		return Action{Kind: ActionWait, Until: f.turnDeadline, Blocker: idle.Blocker}
+	}
+	f.cancelReservedTurn()
+	return idle
+}
