@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"context"
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -22,6 +24,7 @@ const (
 
 func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	n.observeChange(attributes.Change)
+	n.mode.Store(attributes.Mode)
 	*out = fuse.Attr{
 		Ino:     attributes.FileID,
 		Size:    attributes.Size,
@@ -35,12 +38,12 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
 }
 
-func (fs *fileSystem) replyAttributes(out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
+func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
 	if err == nil {
 		fillAttributes(&out.Attr, n, attributes)
 		out.SetTimeout(attributeTimeout)
 	}
-	return fs.toStatus(err)
+	return fs.toWalkStatus(header, err)
 }
 
 func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -48,7 +51,7 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	defer end()
 	n := fs.nodes.get(in.NodeId)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
-	return fs.replyAttributes(out, n, &attributes, err)
+	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }
 
 func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -62,7 +65,7 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 	} else {
 		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
 	}
-	return fs.replyAttributes(out, n, &attributes, err)
+	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }
 
 func decodeAttributeUpdate(in *fuse.SetAttrIn) client.AttributeUpdate {
@@ -88,6 +91,36 @@ func toOptional[T any](value T, isPresent bool) *T {
 		return nil
 	}
 	return &value
+}
+
+// removeSetIDBits returns mode after a write by an unprivileged user.
+func removeSetIDBits(mode uint32) uint32 {
+	if mode&unix.S_IXGRP != 0 {
+		mode &^= unix.S_ISGID
+	}
+	return mode &^ unix.S_ISUID
+}
+
+// clearSetIDBits precedes a write by an unprivileged user. The server would keep the
+// bits, because the layout commit has the mount's credentials, which may be root's.
+func (fs *fileSystem) clearSetIDBits(ctx context.Context, n *node) error {
+	if mode := n.mode.Load(); removeSetIDBits(mode) == mode {
+		return nil
+	}
+	attributes, err := fs.client.GetAttributes(ctx, n.handle)
+	if err != nil {
+		return err
+	}
+	mode := removeSetIDBits(attributes.Mode)
+	mountCtx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	// EPERM means that the mount is unprivileged too, so its commit clears the bits.
+	if _, err = fs.client.SetAttributes(mountCtx, n.handle, client.AttributeUpdate{Mode: new(mode & permissionMask)}); err != nil && !errors.Is(err, unix.EPERM) {
+		return err
+	}
+	n.mode.Store(mode)
+	return nil
 }
 
 func (fs *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

@@ -42,22 +42,37 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.openByID.Delete(in.Fh)
 func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.listEntries(interrupted, in, func(entry fuse.DirEntry, _ *client.Attributes) bool { return out.AddDirEntry(entry) })
+}
+
+func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return fs.listEntries(interrupted, in, func(entry fuse.DirEntry, attributes *client.Attributes) bool {
+		added := out.AddDirLookupEntry(entry)
+		if added != nil && attributes != nil {
+			fs.fillEntry(added, in.NodeId, attributes)
+		}
+		return added != nil
+	})
+}
+
+// listEntries calls add until it reports a full reply. The dot entries have no attributes.
+func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, add func(fuse.DirEntry, *client.Attributes) bool) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	directory := getOpen[openDirectory](fs, in.Fh)
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	entries, err := directory.readEntries(ctx, fs.client, in.Offset)
-	if err != nil {
+	// The kernel caches what READDIRPLUS returns, so an old page could undo this host's later changes.
+	if err := directory.seek(ctx, fs.client, in.Offset, fs.nameCacheTimeout > 0); err != nil {
 		return fs.toStatus(err)
 	}
 	// The kernel's buffer is at least a page, so these always fit.
 	for _, entry := range directory.listDotEntries(in.Offset) {
-		out.AddDirEntry(entry)
+		add(entry, nil)
 	}
-	for index := range entries {
-		entry := &entries[index]
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}) {
+	for index := range directory.page {
+		entry := &directory.page[index]
+		if !add(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}, &entry.Attributes) {
 			break
 		}
 	}
@@ -72,20 +87,20 @@ func (d *openDirectory) listDotEntries(offset uint64) []fuse.DirEntry {
 	return entries[min(offset, dotDotOffset):]
 }
 
-// readEntries returns some of the entries after offset, and none only at the end.
-func (d *openDirectory) readEntries(ctx context.Context, files *client.Client, offset uint64) ([]client.DirectoryEntry, error) {
+// seek makes page hold some of the entries after offset, and none only at the end.
+func (d *openDirectory) seek(ctx context.Context, files *client.Client, offset uint64, mustBeFresh bool) error {
 	cookie := offset
 	if offset <= dotDotOffset {
 		// A listing that starts again must show the present entries.
 		cookie = 0
-	} else if d.skipTo(offset) && (len(d.page) > 0 || d.isLastPage) {
-		return d.page, nil
+	} else if d.skipTo(offset) && ((len(d.page) > 0 && !mustBeFresh) || (len(d.page) == 0 && d.isLastPage)) {
+		return nil
 	}
 	page, isLastPage, err := files.ReadDirPage(ctx, d.node.handle, cookie)
 	if err == nil {
 		d.page, d.pageOffset, d.isLastPage = page, offset, isLastPage
 	}
-	return page, err
+	return err
 }
 
 // skipTo drops the entries of the page through offset. It returns false if offset is elsewhere.

@@ -52,7 +52,7 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	n := fs.nodes.get(in.NodeId)
 	file, err := fs.client.OpenHandle(ctx, n.handle, toClientFlags(in.Flags))
 	if err != nil {
-		return fs.toStatus(err)
+		return fs.toWalkStatus(&in.InHeader, err)
 	}
 	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags), out))
 }
@@ -66,7 +66,7 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 		err = syscall.ESTALE
 	}
 	if err != nil {
-		return fs.toStatus(err)
+		return fs.toWalkStatus(&in.InHeader, err)
 	}
 	n := fs.fillEntry(&out.EntryOut, in.NodeId, new(file.AttributesAtOpen()))
 	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags), &out.OpenOut); err != nil {
@@ -110,6 +110,11 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		if err := fs.clearSetIDBits(ctx, open.node); err != nil {
+			return 0, fs.toStatus(err)
+		}
+	}
 	offset, count, err := open.write(ctx, in, data)
 	if count > 0 {
 		err = errors.Join(err, fs.reconcilePageCache(open, in, offset, uint64(count)))
@@ -167,6 +172,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	open := getOpen[openFile](fs, in.Fh)
 	fs.openByID.Delete(in.Fh)
 	open.adjustOpenCounts(-1)
+	open.node.locks.recordClose(open, true)
 	if err := open.file.Close(); err != nil && !errors.Is(err, client.ErrClientClosed) {
 		fs.logger.Error("closing a file failed", "file", open.node.id, "error", err)
 	}

@@ -18,7 +18,8 @@ const (
 	// flockOffset is the byte that stands for a flock lock. It follows the last
 	// byte that fcntl can lock, so the two kinds are independent, as on a local disk.
 	flockOffset = math.MaxInt64 + 1
-	// releaseTimeout is how long after a close a lock of that file may still be in release.
+	// releaseTimeout is how long after a close its RELEASE is expected. None comes
+	// if another descriptor of the same open remains.
 	releaseTimeout       = 250 * time.Millisecond
 	releaseRetryInterval = 2 * time.Millisecond
 )
@@ -35,6 +36,8 @@ type lockOwner struct {
 	mayHoldForWrite bool
 	// closedAt is the time when a descriptor of open was last closed.
 	closedAt time.Time
+	// isInRelease means that the RELEASE of open is being served.
+	isInRelease bool
 }
 
 func (l *lockOwners) add(open *openFile, lock client.Lock) {
@@ -65,23 +68,23 @@ func (l *lockOwners) removeOwnersOf(open *openFile) {
 	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner lockOwner) bool { return owner.open == open })
 }
 
-func (l *lockOwners) recordClose(open *openFile) {
+func (l *lockOwners) recordClose(open *openFile, isRelease bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for ownerID, owner := range l.ownerByID {
 		if owner.open == open {
-			owner.closedAt = time.Now()
+			owner.closedAt, owner.isInRelease = time.Now(), isRelease
 			l.ownerByID[ownerID] = owner
 		}
 	}
 }
 
-// isReleaseExpected reports whether a recent close may be followed by a RELEASE that frees locks.
-func (l *lockOwners) isReleaseExpected() bool {
+// isReleaseExpected reports whether a close before requestedAt may still free locks.
+func (l *lockOwners) isReleaseExpected(requestedAt time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, owner := range l.ownerByID {
-		if time.Since(owner.closedAt) < releaseTimeout {
+		if owner.isInRelease || (time.Since(owner.closedAt) < releaseTimeout && time.Since(requestedAt) < releaseTimeout) {
 			return true
 		}
 	}
@@ -159,10 +162,10 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 
 // tryLock tolerates that a flock lock outlives close(2) until the RELEASE is served.
 func (f *openFile) tryLock(ctx context.Context, lock client.Lock) error {
-	for deadline := time.Now().Add(releaseTimeout); ; time.Sleep(releaseRetryInterval) {
-		isReleaseExpected := f.node.locks.isReleaseExpected()
+	for requestedAt := time.Now(); ; time.Sleep(releaseRetryInterval) {
+		isReleaseExpected := f.node.locks.isReleaseExpected(requestedAt)
 		err := f.file.TryLock(ctx, lock)
-		if !isReleaseExpected || !errors.Is(err, syscall.EAGAIN) || time.Now().After(deadline) {
+		if !isReleaseExpected || !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
 	}
@@ -201,7 +204,7 @@ func (fs *fileSystem) writeMappedPages(n *node, ownerID uint64) error {
 
 // releaseProcessLocks releases the fcntl locks of a process that closes any descriptor of the file.
 func (fs *fileSystem) releaseProcessLocks(ctx context.Context, open *openFile, ownerID uint64) error {
-	open.node.locks.recordClose(open)
+	open.node.locks.recordClose(open, false)
 	if _, found := open.node.locks.get(ownerID); !found {
 		return nil
 	}

@@ -16,6 +16,7 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, parentID uint64, attributes 
 	out.NodeId = n.id
 	fillAttributes(&out.Attr, n, attributes)
 	out.SetAttrTimeout(attributeTimeout)
+	out.SetEntryTimeout(fs.nameCacheTimeout)
 	return n
 }
 
@@ -24,13 +25,6 @@ func (fs *fileSystem) replyEntry(out *fuse.EntryOut, parentID uint64, attributes
 		fs.fillEntry(out, parentID, attributes)
 	}
 	return fs.toStatus(err)
-}
-
-func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	ctx, end := fs.beginRequest(interrupted, header)
-	defer end()
-	attributes, err := fs.client.Lookup(ctx, fs.getHandle(header.NodeId), name)
-	return fs.replyEntry(out, header.NodeId, &attributes, err)
 }
 
 func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -56,10 +50,14 @@ func (fs *fileSystem) Symlink(interrupted <-chan struct{}, header *fuse.InHeader
 }
 
 func (fs *fileSystem) Readlink(interrupted <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	n := fs.nodes.get(header.NodeId)
+	if target := n.symlinkTarget.Load(); target != nil {
+		return []byte(*target), fuse.OK
+	}
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	target, err := fs.client.ReadlinkHandle(ctx, fs.getHandle(header.NodeId))
-	return []byte(target), fs.toStatus(err)
+	target, err := fs.client.ReadlinkHandle(ctx, n.handle)
+	return []byte(target), fs.toWalkStatus(header, err)
 }
 
 func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {

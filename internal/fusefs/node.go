@@ -24,6 +24,10 @@ type node struct {
 	lookupCount uint64
 	// parentID is the directory in which the node was last seen.
 	parentID atomic.Uint64
+	// mode is the st_mode that the kernel was last given.
+	mode atomic.Uint32
+	// symlinkTarget is set by lookupAndPin.
+	symlinkTarget atomic.Pointer[string]
 
 	// cacheMutex is held during a revalidation, so that none overtakes another.
 	cacheMutex   sync.Mutex

@@ -1,0 +1,102 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+// The kernel opens a path with a LOOKUP and then an OPEN or READLINK. If the name
+// is replaced in between, the second request fails with ESTALE, and the kernel
+// repeats the path walk, but only once. The repeated LOOKUP therefore pins what it
+// finds, so that a name that is atomically replaced can always be opened.
+
+const (
+	// pinDuration bounds both the wait for the repeated walk and the life of a pin.
+	pinDuration = time.Second
+	// maxPinCount bounds the files that one repeated walk pins. The kernel looks a
+	// replaced name up twice: to revalidate the old entry, and to create the new one.
+	maxPinCount = 4
+	// maxLookupAttemptCount bounds the lookups of a name that keeps changing.
+	maxLookupAttemptCount = 100
+)
+
+// repeatedWalk is a thread's path walk after ESTALE.
+type repeatedWalk struct{ pinCount atomic.Int32 }
+
+// toWalkStatus is toStatus for a request of a path walk.
+func (fs *fileSystem) toWalkStatus(header *fuse.InHeader, err error) fuse.Status {
+	if errors.Is(err, syscall.ESTALE) {
+		threadID, walk := header.Pid, new(repeatedWalk)
+		fs.repeatedWalkByThread.Store(threadID, walk)
+		time.AfterFunc(pinDuration, func() { fs.repeatedWalkByThread.CompareAndDelete(threadID, walk) })
+	}
+	return fs.toStatus(err)
+}
+
+func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	for attempt := 1; ; attempt++ {
+		err := fs.lookupAndPin(ctx, header, name, out)
+		if !isReplacedError(err) || attempt == maxLookupAttemptCount {
+			return fs.toStatus(err)
+		}
+		// Either the entry's file was deleted during the lookup, or the directory is gone.
+		if _, err := fs.client.GetAttributes(ctx, fs.getHandle(header.NodeId)); err != nil {
+			return fs.toWalkStatus(header, err)
+		}
+	}
+}
+
+func isReplacedError(err error) bool {
+	return errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.ELOOP)
+}
+
+// lookupAndPin looks name up. In a repeated walk it also keeps a regular file open
+// for pinDuration, and reads the target of a symbolic link.
+func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) error {
+	parent := fs.getHandle(header.NodeId)
+	attributes, err := fs.client.Lookup(ctx, parent, name)
+	if err != nil {
+		return err
+	}
+	var target string
+	if walk, isRepeated := fs.repeatedWalkByThread.Load(header.Pid); isRepeated {
+		switch fileType := attributes.Mode & syscall.S_IFMT; {
+		case fileType == syscall.S_IFREG && walk.(*repeatedWalk).pinCount.Load() < maxPinCount:
+			if err = fs.pinFile(ctx, parent, name, &attributes); !isReplacedError(err) {
+				walk.(*repeatedWalk).pinCount.Add(1)
+			}
+		case fileType == syscall.S_IFLNK:
+			target, err = fs.client.ReadlinkHandle(ctx, attributes.Handle)
+		}
+		// After any other error, as for an unreadable file, the lookup is still correct.
+		if isReplacedError(err) {
+			return err
+		}
+	}
+	if n := fs.fillEntry(out, header.NodeId, &attributes); target != "" {
+		n.symlinkTarget.Store(new(target))
+	}
+	return nil
+}
+
+// pinFile replaces attributes with those of the file that it opens.
+func (fs *fileSystem) pinFile(ctx context.Context, parent client.Handle, name string, attributes *client.Attributes) error {
+	file, err := fs.client.OpenAt(ctx, parent, name, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	*attributes = file.AttributesAtOpen()
+	// Nothing was written, so a failed close loses nothing.
+	time.AfterFunc(pinDuration, func() { _ = file.Close() })
+	return nil
+}

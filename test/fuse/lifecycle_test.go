@@ -1,0 +1,72 @@
+package fuse_test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+func TestTerminatedMountUnmountsAndSavesOpenFiles(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writer := startProgram(t, "bash", "-c", `cd "$0"; exec 3>&1 >file; printf unsaved; read -t 600 <> <(:) & echo written >&3; wait`, cluster.getPath(0))
+	writer.waitForLine("written")
+	status, err := cluster.GetNodeStatus("mount0")
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(status.PID, syscall.SIGTERM))
+	waitUntil(t, "the mount process has exited", func() bool {
+		status, err = cluster.GetNodeStatus("mount0")
+		return err == nil && status.State == localcluster.NodeStopped
+	})
+	require.NotContains(t, readFile(t, "/proc/self/mounts"), " "+cluster.getPath(0)+" ")
+	require.Equal(t, "unsaved", readFile(t, cluster.getPath(1, "file")))
+	require.Zero(t, cluster.WaitUntilSettled().WriteIntentCount)
+}
+
+func TestOnlyFatalSignalEndsWaitForMetadataServer(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	require.NoError(t, cluster.KillNode("mds0"))
+	startCreator := func(name string) *program {
+		creator := startProgram(t, "bash", "-c", `trap : USR1; echo started; : >"$0"`, cluster.getPath(0, name))
+		creator.waitForLine("started")
+		return creator
+	}
+	victim, survivor := startCreator("victim"), startCreator("survivor")
+	for range 10 {
+		time.Sleep(50 * time.Millisecond)
+		survivor.sendSignal(syscall.SIGUSR1)
+	}
+	victim.sendSignal(syscall.SIGTERM)
+	require.ErrorContains(t, victim.waitForExit(), "terminated")
+
+	require.NoError(t, cluster.StartNode("mds0"))
+	require.NoError(t, survivor.waitForExit())
+	require.FileExists(t, cluster.getPath(1, "survivor"))
+}
+
+func TestFullStoreFailsWriteOrClose(t *testing.T) {
+	const capacity = 64 << 20
+	cluster := startCluster(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: capacity})
+	file, block := openFile(t, cluster.getPath(0, "file"), os.O_CREATE|os.O_WRONLY), generateData(1, 1<<20)
+	var err error
+	for size := 0; size < 2*capacity && err == nil; size += len(block) {
+		_, err = file.Write(block)
+	}
+	require.ErrorIs(t, file.Close(), syscall.ENOSPC)
+	require.NoError(t, os.Remove(file.Name()))
+}
+
+func TestMountNamesUnusableMountPoint(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	for path, expected := range map[string]string{cluster.KeyPath(): "not a directory", cluster.Directory() + "/missing": "no such file"} {
+		_, err := cluster.RunCommand("mount", path)
+		require.ErrorContains(t, err, expected)
+		require.Greater(t, strings.Count(err.Error(), path), 1, "the message names the path")
+	}
+}
