@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	sampleInterval = 16
 	maxSampleCount = 16
 	sampleTimeout  = 10 * time.Second
+	// retainedFileCount is the number of finished files that each client keeps.
+	retainedFileCount = 2
 	// maxFileBlockCount limits the size of a file when LiveBytes would permit more.
 	maxFileBlockCount = 1024
 )
@@ -47,9 +50,9 @@ type Config struct {
 }
 
 // getMaxBlockCount returns the size limit of a file. With the size distribution,
-// an open file and its predecessor together average a fifth of that limit.
+// an open file averages a seventh of that limit.
 func (c Config) getMaxBlockCount() float64 {
-	return min(maxFileBlockCount, max(1, 5*float64(c.LiveBytes)/float64(c.OpenFileCount)/float64(c.WriteSize)))
+	return min(maxFileBlockCount, max(1, 7*float64(c.LiveBytes)/float64(c.OpenFileCount)/float64(c.WriteSize)))
 }
 
 // Result is the outcome of a Load.
@@ -81,15 +84,26 @@ type member struct {
 	outputs []*output
 	// references has the reference files, if this client wrote them.
 	references []*File
+	// finishedMutex guards finished, which is ordered from oldest to newest.
+	finishedMutex sync.Mutex
+	finished      []*File
+}
+
+// retainFile adds a finished file, and returns the file that must be deleted for it, or nil.
+func (m *member) retainFile(file *File) (displaced *File) {
+	m.finishedMutex.Lock()
+	defer m.finishedMutex.Unlock()
+	if m.finished = append(m.finished, file); len(m.finished) > retainedFileCount {
+		displaced, m.finished = m.finished[0], m.finished[1:]
+	}
+	return displaced
 }
 
 func (m *member) listFiles() []*File {
-	files := m.references
+	files := slices.Concat(m.references, m.finished)
 	for _, output := range m.outputs {
-		for _, file := range []*File{output.current, output.finished} {
-			if file != nil {
-				files = append(files, file)
-			}
+		if output.current != nil {
+			files = append(files, output.current)
 		}
 	}
 	return files
@@ -168,7 +182,7 @@ func (l *Load) prepareClient(ctx context.Context, clientIndex int) error {
 		harmonicSum += 1 / float64(index+1)
 	}
 	for index := range fileCount {
-		large := &output{load: l, client: m.Client, random: m.deriveRandom(), name: fmt.Sprintf("output-%d", index)}
+		large := &output{load: l, client: m, random: m.deriveRandom(), name: fmt.Sprintf("output-%d", index)}
 		if err := large.openFirstFile(ctx); err != nil {
 			return fmt.Errorf("open %s: %w", m.GetPath(large.name), err)
 		}
@@ -176,7 +190,7 @@ func (l *Load) prepareClient(ctx context.Context, clientIndex int) error {
 		// Popularity follows Zipf's law.
 		m.addStream(large.name, (1-smallFileShare)/float64(index+1)/harmonicSum, large.writeBlock)
 	}
-	small := &output{load: l, client: m.Client, random: m.deriveRandom(), name: "small", isSmall: true}
+	small := &output{load: l, client: m, random: m.deriveRandom(), name: "small", isSmall: true}
 	m.outputs = append(m.outputs, small)
 	m.addStream(small.name, smallFileShare, small.writeBlock)
 	reader := &referenceReader{load: l, random: m.deriveRandom()}

@@ -50,18 +50,18 @@ type stream struct {
 }
 
 // output writes files one after another: under a temporary name, then closed and
-// renamed. Each finished file replaces the previous one, which is deleted.
+// renamed. Each finished file displaces an older one of its client, which is deleted.
 type output struct {
 	load   *Load
-	client *Client
+	client *member
 	random *rand.Rand
 	name   string
 	// isSmall means that each file gets one write, and that none stays open.
 	isSmall bool
 
-	current, finished *File
-	createCount       int
-	finalBlockCount   int
+	current         *File
+	createCount     int
+	finalBlockCount int
 }
 
 func (o *output) createFile(ctx context.Context) (err error) {
@@ -74,13 +74,13 @@ func (o *output) createFile(ctx context.Context) (err error) {
 	return err
 }
 
-// openFirstFile starts at a random point of a file's life, so that files finish at a steady rate from the start.
+// openFirstFile starts at a random point of a file's life, so that the first files do not finish together.
 func (o *output) openFirstFile(ctx context.Context) error {
 	if err := o.createFile(ctx); err != nil {
 		return err
 	}
 	o.finalBlockCount = 2 + o.random.IntN(o.finalBlockCount)
-	return o.load.saveBlock(ctx, o.client, o.current, 0)
+	return o.load.saveBlock(ctx, o.client.Client, o.current, 0)
 }
 
 func (o *output) writeBlock(ctx context.Context, scheduledAt time.Time) error {
@@ -93,7 +93,7 @@ func (o *output) writeBlock(ctx context.Context, scheduledAt time.Time) error {
 	if index > 0 && o.random.Float64() < overwriteShare {
 		index = o.random.IntN(index)
 	}
-	if err := o.load.saveBlock(ctx, o.client, file, index); err != nil {
+	if err := o.load.saveBlock(ctx, o.client.Client, file, index); err != nil {
 		return fmt.Errorf("write block %d of %s: %w", index, file.Name, err)
 	}
 	o.load.recordWrite(file, scheduledAt)
@@ -108,7 +108,7 @@ func (o *output) writeBlock(ctx context.Context, scheduledAt time.Time) error {
 }
 
 func (o *output) replaceFile(ctx context.Context) error {
-	file, previous := o.current, o.finished
+	file := o.current
 	if err := file.Close(ctx); err != nil {
 		return fmt.Errorf("close: %w", err)
 	}
@@ -116,9 +116,10 @@ func (o *output) replaceFile(ctx context.Context) error {
 	if err := o.client.RenameAt(ctx, o.client.directory, file.Name, o.client.directory, finalName); err != nil {
 		return fmt.Errorf("rename: %w", err)
 	}
-	file.Name, o.current, o.finished = finalName, nil, file
-	if isSampled := o.random.IntN(sampleInterval) == 0; previous != nil && (!isSampled || !o.load.startSample(ctx, o.client, previous)) {
-		if err := o.load.deleteFile(ctx, o.client, previous); err != nil {
+	file.Name, o.current = finalName, nil
+	previous := o.client.retainFile(file)
+	if isSampled := o.random.IntN(sampleInterval) == 0; previous != nil && (!isSampled || !o.load.startSample(ctx, o.client.Client, previous)) {
+		if err := o.load.deleteFile(ctx, o.client.Client, previous); err != nil {
 			return fmt.Errorf("delete %s: %w", previous.Name, err)
 		}
 	}
