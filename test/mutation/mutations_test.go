@@ -1,0 +1,98 @@
+package mutation
+
+const (
+	promisesPackage   = "./test/promises"
+	recoveryDirectory = "internal/mds/recovery/"
+)
+
+var (
+	replyWithoutSync = patch{"internal/mds/nfsserver/compound.go", "return s.leader.WaitDurable(ctx)", "return nil"}
+	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
+)
+
+// Where production code checks a rule twice, a mutation removes both checks.
+var mutations = []mutation{
+	{
+		// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
+		name: "skip the fence",
+		patches: []patch{
+			{recoveryDirectory + "plan.go", "f.round.epoch = f.environment.AllocateEpoch()", "f.round.epoch = f.GrantEpoch"},
+			{recoveryDirectory + "order.go", "planned.Epoch <= f.GrantEpoch", "false"},
+		},
+		testPackage: promisesPackage, testName: "TestP2CopyWaitsForFence",
+		expectedMessage: "old filehandle is not fenced",
+	},
+	{
+		name:        "admit a fenced write",
+		patches:     []patch{admitFencedWrite},
+		testPackage: promisesPackage, testName: "TestPausedWriterResumedAfterRepairChangesNoMirror",
+		expectedMessage: "old filehandle is not fenced",
+	},
+	{
+		name: "copy under an open intent",
+		patches: []patch{
+			{recoveryDirectory + "plan.go", "f.HasIntent() && f.holder != holderRevoked", "f.HasIntent() && f.holder != holderRevoked && f.Evidence == 0"},
+			{recoveryDirectory + "repair.go", "f.HasIntent() && !f.releaseRevokedIntent()", "false"},
+			{recoveryDirectory + "order.go", "if f.HasIntent() {", "if false {"},
+		},
+		testPackage: promisesPackage, testName: "TestP2CopyWaitsForWriteIntent",
+		expectedMessage: "copy started under an open write intent",
+	},
+	{
+		name:        "reply before the evidence is synced",
+		patches:     []patch{replyWithoutSync},
+		testPackage: promisesPackage, testName: "TestP2ReplyAndRepairWaitForDurableEvidence",
+		expectedMessage: "report acknowledged before its evidence was durable",
+	},
+	{
+		name:        "repair before the evidence is synced",
+		patches:     []patch{{"internal/mds/repair/driver.go", "err = d.Leader.WaitDurable(d.ctx)", ""}},
+		testPackage: promisesPackage, testName: "TestP2ReplyAndRepairWaitForDurableEvidence",
+		expectedMessage: "repair started before its evidence was durable",
+	},
+	{
+		name:        "reply before the layout commit is synced",
+		patches:     []patch{replyWithoutSync},
+		testPackage: promisesPackage, testName: "TestP1SyncWaitsForDurableLayoutCommit",
+		expectedMessage: "Sync ended before its layout commit was durable",
+	},
+	{
+		name: "accept a stale report",
+		patches: []patch{{recoveryDirectory + "evidence.go", "if !isCurrent {",
+			"stores = slices.DeleteFunc(stores, func(s object.StoreID) bool { return f.findMirrorOnStore(s) == nil })\nif !isCurrent && false {"}},
+		testPackage: promisesPackage, testName: "TestF3StaleReportIsRejectedAndFileIsRepaired",
+		expectedMessage: "stale report selected the source",
+	},
+	{
+		name:        "drop a stale report",
+		patches:     []patch{{recoveryDirectory + "evidence.go", "f.addEvidence(EvidenceStaleReport, 0)", ""}},
+		testPackage: promisesPackage, testName: "TestF3StaleReportIsRejectedAndFileIsRepaired",
+		expectedMessage: "stale report caused no repair",
+	},
+	{
+		name: "treat a missing reclaim as clean",
+		patches: []patch{{recoveryDirectory + "intent.go", "func (f *File) revokeIntent(reason Evidence) {",
+			"func (f *File) revokeIntent(reason Evidence) {\nif reason == EvidenceMissingReclaim { f.releaseIntent(); return }"}},
+		testPackage: promisesPackage, testName: "TestP3SuspectFileIsRepaired",
+		expectedMessage: "was not repaired",
+	},
+	{
+		name:        "repair a cleanly reclaimed file",
+		patches:     []patch{{recoveryDirectory + "intent.go", "f.holder = holderReclaimed", "f.revokeIntent(EvidenceMissingReclaim)"}},
+		testPackage: promisesPackage, testName: "TestF1ReclaimStormDropsAndMisfilesNothing",
+		expectedMessage: "was not left alone",
+	},
+	{
+		name:        "publish a mirror without comparing it",
+		patches:     []patch{{recoveryDirectory + "repair.go", "mirror.round.status.HasSameContent(source.round.status)", "true"}},
+		testPackage: promisesPackage, testName: "TestP4MirrorsAreIdenticalAfterRepair",
+		expectedMessage: " differ: length",
+	},
+	{
+		name: "grant over an unreclaimed intent",
+		patches: []patch{{recoveryDirectory + "intent.go",
+			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: f.Intent.Client}}", "f.holder = holderRevoked"}},
+		testPackage: promisesPackage, testName: "TestP5LayoutWaitsForReclaimOfPreviousWriter",
+		expectedMessage: "layout granted over an unreclaimed write intent",
+	},
+}
