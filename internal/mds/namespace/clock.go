@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +20,9 @@ type clock struct {
 	leader      *metastore.Leader
 	readClock   func() time.Time
 	last, limit atomic.Int64
-	limitMutex  sync.Mutex
+	// raised is set while one caller raises the limit, and closed afterwards. With a mutex, the
+	// waiters would pass one at a time, which on a busy machine outlasts the new reservation.
+	raised atomic.Pointer[chan struct{}]
 }
 
 func (c *clock) load(leader *metastore.Leader, readClock func() time.Time) error {
@@ -38,8 +39,11 @@ func (c *clock) getNext() int64 {
 	for {
 		last := c.last.Load()
 		next := max(wallTime, last+1)
-		if next > c.limit.Load() {
-			c.raiseLimit(next)
+		if c.isNearLimit(next) {
+			if raised := c.raiseLimit(next); next > c.limit.Load() {
+				<-raised
+				continue
+			}
 		}
 		if c.last.CompareAndSwap(last, next) {
 			return next
@@ -47,15 +51,30 @@ func (c *clock) getNext() int64 {
 	}
 }
 
-func (c *clock) raiseLimit(timestamp int64) {
-	c.limitMutex.Lock()
-	defer c.limitMutex.Unlock()
-	if timestamp <= c.limit.Load() {
-		return
+// isNearLimit reports whether half of the reservation is used. Raising the limit then keeps the
+// other callers from waiting for it.
+func (c *clock) isNearLimit(timestamp int64) bool {
+	return timestamp > c.limit.Load()-clockReservation.Nanoseconds()/2
+}
+
+// raiseLimit reserves the range after timestamp, unless another caller is raising the limit. It
+// returns a channel that is closed once either has finished.
+func (c *clock) raiseLimit(timestamp int64) <-chan struct{} {
+	if other := c.raised.Load(); other != nil {
+		return *other
 	}
-	limit := integerRecord(timestamp + clockReservation.Nanoseconds())
-	var batch metastore.Batch
-	batch.Set([]byte(clockLimitKey), xdr.Marshal(&limit))
-	c.leader.Submit(&batch)
-	c.limit.Store(int64(limit))
+	raised := make(chan struct{})
+	if !c.raised.CompareAndSwap(nil, &raised) {
+		return c.raiseLimit(timestamp)
+	}
+	defer close(raised)
+	defer c.raised.Store(nil)
+	if c.isNearLimit(timestamp) {
+		limit := integerRecord(timestamp + clockReservation.Nanoseconds())
+		var batch metastore.Batch
+		batch.Set([]byte(clockLimitKey), xdr.Marshal(&limit))
+		c.leader.Submit(&batch)
+		c.limit.Store(int64(limit))
+	}
+	return raised
 }
