@@ -103,7 +103,9 @@ func (c *Cluster) Stop() error {
 
 // Kill sends SIGKILL to all nodes at once, waits for their exit, and unmounts the mounts.
 func (c *Cluster) Kill() error {
-	err := applyToNodes(c.nodes, func(node Node) error { return c.endNode(node, (*process).kill) })
+	err := applyToNodes(c.nodes, func(node Node) error {
+		return c.endNode(node, func(nodeProcess *process) error { return killNodeProcess(node, nodeProcess) })
+	})
 	return errors.Join(err, c.markStopped())
 }
 

@@ -2,13 +2,16 @@ package localcluster
 
 import (
 	"bytes"
-	"fmt"
 	"os"
-	"os/exec"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fusefs"
 )
+
+const mountAbortDelay = time.Second
 
 // mountPathEscaper escapes a path as the kernel does in /proc/self/mounts.
 var mountPathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
@@ -23,13 +26,22 @@ func isMounted(path string) bool {
 
 // detachMount lazily unmounts what a killed mount process left at path.
 func detachMount(path string) error {
-	if !isMounted(path) || unix.Unmount(path, unix.MNT_DETACH) == nil {
+	if !isMounted(path) {
 		return nil
 	}
-	// Without root, only the setuid helper may unmount.
-	output, err := exec.Command("fusermount3", "-u", "-z", path).CombinedOutput()
-	if err != nil && isMounted(path) {
-		return fmt.Errorf("unmount %s: %w: %s", path, err, bytes.TrimSpace(output))
+	if err := fusefs.Detach(path); err != nil && isMounted(path) {
+		return err
 	}
 	return nil
+}
+
+// killNodeProcess kills the process of node. A mount process cannot exit while it
+// waits in the kernel for a page that one of its own unanswered reads has locked,
+// so its connection is aborted if the exit is late. That needs root.
+func killNodeProcess(node Node, nodeProcess *process) error {
+	if node.Kind == KindMount {
+		abort := time.AfterFunc(mountAbortDelay, func() { _ = unix.Unmount(node.Directory, unix.MNT_FORCE) })
+		defer abort.Stop()
+	}
+	return nodeProcess.kill()
 }

@@ -66,7 +66,13 @@ func (c *Cluster) GetNodeStatus(name string) (NodeStatus, error) {
 // KillNode sends SIGKILL to the named node and returns once its process has
 // exited. A killed mount stays in the mount table, so that writes below its
 // mount point fail instead of reaching the local disk.
-func (c *Cluster) KillNode(name string) error { return c.applyToProcess(name, (*process).kill) }
+func (c *Cluster) KillNode(name string) error {
+	node, err := c.GetNode(name)
+	if err != nil {
+		return err
+	}
+	return c.applyToProcess(name, func(nodeProcess *process) error { return killNodeProcess(node, nodeProcess) })
+}
 
 // PauseNode sends SIGSTOP to the named node and returns once all its threads have stopped.
 func (c *Cluster) PauseNode(name string) error { return c.applyToProcess(name, (*process).pause) }

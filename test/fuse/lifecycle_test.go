@@ -70,3 +70,18 @@ func TestMountNamesUnusableMountPoint(t *testing.T) {
 		require.Greater(t, strings.Count(err.Error(), path), 1, "the message names the path")
 	}
 }
+
+func TestMountCanBeKilledWhileItInvalidatesLockedPage(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can abort a FUSE connection")
+	}
+	cluster := startCluster(t, clustertest.Options{})
+	writeFile(t, cluster.getPath(0, "file"), "content")
+	for _, server := range cluster.NodesOfKind(localcluster.KindDS) {
+		require.NoError(t, cluster.PauseNode(server.Name))
+	}
+	// The first cat keeps a page locked. After the chmod, the open of the second waits for that page.
+	startProgram(t, "sh", "-c", `cat "$0" & sleep 0.3; chmod 600 "$0"; cat "$0" & sleep 0.3; echo blocked; wait`,
+		cluster.getPath(1, "file")).waitForLine("blocked")
+	require.NoError(t, cluster.KillNode("mount1"))
+}
