@@ -36,6 +36,9 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	if err := c.authorizeLayout(&inode, args); err != nil {
 		return nil, err
 	}
+	if c.hasRequest {
+		c.request.NoteLayoutGet(inode.ID)
+	}
 	result, err := c.layouts.GetLayout(c.ctx, c.client, inode.ID, args)
 	if err == nil {
 		c.current.stateID = result.StateID

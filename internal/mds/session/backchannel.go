@@ -121,17 +121,18 @@ func (m *Manager) RecallLayout(ctx context.Context, key recovery.ClientKey, file
 		Length:     nfs4.LengthToEOF,
 		StateID:    stateID,
 	}
+	referringCalls := c.listReferringCalls(file)
 	for _, s := range slices.Backward(c.getSessions()) {
-		if err := s.sendCallback(ctx, recall); !errors.Is(err, ErrNoBackchannel) {
+		if err := s.sendCallback(ctx, recall, referringCalls); !errors.Is(err, ErrNoBackchannel) {
 			return err
 		}
 	}
 	return ErrNoBackchannel
 }
 
-func (s *session) sendCallback(ctx context.Context, args nfs4.Args) error {
+func (s *session) sendCallback(ctx context.Context, args nfs4.Args, referringCalls []nfs4.ReferringCallList) error {
 	b := &s.backchannel
-	sequence := &nfs4.CallbackSequenceArgs{SessionID: s.id, HighestSlotID: b.limits.MaxRequests - 1}
+	sequence := &nfs4.CallbackSequenceArgs{SessionID: s.id, HighestSlotID: b.limits.MaxRequests - 1, ReferringCalls: referringCalls}
 	compound := &nfs4.Compound{MinorVersion: b.minorVersion, IsCallback: true}
 	compound.Add(sequence, new(nfs4.CallbackSequenceResult))
 	compound.Add(args, nil)

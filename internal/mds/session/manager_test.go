@@ -22,6 +22,7 @@ type fakeConnection struct {
 	dropsCalls     bool
 	dropsReplies   bool
 	lastCredential rpc.Credential
+	lastReferrals  []nfs4.ReferringCallList
 }
 
 func (*fakeConnection) IsClosed() bool { return false }
@@ -31,6 +32,7 @@ func (c *fakeConnection) SendCallback(_ context.Context, _ uint32, credential rp
 		return rpc.ErrClosed
 	}
 	c.lastCredential = credential
+	c.lastReferrals = compound.Operations[0].Args.(*nfs4.CallbackSequenceArgs).ReferringCalls
 	compound.Status, compound.SuccessCount = nfs4.OK, len(compound.Operations)
 	switch compound.Operations[0].Args.(*nfs4.CallbackSequenceArgs).SequenceID {
 	case c.sequenceID + 1:
@@ -307,6 +309,20 @@ func TestLease(t *testing.T) {
 }
 
 func TestCallbacks(t *testing.T) {
+	t.Run("a recall refers to the LAYOUTGET of its file until the slot is reused", func(t *testing.T) {
+		f := newFixture(t)
+		id, key := f.connectAndComplete(original)
+		request := f.mustBegin(id, 2)
+		request.NoteLayoutGet(5)
+		f.EndRequest(request, nil)
+		require.NoError(t, f.RecallLayout(t.Context(), key, 5, nfs4.StateID{}))
+		require.Equal(t, []nfs4.ReferringCallList{{SessionID: id, Calls: []nfs4.ReferringCall{{SequenceID: 2}}}}, f.connection.lastReferrals)
+		require.NoError(t, f.RecallLayout(t.Context(), key, 6, nfs4.StateID{}))
+		require.Empty(t, f.connection.lastReferrals)
+		f.EndRequest(f.mustBegin(id, 3), nil)
+		require.NoError(t, f.RecallLayout(t.Context(), key, 5, nfs4.StateID{}))
+		require.Empty(t, f.connection.lastReferrals)
+	})
 	t.Run("a recall executes after any mix of lost calls and lost replies", func(t *testing.T) {
 		f := newFixture(t)
 		_, key := f.connectAndComplete(original)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -25,6 +26,10 @@ type slot struct {
 	fingerprint uint64
 	// reply is empty if the last reply was not cached.
 	reply []byte
+	// layoutFile is the file of the last LAYOUTGET in the request layoutSequenceID, or
+	// zero if the slot's latest request has none. Callbacks read both without the mutex.
+	layoutFile       atomic.Uint64
+	layoutSequenceID atomic.Uint32
 }
 
 // RequestSummary describes the compound that a SEQUENCE begins.
@@ -107,6 +112,7 @@ func (r *Request) occupySlot(sequenceID uint32, fingerprint uint64) error {
 		r.CachedReply = slot.reply
 	default:
 		slot.sequenceID, slot.isUsed, slot.fingerprint = sequenceID, true, fingerprint
+		slot.layoutFile.Store(0)
 	}
 	return nil
 }
