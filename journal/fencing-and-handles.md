@@ -12,8 +12,8 @@ RFC 8435 section 2.2 fences by changing the owner of the data file. That needs t
 before the grant, so every create costs a call and a sync on each mirror, and an AUTH_SYS identity
 can be guessed. This option was rejected on paper and not built.
 
-A filehandle here is a 60-byte capability: version, key identifier, access mode, object, epoch, boot,
-minimum length, and 16 bytes of HMAC-SHA-256 that also cover the store ID. Signing takes 300 ns and
+A filehandle here is a 64-byte capability: version, key identifier, access mode, object, epoch, boot,
+minimum length, file size, and 16 bytes of HMAC-SHA-256 that also cover the store ID. Signing takes 300 ns and
 one allocation (the result). Verifying takes 240 ns and none, which is 3% of one core at 120,000
 writes per second, so there is no cache of verified filehandles. The key identifier is one byte derived
 from the key. It reserves room for key rotation, which is not implemented.

@@ -83,7 +83,10 @@ func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buff
 		return nil, false, err
 	}
 	c.bytesRead.Add(uint64(count))
-	return buffer[:count], offset+uint64(count) >= length, nil
+	length = max(length, handle.FileSize)
+	data = buffer[:min(uint64(len(buffer)), length-min(length, offset))]
+	clear(data[count:])
+	return data, offset+uint64(len(data)) >= length, nil
 }
 
 func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {

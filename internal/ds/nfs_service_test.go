@@ -47,6 +47,25 @@ func TestWrittenBytesAreReadBack(t *testing.T) {
 	require.EqualValues(t, 5000+len(data), s.fenceObject(2).Length)
 }
 
+func TestShortObjectReadsAsZerosUpToTheFileSize(t *testing.T) {
+	s := startServer(t, Config{})
+	s.writeObject(0, []byte("abc"))
+	handle := testSigner.Sign(s.identity.Store, filehandle.Handle{
+		Object: s.object, Epoch: 1, Boot: s.identity.Boot, FileSize: 6, Access: filehandle.AccessRead,
+	})
+	for _, test := range []struct {
+		offset   uint64
+		count    uint32
+		expected string
+		isEOF    bool
+	}{{0, 4, "abc\x00", false}, {1, 100, "bc\x00\x00\x00", true}, {5, 1, "\x00", true}, {7, 1, "", true}} {
+		result, err := s.sendRead(handle, test.offset, test.count)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, string(result.Data))
+		require.Equal(t, test.isEOF, result.EOF, "offset %d", test.offset)
+	}
+}
+
 func TestNullIsAnsweredAndOtherCallsAreRejected(t *testing.T) {
 	s := startServer(t, Config{})
 	for call, expected := range map[[3]uint32]error{

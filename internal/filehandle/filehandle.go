@@ -35,21 +35,28 @@ type Handle struct {
 	// MinimumLength is the length below which the object has lost data. If it
 	// is zero, the object may be absent.
 	MinimumLength uint64
-	Access        Access
+	// FileSize is the size of the file at the grant. A shorter object reads as
+	// zeros up to it, because Linux passes a data server's EOF on to O_DIRECT readers.
+	FileSize uint64
+	Access   Access
 }
 
-// Byte offsets in a filehandle. Integers are big-endian, and byte 3 is zero.
+// Byte offsets in a filehandle. Integers are big-endian. The first byte has the
+// version in its upper 4 bits and the Access in its lower ones.
 const (
 	versionOffset       = 0
 	keyIDOffset         = 1
-	accessOffset        = 2
-	fileOffset          = 4
-	serialOffset        = 12
-	epochOffset         = 20
-	bootOffset          = 28
-	minimumLengthOffset = 36
-	macOffset           = 44
-	macSize             = 16
+	fileOffset          = 2
+	serialOffset        = 10
+	epochOffset         = 18
+	bootOffset          = 26
+	minimumLengthOffset = 34
+	fileSizeOffset      = minimumLengthOffset + lengthSize
+	macOffset           = fileSizeOffset + lengthSize
+	// lengthSize holds any value up to object.MaxLength.
+	lengthSize     = 7
+	accessBitCount = 4
+	macSize        = 16
 
 	// Size is the length of every filehandle, in bytes. NFSv3 allows 64.
 	Size = macOffset + macSize
@@ -90,14 +97,14 @@ func NewSigner(key clusterkey.Key) *Signer {
 // Sign returns the filehandle that grants handle on store.
 func (s *Signer) Sign(store object.StoreID, handle Handle) []byte {
 	encoded := make([]byte, Size)
-	encoded[versionOffset] = formatVersion
+	encoded[versionOffset] = formatVersion<<accessBitCount | byte(handle.Access)
 	encoded[keyIDOffset] = s.keyID
-	encoded[accessOffset] = byte(handle.Access)
 	binary.BigEndian.PutUint64(encoded[fileOffset:], uint64(handle.Object.File))
 	binary.BigEndian.PutUint64(encoded[serialOffset:], uint64(handle.Object.Serial))
 	binary.BigEndian.PutUint64(encoded[epochOffset:], uint64(handle.Epoch))
 	binary.BigEndian.PutUint64(encoded[bootOffset:], uint64(handle.Boot))
-	binary.BigEndian.PutUint64(encoded[minimumLengthOffset:], handle.MinimumLength)
+	encodeLength(encoded[minimumLengthOffset:], handle.MinimumLength)
+	encodeLength(encoded[fileSizeOffset:], handle.FileSize)
 	mac := s.computeMAC(store, encoded[:macOffset])
 	copy(encoded[macOffset:], mac[:])
 	return encoded
@@ -105,10 +112,10 @@ func (s *Signer) Sign(store object.StoreID, handle Handle) []byte {
 
 // Verify returns the content of a filehandle that Sign produced for store.
 func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
-	if len(encoded) != Size || encoded[versionOffset] != formatVersion {
+	if len(encoded) != Size || encoded[versionOffset]>>accessBitCount != formatVersion {
 		return Handle{}, ErrMalformed
 	}
-	access := Access(encoded[accessOffset])
+	access := Access(encoded[versionOffset] & (1<<accessBitCount - 1))
 	if access < AccessRead || access > AccessPartial {
 		return Handle{}, ErrMalformed
 	}
@@ -125,9 +132,22 @@ func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
 		},
 		Epoch:         object.Epoch(binary.BigEndian.Uint64(encoded[epochOffset:])),
 		Boot:          object.BootID(binary.BigEndian.Uint64(encoded[bootOffset:])),
-		MinimumLength: binary.BigEndian.Uint64(encoded[minimumLengthOffset:]),
+		MinimumLength: decodeLength(encoded[minimumLengthOffset:]),
+		FileSize:      decodeLength(encoded[fileSizeOffset:]),
 		Access:        access,
 	}, nil
+}
+
+func encodeLength(destination []byte, length uint64) {
+	var word [8]byte
+	binary.BigEndian.PutUint64(word[:], length)
+	copy(destination, word[len(word)-lengthSize:])
+}
+
+func decodeLength(source []byte) uint64 {
+	var word [8]byte
+	copy(word[len(word)-lengthSize:], source)
+	return binary.BigEndian.Uint64(word[:])
 }
 
 // computeMAC returns the truncated HMAC-SHA-256 of store and body.

@@ -12,7 +12,7 @@ import (
 
 const testStore object.StoreID = 77
 
-var testHandle = Handle{Object: object.ID{File: 1, Serial: 2}, Epoch: 3, Boot: 4, MinimumLength: 5, Access: AccessPartial}
+var testHandle = Handle{Object: object.ID{File: 1, Serial: 2}, Epoch: 3, Boot: 4, MinimumLength: 5, FileSize: object.MaxLength, Access: AccessPartial}
 
 func TestVerifyReturnsTheSignedHandle(t *testing.T) {
 	key := clusterkey.Generate()

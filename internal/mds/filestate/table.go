@@ -7,6 +7,7 @@ package filestate
 import (
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -23,6 +24,10 @@ type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
 	Layouts map[recovery.ClientKey]*Layout
+	// ConflictCount is the length of the current series of write layout requests
+	// that met another writer, the latest at ConflictTime; package layout maintains both.
+	ConflictCount int
+	ConflictTime  time.Time
 	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.
 	Driver chan struct{}
 

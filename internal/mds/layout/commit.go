@@ -2,6 +2,7 @@ package layout
 
 import (
 	"context"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -61,7 +62,7 @@ func (m *Manager) recordWrite(file object.FileID, end uint64) (hasGrown bool, er
 
 // SetAttributes truncates a file or sets its mtime. It first recalls the writer,
 // the caller included, so that no earlier write or commit can follow the change.
-func (m *Manager) SetAttributes(ctx context.Context, _ recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
+func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
 	if size != nil && *size > object.MaxLength {
 		return inode, nfs4.ErrFBig
 	}
@@ -82,5 +83,30 @@ func (m *Manager) SetAttributes(ctx context.Context, _ recovery.ClientKey, file 
 			return err
 		})
 	})
+	if err == nil && size != nil {
+		m.awaitRecall(ctx, client, file)
+	}
 	return inode, toStatus(err, nfs4.ErrDelay)
+}
+
+// awaitRecall waits up to holdTimeout until client has no recalled layout of file,
+// so that its reads after its own truncate use a new layout.
+func (m *Manager) awaitRecall(ctx context.Context, client recovery.ClientKey, file object.FileID) {
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return
+	}
+	var returned <-chan struct{}
+	if layout := entry.Layouts[client]; layout != nil {
+		returned = layout.Returned
+	}
+	m.Files.Unlock(entry)
+	if returned == nil {
+		return
+	}
+	select {
+	case <-returned:
+	case <-time.After(holdTimeout):
+	case <-ctx.Done():
+	}
 }

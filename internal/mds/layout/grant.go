@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -55,13 +56,19 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 		return nil
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
+		if redirectContendedWriter(entry, client, args, time.Now()) {
+			return nil, nfs4.ErrLayoutUnavailable
+		}
 		err = m.awaitTurn(ctx, entry, client, func() error {
 			if err := checkRecall(); err != nil {
 				return err
 			}
 			intent := recovery.Intent{Client: client, LayoutID: layoutID}
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
-			body = m.describeLayout(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
+			if err != nil {
+				return err
+			}
+			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
 				body.Flags = nfs4.FlexFilesNoReadIO
 			}
@@ -76,7 +83,9 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 			if recallErr := checkRecall(); recallErr != nil {
 				return recallErr
 			}
-			body = m.describeLayout(locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead)
+			if err == nil {
+				body, err = m.describeLayout(file, locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead)
+			}
 			return err
 		}, nil)
 	}
@@ -127,18 +136,27 @@ func (m *Manager) grantRead(entry *filestate.Entry) ([]recovery.Location, error)
 	return locations, err
 }
 
-// SignHandle returns the data server filehandle of location.
+// SignHandle returns the data server filehandle of location, which reads no further than its object.
 func (m *Manager) SignHandle(location recovery.Location, epoch object.Epoch, access filehandle.Access) []byte {
+	return m.signFileHandle(location, epoch, access, 0)
+}
+
+func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch, access filehandle.Access, fileSize uint64) []byte {
 	if location.IsPartial && access == filehandle.AccessReadWrite {
 		access = filehandle.AccessPartial
 	}
 	return m.Signer.Sign(location.Store, filehandle.Handle{
-		Object: location.Object, Epoch: epoch, Boot: location.Boot, MinimumLength: location.MinimumLength, Access: access,
+		Object: location.Object, Epoch: epoch, Boot: location.Boot, MinimumLength: location.MinimumLength,
+		FileSize: fileSize, Access: access,
 	})
 }
 
 // describeLayout lists the mirrors in order of falling efficiency, which is the order in which clients read them.
-func (m *Manager) describeLayout(locations []recovery.Location, epoch object.Epoch, access filehandle.Access) nfs4.FlexFilesLayout {
+func (m *Manager) describeLayout(file object.FileID, locations []recovery.Location, epoch object.Epoch, access filehandle.Access) (nfs4.FlexFilesLayout, error) {
+	inode, err := m.Namespace.GetInode(file)
+	if err != nil {
+		return nfs4.FlexFilesLayout{}, err
+	}
 	user := writerUser
 	if access == filehandle.AccessRead {
 		user = readerUser
@@ -148,12 +166,12 @@ func (m *Manager) describeLayout(locations []recovery.Location, epoch object.Epo
 		mirrors[index].DataServers = []nfs4.DataServer{{
 			DeviceID:    makeDeviceID(location.Store, location.Boot),
 			Efficiency:  topEfficiency - uint32(index),
-			FileHandles: []nfs4.FileHandle{m.SignHandle(location, epoch, access)},
+			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, inode.Size)},
 			User:        user,
 			Group:       layoutGroup,
 		}}
 	}
-	return nfs4.FlexFilesLayout{Mirrors: mirrors}
+	return nfs4.FlexFilesLayout{Mirrors: mirrors}, nil
 }
 
 // makeDeviceID names one run of a server, so that a device's address never changes.

@@ -13,9 +13,10 @@ import (
 
 const (
 	// A refused recall is repeated after a delay that doubles between these bounds.
-	// An accepted one is repeated after the upper bound.
-	minimumRecallDelay = 5 * time.Millisecond
-	maximumRecallDelay = 2 * time.Second
+	// After an accepted one, the delay is at least acceptedRecallDelay.
+	minimumRecallDelay  = 5 * time.Millisecond
+	maximumRecallDelay  = 2 * time.Second
+	acceptedRecallDelay = 250 * time.Millisecond
 	// callbackTimeout limits one CB_LAYOUTRECALL.
 	callbackTimeout = 10 * time.Second
 	// serverWriteDrain is how long a recalled write through the metadata server may continue.
@@ -37,11 +38,14 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 	if layout := entry.Layouts[effects.RevokedWriter]; layout != nil && layout.HasWrite {
 		m.markStale(entry, effects.RevokedWriter, layout)
 	}
-	if effects.AreReadersStale {
-		for client, layout := range entry.Layouts {
-			if layout.HasRead {
-				m.markStale(entry, client, layout)
-			}
+	if !effects.AreReadersStale && !effects.HasServerFailed {
+		return
+	}
+	for client, layout := range entry.Layouts {
+		if layout.HasRead && effects.AreReadersStale {
+			m.markStale(entry, client, layout)
+		} else if layout.HasRead {
+			m.startRecall(entry, client, layout)
 		}
 	}
 }
@@ -87,7 +91,8 @@ func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, la
 		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
 		err := m.Sessions.RecallLayout(ctx, client, file, stateID)
 		cancel()
-		if errors.Is(err, nfs4.ErrNoMatchingLayout) {
+		// Linux answers NFS4ERR_BAD_STATEID if it knows only another layout of the file.
+		if errors.Is(err, nfs4.ErrNoMatchingLayout) || errors.Is(err, nfs4.ErrBadStateID) {
 			m.notifyFile(file, func(entry *filestate.Entry) {
 				if entry.Layouts[client] == layout {
 					m.removeLayout(entry, client)
@@ -96,7 +101,7 @@ func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, la
 			})
 			return
 		} else if err == nil {
-			delay = maximumRecallDelay
+			delay = max(delay, acceptedRecallDelay)
 		}
 		select {
 		case <-layout.Returned:
@@ -105,9 +110,10 @@ func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, la
 			return
 		case <-time.After(delay):
 		}
-		// The next recall must follow the seqid of a partial return.
+		// The next recall must follow the seqid of a partial return. Linux can also accept a
+		// recall and drop the layout without a return; it then refuses the same seqid as old.
 		if entry := m.Files.LockIfActive(file); entry != nil {
-			if layout.Sequence != stateID.Sequence {
+			if layout.Sequence != stateID.Sequence || errors.Is(err, nfs4.ErrOldStateID) {
 				layout.Sequence++
 				stateID = makeStateID(layout)
 			}

@@ -143,6 +143,10 @@ func (f *File) ObserveFleet() {
 			}
 		}
 		isUnreachable := server.State == ServerDown || server.State == ServerDead
+		if isUnreachable && !mirror.wasUnreachable {
+			f.effects.HasServerFailed = true
+		}
+		mirror.wasUnreachable = isUnreachable
 		if isUnreachable && mirror.isFenced() {
 			f.resetRound()
 		}

@@ -49,6 +49,9 @@ type Effects struct {
 	// AreReadersStale means that existing read layouts must be recalled, and that
 	// their holders may learn no newer attributes until they return them.
 	AreReadersStale bool
+	// HasServerFailed means that existing read layouts must be recalled, because
+	// Linux waits for an unresponsive server forever.
+	HasServerFailed bool
 	// RecalledWriter must be sent a recall.
 	RecalledWriter ClientKey
 	// RevokedWriter has been fenced and has lost its intent.
@@ -140,6 +143,8 @@ func (f *File) CountAvailableCopies() int {
 // The caller commits the new size in the same batch.
 func (f *File) Truncate(size uint64) {
 	f.ObserveFleet()
+	// Read layouts carry the size, so they are stale even if no mirror changes.
+	f.invalidateReaders()
 	switch {
 	case len(f.Mirrors) == 0 || f.IsSettled() && size >= f.Length:
 		return
@@ -154,7 +159,6 @@ func (f *File) Truncate(size uint64) {
 	f.IsUnverified = true
 	f.notBefore = time.Time{}
 	f.resetRound()
-	f.invalidateReaders()
 	f.markChanged()
 }
 

@@ -48,7 +48,9 @@ type Mirror struct {
 	// IsLeaving means that the repair should replace the mirror.
 	IsLeaving bool
 
-	round mirrorRound
+	// wasUnreachable is the server's condition at the latest ObserveFleet.
+	wasUnreachable bool
+	round          mirrorRound
 }
 
 // mirrorRound is what the current round of fences and copies has learned about a mirror.
