@@ -33,6 +33,9 @@ type Status struct {
 	// RECLAIM_COMPLETE from a client in grace, in milliseconds.
 	ReclaimDurationMS float64 `json:"reclaim_duration_ms"`
 
+	Repair  RepairProgress `json:"repair"`
+	Members []Member       `json:"members"`
+
 	// BlockedRepairs lists some of the pending repairs that cannot proceed.
 	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`
 	DataServers    []DataServer    `json:"data_servers"`
@@ -52,6 +55,41 @@ func (s Status) CountOnlineServers() int {
 		}
 	}
 	return count
+}
+
+// RepairProgress describes the Status.PendingRepairCount files that await repair.
+type RepairProgress struct {
+	// BacklogBytes is the total size of those files, as known when they were queued.
+	// Only differing blocks are copied, so less may be transferred.
+	BacklogBytes uint64 `json:"backlog_bytes"`
+	// BytesPerSecond and FilesPerSecond are the recent rates of copies and of completed repairs.
+	BytesPerSecond float64 `json:"bytes_per_second"`
+	FilesPerSecond float64 `json:"files_per_second"`
+	// RemainingMS estimates the time until the backlog is empty. It is 0 if there
+	// is no backlog, or no recent progress to estimate from.
+	RemainingMS int64 `json:"remaining_ms"`
+	// AtRiskFileCount is the number of those files that had at most one reachable
+	// complete mirror. Idle files of an offline server count once it is dead.
+	AtRiskFileCount int `json:"at_risk_file_count"`
+}
+
+// MemberState is the state of an MDS member, as the leader sees it.
+type MemberState string
+
+// The states of a member.
+const (
+	MemberLeader      MemberState = "leader"
+	MemberFollower    MemberState = "follower"
+	MemberCatchingUp  MemberState = "catching up"
+	MemberUnreachable MemberState = "unreachable"
+)
+
+// Member describes one MDS member.
+type Member struct {
+	ID           uint64      `json:"id"`
+	State        MemberState `json:"state"`
+	NFSAddress   string      `json:"nfs_address"`
+	AdminAddress string      `json:"admin_address"`
 }
 
 // GraceStatus describes the grace period after an MDS restart.
@@ -108,6 +146,10 @@ type DataServer struct {
 	CapacityBytes  uint64         `json:"capacity_bytes"`
 	FreeBytes      uint64         `json:"free_bytes"`
 	ObjectCount    uint64         `json:"object_count"`
+	// IsSlow is true while the disk syncs far slower than those of the other servers.
+	IsSlow bool `json:"slow"`
+	// IsFull is true while the server refuses writes for lack of space.
+	IsFull bool `json:"full"`
 }
 
 // Explanation is the recovery state and history of one regular file.
