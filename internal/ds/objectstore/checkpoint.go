@@ -140,7 +140,7 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 				}
 			}
 			previousSequence = sequence
-			if err := errors.Join(s.refreshDiskUsage(), s.refreshDamagedObjects()); err != nil {
+			if err := errors.Join(s.files.checkPresence(), s.refreshDiskUsage(), s.refreshDamagedObjects()); err != nil {
 				return err
 			}
 		}

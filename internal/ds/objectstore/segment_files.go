@@ -25,6 +25,8 @@ type segmentFiles struct {
 	directory  string
 	// lastReusedSegment is the latest segment that was made from a recycled file.
 	lastReusedSegment atomic.Uint64
+	// newestSegment is the segment whose file was created last.
+	newestSegment atomic.Uint64
 
 	mutex sync.Mutex
 	// readerBySegment is nil after close.
@@ -77,7 +79,18 @@ func (f *segmentFiles) createFile(segment segmentID) error {
 	} else if err := f.syncFile(segment); err != nil {
 		return err
 	}
+	f.newestSegment.Store(uint64(segment))
 	return syncDirectory(f.fileSystem, f.directory)
+}
+
+// checkPresence detects a directory that was emptied or unmounted under the
+// store. Writes to an open descriptor would still succeed, and be lost.
+func (f *segmentFiles) checkPresence() error {
+	newest := f.newestSegment.Load()
+	if _, err := f.fileSystem.Stat(f.getPath(segmentID(newest))); err != nil && newest == f.newestSegment.Load() {
+		return fmt.Errorf("the file of the newest segment %d is inaccessible: %w", newest, err)
+	}
+	return nil
 }
 
 // syncFile syncs the file of a segment, which it creates if absent.
