@@ -9,11 +9,8 @@ import (
 )
 
 // planRepair takes a file with evidence through fence, release, source choice,
-// copy and comparison.
+// copy and comparison. An unreachable target is kept, so its progress survives a restart.
 func (f *File) planRepair() Action {
-	f.dropMirrors(func(mirror *Mirror) bool {
-		return mirror.Coverage == CoverageEmpty && f.getServer(mirror).State != ServerUp
-	})
 	if fences := f.listMissingFences(control.FenceToRepair); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
