@@ -23,6 +23,7 @@ func codeDigest(c *xdr.Codec, v *object.Digest) {
 func codeStatus(c *xdr.Codec, v *object.Status) {
 	xdr.Uint64(c, &v.Length)
 	codeDigest(c, &v.Digest)
+	xdr.Uint64(c, &v.DataBlockCount)
 	xdr.Uint64(c, &v.DamagedBlockCount)
 	xdr.Uint64(c, &v.WriteEpoch)
 	xdr.Uint64(c, &v.WriteCount)

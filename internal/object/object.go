@@ -50,6 +50,8 @@ type Status struct {
 	Length uint64
 	// Digest covers the whole object.
 	Digest Digest
+	// DataBlockCount is the number of blocks that a copy must store: all but holes and zeros.
+	DataBlockCount uint64
 	// DamagedBlockCount is the number of blocks known to fail their checksum.
 	DamagedBlockCount uint64
 	// WriteEpoch is the epoch of the last client write, and WriteCount the

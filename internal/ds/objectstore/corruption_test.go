@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"encoding/binary"
+	"fmt"
 	"path"
 	"strings"
 	"testing"
@@ -183,7 +184,7 @@ func TestSuperblockRefusesDamageAndNewerVersion(t *testing.T) {
 
 	body := content[:len(content)-8]
 	_, err = decodeSuperblock(binary.LittleEndian.AppendUint64(body, xxh3.Hash(body)))
-	require.ErrorContains(t, err, "format version is 2")
+	require.ErrorContains(t, err, fmt.Sprintf("format version is %d", formatVersion+1))
 }
 
 func FuzzDecodeFrameHeader(f *testing.F) {

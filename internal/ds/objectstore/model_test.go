@@ -77,6 +77,9 @@ func (m *modelObject) getInfo() Info {
 	info := Info{MinimumEpoch: m.state.MinimumEpoch, Presence: m.state.Presence}
 	if info.Presence == fencing.Present {
 		info.Status = object.Status{Length: m.state.Length, Digest: m.getDigest(span{0, maxBlockCount}), WriteEpoch: m.writeEpoch, WriteCount: m.writeCount}
+		for _, content := range m.contentByBlock {
+			info.Status.DataBlockCount += encodeBool(computeChecksum(content) != zeroBlockChecksum)
+		}
 	}
 	return info
 }

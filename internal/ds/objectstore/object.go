@@ -105,6 +105,7 @@ func (o *lockedObject) getInfo() Info {
 		info.Status = object.Status{
 			Length:            header.Length,
 			Digest:            o.entry.summary.digest,
+			DataBlockCount:    o.entry.summary.dataCount,
 			DamagedBlockCount: o.entry.summary.damagedCount,
 			WriteEpoch:        header.writeEpoch,
 			WriteCount:        header.writeCount,

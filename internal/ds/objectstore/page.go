@@ -42,34 +42,37 @@ func (p blockPointer) getSummary(block uint64) summary {
 	binary.LittleEndian.PutUint64(input[:], block)
 	binary.LittleEndian.PutUint64(input[8:], p.checksum)
 	mix := xxh3.Hash128(input[:])
-	return summary{digest: object.Digest{mix.Lo, mix.Hi}, damagedCount: encodeBool(p.location == damagedLocation)}
+	return summary{digest: object.Digest{mix.Lo, mix.Hi}, dataCount: 1, damagedCount: encodeBool(p.location == damagedLocation)}
 }
 
 // summary is a sum over blocks, so replacing one block updates it in constant time.
 type summary struct {
-	digest       object.Digest
+	digest object.Digest
+	// dataCount counts the blocks that are neither holes nor zeros.
+	dataCount    uint64
 	damagedCount uint64
 }
 
 func (s summary) add(other summary) summary {
 	return summary{
 		digest:       object.Digest{s.digest[0] + other.digest[0], s.digest[1] + other.digest[1]},
+		dataCount:    s.dataCount + other.dataCount,
 		damagedCount: s.damagedCount + other.damagedCount,
 	}
 }
 
 func (s summary) subtract(other summary) summary {
-	return s.add(summary{object.Digest{-other.digest[0], -other.digest[1]}, -other.damagedCount})
+	return s.add(summary{object.Digest{-other.digest[0], -other.digest[1]}, -other.dataCount, -other.damagedCount})
 }
 
 func (s summary) appendEncoding(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, s.digest[0])
 	buffer = binary.LittleEndian.AppendUint64(buffer, s.digest[1])
-	return appendIntegers(buffer, s.damagedCount)
+	return appendIntegers(buffer, s.dataCount, s.damagedCount)
 }
 
 func decodeSummary(d *decoder) summary {
-	return summary{digest: object.Digest{d.readWord(), d.readWord()}, damagedCount: d.readInteger()}
+	return summary{digest: object.Digest{d.readWord(), d.readWord()}, dataCount: d.readInteger(), damagedCount: d.readInteger()}
 }
 
 // page maps pageBlocks blocks of an object. Trailing holes are left out of

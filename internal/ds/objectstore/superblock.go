@@ -16,7 +16,7 @@ import (
 
 const (
 	// formatVersion covers the superblock, the log and the index schema.
-	formatVersion      = 1
+	formatVersion      = 2
 	superblockName     = "superblock"
 	superblockMagic    = "mirrorfs objects"
 	maxSuperblockBytes = 4096

@@ -16,7 +16,7 @@ const maxDrawCount = 16
 // pairs spread a failed server's files, and so its rebuild, over all servers.
 func (f *Fleet) ChooseServer(placement recovery.Placement) (object.StoreID, bool) {
 	isEligible := func(view *View) bool {
-		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining &&
+		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && view.Health.FreeBytes >= placement.RequiredBytes &&
 			!slices.Contains(placement.Excluded, view.Store) &&
 			(view.FailureDomain == "" || !slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool {
 				return f.GetView(peer).FailureDomain == view.FailureDomain

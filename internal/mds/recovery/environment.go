@@ -42,8 +42,10 @@ type Placement struct {
 	Peers []object.StoreID
 	// Excluded servers are not chosen.
 	Excluded []object.StoreID
-	// Length is the number of bytes that the mirror is known to need.
+	// Length is the file's length. A server with that much free space is preferred.
 	Length uint64
+	// RequiredBytes is the free space without which a copy cannot finish. It excludes holes.
+	RequiredBytes uint64
 }
 
 // Environment is a File's view of the clock and of the data servers. No method blocks.

@@ -82,6 +82,8 @@ type File struct {
 	extraTurnCount int
 	// avoided lists the servers that the latest writer cannot reach.
 	avoided []object.StoreID
+	// dataBytes is the space that the latest source needed, or zero after a truncate.
+	dataBytes uint64
 
 	round round
 	// isCopying is true from StartCopy to ApplyCopy.
@@ -145,6 +147,7 @@ func (f *File) Truncate(size uint64) {
 	f.ObserveFleet()
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
+	f.dataBytes = 0
 	switch {
 	case len(f.Mirrors) == 0 || f.IsSettled() && size >= f.Length:
 		return
@@ -229,7 +232,7 @@ func (f *File) isLasting(mirror *Mirror) bool {
 
 // chooseServer picks a server for one more mirror, outside avoided.
 func (f *File) chooseServer(avoided []object.StoreID) (object.StoreID, bool) {
-	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize)}
+	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.dataBytes}
 	if source := f.findMirrorBySerial(f.Source); source != nil && source.isFenced() {
 		placement.Length = source.round.status.Length
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // establishSource makes f.Source a fenced mirror that holds all saved data and
@@ -31,6 +32,7 @@ func (f *File) establishSource() Action {
 	f.designateSource(source)
 	f.recoverSize(source.round.status.Length)
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
+	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize
 	f.round.hasSource = true
 	return Action{}
 }
