@@ -11,25 +11,26 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
-// priority orders the pending work. A file with a waiting writer bypasses the order.
-type priority uint32
+// Priority orders the pending work. A file with a waiting writer bypasses the order.
+type Priority uint32
 
+// The priorities, the most urgent first.
 const (
-	priorityNone priority = iota
-	priorityLastCopy
-	priorityRepair
-	priorityVerification
+	priorityNone Priority = iota
+	PriorityLastCopy
+	PriorityRepair
+	PriorityVerification
 )
 
 // indexState is the index entries that a file has.
 type indexState struct {
 	holder   recovery.ClientKey
-	priority priority
+	priority Priority
 }
 
 type counts struct {
 	intents          atomic.Int64
-	pending          [priorityVerification + 1]atomic.Int64
+	pending          [PriorityVerification + 1]atomic.Int64
 	isCounting       atomic.Bool
 	completedRepairs atomic.Uint64
 }
@@ -48,8 +49,8 @@ func (t *Table) GetCounts() Counts {
 	// A file moves from verification to repair, so reading in this order cannot miss it.
 	counts := Counts{
 		WriteIntents:         int(t.counts.intents.Load()),
-		PendingVerifications: int(max(0, t.counts.pending[priorityVerification].Load())),
-		PendingRepairs:       int(max(0, t.counts.pending[priorityLastCopy].Load()+t.counts.pending[priorityRepair].Load())),
+		PendingVerifications: int(max(0, t.counts.pending[PriorityVerification].Load())),
+		PendingRepairs:       int(max(0, t.counts.pending[PriorityLastCopy].Load()+t.counts.pending[PriorityRepair].Load())),
 		CompletedRepairs:     t.counts.completedRepairs.Load(),
 	}
 	if isCounting {
@@ -62,17 +63,20 @@ func makeStoreMirrorKey(store object.StoreID, id object.FileID) []byte {
 	return records.MakeKey(records.PrefixStoreMirror, uint64(store), uint64(id))
 }
 
-func getPriority(file *recovery.File, stored priority) priority {
+func getPriority(file *recovery.File, stored Priority) Priority {
 	switch {
 	case file.Evidence == 0 && file.IsUnverified && !file.HasIntent():
-		return priorityVerification
+		return PriorityVerification
 	case file.Evidence == 0:
 		return priorityNone
-	case stored == priorityLastCopy || file.CountAvailableCopies() <= 1:
-		return priorityLastCopy
+	case stored == PriorityLastCopy || file.CountAvailableCopies() <= 1:
+		return PriorityLastCopy
 	}
-	return priorityRepair
+	return PriorityRepair
 }
+
+// GetPriority returns the priority under which the file is queued.
+func (e *Entry) GetPriority() Priority { return e.stored.priority }
 
 // updateIndexes adds to batch the changes of the file's index entries.
 func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry) {
@@ -123,7 +127,7 @@ func (t *Table) startPendingCount() {
 		defer t.counts.isCounting.Store(false)
 		err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixPending), nil, func(key, _ []byte) bool {
 			signalSnapshot()
-			t.counts.pending[min(records.GetKeyField(key, 0), uint64(priorityVerification))].Add(1)
+			t.counts.pending[min(records.GetKeyField(key, 0), uint64(PriorityVerification))].Add(1)
 			return true
 		})
 		if err != nil {
@@ -133,10 +137,10 @@ func (t *Table) startPendingCount() {
 	<-hasSnapshot
 }
 
-// ScanPending visits the files that need a repair or a verification, the most
-// urgent first, until visit returns false.
-func (t *Table) ScanPending(visit func(object.FileID) bool) error {
-	return t.scanFiles(records.MakeKey(records.PrefixPending), visit)
+// ScanPending visits the files whose repair or verification has the given
+// priority, until visit returns false.
+func (t *Table) ScanPending(priority Priority, visit func(object.FileID) bool) error {
+	return t.scanFiles(records.MakeKey(records.PrefixPending, uint64(priority)), visit)
 }
 
 // ScanStore visits the files that have a mirror on store until visit returns false.

@@ -15,7 +15,7 @@ import (
 
 // storedRecord is the value under records.PrefixFile.
 type storedRecord struct {
-	priority priority
+	priority Priority
 	record   *recovery.Record
 }
 
@@ -116,10 +116,11 @@ func (t *Table) failTerm(entry *Entry, err error) {
 
 // addEffects adds the record and its index entries to batch.
 func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recovery.Effects) {
-	if !effects.IsRecordChanged {
+	file := entry.File
+	// The loss of a server can raise the priority of a queued file without changing its record.
+	if !effects.IsRecordChanged && getPriority(file, entry.stored.priority) == entry.stored.priority {
 		return
 	}
-	file := entry.File
 	for _, mirror := range effects.Dropped {
 		batch.Delete(makeStoreMirrorKey(mirror.Store, file.ID))
 		fleet.RecordDeletion(batch, mirror.Store, file.Locate(&mirror).Object)

@@ -14,7 +14,7 @@ type driver struct {
 	entry *filestate.Entry
 	wake  chan struct{}
 	// heldSlot is the copy semaphore that the driver holds, or nil.
-	heldSlot chan struct{}
+	heldSlot *copySlots
 }
 
 // startDriver starts or wakes the driver of a locked entry. It calls onExit,
@@ -118,12 +118,10 @@ func (d *driver) fence(action recovery.Action) (err error) {
 func (d *driver) copy(planned recovery.Copy) error {
 	if slots := d.getCopySlots(planned.Target.Store); !planned.IsUrgent && d.heldSlot != slots {
 		d.releaseSlot()
+		isLastCopy := d.entry.GetPriority() == filestate.PriorityLastCopy
 		d.runUnlocked(func() {
-			select {
-			case slots <- struct{}{}:
+			if slots.acquire(d.ctx, isLastCopy, d.wake) {
 				d.heldSlot = slots
-			case <-d.wake:
-			case <-d.ctx.Done():
 			}
 		})
 		return nil
@@ -146,7 +144,7 @@ func (d *driver) copy(planned recovery.Copy) error {
 
 func (d *driver) releaseSlot() {
 	if d.heldSlot != nil {
-		<-d.heldSlot
+		d.heldSlot.release()
 		d.heldSlot = nil
 	}
 }

@@ -18,10 +18,8 @@ import (
 )
 
 const (
-	// maxBackgroundFileCount limits the files from the stored queue that are in progress.
+	// maxBackgroundFileCount limits the files of one priority from the stored queue that are in progress.
 	maxBackgroundFileCount = 2048
-	// maxCopiesPerServer limits the copies to one server that no client waits for.
-	maxCopiesPerServer = 8
 	// maxBlockerCount limits the blocked files that are remembered for operators.
 	maxBlockerCount = 100
 )
@@ -39,13 +37,13 @@ type Config struct {
 // blocked file leaves memory, and the next scan of the stored queue retries it.
 type Scheduler struct {
 	Config
-	ctx             context.Context
-	backgroundSlots chan struct{}
-	rescan          chan struct{}
-	bytesCopied     atomic.Uint64
+	ctx context.Context
+	// rescans wakes the scan of each priority's queue.
+	rescans     map[filestate.Priority]chan struct{}
+	bytesCopied atomic.Uint64
 
 	mutex     sync.Mutex
-	copySlots map[object.StoreID]chan struct{}
+	copySlots map[object.StoreID]*copySlots
 	blockers  map[object.FileID]recovery.Blocker
 	// scanned holds the condition for which each server's files were last scanned.
 	scanned map[object.StoreID]serverCondition
@@ -55,11 +53,14 @@ type Scheduler struct {
 func New(ctx context.Context, config Config) *Scheduler {
 	return &Scheduler{
 		Config: config, ctx: ctx,
-		backgroundSlots: make(chan struct{}, maxBackgroundFileCount),
-		rescan:          make(chan struct{}, 1),
-		copySlots:       map[object.StoreID]chan struct{}{},
-		blockers:        map[object.FileID]recovery.Blocker{},
-		scanned:         map[object.StoreID]serverCondition{},
+		rescans: map[filestate.Priority]chan struct{}{
+			filestate.PriorityLastCopy:     make(chan struct{}, 1),
+			filestate.PriorityRepair:       make(chan struct{}, 1),
+			filestate.PriorityVerification: make(chan struct{}, 1),
+		},
+		copySlots: map[object.StoreID]*copySlots{},
+		blockers:  map[object.FileID]recovery.Blocker{},
+		scanned:   map[object.StoreID]serverCondition{},
 	}
 }
 
@@ -68,7 +69,9 @@ func (s *Scheduler) Run() {
 	var tasks sync.WaitGroup
 	tasks.Go(s.watchActiveFiles)
 	tasks.Go(s.watchServers)
-	tasks.Go(s.drainQueue)
+	for priority := range s.rescans {
+		tasks.Go(func() { s.drainQueue(priority) })
+	}
 	tasks.Wait()
 }
 
@@ -110,11 +113,11 @@ func (s *Scheduler) setBlocker(id object.FileID, blocker recovery.Blocker) {
 	}
 }
 
-func (s *Scheduler) getCopySlots(store object.StoreID) chan struct{} {
+func (s *Scheduler) getCopySlots(store object.StoreID) *copySlots {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.copySlots[store] == nil {
-		s.copySlots[store] = make(chan struct{}, maxCopiesPerServer)
+		s.copySlots[store] = newCopySlots()
 	}
 	return s.copySlots[store]
 }

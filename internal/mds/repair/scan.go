@@ -54,17 +54,25 @@ func (s *Scheduler) watchActiveFiles() {
 				s.Files.Unlock(entry)
 			}
 		}
-		signal(s.rescan)
+		s.requestRescan()
 	}
 }
 
-// drainQueue starts the stored repairs and verifications in priority order.
-func (s *Scheduler) drainQueue() {
-	releaseSlot := func() { <-s.backgroundSlots }
+func (s *Scheduler) requestRescan() {
+	for _, rescan := range s.rescans {
+		signal(rescan)
+	}
+}
+
+// drainQueue starts the stored work of one priority. Each priority has its own
+// scan, so that a new last copy does not wait for the end of a long backlog.
+func (s *Scheduler) drainQueue(priority filestate.Priority) {
+	slots := make(chan struct{}, maxBackgroundFileCount)
+	releaseSlot := func() { <-slots }
 	for {
-		s.logFailure("scan of the repair queue failed", s.Files.ScanPending(func(id object.FileID) bool {
+		s.logFailure("scan of the repair queue failed", s.Files.ScanPending(priority, func(id object.FileID) bool {
 			select {
-			case s.backgroundSlots <- struct{}{}:
+			case slots <- struct{}{}:
 			case <-s.ctx.Done():
 				return false
 			}
@@ -77,7 +85,7 @@ func (s *Scheduler) drainQueue() {
 			return true
 		}))
 		select {
-		case <-s.rescan:
+		case <-s.rescans[priority]:
 		case <-time.After(queueRescanInterval):
 		case <-s.ctx.Done():
 			return
@@ -150,7 +158,7 @@ func (s *Scheduler) scanServer(store object.StoreID, condition serverCondition) 
 	var updateErr error
 	scanErr := s.Files.ScanStore(store, func(id object.FileID) bool {
 		updateErr = s.updateFile(id, func(entry *filestate.Entry) { entry.File.ObserveFleet() })
-		signal(s.rescan)
+		s.requestRescan()
 		return updateErr == nil && s.ctx.Err() == nil
 	})
 	if err := errors.Join(scanErr, updateErr, s.ctx.Err()); err != nil {
