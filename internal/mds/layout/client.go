@@ -52,7 +52,7 @@ func (m *Manager) getClient(client recovery.ClientKey) *clientState {
 	return state.(*clientState)
 }
 
-// recordFault notes a failed write. One failure is repaired in place, which
+// recordFault notes a failed read or write. One failure is repaired in place, which
 // copies little; a second one on the same mirror makes the client avoid the server.
 func (c *clientState) recordFault(file object.FileID, store object.StoreID) {
 	c.mutex.Lock()

@@ -83,6 +83,13 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 			if recallErr := checkRecall(); recallErr != nil {
 				return recallErr
 			}
+			if avoided := m.getClient(client).listAvoidedServers(); err == nil && len(avoided) > 0 {
+				// A client that can reach no readable mirror reads through the metadata server.
+				locations = slices.DeleteFunc(locations, func(location recovery.Location) bool { return slices.Contains(avoided, location.Store) })
+				if len(locations) == 0 {
+					return nfs4.ErrLayoutUnavailable
+				}
+			}
 			if err == nil {
 				body, err = m.describeLayout(file, locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead)
 			}
