@@ -21,7 +21,8 @@ const (
 	// A disk is an outlier if its sync latency is outlierFactor times the median.
 	outlierFactor = 10
 	// An outlier is slow above slowLatency for slowProbeCount probes, and stays so for slowPeriod.
-	slowLatency    = 200 * time.Millisecond
+	// At 10 IOPS, one write and its sync take 200 ms.
+	slowLatency    = 150 * time.Millisecond
 	slowProbeCount = 15
 	slowPeriod     = 30 * time.Second
 	// An outlier above hungLatency counts as down.
