@@ -22,6 +22,8 @@ type walk struct {
 	chunks *errgroup.Group
 	// runningChunks allows waiting for chunks without ending their group.
 	runningChunks sync.WaitGroup
+	// syncedBytes is the value of bytesCopied at the latest sync.
+	syncedBytes uint64
 }
 
 // copyChunks returns once every chunk that it started has ended. Running out of
@@ -107,9 +109,25 @@ func (w *walk) checkBudget(ctx context.Context) error {
 	return nil
 }
 
+// limitUnsyncedBytes syncs whenever the copied bytes have doubled. Otherwise a
+// slow disk would queue far more than it can make durable within the budget.
+func (w *walk) limitUnsyncedBytes(ctx context.Context) error {
+	if w.bytesCopied.Load() <= max(2*w.syncedBytes, control.ChunkSize) {
+		return nil
+	}
+	w.syncedBytes = w.bytesCopied.Load()
+	if err := w.store.Sync(); err != nil {
+		return err
+	}
+	return w.checkBudget(ctx)
+}
+
 // startChunk waits for the throttle and for a free pipeline slot. It acquires
 // the whole chunk from the throttle, and refunds the part that already matched.
 func (w *walk) startChunk(ctx context.Context, chunk object.Range) error {
+	if err := w.limitUnsyncedBytes(ctx); err != nil {
+		return err
+	}
 	throttle, isThrottled := w.service.config.Throttle, !w.request.IsUrgent
 	if isThrottled {
 		if err := throttle.Acquire(ctx, chunk.Length, w.deadline); err != nil {
