@@ -1,0 +1,131 @@
+package scenarios
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// Scenario 1: each of two writers cannot reach a different mirror, and the MDS restarts.
+func TestWritersWithOppositePartitionsConverge(t *testing.T) {
+	t.Parallel()
+	for _, spareCount := range []int{0, 1, 2} {
+		t.Run(fmt.Sprintf("%d spare servers", spareCount), func(t *testing.T) {
+			t.Parallel()
+			const regionSize = 2 * mebibyte
+			c := startCluster(t, clustertest.Options{DataServerCount: 2})
+			content := generateData(1, 2*regionSize)
+			c.saveFiles(contentByPath{"shared": content})
+			for range spareCount {
+				c.addDataServer()
+			}
+			var dialers [2]harness.Dialer
+			var reportCounts [2]atomic.Int64
+			var writers writerGroup
+			for index := range dialers {
+				files := c.NewClient(client.Options{DialContext: dialers[index].DialContext, Trace: client.Trace{
+					ErrorReportAcknowledged: func(client.ErrorReport) { reportCounts[index].Add(1) },
+				}})
+				writers = append(writers, startWriter(t, files, workload{
+					path: "shared", seed: uint64(index), isFixedSize: true,
+					baseOffset: index * regionSize, initialContent: content[index*regionSize:][:regionSize],
+				}))
+			}
+			addresses := []string{c.getNode("ds0").NFSAddress, c.getNode("ds1").NFSAddress}
+			for index := range dialers {
+				dialers[index].Block(addresses[index])
+			}
+			harness.WaitUntil(t, "both writers report errors", func() bool { return reportCounts[0].Load() > 0 && reportCounts[1].Load() > 0 })
+			c.RestartMDS()
+			if spareCount == 0 {
+				for index := range dialers {
+					dialers[index].Restore(addresses[index])
+				}
+			}
+			writers.waitForSaves(10)
+			c.requireIntact(contentByPath{"shared": slices.Concat(writers[0].finish(), writers[1].finish())})
+		})
+	}
+}
+
+// Scenario 1: errors on every mirror still yield one source.
+func TestReportsAgainstEveryMirrorYieldOneSource(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	saved := generateData(1, mebibyte)
+	scripted := c.NewScriptedClient("writer")
+	file := scripted.CreateFile("file", saved)
+	unsaved := [][]byte{generateData(2, 100*kibibyte), generateData(3, 100*kibibyte)}
+	for index, data := range unsaved {
+		c.WriteMirrors(file.Mirrors[index:index+1], mebibyte, data)
+	}
+	c.RestartMDS()
+	scripted.Connect()
+	file.ReclaimOpen()
+	file.ReportErrorsInGrace(file.Devices...)
+	scripted.CompleteReclaim()
+	c.WaitUntilSettled()
+
+	content := c.ReadIdenticalMirrors(file.ID)
+	require.True(t, slices.ContainsFunc(unsaved, func(tail []byte) bool { return bytes.Equal(content, slices.Concat(saved, tail)) }),
+		"the file of %d bytes is not the content of either mirror", len(content))
+}
+
+// Scenario 15: all mirrors of open files stop for longer than the lease and the dead-server timeout.
+func TestIOResumesAfterAllMirrorsStop(t *testing.T) {
+	t.Parallel()
+	for name, method := range stopMethods {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, DeadServerTimeout: time.Second})
+			files := generateFiles("idle", 1, 4, 100*kibibyte)
+			c.saveFiles(files)
+			reader, err := c.client.Open(c.newContext(), "idle00000")
+			require.NoError(t, err)
+			writers := c.startWriters(3)
+			c.addDataServer()
+			c.addDataServer()
+
+			method.stop(c, "ds0", "ds1")
+			actual, readResult := make([]byte, 100*kibibyte), make(chan error, 1)
+			go func(ctx context.Context) {
+				_, err := reader.ReadAtContext(ctx, actual, 0)
+				readResult <- err
+			}(c.newContext())
+			c.requireUnavailable(files)
+			time.Sleep(shortLeasePeriod)
+			method.resume(c, "ds0", "ds1")
+
+			require.NoError(t, <-readResult)
+			harness.RequireEqualBytes(t, files["idle00000"], actual, "the read that spanned the outage")
+			writers.waitForSaves(10)
+			c.requireIntact(writers.finish(files))
+		})
+	}
+}
+
+// stopMethod is a way to stop servers without harm to their disks.
+type stopMethod struct {
+	stop, resume func(c *cluster, names ...string)
+}
+
+var stopMethods = map[string]stopMethod{
+	"SIGKILL": {
+		stop:   func(c *cluster, names ...string) { c.applyToNodes(c.KillNode, names...) },
+		resume: func(c *cluster, names ...string) { c.applyToNodes(c.StartNode, names...) },
+	},
+	"SIGSTOP": {
+		stop:   func(c *cluster, names ...string) { c.applyToNodes(c.PauseNode, names...) },
+		resume: func(c *cluster, names ...string) { c.applyToNodes(c.ResumeNode, names...) },
+	},
+}
