@@ -225,6 +225,12 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 
 func (u *fileUpdate) applyReturn(stateID nfs4.StateID, status nfs4.Status) {
 	l := &u.state.layouts
+	if status == nfs4.ErrOldStateID && l.hasStateID && l.stateID == stateID {
+		// The server has made a grant that this release discards. The next return includes it.
+		stateID.Sequence++
+		l.adoptStateID(stateID)
+		return
+	}
 	// A recall that arrived meanwhile has replaced the stateid, and may need a return of its own.
 	isSuperseded := l.stateID != stateID && (status != nfs4.OK || l.stateID.Other != stateID.Other)
 	if !nfs4client.IsTemporary(status) && !isSuperseded {

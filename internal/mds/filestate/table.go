@@ -45,6 +45,8 @@ type Entry struct {
 type Layout struct {
 	ID       uint64
 	Sequence uint32
+	// GrantSequence is the seqid in the latest LAYOUTGET reply.
+	GrantSequence uint32
 	// GrantCount counts the LAYOUTGET replies.
 	GrantCount        uint64
 	HasRead, HasWrite bool

@@ -109,6 +109,7 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 		layout.Sequence++
 	}
 	layout.GrantCount++
+	layout.GrantSequence = layout.Sequence
 	layout.HasWrite = layout.HasWrite || args.IOMode == nfs4.IOModeReadWrite
 	layout.HasRead = layout.HasRead || args.IOMode == nfs4.IOModeRead
 	return &nfs4.LayoutGetResult{

@@ -42,6 +42,10 @@ func (m *Manager) ReturnLayout(client recovery.ClientKey, file object.FileID, ar
 		if layout == nil {
 			return nfs4.ErrBadStateID
 		}
+		// The client may still use a grant that it had not seen when it sent this return.
+		if args.StateID.Sequence != 0 && args.StateID.Sequence < layout.GrantSequence {
+			return nfs4.ErrOldStateID
+		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
 			m.returnModes(entry, client, args.IOMode)
 		}
