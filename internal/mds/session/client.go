@@ -70,6 +70,8 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 	switch {
 	case args.Flags&^validExchangeFlags != 0 || args.OwnerID == "":
 		return nil, nfs4.ErrInval
+	case args.Flags&nfs4.ExchangeSupportsFenceOperations != 0 && caller.MinorVersion < 2:
+		return nil, nfs4.ErrInval // RFC 7862 section 14.1 introduces this flag.
 	case args.StateProtection == nfs4.StateProtectionSSV:
 		return nil, nfs4.ErrEncrAlgUnsupp
 	case args.StateProtection != nfs4.StateProtectionNone:

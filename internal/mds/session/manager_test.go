@@ -138,6 +138,12 @@ var (
 )
 
 func TestExchangeID(t *testing.T) {
+	t.Run("the fence flag is defined only in minor version 2", func(t *testing.T) {
+		f := newFixture(t)
+		args := &nfs4.ExchangeIDArgs{OwnerID: "host", Flags: nfs4.ExchangeSupportsFenceOperations}
+		require.ErrorIs(t, getError(f.ExchangeID(Caller{MinorVersion: 1}, args)), nfs4.ErrInval)
+		require.NoError(t, getError(f.ExchangeID(Caller{MinorVersion: 2}, args)))
+	})
 	t.Run("case 2: a confirmed client gets its client ID again", func(t *testing.T) {
 		f := newFixture(t)
 		id, _ := f.connect(original)
