@@ -43,6 +43,11 @@ Leases and grace count ticks of at most 0.5 s, not wall time. After a pause of t
 tick therefore expires nobody. A request sets a flag instead of reading the clock, and a request in
 progress, including its wait for the disk, holds the lease.
 
+The first version had one fixed deadline. pynfs REBT5 starts 42 reclaims 5 s before it, and the
+server revoked the client halfway through. An idle Linux client can notice a restart 60 s late, so
+this can happen in production. Each reclaim now moves that client's own deadline to at least 5 s
+ahead, up to two periods in total. Lease renewals do not, so a stalled client still expires.
+
 ## Measurements
 
 `go test -bench ReclaimStorm ./internal/mds/nfsserver`: every client reconnects, reclaims 21 opens

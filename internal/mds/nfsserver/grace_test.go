@@ -54,6 +54,19 @@ func TestPerClientGrace(t *testing.T) {
 		require.Equal(t, nfs4.ErrCompleteAlready, holder.call(newOperation(&nfs4.ReclaimCompleteArgs{}, nil)))
 	})
 
+	t.Run("a client that starts late may finish its reclaims", func(t *testing.T) {
+		server, holder, _, opened := restartWithLock(t)
+		server.advanceTime(server.sessions.GetStatus().GraceRemaining - 2*time.Second)
+		holder.reconnect()
+		for range 10 {
+			require.Equal(t, nfs4.OK, holder.getReclaimStatus(opened.file))
+			server.advanceTime(time.Second)
+		}
+		// Lease renewals alone do not extend the grace period.
+		server.advanceTime(10*time.Second, holder)
+		require.False(t, server.sessions.IsGraceActive())
+	})
+
 	t.Run("only a lock that conflicts with an unreclaimed one waits", func(t *testing.T) {
 		_, holder, rival, opened := restartWithLock(t)
 		require.Equal(t, nfs4.OK, rival.getLockStatus(opened, nfs4.LockWrite, 10, 10))

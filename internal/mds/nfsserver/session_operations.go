@@ -52,7 +52,9 @@ func (c *compound) checkGrace(isReclaim bool) error {
 	switch {
 	case isReclaim && !c.sessions.IsInGrace(c.client):
 		return nfs4.ErrNoGrace
-	case !isReclaim && !c.request.HasCompletedReclaim():
+	case isReclaim:
+		c.request.RecordReclaim()
+	case !c.request.HasCompletedReclaim():
 		return nfs4.ErrGrace
 	}
 	return nil

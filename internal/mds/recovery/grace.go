@@ -11,6 +11,9 @@ import (
 // restarts, and it is never reused. The zero ClientKey identifies no client.
 type ClientKey uint64
 
+// maxReclaimInterval is how long a client's grace outlasts its latest reclaim.
+const maxReclaimInterval = 5 * time.Second
+
 // Grace is the per-client grace period that follows a metadata server restart
 // (RFC 8881 section 8.4.2.1). It performs no I/O and reads no clock.
 //
@@ -19,9 +22,11 @@ type ClientKey uint64
 // stays ended. Grace is not safe for concurrent use.
 type Grace struct {
 	startTime time.Time
-	deadline  time.Time
+	period    time.Duration
 	endTime   time.Time
-	missing   map[ClientKey]struct{}
+	// missing holds the deadline of each client in grace. It is between one
+	// and two periods after startTime.
+	missing map[ClientKey]time.Time
 }
 
 // NewGrace starts a grace period of length period for the recorded clients.
@@ -29,12 +34,12 @@ type Grace struct {
 func NewGrace(now time.Time, period time.Duration, clients []ClientKey) *Grace {
 	grace := &Grace{
 		startTime: now,
-		deadline:  now.Add(period),
+		period:    period,
 		endTime:   now,
-		missing:   make(map[ClientKey]struct{}, len(clients)),
+		missing:   make(map[ClientKey]time.Time, len(clients)),
 	}
 	for _, client := range clients {
-		grace.missing[client] = struct{}{}
+		grace.missing[client] = now.Add(period)
 	}
 	return grace
 }
@@ -46,6 +51,15 @@ func (g *Grace) IsActive() bool { return len(g.missing) > 0 }
 func (g *Grace) HasClient(client ClientKey) bool {
 	_, found := g.missing[client]
 	return found
+}
+
+// RecordReclaim postpones the deadline of a client that started late and is
+// still reclaiming, so that it keeps its remaining opens, locks and reports.
+func (g *Grace) RecordReclaim(now time.Time, client ClientKey) {
+	duration := min(now.Sub(g.startTime)+min(maxReclaimInterval, g.period), 2*g.period)
+	if deadline, found := g.missing[client]; found && duration > deadline.Sub(g.startTime) {
+		g.missing[client] = g.startTime.Add(duration)
+	}
 }
 
 // RemoveClient ends the grace of client, after its RECLAIM_COMPLETE or the
@@ -64,23 +78,28 @@ func (g *Grace) ListMissingClients() []ClientKey {
 	return slices.Sorted(maps.Keys(g.missing))
 }
 
-// ListExpiredClients returns the clients that are still in grace if the
-// deadline has passed, and otherwise nil. They stay in grace until
-// RemoveClient, so that the caller can first record the loss of their state.
+// ListExpiredClients returns the clients whose deadline has passed, in key
+// order. They stay in grace until RemoveClient, so that the caller can first
+// record the loss of their state.
 func (g *Grace) ListExpiredClients(now time.Time) []ClientKey {
-	if now.Before(g.deadline) {
-		return nil
+	var expired []ClientKey
+	for client, deadline := range g.missing {
+		if !now.Before(deadline) {
+			expired = append(expired, client)
+		}
 	}
-	return g.ListMissingClients()
+	slices.Sort(expired)
+	return expired
 }
 
-// GetRemainingTime returns the time until the deadline, or 0 if the deadline
+// GetRemainingTime returns the time until the last deadline, or 0 if it
 // has passed or the grace period has ended.
 func (g *Grace) GetRemainingTime(now time.Time) time.Duration {
-	if !g.IsActive() {
-		return 0
+	var remainingTime time.Duration
+	for _, deadline := range g.missing {
+		remainingTime = max(remainingTime, deadline.Sub(now))
 	}
-	return max(0, g.deadline.Sub(now))
+	return remainingTime
 }
 
 // GetDuration returns how long the grace period lasted, or has lasted so far.

@@ -34,6 +34,20 @@ func TestGrace(t *testing.T) {
 		require.Equal(t, time.Second, grace.GetDuration(start.Add(time.Hour)))
 	})
 
+	t.Run("continues for a client that is reclaiming, up to two periods", func(t *testing.T) {
+		grace := NewGrace(start, period, []ClientKey{1, 2})
+		grace.RecordReclaim(start, 1)
+		grace.RecordReclaim(start.Add(period-time.Second), 2)
+		grace.RecordReclaim(start, 3)
+		require.False(t, grace.HasClient(3))
+		require.Empty(t, grace.ListExpiredClients(start.Add(period-1)))
+		require.Equal(t, []ClientKey{1}, grace.ListExpiredClients(start.Add(period)))
+		require.Equal(t, maxReclaimInterval-time.Second, grace.GetRemainingTime(start.Add(period)))
+
+		grace.RecordReclaim(start.Add(2*period-time.Second), 2)
+		require.Equal(t, []ClientKey{1, 2}, grace.ListExpiredClients(start.Add(2*period)))
+	})
+
 	t.Run("keeps an expired client in grace until it is removed", func(t *testing.T) {
 		grace := NewGrace(start, period, []ClientKey{1})
 		require.Empty(t, grace.ListExpiredClients(start.Add(period-1)))

@@ -41,6 +41,8 @@ type client struct {
 	sessions            atomic.Pointer[[]*session]
 	isRenewed           atomic.Bool
 	hasCompletedReclaim atomic.Bool
+	// isReclaiming means that the client has sent a reclaim since the last Tick.
+	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
 	isInGrace atomic.Bool
 	// referenceCount counts the registration in the Manager and each session

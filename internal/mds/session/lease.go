@@ -19,6 +19,9 @@ func (c *client) renewLease() {
 	}
 }
 
+// RecordReclaim notes that the client is reclaiming, which extends its grace at the next Tick.
+func (r *Request) RecordReclaim() { r.session.client.isReclaiming.Store(true) }
+
 // toServiceTime converts now to a clock that stops while this process is paused.
 func (m *Manager) toServiceTime(now time.Time) time.Time { return now.Add(-m.pausedTime) }
 
@@ -31,6 +34,11 @@ func (m *Manager) Tick(now time.Time) {
 	m.lastTickTime = m.lastTickTime.Add(elapsed)
 	m.pausedTime += elapsed - step
 
+	for _, c := range m.clientByID {
+		if c.isReclaiming.Swap(false) {
+			m.grace.RecordReclaim(m.toServiceTime(now), c.key)
+		}
+	}
 	for _, key := range m.grace.ListExpiredClients(m.toServiceTime(now)) {
 		m.revokeClient(m.findClient(key), "grace period expired")
 	}
