@@ -28,6 +28,8 @@ type Entry struct {
 	// that met another writer, the latest at ConflictTime; package layout maintains both.
 	ConflictCount int
 	ConflictTime  time.Time
+	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
+	RefreshedStatus object.Status
 	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.
 	Driver chan struct{}
 

@@ -30,6 +30,7 @@ const holdTimeout = 3 * time.Second
 type Sessions interface {
 	IsInGrace(recovery.ClientKey) bool
 	HasClient(recovery.ClientKey) bool
+	IsLinuxClient(recovery.ClientKey) bool
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
 	RecallLayout(context.Context, recovery.ClientKey, object.FileID, nfs4.StateID) error
 }

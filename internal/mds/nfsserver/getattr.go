@@ -119,7 +119,14 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 }
 
 func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
-	inode, err := c.getCurrentInode()
+	file, err := c.getCurrentFile()
+	if err == nil && !args.Mask.Intersect(contentAttributes).IsEmpty() {
+		err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	inode, err := c.namespace.GetInode(file)
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,9 @@ type Layouts interface {
 	// SetAttributes changes the size or sets an explicit modification time. It
 	// sets Size itself, after change has run.
 	SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (namespace.Inode, error)
+	// RefreshAttributes makes the size and the change attribute cover the writes
+	// that another client has flushed without a LAYOUTCOMMIT.
+	RefreshAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID) error
 	// CheckAttributeAccess returns NFS4ERR_DELAY if client must not learn the
 	// size and change attribute yet.
 	CheckAttributeAccess(client recovery.ClientKey, file object.FileID) error

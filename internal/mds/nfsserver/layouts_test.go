@@ -121,6 +121,10 @@ func (f *fakeLayouts) SetAttributes(_ context.Context, client recovery.ClientKey
 	})
 }
 
+func (*fakeLayouts) RefreshAttributes(context.Context, recovery.ClientKey, object.FileID) error {
+	return nil
+}
+
 func (f *fakeLayouts) CheckAttributeAccess(recovery.ClientKey, object.FileID) error {
 	return f.attributeError
 }

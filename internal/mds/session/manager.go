@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -178,6 +179,12 @@ func (m *Manager) GetClientName(key recovery.ClientKey) string {
 		return c.formatName()
 	}
 	return fmt.Sprintf("former client %x", uint64(key))
+}
+
+// IsLinuxClient reports whether the owner ID of a client is that of the Linux kernel's NFS client.
+func (m *Manager) IsLinuxClient(key recovery.ClientKey) bool {
+	c := m.findClient(key)
+	return c != nil && strings.HasPrefix(c.owner, "Linux NFSv4")
 }
 
 // GetClientID returns a client's current client ID, or 0 if it has none.

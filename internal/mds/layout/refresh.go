@@ -1,0 +1,61 @@
+package layout
+
+import (
+	"context"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// RefreshAttributes takes the size from a mirror, and advances the change
+// attribute, if another host writes file with the Linux client. Linux can return
+// from close and from an unlock before it has sent its LAYOUTCOMMIT. The mtime
+// still waits for that commit, and the writer is not disturbed.
+func (m *Manager) RefreshAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID) error {
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return nil
+	}
+	holder := entry.File.Intent.Client
+	if !entry.File.HasIntent() || holder == client || !m.Sessions.IsLinuxClient(holder) {
+		m.Files.Unlock(entry)
+		return nil
+	}
+	defer m.unlock(entry)
+	entry.File.ObserveFleet()
+	query, found := entry.File.PlanStatusQuery()
+	if !found {
+		return nil // Without a reachable mirror, nobody can read the newer data either.
+	}
+	m.Files.Suspend(entry)
+	status, err := m.queryStatus(ctx, query)
+	m.Files.Resume(entry)
+	switch {
+	case err != nil:
+		return nfs4.ErrDelay
+	case entry.IsDeleted() || !entry.File.HasIntent() || entry.File.GrantEpoch != query.Epoch:
+		// The end of the intent has recorded the size, and a truncate may have followed.
+		return nil
+	case status.WriteEpoch == 0 || status == entry.RefreshedStatus:
+		return nil
+	}
+	entry.RefreshedStatus = status
+	_, err = m.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+		inode.Size = max(inode.Size, status.Length)
+		return nil
+	})
+	return err
+}
+
+func (m *Manager) queryStatus(ctx context.Context, query recovery.Fence) (object.Status, error) {
+	if err := m.Leader.WaitDurable(ctx); err != nil {
+		return object.Status{}, err
+	}
+	results, err := m.Fleet.Fence([]recovery.Fence{query})
+	if err != nil {
+		return object.Status{}, err
+	}
+	return results[0].Status, results[0].Err
+}
