@@ -19,6 +19,7 @@ import (
 
 const (
 	defaultRunGuestPath = "../../../shared/kernel-client/run-guest"
+	dropCachesPath      = "/proc/sys/vm/drop_caches"
 	guestTimeout        = 30 * time.Minute
 	// callTimeout limits one system call or script in a guest.
 	callTimeout = 10 * time.Minute
@@ -105,6 +106,11 @@ func (g *guest) writeFile(t *testing.T, path string, data []byte) {
 	t.Helper()
 	_, err := g.call("WriteFile", Request{Path: path, Data: data})
 	require.NoError(t, err)
+}
+
+func (g *guest) dropPageCache(t *testing.T) {
+	t.Helper()
+	g.writeFile(t, dropCachesPath, []byte("1"))
 }
 
 // guestFile is an open file in a guest.

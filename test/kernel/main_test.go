@@ -18,6 +18,8 @@ func TestMain(m *testing.M) {
 	if hostAddress == "" {
 		os.Exit(m.Run())
 	}
+	// A child process that runs this binary must run tests.
+	os.Unsetenv(hostAddressVariable)
 	if err := serveSystemCalls(hostAddress); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -57,5 +59,10 @@ func runOnVersions(t *testing.T, versions []clientVersion, test func(*testing.T,
 
 // runSubtest runs a subtest on a booted guest.
 func (g *guest) runSubtest(t *testing.T, name string, test func(*testing.T, *guest)) {
-	t.Run(name, func(t *testing.T) { test(t, g) })
+	t.Run(name, func(t *testing.T) {
+		if g.stopped.Err() != nil {
+			t.Fatal("the guest stopped in an earlier subtest")
+		}
+		test(t, g)
+	})
 }

@@ -139,7 +139,7 @@ func (m *mount) readMirrors(name string) []byte {
 func (m *mount) requireContent(name string, expected []byte) {
 	m.t.Helper()
 	requireEqualBytes(m.t, expected, m.readMirrors(name), "mirrors of "+name)
-	m.guest.writeFile(m.t, "/proc/sys/vm/drop_caches", []byte("1"))
+	m.guest.dropPageCache(m.t)
 	requireEqualBytes(m.t, expected, m.guest.readFile(m.t, path.Join(m.directory, name)), name+" on the mount")
 }
 

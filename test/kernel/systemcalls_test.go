@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/rpc"
 	"os"
@@ -74,14 +75,11 @@ func (SystemCalls) Open(request Request, reply *Reply) (err error) {
 }
 
 func (SystemCalls) Write(request Request, _ *Reply) error {
-	for written := 0; written < len(request.Data); {
-		count, err := unix.Pwrite(request.Descriptor, request.Data[written:], request.Offset+int64(written))
-		if err != nil {
-			return err
-		}
-		written += count
+	count, err := unix.Pwrite(request.Descriptor, request.Data, request.Offset)
+	if err == nil && count < len(request.Data) {
+		return io.ErrShortWrite
 	}
-	return nil
+	return err
 }
 
 func (SystemCalls) Read(request Request, reply *Reply) error {
