@@ -64,7 +64,7 @@ func (n *nightlyFlags) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&load.Rate, "rate", 0, "saved writes per second, open loop; 0 is the maximum, in a closed loop (default 50 for each client)")
 	flags.DurationVar(&load.Duration, "duration", 20*time.Second, "length of the load")
 	flags.Uint64Var(&load.Seed, "seed", 1, "seed of the schedule, the file sizes and the data")
-	flags.StringVar(&n.config.Faults, "faults", "", strings.Join(fault.ListNames(), ", ")+" (default mds-restart, but none on an existing cluster)")
+	flags.StringVar(&n.config.Faults, "faults", "", strings.Join(append(fault.ListNames(), checkerFaultNames...), ", ")+" (default mds-restart, but none on an existing cluster)")
 	flags.Var((*byteSize)(&load.LiveBytes), "live-data", "approximate limit of the total size of all files, without mirrors")
 	flags.StringVar(&load.Prefix, "name-prefix", "", "name of the top-level directory to create, and prefix of the client names (default unique)")
 	flags.TimeVar(&n.config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 time (default when all files are open)")
@@ -106,11 +106,17 @@ func newNightlyCommand(global *globalFlags) *cobra.Command {
 
 Without flags, this is a demonstration of about 30 seconds with a grace period of 15 seconds.
 Unless a cluster is selected, the command starts a temporary one in $TMPDIR.
-It exits non-zero on any error, wrong byte, repair-order violation or needless repair.`,
+It exits non-zero on any error, wrong byte, repair-order violation or needless repair.
+
+--faults all runs a mixed load through random faults, and checks every promise in docs/guarantees.md.
+--faults external does so on an existing cluster while something else causes the faults.`,
 		Example: `  mirrorfs bench nightly
   mirrorfs bench nightly --clients 1200 --open-files 25000 --data-servers 90 --faults mds-restart`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if slices.Contains(checkerFaultNames, flags.config.Faults) {
+				return flags.runChecker(command, global)
+			}
 			report, err := flags.runBenchmark(command, global)
 			if err != nil {
 				return err

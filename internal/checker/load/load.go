@@ -1,0 +1,176 @@
+// Package load makes seeded calls through the public client, records what they
+// send and receive, and has package model check the record. Its memory and the
+// data that it keeps in the cluster do not grow with the length of a run.
+package load
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/checker/model"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/verify"
+)
+
+const actorsPerWorker = 3
+
+// MinimumClientCount is the number of clients that runs every kind of episode once.
+var MinimumClientCount = actorsPerWorker * len(episodeKinds)
+
+// Config describes a load.
+type Config struct {
+	MDSAddresses []string
+	Operator     *admin.Client
+	// Prefix is the top-level directory and the start of the client names. Loads
+	// that share a cluster need different ones.
+	Prefix string
+	// ClientCount is rounded up to a multiple of 3, and to MinimumClientCount.
+	ClientCount int
+	Seed        uint64
+	// Timeout limits each step of a client, and the wait for settled files.
+	Timeout time.Duration
+	// HasExternalFaults means that faults of unknown kind may occur at any time.
+	HasExternalFaults bool
+	Recorder          *Recorder
+	// Logger receives the log of the clients.
+	Logger *slog.Logger
+	// WrapClient, if not nil, decorates each client.
+	WrapClient func(Client) Client
+}
+
+// Load is a set of clients. The methods that inject faults may run concurrently with Run.
+type Load struct {
+	config   Config
+	verifier *verify.Verifier
+	workers  []*worker
+	actors   []*actor
+
+	// episodeGate is held shared by each episode.
+	episodeGate      sync.RWMutex
+	hasClientCrashes atomic.Bool
+	leaseRisk        leaseRisk
+	reclaims         reclaimWatcher
+}
+
+// New returns a Load, whose clients connect when they are first used.
+func New(config Config) *Load {
+	l := &Load{config: config, verifier: verify.New(nil, config.Operator)}
+	l.reclaims.isOpen = map[uint64]bool{}
+	if config.HasExternalFaults {
+		l.leaseRisk.startOutage()
+	} else {
+		l.reclaims.isClean = map[object.FileID]bool{}
+	}
+	newRandom := func(name string) *rand.Rand {
+		hash := fnv.New64a()
+		hash.Write([]byte(name))
+		return rand.New(rand.NewPCG(config.Seed, hash.Sum64()))
+	}
+	for index := 0; len(l.actors) < max(config.ClientCount, MinimumClientCount); index++ {
+		kind := episodeKinds[index%len(episodeKinds)]
+		if index/len(episodeKinds) >= kind.maxWorkerCount {
+			continue
+		}
+		w := &worker{load: l, kind: kind, name: fmt.Sprintf("%s%d", kind.name, index/len(episodeKinds))}
+		w.random = newRandom(w.name)
+		for actorIndex := range actorsPerWorker {
+			name := fmt.Sprintf("%s.%d", w.name, actorIndex)
+			w.actors = append(w.actors, &actor{load: l, name: name, random: newRandom(name)})
+		}
+		l.workers, l.actors = append(l.workers, w), append(l.actors, w.actors...)
+	}
+	return l
+}
+
+func (l *Load) runWorkers(body func(*worker)) {
+	var group sync.WaitGroup
+	for _, w := range l.workers {
+		group.Go(func() { body(w) })
+	}
+	group.Wait()
+}
+
+// Run starts episodes until stop is closed, and waits for them. Each worker runs at least one.
+func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
+	l.runWorkers(func(w *worker) {
+		for ctx.Err() == nil {
+			l.episodeGate.RLock()
+			w.runEpisode(ctx)
+			l.episodeGate.RUnlock()
+			select {
+			case <-stop:
+				return
+			default:
+			}
+		}
+	})
+}
+
+// AuditFiles reads every retained file, from each mirror and through a client. It must follow Run.
+func (l *Load) AuditFiles(ctx context.Context) {
+	deadline := time.Now().Add(l.config.Timeout)
+	l.runWorkers(func(w *worker) { w.auditRetained(ctx, deadline) })
+}
+
+// Close disconnects the clients. It must not run concurrently with Run or AuditFiles.
+func (l *Load) Close(ctx context.Context) {
+	l.runWorkers(func(w *worker) {
+		for _, a := range w.actors {
+			if a.client != nil {
+				a.runStep(ctx, a.name, a.client.Shutdown)
+			}
+		}
+	})
+	l.verifier.Close()
+}
+
+// GetClientCount returns the number of clients.
+func (l *Load) GetClientCount() int { return len(l.actors) }
+
+// EnableClientCrashes lets clients die at random points of their calls.
+func (l *Load) EnableClientCrashes() { l.hasClientCrashes.Store(true) }
+
+// PartitionClient cuts off the client with the given index until heal is called.
+// The client must not be cut off already.
+func (l *Load) PartitionClient(index int, partition Partition) (heal func()) {
+	a := l.actors[index]
+	endOutage, endPartition := a.leaseRisk.startOutage(), a.network.startPartition(partition)
+	return func() {
+		endPartition()
+		endOutage()
+	}
+}
+
+// AllowLeaseExpiry accepts the errors of an expired lease from all clients, until end is called.
+func (l *Load) AllowLeaseExpiry() (end func()) { return l.leaseRisk.startOutage() }
+
+// TakeCleanFiles returns the private files that have been reclaimed for writing
+// without an error report. Only the first call returns any.
+func (l *Load) TakeCleanFiles() map[object.FileID]bool { return l.reclaims.takeCleanFiles() }
+
+// WaitUntilSettled suspends the load until the cluster has no write intent and no
+// pending work, and reports whether that happened. A timeout is a violation.
+func (l *Load) WaitUntilSettled(ctx context.Context) bool {
+	l.episodeGate.Lock()
+	defer l.episodeGate.Unlock()
+	waitCtx, cancel := context.WithTimeout(ctx, l.config.Timeout)
+	defer cancel()
+	_, err := l.config.Operator.WaitForStatus(waitCtx, func(status admin.Status) error {
+		if status.IsSettled() && status.WriteIntentCount == 0 {
+			return nil
+		}
+		return fmt.Errorf("grace %+v, %d write intents, %d pending verifications, %d pending repairs, blocked repairs %+v",
+			status.Grace, status.WriteIntentCount, status.PendingVerificationCount, status.PendingRepairCount, status.BlockedRepairs)
+	})
+	if err != nil && ctx.Err() == nil {
+		l.config.Recorder.AddViolations("cluster", model.NewViolation(model.CheckLiveness, "not settled after %v without load: %v", l.config.Timeout, err))
+	}
+	return err == nil
+}

@@ -1,0 +1,105 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// episodeKind is one pattern of calls.
+type episodeKind struct {
+	name string
+	run  func(context.Context, *episode)
+	// retainedCount is the capacity of each list of finished episodes in a worker.
+	retainedCount  int
+	maxWorkerCount int
+}
+
+var episodeKinds = []episodeKind{
+	{"shared", runSharedEpisode, 24, math.MaxInt},
+	{"private", runPrivateEpisode, 24, math.MaxInt},
+	{"append", runAppendEpisode, 24, math.MaxInt},
+	{"lock", runLockEpisode, 24, math.MaxInt},
+	{"names", runNamesEpisode, 24, math.MaxInt},
+	{"publish", runPublishEpisode, 24, math.MaxInt},
+	{"large", runLargeEpisode, 3, 2},
+}
+
+// worker runs episodes of one kind, one at a time, with its own actors. It keeps
+// some finished ones so that later faults can affect them, and audits each before
+// it deletes it.
+type worker struct {
+	load   *Load
+	name   string
+	kind   episodeKind
+	random *rand.Rand
+	actors []*actor
+
+	episodeCount int
+	// recent has the latest episodes, sample a uniform sample of the older ones, and
+	// suspects those that once had a mirror with wrong bytes.
+	recent, sample, suspects []*episode
+}
+
+func (w *worker) runEpisode(ctx context.Context) {
+	w.episodeCount++
+	e := &episode{worker: w, path: fmt.Sprintf("/%s/%s/%d", w.load.config.Prefix, w.name, w.episodeCount)}
+	a := w.actors[0]
+	isCreated := a.runStep(ctx, e.path, func(ctx context.Context) error {
+		if err := a.client.MkdirAll(ctx, e.path, 0o755); err != nil {
+			return err
+		}
+		attributes, err := a.client.Resolve(ctx, e.path)
+		e.directory = attributes.Handle
+		return err
+	})
+	if !isCreated {
+		return
+	}
+	w.kind.run(ctx, e)
+	e.auditState(ctx)
+	w.load.config.Recorder.updateTotals(func(totals *Totals) { totals.EpisodeCountsByKind[w.kind.name]++ })
+	if evicted := w.retainEpisode(e); evicted != nil {
+		w.retireEpisode(ctx, evicted)
+	}
+}
+
+// retainEpisode adds e to the finished episodes, and returns the one that it displaces, or nil.
+func (w *worker) retainEpisode(e *episode) *episode {
+	limit := w.kind.retainedCount
+	if w.recent = append(w.recent, e); len(w.recent) <= limit {
+		return nil
+	}
+	oldest := w.recent[0]
+	w.recent = slices.Delete(w.recent, 0, 1)
+	if len(w.sample) < limit {
+		w.sample = append(w.sample, oldest)
+		return nil
+	}
+	if index := w.random.IntN(w.episodeCount - limit); index < limit {
+		w.sample[index], oldest = oldest, w.sample[index]
+	}
+	return oldest
+}
+
+func (w *worker) retireEpisode(ctx context.Context, e *episode) {
+	e.auditState(ctx)
+	if len(w.suspects) < w.kind.retainedCount && e.hasSuspectMirror(ctx) {
+		w.suspects = append(w.suspects, e)
+		return
+	}
+	// After a violation the files stay, for diagnosis.
+	if a := w.actors[0]; len(w.load.config.Recorder.GetTotals().Violations) == 0 {
+		a.runStep(ctx, e.path, func(ctx context.Context) error { return a.client.RemoveAll(ctx, e.path) })
+	}
+}
+
+func (w *worker) auditRetained(ctx context.Context, deadline time.Time) {
+	for _, e := range slices.Concat(w.suspects, w.sample, w.recent) {
+		e.checkMirrors(ctx, deadline)
+		e.auditState(ctx)
+	}
+}
