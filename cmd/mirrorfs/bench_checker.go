@@ -18,7 +18,8 @@ const (
 	faultsAll      = "all"
 	faultsExternal = "external"
 	// defaultCheckerDuration is long enough for every kind of fault.
-	defaultCheckerDuration = time.Minute
+	defaultCheckerDuration    = time.Minute
+	defaultCheckerClientCount = 60
 )
 
 // checkerFaultNames are the values of --faults that select the checker and its load.
@@ -34,6 +35,9 @@ func (n *nightlyFlags) runChecker(command *cobra.Command, global *globalFlags) (
 	}
 	if !flags.Changed("duration") {
 		config.Duration = defaultCheckerDuration
+	}
+	if !flags.Changed("clients") {
+		config.ClientCount = defaultCheckerClientCount
 	}
 	if err := config.CheckParameters(); err != nil {
 		return err

@@ -131,7 +131,7 @@ func (s *sequence) runFaults(ctx context.Context, stop <-chan struct{}, mutex *s
 				return nil
 			case <-ctx.Done():
 				return ctx.Err()
-			case <-time.After(200*time.Millisecond + s.drawDuration(2*time.Second)):
+			case <-time.After(200*time.Millisecond + s.drawDuration(3*time.Second)):
 			}
 			mutex.Lock()
 			err := faults[index].inject(ctx, s)

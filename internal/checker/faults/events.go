@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +31,7 @@ func (d *Driver) checkEventLog(node localcluster.Node) error {
 		return err
 	}
 	isRotated := slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return entry.Name() != eventlog.FileName && strings.HasPrefix(entry.Name(), strings.TrimSuffix(eventlog.FileName, filepath.Ext(eventlog.FileName)))
+		return entry.Name() != eventlog.FileName && strings.HasPrefix(entry.Name(), "events")
 	})
 	d.Recorder.AddViolations(node.Name, model.CheckRepairEvents(events, !isRotated)...)
 	return nil

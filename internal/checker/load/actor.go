@@ -79,6 +79,8 @@ func (a *actor) connectClient(ctx context.Context) error {
 // runStep runs step with a connected client and reports whether it succeeded. An
 // error is a violation unless a crash or an expired lease explains it.
 func (a *actor) runStep(ctx context.Context, subject string, step func(context.Context) error) bool {
+	a.load.stepGate.RLock()
+	defer a.load.stepGate.RUnlock()
 	stepCtx, cancel := context.WithTimeout(ctx, a.load.config.Timeout)
 	defer cancel()
 	start := model.Now()
@@ -104,7 +106,8 @@ func (a *actor) runStep(ctx context.Context, subject string, step func(context.C
 var errUnlinkedFileLost = fmt.Errorf("open file was deleted: %w", syscall.ESTALE)
 
 func isLeaseError(err error) bool {
-	return errors.Is(err, client.ErrDataLost) || errors.Is(err, client.ErrLockLost) || errors.Is(err, errUnlinkedFileLost)
+	return errors.Is(err, client.ErrDataLost) || errors.Is(err, client.ErrLockLost) ||
+		errors.Is(err, client.ErrAppendInterrupted) || errors.Is(err, errUnlinkedFileLost)
 }
 
 func (a *actor) mayHaveLostLease(since model.Time) bool {

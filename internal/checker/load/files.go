@@ -81,12 +81,13 @@ func runPrivateEpisode(ctx context.Context, e *episode) {
 func runLargeEpisode(ctx context.Context, e *episode) {
 	tracked, size := &trackedFile{name: "large", isPrivate: true}, largeFileSize/4+e.random.Int64N(largeFileSize*3/4)
 	e.createFile(ctx, e.actors[0], tracked, func(ctx context.Context, s *session) (err error) {
-		for offset, length := int64(0), int64(0); offset < size && err == nil; offset += length {
-			length = 1 + s.random.Int64N(readChunkSize)
+		for offset := int64(0); offset < size && err == nil; {
+			length := 1 + s.random.Int64N(readChunkSize)
 			s.drawCrash()
 			if err = s.writeRange(ctx, offset, length); err == nil && s.random.IntN(4) == 0 {
 				err = s.saveWrites(ctx, s.file.SyncContext)
 			}
+			offset += length
 			s.sleepBriefly()
 		}
 		return err
@@ -115,11 +116,13 @@ func runAppendEpisode(ctx context.Context, e *episode) {
 			e.useFile(ctx, a, tracked, os.O_RDONLY, readWholeFile)
 		}
 	})
+	tracked.history = tracked.history.ExpandUnknownOffsets()
 	e.addViolations(tracked.name, tracked.history.CheckAppends()...)
 }
 
 func appendRecords(ctx context.Context, s *session) error {
 	for range 1 + s.random.IntN(4) {
+		s.drawCrash()
 		if err := s.appendRecord(ctx, s.drawSize(20<<10)); err != nil {
 			return err
 		}
@@ -144,13 +147,15 @@ func runLockEpisode(ctx context.Context, e *episode) {
 		holds = append(holds, hold)
 	}
 	e.runActors(func(_ int, a *actor) {
-		e.useFile(ctx, a, tracked, os.O_RDWR, func(ctx context.Context, s *session) (err error) {
-			for index := 0; index < 2*sessionsPerActor && err == nil; index++ {
-				err = useLock(ctx, s, addHold)
-				s.sleepBriefly()
-			}
-			return err
-		})
+		for range 3 {
+			e.useFile(ctx, a, tracked, os.O_RDWR, func(ctx context.Context, s *session) (err error) {
+				for index := 0; index < 3 && err == nil; index++ {
+					err = useLock(ctx, s, addHold)
+					s.sleepBriefly()
+				}
+				return err
+			})
+		}
 	})
 	e.addViolations(tracked.name, model.CheckLockHolds(holds)...)
 }
@@ -168,7 +173,7 @@ func useLock(ctx context.Context, s *session, addHold func(model.LockHold)) erro
 		return err
 	}
 	hold.Start = model.Now()
-	s.load.config.Recorder.recordCall(lockStart)
+	s.load.config.Recorder.recordCall("lock", lockStart)
 	// While the lock is held, nobody else saves data in its range. So the read must
 	// also show what was saved while the lock call waited.
 	if s.revalidatedAt = hold.Start; s.mayHaveLostLease(lockStart) {

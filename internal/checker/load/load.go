@@ -52,8 +52,8 @@ type Load struct {
 	workers  []*worker
 	actors   []*actor
 
-	// episodeGate is held shared by each episode.
-	episodeGate      sync.RWMutex
+	// stepGate is held shared by each step of an actor.
+	stepGate         sync.RWMutex
 	hasClientCrashes atomic.Bool
 	leaseRisk        leaseRisk
 	reclaims         reclaimWatcher
@@ -101,9 +101,7 @@ func (l *Load) runWorkers(body func(*worker)) {
 func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 	l.runWorkers(func(w *worker) {
 		for ctx.Err() == nil {
-			l.episodeGate.RLock()
 			w.runEpisode(ctx)
-			l.episodeGate.RUnlock()
 			select {
 			case <-stop:
 				return
@@ -158,8 +156,8 @@ func (l *Load) TakeCleanFiles() map[object.FileID]bool { return l.reclaims.takeC
 // WaitUntilSettled suspends the load until the cluster has no write intent and no
 // pending work, and reports whether that happened. A timeout is a violation.
 func (l *Load) WaitUntilSettled(ctx context.Context) bool {
-	l.episodeGate.Lock()
-	defer l.episodeGate.Unlock()
+	l.stepGate.Lock()
+	defer l.stepGate.Unlock()
 	waitCtx, cancel := context.WithTimeout(ctx, l.config.Timeout)
 	defer cancel()
 	_, err := l.config.Operator.WaitForStatus(waitCtx, func(status admin.Status) error {

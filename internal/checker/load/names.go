@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -54,14 +55,14 @@ func (e *episode) recordNameCall(ctx context.Context, a *actor, call model.NameC
 	call.Client, call.Start = a.name, model.Now()
 	found, file, err := e.makeNameCall(ctx, a.client, call, linkSource.Handle)
 	call.End, call.Errno, call.FileID = model.Now(), client.ToErrno(err), found.FileID
-	a.load.config.Recorder.recordCall(call.Start)
+	a.load.config.Recorder.recordCall(string(call.Kind), call.Start)
 	if call.Kind == model.Link {
 		call.FileID = linkSource.FileID
 	}
 	if slices.Contains([]syscall.Errno{0, syscall.ENOENT, syscall.EEXIST}, call.Errno) || (call.Kind == model.Link && call.Errno == syscall.ESTALE) {
 		err = nil
 	} else {
-		call.End = model.Never
+		call.End, err = model.Never, fmt.Errorf("%s of name %d: %w", call.Kind, call.Name, err)
 	}
 	if err == nil || call.Kind != model.Lookup {
 		e.mutex.Lock()

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -30,8 +31,9 @@ type Totals struct {
 	Violations             []model.Violation     `json:"violations"`
 
 	// P99SaveTime covers the calls that save writes, and LongestCall all calls.
-	P99SaveTime time.Duration `json:"-"`
-	LongestCall time.Duration `json:"-"`
+	P99SaveTime     time.Duration `json:"-"`
+	LongestCall     time.Duration `json:"-"`
+	LongestCallName string        `json:"longest_call"`
 }
 
 // Recorder accumulates Totals in constant memory. It is safe for concurrent use.
@@ -82,11 +84,13 @@ func (r *Recorder) updateTotals(update func(*Totals)) {
 }
 
 // recordCall counts a call that began at start and ends now.
-func (r *Recorder) recordCall(start model.Time) {
+func (r *Recorder) recordCall(name string, start model.Time) {
 	duration := time.Duration(model.Now() - start)
 	r.updateTotals(func(totals *Totals) {
 		totals.CallCount++
-		totals.LongestCall = max(totals.LongestCall, duration)
+		if duration > totals.LongestCall {
+			totals.LongestCall, totals.LongestCallName = duration, fmt.Sprintf("%s at %v", name, start)
+		}
 	})
 }
 
