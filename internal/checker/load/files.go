@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"errors"
+	"io"
 	"os"
 	"sync"
 
@@ -116,14 +118,37 @@ func runAppendEpisode(ctx context.Context, e *episode) {
 			e.useFile(ctx, a, tracked, os.O_RDONLY, readWholeFile)
 		}
 	})
-	tracked.history = tracked.history.ExpandUnknownOffsets()
-	e.addViolations(tracked.name, tracked.history.CheckAppends()...)
+	if !resolveAppends(ctx, e, tracked) {
+		e.files = nil
+	}
+}
+
+// resolveAppends finds the true offsets of the appends, without which no read can be checked.
+func resolveAppends(ctx context.Context, e *episode, tracked *trackedFile) bool {
+	// Once one more append is saved, every unsaved one is either in the file or gone.
+	appendLast := func(ctx context.Context, s *session) error { return s.appendRecord(ctx, model.MinimumAppendLength) }
+	var content []byte
+	readContent := func(ctx context.Context, s *session) error {
+		content = make([]byte, s.file.AttributesAtOpen().Size)
+		count, err := s.file.ReadAtContext(ctx, content, 0)
+		if content = content[:count]; errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	}
+	if !e.useFile(ctx, e.actors[0], tracked, os.O_WRONLY|os.O_APPEND, appendLast) || !e.useFile(ctx, e.actors[1], tracked, os.O_RDONLY, readContent) {
+		return false
+	}
+	var violations []model.Violation
+	tracked.history, violations = tracked.history.ResolveAppends(content)
+	e.addViolations(tracked.name, violations...)
+	return len(violations) == 0
 }
 
 func appendRecords(ctx context.Context, s *session) error {
 	for range 1 + s.random.IntN(4) {
 		s.drawCrash()
-		if err := s.appendRecord(ctx, s.drawSize(20<<10)); err != nil {
+		if err := s.appendRecord(ctx, model.MinimumAppendLength+s.drawSize(20<<10)); err != nil {
 			return err
 		}
 		s.sleepBriefly()

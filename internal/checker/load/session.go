@@ -127,8 +127,8 @@ func (s *session) appendRecord(ctx context.Context, length int64) error {
 	change, data := s.newChange(model.Append, 0, length)
 	defer s.load.config.Recorder.recordCall(string(change.Kind), change.Start)
 	offset, _, err := s.file.AppendContext(ctx, data)
-	if change.Offset = int64(offset); err != nil {
-		change.Offset = model.UnknownOffset
+	if err == nil {
+		change.Offset = int64(offset)
 	}
 	s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
 	return err

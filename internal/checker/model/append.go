@@ -1,55 +1,47 @@
 package model
 
 import (
-	"cmp"
+	"bytes"
 	"slices"
 )
 
-// UnknownOffset is the offset of an append whose call failed.
-const UnknownOffset = -1
+// MinimumAppendLength makes the content of each append unique.
+const MinimumAppendLength = 16
 
-// ExpandUnknownOffsets replaces each append at UnknownOffset by an unsaved append
-// at each offset where the file can have ended during the call.
-func (h FileHistory) ExpandUnknownOffsets() FileHistory {
-	expanded := slices.DeleteFunc(slices.Clone(h), func(c Change) bool { return c.Offset == UnknownOffset })
-	for _, failed := range h {
-		if failed.Offset != UnknownOffset {
-			continue
+// ResolveAppends verifies the final content of a file that has only appends. It
+// must be a sequence of whole, distinct appends in the order of their calls, with
+// every saved one among them.
+//
+// The Offset of an append in h is a lower bound, because an unsaved append can
+// move. The result has the appends that are in content, at their true offsets.
+func (h FileHistory) ResolveAppends(content []byte) (FileHistory, []Violation) {
+	var resolved FileHistory
+	remaining := slices.Clone(h)
+	for offset := int64(0); offset < int64(len(content)); {
+		index := slices.IndexFunc(remaining, func(c Change) bool { return bytes.HasPrefix(content[offset:], c.getContent()) })
+		if index < 0 {
+			return nil, []Violation{attachHistory(NewViolation(CheckAppend, "the data at offset %d of %d is a torn or repeated append, or a gap", offset, len(content)), h...)}
 		}
-		view := View{RevalidatedAt: failed.Start, Start: failed.Start, End: failed.End}
-		possible := expanded.listPossible(view)
-		for _, previous := range possible {
-			if failed.Offset = previous.Offset + previous.Length; checkMinimumSize(possible, view, failed.Offset) == nil {
-				expanded = append(expanded, failed)
-			}
+		change := remaining[index]
+		if offset < change.Offset {
+			return nil, []Violation{attachHistory(NewViolation(CheckAppend, "an append is at offset %d, below the offset that its call returned", offset), h...)}
 		}
+		change.Offset = offset
+		if lowerIndex := slices.IndexFunc(resolved, change.precedes); lowerIndex >= 0 {
+			return nil, []Violation{attachHistory(NewViolation(CheckAppend, "the earlier append has the higher offset %d", offset), change, resolved[lowerIndex])}
+		}
+		resolved, remaining, offset = append(resolved, change), slices.Delete(remaining, index, index+1), offset+change.Length
 	}
-	return expanded
+	if index := slices.IndexFunc(remaining, func(c Change) bool { return c.IsSaved }); index >= 0 {
+		violation := attachHistory(NewViolation(CheckAppend, "the saved append (%v) is missing", remaining[index]), resolved...)
+		violation.WrongByteCount = remaining[index].Length
+		return nil, []Violation{violation}
+	}
+	return resolved, nil
 }
 
-// CheckAppends verifies the offsets in a history that has only appends. Saved
-// appends do not overlap, are in the order of their calls, and leave no gap that
-// an unsaved append does not explain.
-func (h FileHistory) CheckAppends() []Violation {
-	sorted := slices.SortedFunc(slices.Values(h), func(a, b Change) int { return cmp.Compare(a.Offset, b.Offset) })
-	var coveredLimit int64
-	var saved []Change
-	for _, change := range sorted {
-		if change.IsSaved {
-			if change.Offset > coveredLimit {
-				return []Violation{attachHistory(NewViolation(CheckAppend, "no append covers the offsets %d to %d", coveredLimit, change.Offset), change)}
-			}
-			for _, lower := range saved {
-				if lower.getLimit() > change.Offset {
-					return []Violation{attachHistory(NewViolation(CheckAppend, "two saved appends overlap at offset %d", change.Offset), lower, change)}
-				}
-				if change.precedes(lower) {
-					return []Violation{attachHistory(NewViolation(CheckAppend, "the later append has the lower offset %d", lower.Offset), change, lower)}
-				}
-			}
-			saved = append(saved, change)
-		}
-		coveredLimit = max(coveredLimit, change.getLimit())
-	}
-	return nil
+func (c Change) getContent() []byte {
+	data := make([]byte, c.Length)
+	FillContent(data, c.Seed, 0)
+	return data
 }

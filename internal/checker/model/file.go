@@ -51,8 +51,7 @@ func (c Change) getLimit() int64 {
 
 // precedes reports whether c cannot take effect after the saved change later.
 func (c Change) precedes(later Change) bool {
-	isUnsavedAppend := c.Kind == Append && !c.IsSaved && later.Kind == Append
-	return c.End < later.Start || (c.Session == later.Session && c.Start < later.Start) || isUnsavedAppend
+	return c.End < later.Start || (c.Session == later.Session && c.Start < later.Start)
 }
 
 // View is the situation of a reader.

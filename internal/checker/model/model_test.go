@@ -33,18 +33,12 @@ func makeUnsaved(change Change) Change {
 	return change
 }
 
-func getContent(change Change) []byte {
-	data := make([]byte, change.Length)
-	FillContent(data, change.Seed, 0)
-	return data
-}
-
 func newView(revalidatedAt Time) View {
 	return View{Session: "reader", RevalidatedAt: revalidatedAt, Start: revalidatedAt, End: revalidatedAt + 1}
 }
 
 func TestContentIsNonzeroAndIndependentOfAlignment(t *testing.T) {
-	whole, part := getContent(Change{Seed: 7, Length: 1000}), make([]byte, 101)
+	whole, part := Change{Seed: 7, Length: 1000}.getContent(), make([]byte, 101)
 	FillContent(part, 7, 13)
 	require.Equal(t, whole[13:114], part)
 	require.NotContains(t, whole, byte(0))
@@ -53,7 +47,7 @@ func TestContentIsNonzeroAndIndependentOfAlignment(t *testing.T) {
 func TestReadsMustShowTheLatestSavedData(t *testing.T) {
 	first, second := newSaved(Write, "a", 0, 100, 10, 20), newSaved(Write, "b", 0, 100, 30, 40)
 	cut, extension := newSaved(Truncate, "b", 50, 0, 30, 40), newSaved(Truncate, "b", 100, 0, 42, 44)
-	old, current, zeros := getContent(first), getContent(second), make([]byte, 100)
+	old, current, zeros := first.getContent(), second.getContent(), make([]byte, 100)
 	ownView := View{Session: "b", RevalidatedAt: 25, Start: 35, End: 36}
 	for _, test := range []struct {
 		name     string
@@ -112,24 +106,29 @@ func TestHistoryIsFinalOnceUnsavedWritersAreFenced(t *testing.T) {
 	require.True(t, FileHistory{unsaved, newSaved(Write, "b", 0, 1, 25, 30)}.IsFinal())
 }
 
-func TestAppendsMustBeContiguousAndOrdered(t *testing.T) {
-	first := newSaved(Append, "a", 0, 10, 10, 20)
-	newSecond := func(offset int64) Change { return newSaved(Append, "b", offset, 10, 30, 40) }
-	failed := makeUnsaved(newSaved(Append, "c", UnknownOffset, 5, 22, 24))
+func TestAppendsMustBeWholeUniqueAndOrdered(t *testing.T) {
+	first, second := newSaved(Append, "a", 0, 20, 10, 20), newSaved(Append, "b", 0, 20, 30, 40)
+	concurrent, promisedLater := newSaved(Append, "b", 0, 20, 15, 40), newSaved(Append, "b", 20, 20, 15, 40)
+	a, b, c := first.getContent(), second.getContent(), concurrent.getContent()
 	for _, test := range []struct {
 		name     string
 		history  FileHistory
+		content  []byte
 		expected Check
 	}{
-		{"contiguous", FileHistory{first, newSecond(10)}, ""},
-		{"overlap", FileHistory{first, newSecond(9)}, CheckAppend},
-		{"gap", FileHistory{first, newSecond(20)}, CheckAppend},
-		{"reordered", FileHistory{newSaved(Append, "a", 10, 10, 10, 20), newSecond(0)}, CheckAppend},
-		{"unsaved append replaced", FileHistory{makeUnsaved(first), newSecond(0)}, ""},
-		{"failed append applied", FileHistory{first, failed, newSecond(15)}, ""},
-		{"failed append applied twice", FileHistory{first, failed, newSecond(20)}, CheckAppend},
+		{"in order", FileHistory{first, second}, slices.Concat(a, b), ""},
+		{"moved behind a concurrent append", FileHistory{first, concurrent}, slices.Concat(c, a), ""},
+		{"moved to a lower offset", FileHistory{first, promisedLater}, slices.Concat(c, a), CheckAppend},
+		{"reordered", FileHistory{first, second}, slices.Concat(b, a), CheckAppend},
+		{"overwritten", FileHistory{first, second}, b, CheckAppend},
+		{"repeated", FileHistory{first, second}, slices.Concat(a, b, b), CheckAppend},
+		{"gap", FileHistory{first, second}, slices.Concat(a, []byte{0}, b), CheckAppend},
+		{"unsaved append absent", FileHistory{makeUnsaved(first), second}, b, ""},
+		{"unsaved append present", FileHistory{makeUnsaved(first), second}, slices.Concat(a, b), ""},
+		{"unsaved append torn", FileHistory{makeUnsaved(first), second}, slices.Concat(a[:19], b), CheckAppend},
 	} {
-		requireVerdict(t, test.name, test.expected, test.history.ExpandUnknownOffsets().CheckAppends())
+		_, violations := test.history.ResolveAppends(test.content)
+		requireVerdict(t, test.name, test.expected, violations)
 	}
 }
 
