@@ -83,6 +83,11 @@ func watchStatus(global *globalFlags, command *cobra.Command, operator *admin.Cl
 func printStatus(output io.Writer, status admin.Status) {
 	var summary table
 	summary.addRow("Metadata server:", fmt.Sprintf("%s (member %d, term %d)", status.MDSAddress, status.LeaderID, status.Term))
+	if len(status.Members) > 1 {
+		for _, member := range status.Members {
+			summary.addRow(fmt.Sprintf("Member %d:", member.ID), fmt.Sprintf("%s, %s", member.NFSAddress, member.State))
+		}
+	}
 	summary.addRow("Grace:", formatGrace(status.Grace))
 	summary.addRow("Clients:", status.ClientCount)
 	summary.addRow("Write intents:", status.WriteIntentCount)
@@ -95,6 +100,8 @@ func printStatus(output io.Writer, status admin.Status) {
 		formatCount(status.ReclaimedIntentCount, "intent"), status.ReclaimDurationMS, status.UnreclaimedIntentCount))
 	summary.addRow("Error reports:", fmt.Sprintf("%d accepted, %d rejected", status.AcceptedReportCount, status.RejectedReportCount))
 	summary.addRow("Repairs:", fmt.Sprintf("%d completed, %s copied", status.CompletedRepairCount, humanize.IBytes(status.RepairBytesCopied)))
+	summary.addRow("Repair backlog:", formatBacklog(status))
+	summary.addRow("Files at risk:", status.Repair.AtRiskFileCount)
 	summary.addRow("Data servers:", fmt.Sprintf("%d of %d online", status.CountOnlineServers(), len(status.DataServers)))
 	summary.print(output)
 
@@ -109,17 +116,45 @@ func printStatus(output io.Writer, status admin.Status) {
 	}
 
 	var servers table
-	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS")
+	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK")
 	for _, server := range status.DataServers {
 		online := "no"
 		if server.IsOnline {
 			online = "yes"
 		}
 		servers.addRow(server.Name, server.State, online, server.FailureDomain, server.NFSAddress,
-			humanize.IBytes(server.CapacityBytes), humanize.IBytes(server.FreeBytes), server.ObjectCount)
+			humanize.IBytes(server.CapacityBytes), humanize.IBytes(server.FreeBytes), server.ObjectCount, formatDiskCondition(server))
 	}
 	fmt.Fprintln(output)
 	servers.print(output)
+}
+
+func formatBacklog(status admin.Status) string {
+	if status.PendingRepairCount == 0 {
+		return "none"
+	}
+	progress := status.Repair
+	backlog := fmt.Sprintf("%s, %s", formatCount(status.PendingRepairCount, "file"), humanize.IBytes(progress.BacklogBytes))
+	if progress.RemainingMS == 0 {
+		return backlog + ", no recent progress"
+	}
+	remaining := max(time.Second, (time.Duration(progress.RemainingMS) * time.Millisecond).Round(time.Second))
+	return fmt.Sprintf("%s at %s/s and %.0f files/s, %s remaining",
+		backlog, humanize.IBytes(uint64(progress.BytesPerSecond)), progress.FilesPerSecond, remaining)
+}
+
+func formatDiskCondition(server admin.DataServer) string {
+	var conditions []string
+	if server.IsSlow {
+		conditions = append(conditions, "slow")
+	}
+	if server.IsFull {
+		conditions = append(conditions, "full")
+	}
+	if server.IsEmpty {
+		conditions = append(conditions, "empty")
+	}
+	return cmp.Or(strings.Join(conditions, ", "), "-")
 }
 
 func formatGrace(grace admin.GraceStatus) string {

@@ -59,7 +59,7 @@ func (s Status) CountOnlineServers() int {
 
 // RepairProgress describes the Status.PendingRepairCount files that await repair.
 type RepairProgress struct {
-	// BacklogBytes is the total size of those files, as known when they were queued.
+	// BacklogBytes sums the last verified lengths of those files.
 	// Only differing blocks are copied, so less may be transferred.
 	BacklogBytes uint64 `json:"backlog_bytes"`
 	// BytesPerSecond and FilesPerSecond are the recent rates of copies and of completed repairs.
@@ -150,6 +150,8 @@ type DataServer struct {
 	IsSlow bool `json:"slow"`
 	// IsFull is true while the server refuses writes for lack of space.
 	IsFull bool `json:"full"`
+	// IsEmpty is true if the server is draining or dead and no file has a mirror on it.
+	IsEmpty bool `json:"empty"`
 }
 
 // Explanation is the recovery state and history of one regular file.

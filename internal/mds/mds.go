@@ -152,7 +152,7 @@ func (n *node) serveNextTerm(ctx context.Context) error {
 	}()
 
 	startTime := time.Now()
-	current, err := startService(termCtx, n.config, leader, endTerm)
+	current, err := startService(termCtx, n.config, n.store, leader, endTerm)
 	if err == nil {
 		n.config.Logger.Info("serving", "term", leader.Term(), "start_duration", time.Since(startTime))
 		n.service.Store(current)

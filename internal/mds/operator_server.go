@@ -26,10 +26,14 @@ func newOperatorServer(s *service) *operatorServer {
 func (o *operatorServer) run() {
 	s := o.service
 	self, _ := s.config.findMember(s.config.MemberID)
+	var members []admin.Member
+	for _, member := range s.config.Members {
+		members = append(members, admin.Member{ID: member.ID, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
+	}
 	server := &http.Server{
 		Handler: admin.NewHandler(&operator.Backend{
 			MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
-			Leader: s.leader, Fleet: s.fleet, Sessions: s.sessions, Namespace: s.namespace,
+			Members: members, Store: s.store, Leader: s.leader, Fleet: s.fleet, Sessions: s.sessions, Namespace: s.namespace,
 			Files: s.files, Repairs: s.repairs, Layouts: s.layouts,
 		}),
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },

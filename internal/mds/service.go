@@ -23,6 +23,7 @@ import (
 type service struct {
 	ctx       context.Context
 	config    Config
+	store     *metastore.Store
 	leader    *metastore.Leader
 	fleet     *fleet.Fleet
 	sessions  *session.Manager
@@ -35,8 +36,8 @@ type service struct {
 }
 
 // startService loads the client and intent records. fail ends the term with an error.
-func startService(ctx context.Context, config Config, leader *metastore.Leader, fail func(error)) (s *service, err error) {
-	s = &service{ctx: ctx, config: config, leader: leader}
+func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
+	s = &service{ctx: ctx, config: config, store: store, leader: leader}
 	logger := config.Logger
 	s.fleet, err = fleet.Start(ctx, fleet.Config{
 		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,

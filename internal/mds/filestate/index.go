@@ -1,6 +1,7 @@
 package filestate
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,11 +27,22 @@ const (
 type indexState struct {
 	holder   recovery.ClientKey
 	priority Priority
+	// repairBytes is the file's share of the repair backlog, and the value of its pending entry.
+	repairBytes uint64
+}
+
+func makeIndexState(record *recovery.Record, priority Priority) indexState {
+	state := indexState{holder: record.Intent.Client, priority: priority}
+	if priority == PriorityLastCopy || priority == PriorityRepair {
+		state.repairBytes = record.Length
+	}
+	return state
 }
 
 type counts struct {
 	intents          atomic.Int64
 	pending          [PriorityVerification + 1]atomic.Int64
+	repairBytes      atomic.Int64
 	isCounting       atomic.Bool
 	completedRepairs atomic.Uint64
 }
@@ -38,6 +50,10 @@ type counts struct {
 // Counts summarizes all files.
 type Counts struct {
 	WriteIntents, PendingVerifications, PendingRepairs int
+	// LastCopies counts the pending repairs of files that had at most one reachable complete mirror.
+	LastCopies int
+	// RepairBytes sums the last verified lengths of the files with a pending repair.
+	RepairBytes uint64
 	// CompletedRepairs starts at zero in each term.
 	CompletedRepairs uint64
 }
@@ -51,6 +67,8 @@ func (t *Table) GetCounts() Counts {
 		WriteIntents:         int(t.counts.intents.Load()),
 		PendingVerifications: int(max(0, t.counts.pending[PriorityVerification].Load())),
 		PendingRepairs:       int(max(0, t.counts.pending[PriorityLastCopy].Load()+t.counts.pending[PriorityRepair].Load())),
+		LastCopies:           int(max(0, t.counts.pending[PriorityLastCopy].Load())),
+		RepairBytes:          uint64(max(0, t.counts.repairBytes.Load())),
 		CompletedRepairs:     t.counts.completedRepairs.Load(),
 	}
 	if isCounting {
@@ -80,28 +98,43 @@ func (e *Entry) GetPriority() Priority { return e.stored.priority }
 
 // updateIndexes adds to batch the changes of the file's index entries.
 func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry) {
-	id, old := uint64(entry.id), entry.stored
-	current := indexState{holder: entry.File.Intent.Client, priority: getPriority(entry.File, old.priority)}
-	entry.stored = current
-	if current.priority != old.priority {
-		if current.priority != priorityNone {
-			batch.Set(records.MakeKey(records.PrefixPending, uint64(current.priority), id), nil)
-			t.counts.pending[current.priority].Add(1)
-		}
-		if old.priority != priorityNone {
-			batch.Delete(records.MakeKey(records.PrefixPending, uint64(old.priority), id))
-			t.counts.pending[old.priority].Add(-1)
-		}
+	old := entry.stored
+	entry.stored = makeIndexState(&entry.File.Record, getPriority(entry.File, old.priority))
+	changeIndexEntries(batch, entry.id, old, entry.stored)
+	t.counts.replaceState(old, entry.stored)
+}
+
+func changeIndexEntries(batch *metastore.Batch, file object.FileID, old, current indexState) {
+	id := uint64(file)
+	if current.priority != priorityNone && (current.priority != old.priority || current.repairBytes != old.repairBytes) {
+		batch.Set(records.MakeKey(records.PrefixPending, uint64(current.priority), id), binary.AppendUvarint(nil, current.repairBytes))
 	}
-	if current.holder != old.holder {
-		if current.holder != 0 {
-			batch.Set(records.MakeKey(records.PrefixIntent, id, uint64(current.holder)), nil)
-			t.counts.intents.Add(1)
-		}
-		if old.holder != 0 {
-			batch.Delete(records.MakeKey(records.PrefixIntent, id, uint64(old.holder)))
-			t.counts.intents.Add(-1)
-		}
+	if old.priority != priorityNone && old.priority != current.priority {
+		batch.Delete(records.MakeKey(records.PrefixPending, uint64(old.priority), id))
+	}
+	if current.holder != 0 && current.holder != old.holder {
+		batch.Set(records.MakeKey(records.PrefixIntent, id, uint64(current.holder)), nil)
+	}
+	if old.holder != 0 && old.holder != current.holder {
+		batch.Delete(records.MakeKey(records.PrefixIntent, id, uint64(old.holder)))
+	}
+}
+
+// replaceState adds before it subtracts, so that a reader never misses the file.
+func (c *counts) replaceState(old, current indexState) {
+	if current != old {
+		c.addState(current, 1)
+		c.addState(old, -1)
+	}
+}
+
+func (c *counts) addState(state indexState, sign int64) {
+	if state.priority != priorityNone {
+		c.pending[state.priority].Add(sign)
+		c.repairBytes.Add(sign * int64(state.repairBytes))
+	}
+	if state.holder != 0 {
+		c.intents.Add(sign)
 	}
 }
 
@@ -125,9 +158,11 @@ func (t *Table) startPendingCount() {
 	go func() {
 		defer signalSnapshot()
 		defer t.counts.isCounting.Store(false)
-		err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixPending), nil, func(key, _ []byte) bool {
+		err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixPending), nil, func(key, value []byte) bool {
 			signalSnapshot()
-			t.counts.pending[min(records.GetKeyField(key, 0), uint64(PriorityVerification))].Add(1)
+			repairBytes, _ := binary.Uvarint(value)
+			priority := Priority(min(records.GetKeyField(key, 0), uint64(PriorityVerification)))
+			t.counts.addState(indexState{priority: priority, repairBytes: repairBytes}, 1)
 			return true
 		})
 		if err != nil {
@@ -146,6 +181,16 @@ func (t *Table) ScanPending(priority Priority, visit func(object.FileID) bool) e
 // ScanStore visits the files that have a mirror on store until visit returns false.
 func (t *Table) ScanStore(store object.StoreID, visit func(object.FileID) bool) error {
 	return t.scanFiles(records.MakeKey(records.PrefixStoreMirror, uint64(store)), visit)
+}
+
+// IsStoreEmpty reports whether no file has a mirror on store.
+func (t *Table) IsStoreEmpty(store object.StoreID) (bool, error) {
+	isEmpty := true
+	err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixStoreMirror, uint64(store)), nil, func(_, _ []byte) bool {
+		isEmpty = false
+		return false
+	})
+	return isEmpty && err == nil, err
 }
 
 // scanFiles reads an index page by page, so that visit may block for long.

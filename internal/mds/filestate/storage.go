@@ -45,7 +45,7 @@ func (t *Table) load(entry *Entry) error {
 		stored.record.MirrorCount = inode.MirrorCount
 	}
 	entry.File = recovery.NewFile(entry.id, *stored.record, t.fleet, &t.timing)
-	entry.stored = indexState{holder: stored.record.Intent.Client, priority: stored.priority}
+	entry.stored = makeIndexState(stored.record, stored.priority)
 	return nil
 }
 

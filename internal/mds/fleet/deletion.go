@@ -133,3 +133,14 @@ func (f *Fleet) DeleteOrphan(store object.StoreID, id object.ID) {
 	f.config.Leader.Submit(&batch)
 	f.ScheduleDeletion(store, id)
 }
+
+// IsDeletionQueued reports whether the deletion of an object is recorded and unfinished.
+func (f *Fleet) IsDeletionQueued(store object.StoreID, id object.ID) (bool, error) {
+	return HasDeletionRecord(f.config.Leader, store, id)
+}
+
+// HasDeletionRecord is IsDeletionQueued for metadata that has no Fleet.
+func HasDeletionRecord(leader *metastore.Leader, store object.StoreID, id object.ID) (bool, error) {
+	_, found, err := leader.Get(makeDeletionKey(store, id))
+	return found, err
+}

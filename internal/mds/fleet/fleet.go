@@ -223,7 +223,20 @@ func (f *Fleet) SetPolicy(name string, policy Policy) error {
 	return err
 }
 
-// FinishRollbackScan records that every file of store has been told of the rollback at epoch.
+// RemoveServer stops probing and listing a store until it announces itself again.
+// It reports false, and changes nothing, if the store is up.
+func (f *Fleet) RemoveServer(store object.StoreID) (isRemoved bool) {
+	s := f.findServer(store)
+	s.update(func() {
+		if isRemoved = s.connection == nil; isRemoved {
+			s.record.IsReplaced = true
+		}
+	})
+	return isRemoved
+}
+
+// FinishRollbackScan records that every file of store has been told of the
+// rollback at epoch, and that the store's orphan objects have been collected.
 func (f *Fleet) FinishRollbackScan(store object.StoreID, epoch object.Epoch) {
 	f.findServer(store).updateRecord(func(record *serverRecord) { record.ScannedRollbackEpoch = epoch })
 }

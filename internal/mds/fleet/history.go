@@ -39,11 +39,18 @@ func (r *termRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.StartIndex)
 }
 
+var restoreKey = records.MakeKey(records.PrefixRestore)
+
+func codeTerm(term *uint64) xdr.Value { return xdr.Func(func(c *xdr.Codec) { xdr.Uint64(c, term) }) }
+
 // history lets data servers vouch for the metadata log. Each of them persists a
 // committed position, and a log that lacks that position is outdated.
 type history struct {
 	leader    *metastore.Leader
 	clusterID uint64
+	// restoreTerm is the term of the latest restore, or zero. The operator has
+	// accepted that the log lacks positions up to that term.
+	restoreTerm uint64
 	// terms is ordered and ends with the current term.
 	terms []termRecord
 }
@@ -60,6 +67,9 @@ func beginHistory(ctx context.Context, leader *metastore.Leader) (*history, erro
 		records.SetValue(&batch, clusterKey, &cluster)
 	}
 	h := &history{leader: leader, clusterID: cluster.ClusterID}
+	if _, err := records.GetValue(leader, restoreKey, codeTerm(&h.restoreTerm)); err != nil {
+		return nil, err
+	}
 	err := records.ScanValues(leader, records.MakeKey(records.PrefixTerm), func(_ []byte, record *termRecord) {
 		h.terms = append(h.terms, *record)
 	})
@@ -79,12 +89,15 @@ func (h *history) getPosition() control.HistoryPosition {
 }
 
 func (h *history) contains(position control.HistoryPosition) bool {
+	if position.Term <= h.restoreTerm {
+		return true
+	}
 	for index, term := range h.terms {
 		if term.Term == position.Term && term.Nonce == position.Nonce {
 			return index == len(h.terms)-1 || position.Index <= h.terms[index+1].StartIndex
 		}
 	}
-	return position.Term == 0
+	return false
 }
 
 // checkPosition returns ErrOutdatedMetadata if the log lacks the server's position.
@@ -102,4 +115,9 @@ func (h *history) checkPosition(ctx context.Context, identity control.Identity) 
 
 func (f *Fleet) makeProbe(header control.Header) control.ProbeRequest {
 	return control.ProbeRequest{Header: header, History: f.history.getPosition(), Watermark: object.Epoch(f.watermark.Load())}
+}
+
+// PrecedesRestore reports whether epoch was allocated before the latest restore of the metadata.
+func (f *Fleet) PrecedesRestore(epoch object.Epoch) bool {
+	return uint64(epoch) < metastore.GetFirstID(f.history.restoreTerm)
 }

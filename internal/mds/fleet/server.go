@@ -35,7 +35,8 @@ type serverRecord struct {
 	Sequence                            uint64
 	RollbackEpoch, ScannedRollbackEpoch object.Epoch
 	Policy                              Policy
-	// IsReplaced means that another store was admitted under the same name since.
+	// IsReplaced means that another store was admitted under the same name
+	// since, or that the operator removed this one. Its next admission clears it.
 	IsReplaced bool
 }
 
@@ -68,14 +69,21 @@ type View struct {
 	Name, FailureDomain, NFSAddress, ControlAddress string
 	Policy                                          Policy
 	IsReplaced                                      bool
-	// NeedsRollbackScan means that some files may not know of Server.RollbackEpoch.
+	// NeedsRollbackScan means that some files may not know of Server.RollbackEpoch,
+	// or that the objects which the old disk brought back are not yet collected.
 	NeedsRollbackScan bool
+	// EvacuationCount grows each time that the server starts to drain or becomes dead.
+	// A scan of its files is complete only for the value at which it began.
+	EvacuationCount uint64
 	// Health is the latest probe reply.
 	Health control.ProbeReply
 
 	// connection is nil unless the server is up.
 	connection *connection
 }
+
+// IsEvacuated reports whether the server's mirrors are being replaced.
+func (v *View) IsEvacuated() bool { return v.State == recovery.ServerDead || v.IsDraining }
 
 // connection carries the calls to one admitted run of a server.
 type connection struct {
@@ -142,6 +150,11 @@ func (s *server) publish() {
 		Policy: record.Policy, IsReplaced: record.IsReplaced,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
 		Health:            s.health, connection: s.connection,
+	}
+	previous := s.view.Load()
+	view.EvacuationCount = previous.EvacuationCount
+	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {
+		view.EvacuationCount++
 	}
 	if s.view.Swap(view).Server != view.Server {
 		s.fleet.notifyChange()

@@ -158,3 +158,6 @@ func visitMerged(pending []*overlayNode, iterator *pebble.Iterator, visit func(k
 		}
 	}
 }
+
+// GetFirstID returns a lower bound of the IDs of term, which is above the IDs of all earlier terms.
+func GetFirstID(term uint64) uint64 { return term << idCounterBits }

@@ -24,13 +24,16 @@ type Backend struct {
 	MemberID         uint64
 	NFSAddress       string
 	CheckMirrorCount func(uint32) error
-	Leader           *metastore.Leader
-	Fleet            *fleet.Fleet
-	Sessions         *session.Manager
-	Namespace        *namespace.Namespace
-	Files            *filestate.Table
-	Repairs          *repair.Scheduler
-	Layouts          *layout.Manager
+	// Members lists every member; its states are not set.
+	Members   []admin.Member
+	Store     *metastore.Store
+	Leader    *metastore.Leader
+	Fleet     *fleet.Fleet
+	Sessions  *session.Manager
+	Namespace *namespace.Namespace
+	Files     *filestate.Table
+	Repairs   *repair.Scheduler
+	Layouts   *layout.Manager
 }
 
 var _ admin.Backend = (*Backend)(nil)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,17 +40,55 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		CompletedRepairCount:     counts.CompletedRepairs,
 		ReclaimDurationMS:        float64(counters.ReclaimDuration) / float64(time.Millisecond),
 	}
+	rate := b.Repairs.GetRate()
+	status.Repair = admin.RepairProgress{
+		BacklogBytes: counts.RepairBytes, BytesPerSecond: rate.BytesPerSecond, FilesPerSecond: rate.FilesPerSecond,
+		RemainingMS: rate.EstimateDuration(counts.PendingRepairs, counts.RepairBytes).Milliseconds(), AtRiskFileCount: counts.LastCopies,
+	}
 	blockers := b.Repairs.ListBlockers()
 	for _, file := range slices.Sorted(maps.Keys(blockers)) {
 		path, _ := b.Namespace.FindPath(file) // An unlinked file has no path.
 		status.BlockedRepairs = append(status.BlockedRepairs, admin.BlockedRepair{File: file, Path: path, Reason: b.describeBlocker(blockers[file])})
 	}
+	var serversErr, membersErr error
+	status.DataServers, serversErr = b.listDataServers()
+	status.Members, membersErr = b.listMembers(ctx)
+	return status, b.finishCall(ctx, errors.Join(serversErr, membersErr))
+}
+
+func (b *Backend) listDataServers() (servers []admin.DataServer, err error) {
 	for _, view := range b.Fleet.ListViews() {
-		if view.Boot != 0 && !view.IsReplaced {
-			status.DataServers = append(status.DataServers, describeServer(view))
+		if view.Boot == 0 || view.IsReplaced {
+			continue
+		}
+		server := describeServer(view)
+		if view.IsEvacuated() {
+			if server.IsEmpty, err = b.Files.IsStoreEmpty(view.Store); err != nil {
+				return nil, err
+			}
+		}
+		servers = append(servers, server)
+	}
+	return servers, nil
+}
+
+func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
+	peers, err := b.Store.GetPeerStatuses(ctx)
+	members := slices.Clone(b.Members)
+	for index := range members {
+		member := &members[index]
+		switch peer := peers[member.ID]; {
+		case member.ID == b.MemberID:
+			member.State = admin.MemberLeader
+		case !peer.IsReachable:
+			member.State = admin.MemberUnreachable
+		case !peer.IsCaughtUp:
+			member.State = admin.MemberCatchingUp
+		default:
+			member.State = admin.MemberFollower
 		}
 	}
-	return status, b.finishCall(ctx, nil)
+	return members, err
 }
 
 func describeServer(view *fleet.View) admin.DataServer {

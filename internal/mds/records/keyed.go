@@ -16,6 +16,7 @@ type Prefix byte
 // The records of mirrors and data servers, with their key fields.
 const (
 	PrefixCluster     Prefix = 'g' // no field: the cluster's identity
+	PrefixRestore     Prefix = 'b' // no field: the term of the latest restore from a backup
 	PrefixTerm        Prefix = 'h' // term: the start of a leadership term
 	PrefixServer      Prefix = 'v' // store: a data server
 	PrefixDeletion    Prefix = 'q' // store, file, serial: an object to delete

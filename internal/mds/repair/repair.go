@@ -41,6 +41,7 @@ type Scheduler struct {
 	// rescans wakes the scan of each priority's queue.
 	rescans     map[filestate.Priority]chan struct{}
 	bytesCopied atomic.Uint64
+	meter       rateMeter
 
 	mutex     sync.Mutex
 	copySlots map[object.StoreID]*copySlots
@@ -69,6 +70,7 @@ func (s *Scheduler) Run() {
 	var tasks sync.WaitGroup
 	tasks.Go(s.watchActiveFiles)
 	tasks.Go(s.watchServers)
+	tasks.Go(s.measureRate)
 	for priority := range s.rescans {
 		tasks.Go(func() { s.drainQueue(priority) })
 	}

@@ -95,22 +95,19 @@ func (s *Scheduler) drainQueue(priority filestate.Priority) {
 
 // serverCondition is the part of a server's state that concerns its idle files.
 type serverCondition struct {
-	isEvacuated   bool
-	rollbackEpoch object.Epoch
+	evacuationCount uint64
+	rollbackEpoch   object.Epoch
 }
 
-// getUnscannedCondition returns the condition of view and whether its files have yet to learn of it.
+// getUnscannedCondition returns the condition of view and whether its files have
+// yet to learn of it. Only a complete scan is remembered, and only for this term.
 func (s *Scheduler) getUnscannedCondition(view *fleet.View) (serverCondition, bool) {
-	condition := serverCondition{isEvacuated: view.State == recovery.ServerDead || view.IsDraining}
-	if view.NeedsRollbackScan {
-		condition.rollbackEpoch = view.RollbackEpoch
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !condition.isEvacuated {
-		delete(s.scanned, view.Store)
-	}
-	return condition, view.NeedsRollbackScan || condition.isEvacuated && !s.scanned[view.Store].isEvacuated
+	scanned := s.scanned[view.Store]
+	isUnscanned := view.IsEvacuated() && scanned.evacuationCount != view.EvacuationCount ||
+		view.NeedsRollbackScan && scanned.rollbackEpoch != view.RollbackEpoch
+	return serverCondition{view.EvacuationCount, view.RollbackEpoch}, isUnscanned
 }
 
 // CountPendingServers returns the number of servers with failures that are not yet in the queue.
@@ -125,12 +122,12 @@ func (s *Scheduler) CountPendingServers() (count int) {
 
 // watchServers queues the files of dead, draining and rolled-back servers, and those with damaged blocks.
 func (s *Scheduler) watchServers() {
-	ticker := time.NewTicker(serverCheckInterval)
-	defer ticker.Stop()
-	for {
+	for isRunning := true; isRunning; isRunning = s.waitForCheck() {
 		for _, view := range s.Fleet.ListViews() {
 			if condition, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
 				s.logFailure("scan of a data server's files failed", s.scanServer(view.Store, condition))
+			} else if view.NeedsRollbackScan && view.State == recovery.ServerUp {
+				s.logFailure("collection of orphan objects failed", s.finishRollback(view))
 			}
 			for _, id := range view.Health.Damaged {
 				s.logFailure("recording damage failed", s.updateFile(id.File, func(entry *filestate.Entry) {
@@ -140,12 +137,27 @@ func (s *Scheduler) watchServers() {
 				}))
 			}
 		}
-		select {
-		case <-ticker.C:
-		case <-s.ctx.Done():
-			return
-		}
 	}
+}
+
+// waitForCheck waits for serverCheckInterval and reports whether the term continues.
+func (s *Scheduler) waitForCheck() bool {
+	select {
+	case <-time.After(serverCheckInterval):
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
+}
+
+// finishRollback follows the scan of a rolled-back server's files. The rollback
+// stays on record until the server has been up for a whole orphan collection.
+func (s *Scheduler) finishRollback(view *fleet.View) error {
+	err := s.collectOrphans(view.Store)
+	if err == nil {
+		s.Fleet.FinishRollbackScan(view.Store, view.RollbackEpoch)
+	}
+	return err
 }
 
 func hasObject(file *recovery.File, id object.ID) bool {
@@ -164,35 +176,8 @@ func (s *Scheduler) scanServer(store object.StoreID, condition serverCondition) 
 	if err := errors.Join(scanErr, updateErr, s.ctx.Err()); err != nil {
 		return err
 	}
-	if condition.rollbackEpoch != 0 {
-		if s.Fleet.GetServer(store).State == recovery.ServerUp {
-			s.logFailure("collection of orphan objects failed", s.collectOrphans(store))
-		}
-		s.Fleet.FinishRollbackScan(store, condition.rollbackEpoch)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.scanned[store] = condition
 	return nil
-}
-
-// collectOrphans deletes the objects that an old disk has brought back. A mirror
-// is recorded before its object can exist, and a Serial is never reused, so an
-// object that its file does not list was dropped for good.
-func (s *Scheduler) collectOrphans(store object.StoreID) error {
-	for after := (object.ID{}); ; {
-		objects, err := s.Fleet.ListObjects(store, after)
-		if err != nil || len(objects) == 0 {
-			return err
-		}
-		for _, after = range objects {
-			isListed := false
-			if err := s.updateFile(after.File, func(entry *filestate.Entry) { isListed = hasObject(entry.File, after) }); err != nil {
-				return err
-			}
-			if !isListed {
-				s.Fleet.DeleteOrphan(store, after)
-			}
-		}
-	}
 }

@@ -1,0 +1,46 @@
+package metastore
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// maxFollowerLag is the number of committed entries that a follower may lack and still count as caught up.
+const maxFollowerLag = 16
+
+// PeerStatus is the leader's view of another member.
+type PeerStatus struct {
+	IsReachable, IsCaughtUp bool
+}
+
+// GetPeerStatuses returns the other members by ID. The map is empty unless this member leads.
+func (s *Store) GetPeerStatuses(ctx context.Context) (map[uint64]PeerStatus, error) {
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	result := make(chan map[uint64]PeerStatus, 1)
+	s.node.postEvent(func() { result <- s.node.getPeerStatuses() })
+	select {
+	case statuses := <-result:
+		return statuses, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (n *node) getPeerStatuses() map[uint64]PeerStatus {
+	statuses := map[uint64]PeerStatus{}
+	if n.leadership == nil {
+		return statuses
+	}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other := n.peersByID[id]; other != nil {
+			statuses[id] = PeerStatus{
+				IsReachable: other.outbox != nil,
+				IsCaughtUp:  progress.State == tracker.StateReplicate && progress.Match+maxFollowerLag >= n.state.Commit,
+			}
+		}
+	})
+	return statuses
+}
