@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -48,6 +49,8 @@ func TestClientsLeaveASlowDisk(t *testing.T) {
 			_, err := traced.ReadFile(c.newContext(), "idle00000")
 			require.NoError(t, err)
 			require.False(t, isReadingSlowDisk.Load(), "a read layout lists the slow disk")
+			server := c.getServerStatus("ds0")
+			require.True(t, server.IsSlow || !server.IsOnline, "status of the slow disk: %+v", server)
 			require.Regexp(t, `WARN.*ds0.*sync`, c.getNode("mds0").ReadLogTail(10), "the alert")
 
 			disk.removeLimits()
@@ -105,4 +108,31 @@ func TestPowerLossOfEveryNodeLosesNoSavedWrite(t *testing.T) {
 		writers.waitForSaves(5)
 	}
 	c.requireIntact(writers.finish(files))
+}
+
+// A disk accepts writes and fails every read. It may hold the source of an open file.
+func TestUnreadableDiskCausesNoReadError(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	disk := c.attachFaultyDisk("ds0")
+	files := generateFiles("closed", 1, 8, mebibyte)
+	c.saveFiles(files)
+	scripted := c.NewScriptedClient("writer")
+	var openFiles []*harness.ScriptedFile
+	for path, content := range generateFiles("open", 2, 8, mebibyte) {
+		files[path], openFiles = content, append(openFiles, scripted.CreateFile(path, content))
+	}
+	c.addDataServer()
+
+	disk.isUnreadable.Store(true)
+	c.requireReadable(files)
+	c.requireReadable(files)
+	for _, file := range openFiles {
+		file.Close()
+	}
+	c.setServerState("ds0", admin.ServerDraining)
+	c.waitForObjectCount("ds0", 0)
+	// The final check reads the event log from this disk.
+	disk.isUnreadable.Store(false)
+	c.requireIntact(files)
 }

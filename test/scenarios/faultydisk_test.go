@@ -35,6 +35,8 @@ type faultyDisk struct {
 	isNextSyncFailing atomic.Bool
 	// isHung blocks every read, write and sync.
 	isHung atomic.Bool
+	// isUnreadable makes every read return EIO.
+	isUnreadable atomic.Bool
 
 	// mutex makes a write atomic with its entry in unsyncedByNode.
 	mutex          sync.Mutex
@@ -171,6 +173,9 @@ func (f *diskFile) PassthroughFd() (int, bool) { return 0, false }
 
 func (f *diskFile) Read(ctx context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	f.node.disk.awaitTurn(0)
+	if f.node.disk.isUnreadable.Load() {
+		return nil, syscall.EIO
+	}
 	return f.LoopbackFile.Read(ctx, buffer, offset)
 }
 

@@ -143,3 +143,31 @@ func TestRebuildSurvivesRepeatedMDSRestarts(t *testing.T) {
 	c.requireIntact(files)
 	require.InEpsilon(t, files.countBytes(), c.ReadEvents().SumCopiedBytes(), 0.05, "bytes copied")
 }
+
+func TestFilesChangeDuringTheirRepair(t *testing.T) {
+	t.Parallel()
+	const size = 16 * mebibyte
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	files := contentByPath{}
+	for seed, path := range []string{"deleted", "replaced", "truncated", "rewritten"} {
+		files[path] = generateData(uint64(seed), size)
+	}
+	c.saveFiles(files)
+	disk := c.attachFaultyDisk(c.addDataServer())
+	disk.limitWriteRate(slowCopyBytesPerSecond)
+	c.destroyDataServer("ds0")
+	disk.waitForWrittenBytes(size / 2)
+
+	ctx := c.newContext()
+	require.NoError(t, c.client.Remove(ctx, "deleted"))
+	require.NoError(t, c.client.Truncate(ctx, "truncated", 1000))
+	require.NoError(t, c.client.Truncate(ctx, "truncated", size))
+	require.NoError(t, c.client.Rename(ctx, "truncated", "replaced"))
+	clear(files["truncated"][1000:])
+	files = contentByPath{"replaced": files["truncated"], "rewritten": generateData(9, mebibyte)}
+	c.saveFiles(contentByPath{"rewritten": files["rewritten"]})
+	disk.removeLimits()
+	c.requireIntact(files)
+	c.waitForObjectCount("ds1", len(files))
+	c.waitForObjectCount("ds2", len(files))
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -161,4 +162,24 @@ func TestRepairThatCannotFitFillsNoDisk(t *testing.T) {
 	c.setCapacity(0)
 	c.addDataServer()
 	c.requireIntact(files)
+}
+
+// Scenario 9: both mirrors fill, and the only other server is too small for the file.
+func TestWriterGetsENOSPCIfNoServerCanTakeItsFile(t *testing.T) {
+	t.Parallel()
+	const capacity = 64 * mebibyte
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: capacity})
+	content := generateData(1, 2*capacity)
+	c.saveFiles(contentByPath{"file": content[:mebibyte]})
+	c.setCapacity(capacity / 2)
+	c.addDataServer()
+	file, err := c.client.OpenFile(c.newContext(), "file", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteContext(c.newContext(), content)
+	require.ErrorIs(t, errors.Join(err, file.CloseContext(c.newContext())), syscall.ENOSPC)
+	require.Zero(t, c.getServerStatus("ds2").ObjectCount)
+
+	require.NoError(t, c.client.Truncate(c.newContext(), "file", mebibyte))
+	c.requireIntact(contentByPath{"file": content[:mebibyte]})
+	harness.WaitUntil(t, "the truncate frees space", func() bool { return c.getServerStatus("ds0").FreeBytes > capacity/2 })
 }

@@ -80,11 +80,17 @@ func (f *File) ReportWriteErrors(client ClientKey, stores []object.StoreID) bool
 // ReportDamage records that the mirror on store is short, missing or fails its
 // checksums. It reports whether that is new evidence.
 func (f *File) ReportDamage(store object.StoreID) bool {
-	isNew := f.findMirrorOnStore(store) != nil && f.Evidence&EvidenceDamage == 0
-	if isNew {
-		f.addEvidence(EvidenceDamage, store)
+	damaged := f.findMirrorOnStore(store)
+	if damaged == nil || f.Evidence&EvidenceDamage != 0 {
+		return false
 	}
-	return isNew
+	f.addEvidence(EvidenceDamage, store)
+	// A writer can delay the repair, and until then readers have only the source.
+	other := f.findMirror(func(mirror *Mirror) bool { return mirror != damaged && isCertainlyComplete(mirror) })
+	if damaged.Serial == f.Source && other != nil {
+		f.designateSource(other)
+	}
+	return true
 }
 
 // Relocate moves the file's mirror off store. It returns false if there is no
