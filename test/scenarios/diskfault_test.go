@@ -131,7 +131,11 @@ func TestUnreadableDiskCausesNoReadError(t *testing.T) {
 		file.Close()
 	}
 	c.setServerState("ds0", admin.ServerDraining)
-	c.waitForObjectCount("ds0", 0)
+	// The server may stop at any time, because it cannot read its index either.
+	c.WaitUntilSettled()
+	for path := range files {
+		require.NotContains(t, c.listMirrorServers(path), "ds0", path)
+	}
 	// The final check reads the event log from this disk.
 	disk.isUnreadable.Store(false)
 	c.requireIntact(files)
