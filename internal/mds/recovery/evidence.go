@@ -121,6 +121,7 @@ func (f *File) SetMirrorCount(count uint32) {
 		return
 	}
 	f.MirrorCount = count
+	f.markChanged()
 	if len(f.Mirrors) > 0 {
 		f.addEvidence(EvidenceMirrorCount, 0)
 	}
@@ -141,6 +142,8 @@ func (f *File) ObserveFleet() {
 			f.resetRound()
 			if f.IsUnverified {
 				mirror.IsSuspect = true
+				// Readers may have cached unsynced bytes that the restart has lost.
+				f.effects.IsContentChanged = true
 				f.invalidateReaders()
 				f.markChanged()
 			}

@@ -40,8 +40,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		return Grant{}, ErrMustWait
 	}
 	f.avoided = avoided
-	isNew := len(f.Mirrors) == 0
-	if isNew && !f.PlaceMirrors() {
+	if len(f.Mirrors) == 0 && !f.PlaceMirrors() {
 		return Grant{}, f.explainShortage()
 	}
 	if err := f.replaceUnusableMirrors(); err != nil {
@@ -60,7 +59,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 
 	now := f.environment.Now()
 	stalledVersion := f.stalledVersion
-	if isNew && len(f.Mirrors) < int(f.MirrorCount) {
+	if f.Evidence == 0 && len(f.Mirrors) < int(f.MirrorCount) {
 		f.addEvidence(EvidenceMirrorCount, 0)
 		stalledVersion = f.environment.GetFleetVersion()
 	}
@@ -137,8 +136,7 @@ func (f *File) replaceUnusableMirrors() error {
 func (f *File) selectWriteMirrors() (selected []*Mirror, hasComplete bool) {
 	for _, includesUndesirable := range []bool{false, true} {
 		selected = f.selectMirrors(func(mirror *Mirror) bool {
-			return (mirror.ReceivesWrites() || mirror.Coverage == CoverageEmpty) &&
-				mirror.isFenced() && f.getServer(mirror).isWritable() &&
+			return mirror.canJoinLayout() && mirror.isFenced() && f.getServer(mirror).isWritable() &&
 				(includesUndesirable || !f.isUndesirable(mirror))
 		})
 		hasComplete = slices.ContainsFunc(selected, isCertainlyComplete)
@@ -171,6 +169,7 @@ func (f *File) prepareDegradedGrant() error {
 	if !f.canGrantDegraded() {
 		return f.explainShortage()
 	}
+	f.recycleReplacedMirrors()
 	selected, _ := f.selectWriteMirrors()
 	serials := make([]object.Epoch, len(selected))
 	for index, mirror := range selected {
@@ -199,6 +198,42 @@ func (f *File) prepareDegradedGrant() error {
 	}
 	f.recordEvent(Event{Kind: EventResume})
 	return nil
+}
+
+// recycleReplacedMirrors turns replaced mirrors into copy targets that join the
+// next layout, if the file needs their servers. Outside the layout they would
+// never catch up with a fast writer. That ends their coverage, so it requires two
+// complete mirrors. An object that was partial before is dropped instead, because
+// its recorded ranges are outdated.
+func (f *File) recycleReplacedMirrors() {
+	selected, _ := f.selectWriteMirrors()
+	completeCount, missingCount := 0, int(f.MirrorCount)
+	for _, mirror := range selected {
+		if mirror.IsComplete() {
+			completeCount++
+		}
+		if f.isLasting(mirror) {
+			missingCount--
+		}
+	}
+	if completeCount < MinimumMirrorCount {
+		return
+	}
+	var outdated []object.Epoch
+	for index := range f.Mirrors {
+		mirror := &f.Mirrors[index]
+		if missingCount <= 0 || slices.Contains(selected, mirror) || !mirror.isFenced() || !f.isLasting(mirror) || f.isUndesirable(mirror) {
+			continue
+		}
+		missingCount--
+		if mirror.From == 0 {
+			mirror.Coverage, mirror.Until = CoverageEmpty, 0
+			f.invalidateReaders()
+		} else {
+			outdated = append(outdated, mirror.Serial)
+		}
+	}
+	f.dropMirrors(func(mirror *Mirror) bool { return slices.Contains(outdated, mirror.Serial) })
 }
 
 // GrantRead returns the mirrors that a reader may use; the file must have

@@ -32,7 +32,8 @@ type Mirror struct {
 	Serial object.Epoch
 
 	Coverage Coverage
-	From     object.Epoch
+	// From is the epoch of the grant that made the mirror partial, or zero if none has.
+	From object.Epoch
 	// Until is the epoch of the first grant that omitted the mirror, or zero.
 	Until object.Epoch
 	// Cut is the lowest size truncated to and not yet applied, or control.NoCut.
@@ -73,7 +74,15 @@ func (m *Mirror) ReceivesWrites() bool {
 	return m.Until == 0 && (m.Coverage == CoverageFull || m.Coverage == CoveragePartial)
 }
 
+// canJoinLayout reports whether a layout may list the mirror during a repair. A suspect
+// mirror is omitted: new writes would hide the low write count that reveals a rollback.
+func (m *Mirror) canJoinLayout() bool {
+	return m.ReceivesWrites() && !m.IsSuspect || m.Coverage == CoverageEmpty
+}
+
 func (m *Mirror) isFenced() bool { return m.round.fenceEpoch != 0 }
+
+func (m *Mirror) isDamaged() bool { return m.round.status.DamagedBlockCount > 0 }
 
 func (m *Mirror) hasCut() bool { return m.Cut != control.NoCut }
 

@@ -157,7 +157,7 @@ func (f *File) publish(mirror *Mirror) {
 	if isCertainlyComplete(mirror) && !mirror.HasError {
 		return
 	}
-	mirror.Coverage, mirror.From, mirror.Until = CoverageFull, 0, 0
+	mirror.Coverage, mirror.Until = CoverageFull, 0
 	mirror.IsSuspect, mirror.HasError = false, false
 	f.markChanged()
 }

@@ -11,6 +11,9 @@ import (
 // planRepair takes a file with evidence through fence, release, source choice,
 // copy and comparison. An unreachable target is kept, so its progress survives a restart.
 func (f *File) planRepair() Action {
+	if f.hasNewDonor() {
+		f.resetRound()
+	}
 	if fences := f.listMissingFences(control.FenceToRepair); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
@@ -38,9 +41,8 @@ func (f *File) planRepair() Action {
 			targets = append(targets, mirror)
 		}
 	}
-	isDamaged := source.round.status.DamagedBlockCount > 0
 	switch count := int(f.MirrorCount); {
-	case len(identical) >= count && isDamaged:
+	case len(identical) >= count && source.isDamaged():
 		return f.stall(BlockedByDamage)
 	case len(identical) >= count:
 		f.completeRepair(identical[:count])
@@ -51,6 +53,14 @@ func (f *File) planRepair() Action {
 		return f.stall(BlockedByNoTarget)
 	}
 	return f.planTargetCopy(source, targets)
+}
+
+// hasNewDonor reports whether a mirror that may hold the source's damaged blocks
+// has become reachable since the source was chosen.
+func (f *File) hasNewDonor() bool {
+	return f.round.hasSource && f.findMirrorBySerial(f.Source).isDamaged() && f.findMirror(func(mirror *Mirror) bool {
+		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && f.getServer(mirror).State == ServerUp
+	}) != nil
 }
 
 // keepLeavingMirror cancels one replacement, for which no server is left.
@@ -86,8 +96,13 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 	}
 	isBudgetSpent := !f.round.copyStart.IsZero() && f.environment.Now().Sub(f.round.copyStart) >= f.timing.PauseBudget
 	if target.round.copyCount > 0 || isBudgetSpent {
-		f.round.isPauseOver = true
-		return Action{}
+		// Only a target that joins the layout keeps its progress, so each pause copies to one.
+		joining := slices.DeleteFunc(slices.Clone(targets), func(mirror *Mirror) bool { return !mirror.canJoinLayout() })
+		if len(joining) == 0 || slices.ContainsFunc(joining, func(mirror *Mirror) bool { return mirror.round.copyCount > 0 }) {
+			f.round.isPauseOver = true
+			return Action{}
+		}
+		target = joining[0]
 	}
 	action := f.planCopy(control.CopyDifferences, source, target)
 	action.Copy.Budget /= time.Duration(len(targets))
@@ -126,7 +141,7 @@ func (f *File) ApplyCopy(started Copy, reply control.CopyReply, err error) {
 	target.round.copyCount++
 	switch {
 	case !reply.IsFinished:
-	case started.Mode == control.CopyDifferences && source.round.status.DamagedBlockCount > 0:
+	case started.Mode == control.CopyDifferences && source.isDamaged():
 		target.round.isExhausted = true
 	case started.Mode == control.CopyDifferences:
 		if !reply.Target.HasSameContent(reply.Source) {
@@ -136,7 +151,7 @@ func (f *File) ApplyCopy(started Copy, reply control.CopyReply, err error) {
 	case target.Until == 0:
 		source.round.hasHealed = true
 	default:
-		target.Until, target.IsSuspect = source.Until, false
+		target.Until, target.IsSuspect = source.Until, target.IsSuspect && source.Until != 0
 		f.markChanged()
 	}
 }
@@ -154,5 +169,7 @@ func (f *File) completeRepair(kept []*Mirror) {
 	}
 	f.recordEvent(Event{Kind: EventVerified, Value: status.Length})
 	f.effects.IsRepairComplete = true
+	// Readers may have cached unsaved bytes from a mirror that was overwritten or dropped.
+	f.effects.IsContentChanged = f.effects.IsContentChanged || f.IsUnverified
 	f.settle(status)
 }

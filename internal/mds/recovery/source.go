@@ -13,19 +13,21 @@ import (
 func (f *File) establishSource() Action {
 	candidates := f.selectMirrors(func(mirror *Mirror) bool { return mirror.isFenced() && mirror.IsComplete() })
 	if len(candidates) == 0 {
-		return f.planComposite()
+		return f.planComposite((*Mirror).isFenced)
 	}
 	source := slices.MaxFunc(candidates, f.compareSources)
+	if source.isDamaged() {
+		if action := f.planHealing(source, candidates); action.Kind == ActionCopy {
+			return action
+		}
+		// A complete mirror that could not supply a block ends before it, so the block was never saved.
+		if intact := slices.DeleteFunc(candidates, (*Mirror).isDamaged); len(intact) > 0 {
+			source = slices.MaxFunc(intact, f.compareSources)
+		}
+	}
 	if source.IsSuspect {
 		if action, isNeeded := f.planRollbackCheck(source); isNeeded {
 			return action
-		}
-	}
-	if source.round.status.DamagedBlockCount > 0 {
-		for _, donor := range candidates {
-			if donor != source && !donor.round.hasHealed && (source.IsSuspect || !donor.IsSuspect) {
-				return f.planCopy(control.CopyDamagedBlocks, donor, source)
-			}
 		}
 	}
 	f.publish(source)
@@ -54,11 +56,25 @@ func (f *File) compareSources(a, b *Mirror) int {
 	}
 	return cmp.Or(
 		prefer(func(mirror *Mirror) bool { return !mirror.IsSuspect }),
-		prefer(func(mirror *Mirror) bool { return mirror.round.status.DamagedBlockCount == 0 }),
+		prefer(func(mirror *Mirror) bool { return !mirror.isDamaged() }),
 		prefer(func(mirror *Mirror) bool { return !mirror.HasError }),
 		prefer(func(mirror *Mirror) bool { return mirror.round.status.Length >= f.round.recordedSize }),
 		prefer(func(mirror *Mirror) bool { return mirror.Serial == f.Source }),
 		compareWrites(a, b))
+}
+
+// planHealing returns a copy that leads to the repair of source's damaged blocks,
+// if there is one. They come from the other complete mirrors, the best first, or
+// else from a composite of undamaged mirrors.
+func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
+	donors := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
+	if len(donors) > 0 {
+		return f.planCopy(control.CopyDamagedBlocks, slices.MaxFunc(donors, f.compareSources), source)
+	}
+	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
+		return Action{}
+	}
+	return f.planComposite(func(mirror *Mirror) bool { return mirror.isFenced() && !mirror.isDamaged() })
 }
 
 // planRollbackCheck handles a best source whose server restarted with unverified
@@ -71,19 +87,21 @@ func (f *File) planRollbackCheck(source *Mirror) (action Action, isNeeded bool) 
 			if f.getServer(other).State != ServerDead {
 				return blockOnServer(other), true
 			}
-		case other.Coverage == CoveragePartial && !other.round.hasHealed && (!other.IsSuspect || compareWrites(other, source) >= 0):
+		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged():
+		case !other.IsSuspect || compareWrites(other, source) >= 0:
 			return f.planCopy(control.CopyWrittenRanges, other, source), true
 		}
 	}
 	return Action{}, false
 }
 
-// planComposite rebuilds a source when no complete mirror is reachable: it
-// writes the partial mirrors, oldest first, over the newest replaced mirror.
-// It starts only if their coverage reaches the present without a gap.
-func (f *File) planComposite() Action {
+// planComposite rebuilds a complete mirror from usable mirrors, none of which is
+// complete: it writes the partial mirrors, oldest first, over the newest replaced
+// mirror. It starts only if their coverage reaches the present without a gap.
+// A hidden rollback of one of its parts goes unnoticed; see journal/simulation.md.
+func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	blocked := Action{Blocker: Blocker{Cause: BlockedByNoSource}}
-	bases := f.selectMirrors(func(mirror *Mirror) bool { return mirror.isFenced() && mirror.Coverage == CoverageFull })
+	bases := f.selectMirrors(func(mirror *Mirror) bool { return isUsable(mirror) && mirror.Coverage == CoverageFull })
 	if len(bases) == 0 {
 		return blocked
 	}
@@ -91,7 +109,7 @@ func (f *File) planComposite() Action {
 	var first *Mirror
 	for covered := base.Until; covered != 0; {
 		next := f.findMirror(func(mirror *Mirror) bool {
-			return mirror.isFenced() && mirror.Coverage == CoveragePartial &&
+			return isUsable(mirror) && mirror.Coverage == CoveragePartial &&
 				mirror.From <= covered && (mirror.Until == 0 || mirror.Until > covered)
 		})
 		if next == nil {

@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+func TestNothingIsCopiedOrDroppedWithoutSource(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.setState(storeA, ServerDead)
+	require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByNoSource}}, f.planPastFences())
+	require.Len(t, f.Mirrors, 3)
+	_, err := f.GrantRead()
+	require.ErrorIs(t, err, ErrMustWait)
+}
+
+func TestCompositeSourceReplacesUnreachableCompleteMirror(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.setState(storeB, ServerUp)
+	f.setState(storeA, ServerDown)
+	f.runCopy(f.requireCopy(control.CopyWrittenRanges, storeC, storeB), true)
+	f.requireCopy(control.CopyDifferences, storeB, storeC)
+}
+
+func TestRestartedMirrorWithMostWritesIsSource(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	oldDisk := f.statuses[storeA]
+	f.appendTo(storeA, storeB)
+	f.ReportWriteErrors(writer, []object.StoreID{storeB})
+	f.ReturnIntent(writer)
+	f.statuses[storeA] = oldDisk
+	f.restartServer(storeA)
+	f.setState(storeB, ServerDown)
+	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeB}, f.planPastFences().Blocker)
+	f.restartServer(storeB)
+	f.requireCopy(control.CopyDifferences, storeB, storeA)
+}
+
+func TestRestartedMirrorJoinsNoLayoutUntilIdentical(t *testing.T) {
+	f := newFixture(t, 2)
+	f.writeAndReturn()
+	f.statuses[storeB] = object.Status{}
+	f.restartServer(storeB)
+	require.Equal(t, []object.StoreID{storeA, storeC}, listStores(f.resumeWriter().Mirrors))
+}
+
+func TestPartialMirrorWinsOverRestartedSource(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.restartServer(storeA)
+	f.requireCopy(control.CopyWrittenRanges, storeC, storeA)
+}
+
+func TestDamagedPartialMirrorDoesNotBlockRestartedSource(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.restartServer(storeA)
+	f.statuses[storeC].DamagedBlockCount = 1
+	f.requireCopy(control.CopyDifferences, storeA, storeC)
+}
+
+func TestDamagedSourceIsHealedFromRestartedMirror(t *testing.T) {
+	f := newFixture(t, 2)
+	f.writeAndReturn()
+	f.restartServer(storeB)
+	f.statuses[storeA].DamagedBlockCount = 1
+	f.runCopy(f.requireCopy(control.CopyDamagedBlocks, storeB, storeA), true)
+	f.planPastFences()
+	require.True(t, f.IsSettled())
+}
+
+func TestDamagedSourceIsHealedOnceReplacedMirrorReturns(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.statuses[storeA].DamagedBlockCount = 1
+	require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
+	f.setState(storeB, ServerUp)
+	f.runCopy(f.requireCopy(control.CopyWrittenRanges, storeC, storeB), true)
+	f.runToEnd(true)
+	require.True(t, f.IsSettled())
+}
+
+func TestReplacedMirrorRejoinsLayoutWhenTwoAreComplete(t *testing.T) {
+	f := newSettledFile(t, 3)
+	f.setState(storeD, ServerDown)
+	f.setState(storeC, ServerDown)
+	f.requireNoGrant(writer)
+	f.appendTo(listStores(f.resumeWriter().Mirrors)...)
+	f.ReturnIntent(writer)
+	f.setState(storeC, ServerUp)
+	grant := f.resumeWriter()
+	require.Equal(t, []object.StoreID{storeA, storeB, storeC}, listStores(grant.Mirrors))
+	require.True(t, grant.Mirrors[2].IsPartial)
+}
+
+func TestEachPauseCopiesToPartialMirror(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.setState(storeB, ServerUp)
+	f.AddWaiter(writer)
+	f.runCopy(f.requireCopy(control.CopyDifferences, storeA, storeB), false)
+	f.runCopy(f.requireCopy(control.CopyDifferences, storeA, storeC), false)
+	require.Equal(t, ActionNone, f.planPastFences().Kind)
+}
