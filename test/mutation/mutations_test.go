@@ -10,8 +10,10 @@ var (
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
 )
 
+var mutations = append(clusterMutations, simulationMutations...)
+
 // Where production code checks a rule twice, a mutation removes both checks.
-var mutations = []mutation{
+var clusterMutations = []mutation{
 	{
 		// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
 		name: "skip the fence",

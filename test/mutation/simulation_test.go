@@ -1,0 +1,36 @@
+package mutation
+
+// newSimulationMutation returns a mutation that the default schedules must report as a violation of invariant.
+func newSimulationMutation(name, invariant string, patches ...patch) mutation {
+	return mutation{
+		name: "simulation: " + name, patches: patches,
+		testPackage: "./test/simulation", testName: "TestRandomSchedulesKeepInvariants", expectedMessage: ": " + invariant + ": ",
+	}
+}
+
+var simulationMutations = []mutation{
+	newSimulationMutation("admit a fenced write", "no saved byte lost", admitFencedWrite),
+	newSimulationMutation("admit a stalled copy", "repair order",
+		patch{"internal/ds/fencing/fencing.go", "access.Mode == Copy && access.Epoch != s.MinimumEpoch", "false"}),
+	newSimulationMutation("copy before the evidence is durable", "repair order",
+		patch{recoveryDirectory + "plan.go", "f.durableVersion < f.version", "false"},
+		patch{recoveryDirectory + "order.go", "f.durableVersion < f.version", "false"}),
+	newSimulationMutation("grant during a copy", "repair order",
+		patch{recoveryDirectory + "order.go", "f.isCopying, f.round.isPauseOver = true, false", "f.round.isPauseOver = true"}),
+	newSimulationMutation("keep an omitted mirror complete", "no saved byte lost",
+		patch{recoveryDirectory + "grant.go", "mirror.Until = f.GrantEpoch", ""}),
+	newSimulationMutation("trust a restarted server", "no saved byte lost",
+		patch{recoveryDirectory + "evidence.go", "mirror.IsSuspect = true", ""}),
+	newSimulationMutation("skip the comparison after a close", "identical",
+		patch{recoveryDirectory + "plan.go", "!mirror.round.status.HasSameContent(status)", "false"}),
+	newSimulationMutation("skip the size recovery", "size covers the data",
+		patch{recoveryDirectory + "plan.go", "f.effects.MinimumSize = length", ""}),
+	newSimulationMutation("read from a replaced mirror", "no stale read",
+		patch{recoveryDirectory + "grant.go", "isCertainlyComplete(mirror) && !mirror.hasCut()", "mirror.Coverage == CoverageFull && !mirror.hasCut()"}),
+	newSimulationMutation("treat a missing reclaim as clean", "verdict",
+		patch{recoveryDirectory + "intent.go", "if f.holder == holderReclaiming {", "if f.holder <= holderReclaiming {"}),
+	newSimulationMutation("never pause a writer for a repair", "repair converges",
+		patch{recoveryDirectory + "intent.go", "hasRepairWork := f.Evidence != 0", "hasRepairWork := false && f.Evidence != 0"}),
+	newSimulationMutation("grant a single mirror", "two copies",
+		patch{recoveryDirectory + "grant.go", "if len(selected) < MinimumMirrorCount {", "if false {"}),
+}

@@ -1,0 +1,261 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	holdTimeout    = 3 * time.Second
+	recallInterval = 500 * time.Millisecond
+)
+
+var (
+	errRecallConflict = errors.New("the layout is recalled")
+	errNoLayout       = errors.New("no such layout")
+)
+
+// layout is the metadata server's state of one client's layout.
+type layout struct {
+	key                 recovery.ClientKey
+	hasRead, hasWrite   bool
+	isStale, isRecalled bool
+}
+
+// waiter is a request that the metadata server holds until the file is available.
+type waiter struct {
+	// key is the request's name in the file's queue, if takesTurn.
+	key                recovery.ClientKey
+	takesTurn          bool
+	attempt            func() error
+	respond            func(error)
+	isWaiting, isWoken bool
+}
+
+func (m *metadataServer) holdRequest(request *waiter) {
+	err := m.attemptRequest(request)
+	if !errors.Is(err, recovery.ErrMustWait) {
+		m.endRequest(request, err)
+		return
+	}
+	if request.takesTurn {
+		m.file.AddWaiter(request.key)
+	}
+	request.isWaiting = true
+	m.waiters = append(m.waiters, request)
+	m.scheduleDriver()
+	m.flushEffects()
+	m.schedule(holdTimeout, func() {
+		if request.isWaiting {
+			m.endRequest(request, err)
+		}
+	})
+}
+
+func (m *metadataServer) attemptRequest(request *waiter) error {
+	version := m.loadFile().GetVersion()
+	err := request.attempt()
+	if m.file.GetVersion() != version {
+		m.scheduleDriver()
+	}
+	return err
+}
+
+func (m *metadataServer) endRequest(request *waiter, err error) {
+	m.updateFile(func(file *recovery.File) {
+		if request.isWaiting && request.takesTurn {
+			file.RemoveWaiter(request.key)
+		}
+		request.isWaiting = false
+		m.waiters = slices.DeleteFunc(m.waiters, func(other *waiter) bool { return other == request })
+	})
+	request.respond(err)
+}
+
+func (m *metadataServer) wakeWaiters() {
+	for _, request := range m.waiters {
+		if request.isWoken {
+			continue
+		}
+		request.isWoken = true
+		m.schedule(m.drawDuration(time.Millisecond), func() {
+			if request.isWoken = false; !request.isWaiting {
+				return
+			}
+			if err := m.attemptRequest(request); errors.Is(err, recovery.ErrMustWait) {
+				m.flushEffects()
+			} else {
+				m.endRequest(request, err)
+			}
+		})
+	}
+}
+
+// checkLayoutGet refuses a held request whose client has been recalled or released.
+func (m *metadataServer) checkLayoutGet(index int, key recovery.ClientKey) error {
+	if held := m.layouts[index]; m.state.clientKeys[index] != key || held != nil && held.isRecalled {
+		return errRecallConflict
+	}
+	return nil
+}
+
+func (m *metadataServer) addLayout(index int, key recovery.ClientKey) *layout {
+	if m.layouts[index] == nil {
+		m.layouts[index] = &layout{key: key}
+	}
+	return m.layouts[index]
+}
+
+func (m *metadataServer) getWriteLayout(index int, key recovery.ClientKey, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
+	m.holdRequest(&waiter{key: key, takesTurn: true, respond: respond, attempt: func() (err error) {
+		if err := m.checkLayoutGet(index, key); err != nil {
+			return err
+		}
+		if *grant, err = m.file.GrantWrite(recovery.Intent{Client: key}, avoided); err == nil {
+			m.checkGrant(key, *grant)
+			m.addLayout(index, key).hasWrite = true
+		}
+		return err
+	}})
+}
+
+func (m *metadataServer) getReadLayout(index int, key recovery.ClientKey, locations *[]recovery.Location, respond func(error)) {
+	m.holdRequest(&waiter{respond: respond, attempt: func() (err error) {
+		if len(m.file.Mirrors) == 0 && !m.file.PlaceMirrors() {
+			return errNoLayout
+		}
+		*locations, err = m.file.GrantRead()
+		m.flushEffects()
+		if err := m.checkLayoutGet(index, key); err != nil {
+			return err
+		}
+		if err == nil {
+			m.addLayout(index, key).hasRead = true
+		}
+		return err
+	}})
+}
+
+func (m *metadataServer) truncateFile(size uint64, respond func(error)) {
+	m.holdRequest(&waiter{key: recovery.AttributeWaiter, takesTurn: true, respond: respond, attempt: func() error {
+		if !m.file.CanSetAttributes() {
+			return recovery.ErrMustWait
+		}
+		m.file.ObserveFleet()
+		m.flushEffects()
+		m.count("truncates")
+		m.trace("mds: truncates to %d", size)
+		epoch := m.AllocateEpoch()
+		for block := size; block < blockCount; block++ {
+			m.state.cutEpochs[block] = epoch
+		}
+		m.state.size = size
+		m.state.change++
+		m.file.Truncate(size)
+		return nil
+	}})
+}
+
+func (m *metadataServer) commitLayout(key recovery.ClientKey, end uint64) error {
+	if !m.state.record.IsHeldBy(key) {
+		return errNoLayout
+	}
+	m.state.size = max(m.state.size, end)
+	m.state.change++
+	return nil
+}
+
+func (m *metadataServer) reportErrors(key recovery.ClientKey, stores []object.StoreID) {
+	if len(stores) == 0 {
+		return
+	}
+	m.updateFile(func(file *recovery.File) {
+		if file.ReportWriteErrors(key, stores) {
+			m.count("accepted reports")
+		} else {
+			m.count("stale reports")
+		}
+		m.checkEvidence("an error report")
+	})
+}
+
+func (m *metadataServer) returnLayout(index int) {
+	if held := m.layouts[index]; held != nil {
+		m.updateFile(func(file *recovery.File) {
+			m.layouts[index] = nil
+			if held.hasWrite {
+				file.ReturnIntent(held.key)
+			}
+		})
+	}
+}
+
+// abandonLayout handles the last CLOSE, and a recall that the client answers with NOMATCHING_LAYOUT.
+func (m *metadataServer) abandonLayout(index int, key recovery.ClientKey) {
+	m.updateFile(func(file *recovery.File) {
+		m.layouts[index] = nil
+		file.AbandonIntent(key)
+	})
+}
+
+func (m *metadataServer) completeReclaim(key recovery.ClientKey, hasReclaimedOpen bool) {
+	if !m.grace.RemoveClient(m.Now(), key) || !m.state.record.IsHeldBy(key) {
+		return
+	}
+	m.updateFile(func(file *recovery.File) {
+		evidence := file.Evidence
+		file.CompleteReclaim(key)
+		m.checkReclaimVerdict(key, hasReclaimedOpen, evidence)
+	})
+}
+
+// releaseClient handles the expiry of a lease or grace period, and a client's restart.
+func (m *metadataServer) releaseClient(key recovery.ClientKey) {
+	index := slices.Index(m.state.clientKeys[:], key)
+	if key == 0 || index < 0 {
+		return
+	}
+	m.trace("mds: releases client %d", key)
+	m.state.clientKeys[index] = 0
+	m.log.submit(m.state, nil)
+	m.grace.RemoveClient(m.Now(), key)
+	m.updateFile(func(file *recovery.File) {
+		m.layouts[index] = nil
+		if file.IsHeldBy(key) {
+			m.count("lost writers")
+			file.LoseClient(key)
+			m.checkEvidence("the loss of the writer")
+		}
+	})
+}
+
+func (m *metadataServer) recallLayouts(effects recovery.Effects) {
+	for index, held := range m.layouts {
+		if held == nil {
+			continue
+		}
+		held.isStale = held.isStale || held.hasWrite && held.key == effects.RevokedWriter || held.hasRead && effects.AreReadersStale
+		if !held.isRecalled && (held.isStale || held.key == effects.RecalledWriter || held.hasRead && effects.HasServerFailed) {
+			held.isRecalled = true
+			m.wakeWaiters()
+			m.repeatRecall(index, held)
+		}
+	}
+}
+
+func (m *metadataServer) repeatRecall(index int, held *layout) {
+	if m.layouts[index] != held {
+		return
+	}
+	m.schedule(m.drawLatency(), func() {
+		if m.layouts[index] == held && m.clients[index].receiveRecall(held.key) {
+			m.count("forgotten layouts")
+			m.abandonLayout(index, held.key)
+		}
+	})
+	m.schedule(recallInterval, func() { m.repeatRecall(index, held) })
+}

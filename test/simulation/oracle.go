@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"cmp"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// writeID identifies a client write and is its content. Zero is a block of zeros.
+type writeID uint16
+
+// version orders the writes and truncates of one block. A truncate has no write ID.
+type version struct {
+	epoch object.Epoch
+	id    writeID
+}
+
+func (v version) isBefore(other version) bool {
+	return cmp.Or(cmp.Compare(v.epoch, other.epoch), cmp.Compare(v.id, other.id)) < 0
+}
+
+type write struct {
+	version
+	block uint64
+}
+
+// observedRead is a read with what was known when its client got the attributes.
+type observedRead struct {
+	block, change uint64
+	floor         version
+}
+
+// cachedBlock is the newest write that a reader has seen under one change attribute.
+type cachedBlock struct {
+	version
+	change uint64
+}
+
+// oracle records what clients have done. A block may hold its latest saved
+// write or any later write, saved or not.
+type oracle struct {
+	writes []write
+	saved  [blockCount]version
+	cached [blockCount]cachedBlock
+}
+
+func (o *oracle) addWrite(epoch object.Epoch, block uint64) writeID {
+	id := writeID(len(o.writes) + 1)
+	o.writes = append(o.writes, write{version{epoch, id}, block})
+	return id
+}
+
+func (o *oracle) getWrite(id writeID) write { return o.writes[id-1] }
+
+func (w *world) recordSavedWrite(id writeID) {
+	saved := w.oracle.getWrite(id)
+	w.count("saved writes")
+	w.trace("client: write %d to block %d with epoch %d is saved", id, saved.block, saved.epoch)
+	if w.oracle.saved[saved.block].isBefore(saved.version) {
+		w.oracle.saved[saved.block] = saved.version
+	}
+	w.checkMirrors()
+}
+
+// getFloor returns the oldest version that block may have.
+func (w *world) getFloor(block uint64) version {
+	if cut := w.getVersion(block, 0); w.oracle.saved[block].isBefore(cut) {
+		return cut
+	}
+	return w.oracle.saved[block]
+}
+
+// getVersion returns the version of a block's content. Zeros stem from the latest durable truncate.
+func (w *world) getVersion(block uint64, id writeID) version {
+	if id == 0 {
+		return version{epoch: w.log.durable.cutEpochs[block]}
+	}
+	return w.oracle.getWrite(id).version
+}
+
+// checkRead verifies invariants 8 and 9.
+func (w *world) checkRead(read observedRead, location recovery.Location, id writeID) {
+	w.count("checked reads")
+	actual := w.getVersion(read.block, id)
+	w.trace("client: reads write %d from block %d on store %d under change %d", id, read.block, location.Store, read.change)
+	if actual.isBefore(read.floor) {
+		invariant := "no stale read"
+		if id == 0 {
+			invariant = "no false zeros"
+		}
+		w.fail(invariant, "block %d on store %d has version %v, expected at least %v", read.block, location.Store, actual, read.floor)
+	}
+	cached := &w.oracle.cached[read.block]
+	if id != 0 && (read.change > cached.change || read.change == cached.change && cached.isBefore(actual)) {
+		*cached = cachedBlock{actual, read.change}
+	}
+}
