@@ -29,7 +29,7 @@ type globalFlags struct {
 
 func (g *globalFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&g.isJSON, "json", false, "print JSON")
-	flags.StringVar(&g.configPath, "config", "", "read flags from the TOML `FILE`")
+	flags.StringVar(&g.configPath, "config", "", "read flags from the TOML `FILE` (default /etc/mirrorfs/mirrorfs.toml, unless a flag selects a cluster)")
 	flags.StringVar(&g.clusterDirectory, "cluster", "", "use the local cluster in `DIRECTORY`")
 	flags.StringSliceVar(&g.mdsAddresses, "mds-address", nil, "NFS `HOST:PORT` of each metadata server member")
 	flags.StringSliceVar(&g.adminAddresses, "admin-address", nil, "operator API `HOST:PORT` of each metadata server member")
@@ -75,9 +75,11 @@ func (g *globalFlags) getMDSAddresses() ([]string, error) {
 	return cluster.MDSAddresses(), nil
 }
 
+var errMissingKeyFile = errors.New("--key-file is required; mirrorfs init creates the key of a new cluster")
+
 func (g *globalFlags) loadKey() (clusterkey.Key, error) {
 	if g.keyPath == "" {
-		return clusterkey.Key{}, errors.New("--key-file is required; mirrorfs keygen creates a key for a new cluster")
+		return clusterkey.Key{}, errMissingKeyFile
 	}
 	return clusterkey.Load(g.keyPath)
 }

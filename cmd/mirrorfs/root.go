@@ -7,8 +7,12 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+)
 
-	"github.com/marrick-sequencing/mirrorfs/internal/configfile"
+// Titles of command groups.
+const (
+	localClusterGroup = "Local cluster"
+	setupGroup        = "Setup"
 )
 
 func newRootCommand() *cobra.Command {
@@ -20,24 +24,22 @@ func newRootCommand() *cobra.Command {
   mirrorfs cp --cluster demo -r results mirrorfs:/
   mirrorfs verify --cluster demo /
   mirrorfs down demo`,
-		SilenceUsage:  true,
-		SilenceErrors: true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			if global.configPath == "" {
-				return nil
-			}
-			return configfile.Apply(global.configPath, command)
-		},
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return global.applyConfigFile(command) },
 	}
 	global.register(root.PersistentFlags())
 	root.SetFlagErrorFunc(addUsageHint)
-	addCommandGroup(root, "Local cluster",
+	addCommandGroup(root, localClusterGroup,
 		newUpCommand(global),
 		newDownCommand(global),
 		newNodeCommand(global),
 	)
-	addCommandGroup(root, "Nodes",
+	addCommandGroup(root, setupGroup,
+		newInitCommand(global),
 		newKeygenCommand(global),
+	)
+	addCommandGroup(root, "Nodes",
 		newMDSCommand(global),
 		newDSCommand(global),
 		newMountCommand(global),
@@ -62,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newMoveMirrorCommand(global),
 		newSetServerStateCommand(global),
 		newEvictCommand(global),
+		newRotateKeyCommand(global),
 	)
 	root.AddCommand(newBenchCommand(global), newVersionCommand(global))
 	addUsageHintToArgumentErrors(root)
@@ -94,6 +97,9 @@ func addUsageHintToArgumentErrors(parent *cobra.Command) {
 	}
 }
 
+// releaseVersion is set by the linker. If it is empty, the version is that of the module.
+var releaseVersion string
+
 func newVersionCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
@@ -101,8 +107,8 @@ func newVersionCommand(global *globalFlags) *cobra.Command {
 		Example: "  mirrorfs version",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version := "unknown"
-			if info, ok := debug.ReadBuildInfo(); ok {
+			version := releaseVersion
+			if info, ok := debug.ReadBuildInfo(); ok && version == "" {
 				version = info.Main.Version
 			}
 			result := map[string]string{"version": version, "go_version": runtime.Version()}

@@ -11,9 +11,6 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,29 +18,33 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/setup"
 )
 
 // serverFlags are the flags that the mds and ds commands share.
 type serverFlags struct {
-	directory    string
-	nfsAddress   string
-	pprofAddress string
+	directory              string
+	nfsAddress             string
+	pprofAddress           string
+	maxHostConnectionCount uint32
 }
 
 func (s *serverFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
 	flags.StringVar(&s.directory, "directory", "", "keep the server's disk state in `DIRECTORY` (required)")
 	flags.StringVar(&s.nfsAddress, "nfs-listen", defaultNFSAddress, "serve NFS on `HOST:PORT`")
+	flags.Uint32Var(&s.maxHostConnectionCount, "max-host-connections", connlimit.DefaultMaxHostConnectionCount, "`COUNT` of NFS clients that one address may have")
 	flags.StringVar(&s.pprofAddress, "pprof-listen", "", "serve Go profiles, without authentication, on `HOST:PORT`")
 }
 
 // prepare checks the shared flags, loads the key, and starts the pprof listener if there is one.
-func (s *serverFlags) prepare(global *globalFlags, logger *slog.Logger) (clusterkey.Key, error) {
+func (s *serverFlags) prepare(ctx context.Context, global *globalFlags, logger *slog.Logger) (clusterkey.Key, error) {
 	if s.directory == "" {
 		return clusterkey.Key{}, errors.New("--directory is required")
 	}
-	key, err := global.loadKey()
+	key, err := global.loadServerKey(ctx, logger)
 	if err != nil || s.pprofAddress == "" {
 		return key, err
 	}
@@ -86,6 +87,7 @@ type mdsFlags struct {
 	adminAddress string
 	raftAddress  string
 	members      []string
+	exports      exportFlag
 }
 
 func newMDSCommand(global *globalFlags) *cobra.Command {
@@ -95,19 +97,25 @@ func newMDSCommand(global *globalFlags) *cobra.Command {
 		Short: "Run a metadata server member",
 		Long: `Run a metadata server member until SIGINT or SIGTERM.
 
-For three members, give each its own --member-id and the same three --member flags.`,
+For three members, give each the same three --member flags. SIGHUP reloads the cluster key.`,
 		Example: `  mirrorfs mds --directory /var/lib/mirrorfs/mds --key-file cluster.key \
     --nfs-listen 192.0.2.1:2049 --admin-listen 192.0.2.1:7401`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.selectMember(command.Flags()); err != nil {
+				return err
+			}
+			return options.runServer(command.Context(), global)
+		},
 	}
 	flags, config := command.Flags(), &options.config
 	options.register(flags, "127.0.0.1:2049")
 	flags.StringVar(&options.adminAddress, "admin-listen", "127.0.0.1:7401", "serve the operator API on `HOST:PORT`")
 	flags.StringVar(&options.raftAddress, "raft-listen", "127.0.0.1:7402", "serve the other members on `HOST:PORT`")
-	flags.Uint64Var(&config.MemberID, "member-id", 1, "`ID` of this member, from 1")
+	flags.Uint64Var(&config.MemberID, "member-id", 1, "`ID` of this member, from 1; with --member, the default is the member on this host")
 	flags.StringArrayVar(&options.members, "member", nil, "`ID=NFS,ADMIN,RAFT`: the HOST:PORT addresses of one member; repeat it for every member")
 	flags.Uint32Var(&config.MirrorCount, "mirrors", mds.DefaultMirrorCount, "default number of mirrors of a file, 2 or 3")
+	options.exports.register(flags)
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout)
 	return command
 }
@@ -115,10 +123,8 @@ For three members, give each its own --member-id and the same three --member fla
 func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err error) {
 	config := f.config
 	config.Directory, config.Logger = f.directory, global.newLogger()
-	if config.Members, err = parseMembers(f.members, config.MemberID); err != nil {
-		return err
-	}
-	if config.Key, err = f.prepare(global, config.Logger); err != nil {
+	config.Exports, config.MaxHostConnectionCount = f.exports.rules, int(f.maxHostConnectionCount)
+	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
 		return err
 	}
 	if len(config.Members) > 1 {
@@ -141,36 +147,11 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 	return ignoreShutdown(ctx, mds.Run(ctx, config))
 }
 
-func parseMembers(specifications []string, ownID uint64) ([]mds.Member, error) {
-	if ownID == 0 {
-		return nil, errors.New("--member-id 0, expected 1 or more")
-	}
-	var members []mds.Member
-	hasMember := func(id uint64) bool {
-		return slices.ContainsFunc(members, func(member mds.Member) bool { return member.ID == id })
-	}
-	for _, specification := range specifications {
-		idText, addressList, _ := strings.Cut(specification, "=")
-		id, err := strconv.ParseUint(idText, 10, 64)
-		addresses := strings.Split(addressList, ",")
-		if err != nil || id == 0 || hasMember(id) || len(addresses) != 3 {
-			return nil, fmt.Errorf("--member %q, expected ID=NFS,ADMIN,RAFT with a unique ID from 1", specification)
-		}
-		if err := validateAddresses("--member", addresses); err != nil {
-			return nil, err
-		}
-		members = append(members, mds.Member{ID: id, NFSAddress: addresses[0], AdminAddress: addresses[1], RaftAddress: addresses[2]})
-	}
-	if len(members) > 0 && !hasMember(ownID) {
-		return nil, fmt.Errorf("no --member flag has the --member-id %d", ownID)
-	}
-	return members, nil
-}
-
 type dsFlags struct {
 	serverFlags
 	config         ds.Config
 	controlAddress string
+	disks          diskFlags
 }
 
 func newDSCommand(global *globalFlags) *cobra.Command {
@@ -180,7 +161,9 @@ func newDSCommand(global *globalFlags) *cobra.Command {
 		Short: "Run a data server",
 		Long: `Run a data server until SIGINT or SIGTERM.
 
-It announces itself to the metadata server at --admin-address, and serves once it is admitted.`,
+It announces itself to the metadata server at --admin-address, and serves once it is admitted.
+The host "auto" in a listening address is the address that faces the metadata server.
+SIGHUP reloads the cluster key and starts the disks that have stopped.`,
 		Example: `  mirrorfs ds --directory /srv/mirrorfs --key-file cluster.key --admin-address 192.0.2.1:7401 \
     --nfs-listen 192.0.2.10:2050 --control-listen 192.0.2.10:7403`,
 		Args: cobra.NoArgs,
@@ -188,6 +171,7 @@ It announces itself to the metadata server at --admin-address, and serves once i
 	}
 	flags, config := command.Flags(), &options.config
 	options.register(flags, "127.0.0.1:2050")
+	options.disks.register(flags)
 	flags.StringVar(&options.controlAddress, "control-listen", "127.0.0.1:7403", "serve control calls and copies on `HOST:PORT`")
 	flags.StringVar(&config.AdvertisedNFSAddress, "nfs-advertise", "", "`IP:PORT` to which clients connect (default the listening address)")
 	flags.StringVar(&config.AdvertisedControlAddress, "control-advertise", "", "`IP:PORT` to which other servers connect (default the listening address)")
@@ -200,22 +184,47 @@ It announces itself to the metadata server at --admin-address, and serves once i
 	return command
 }
 
-func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error) {
-	config := f.config
-	config.Directory, config.Logger = f.directory, global.newLogger()
+// applyHostDefaults checks and completes the flags that all disks of a host share.
+func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
 	if len(global.adminAddresses) == 0 {
 		return errors.New("--admin-address is required")
 	}
 	if err := validateAddresses("--admin-address", global.adminAddresses); err != nil {
 		return err
 	}
-	if config.Name == "" {
-		if config.Name, err = os.Hostname(); err != nil {
+	if len(f.disks.directories) > 0 && f.directory != "" {
+		return errors.New("--disk cannot be combined with --directory")
+	}
+	for _, address := range []*string{&f.nfsAddress, &f.controlAddress} {
+		if *address, err = setup.ResolveListenAddress(*address, global.adminAddresses[0]); err != nil {
+			return err
+		}
+	}
+	if f.config.Name == "" {
+		if f.config.Name, err = os.Hostname(); err != nil {
 			return fmt.Errorf("--name is required, because the host name is unknown: %w", err)
 		}
 	}
-	config.FailureDomain = cmp.Or(config.FailureDomain, config.Name)
-	if config.Key, err = f.prepare(global, config.Logger); err != nil {
+	f.config.FailureDomain = cmp.Or(f.config.FailureDomain, f.config.Name)
+	return f.disks.validate()
+}
+
+func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error) {
+	if err := f.applyHostDefaults(global); err != nil {
+		return err
+	}
+	logger := global.newLogger()
+	if f.disks.selectedDirectory != "" {
+		if err := f.selectDisk(); err != nil {
+			return err
+		}
+		logger = logger.With("disk", f.directory)
+	} else if len(f.disks.directories) > 0 {
+		return f.disks.superviseDisks(ctx, logger)
+	}
+	config := f.config
+	config.Directory, config.Logger, config.MaxHostConnectionCount = f.directory, logger, int(f.maxHostConnectionCount)
+	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
 		return err
 	}
 	if config.ControlListener, err = listenAndAdvertise("--control", f.controlAddress, &config.AdvertisedControlAddress); err != nil {
@@ -241,22 +250,4 @@ func listenAndAdvertise(flagPrefix, address string, advertisedAddress *string) (
 		return nil, fmt.Errorf("other hosts cannot connect to %s: pass %s-advertise IP:PORT", *advertisedAddress, flagPrefix)
 	}
 	return listener, nil
-}
-
-func newKeygenCommand(global *globalFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:   "keygen FILE",
-		Short: "Create the key of a new cluster",
-		Long: `Create the key of a new cluster in FILE, with mode 0600. An existing file is never replaced.
-
-Every server and every operator needs the key. Clients do not.`,
-		Example: "  mirrorfs keygen cluster.key",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := clusterkey.Generate().Save(arguments[0]); err != nil {
-				return err
-			}
-			return global.printLine(command, map[string]string{"key_file": arguments[0]}, "Created the cluster key %s", arguments[0])
-		},
-	}
 }

@@ -6,131 +6,95 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
-	"errors"
+	"crypto/tls"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
-	"strings"
+	"sync"
+	"sync/atomic"
 )
 
-const (
-	secretSize = 32
-	// A key file holds one line: formatName, formatVersion, a colon and the secret in hexadecimal.
-	formatName    = "mirrorfs-key-v"
-	formatVersion = "1"
-	maxFileSize   = 4096
-	byteOrderMark = "\ufeff"
-)
+const secretSize = 32
 
-// Key is the secret of a cluster. The zero Key is not a valid key.
-type Key struct {
-	secret [secretSize]byte
+// Secret is one generation of the cluster key. It is immutable.
+type Secret struct {
+	value          [secretSize]byte
+	getCertificate func() *tls.Certificate
 }
 
-// Generate returns a new random Key.
-func Generate() Key {
-	var key Key
-	rand.Read(key.secret[:])
-	return key
-}
-
-// IsZero reports whether the Key was neither generated nor loaded.
-func (k Key) IsZero() bool { return k == Key{} }
-
-// Format prints a placeholder for every verb, which keeps the secret out of logs.
-func (k Key) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[cluster key]") }
-
-// DeriveSecret returns a 32-byte secret that is independent of the secrets for other purposes.
-func (k Key) DeriveSecret(purpose string) []byte {
-	secret, err := hkdf.Key(sha256.New, k.secret[:], nil, "mirrorfs "+purpose, secretSize)
-	if err != nil {
-		panic(fmt.Sprintf("derive secret for %q: %v", purpose, err))
-	}
+func newSecret(value [secretSize]byte) *Secret {
+	secret := &Secret{value: value}
+	secret.getCertificate = sync.OnceValue(secret.deriveCertificate)
 	return secret
 }
 
-// Load reads a key file. It refuses a file that other users can access, and
-// ignores a byte order mark, carriage returns and blank lines.
-func Load(path string) (Key, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return Key{}, fmt.Errorf("load cluster key: %w", err)
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return Key{}, fmt.Errorf("load cluster key: %w", err)
-	}
-	if info.IsDir() {
-		return Key{}, fmt.Errorf("cluster key %s is a directory, expected a file", path)
-	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return Key{}, fmt.Errorf("cluster key %s has mode %04o, which lets other users access it: run chmod 600 %s", path, mode, path)
-	}
-	text, err := io.ReadAll(io.LimitReader(file, maxFileSize))
-	if err != nil {
-		return Key{}, fmt.Errorf("load cluster key: %w", err)
-	}
-	key, err := parseKey(string(text))
-	if err != nil {
-		return Key{}, fmt.Errorf("cluster key %s: %w", path, err)
-	}
-	return key, nil
+func generateSecret() *Secret {
+	var value [secretSize]byte
+	rand.Read(value[:])
+	return newSecret(value)
 }
 
-// parseKey decodes the text of a key file. Its errors never quote the secret.
-func parseKey(text string) (Key, error) {
-	words := strings.Fields(strings.TrimPrefix(text, byteOrderMark))
-	if len(words) != 1 {
-		return Key{}, fmt.Errorf("file holds %d words, expected one", len(words))
-	}
-	format, digits, hasColon := strings.Cut(words[0], ":")
-	version, hasName := strings.CutPrefix(format, formatName)
-	if !hasColon || !hasName {
-		return Key{}, fmt.Errorf("file does not start with %q", formatName+formatVersion+":")
-	}
-	if version != formatVersion {
-		return Key{}, fmt.Errorf("file has format version %s, but this program supports version %s", version, formatVersion)
-	}
-	secret, err := hex.DecodeString(digits)
-	if err != nil || len(secret) != secretSize {
-		return Key{}, fmt.Errorf("secret is not %d hexadecimal digits", 2*secretSize)
-	}
-	key := Key{secret: [secretSize]byte(secret)}
-	if key.IsZero() {
-		return Key{}, errors.New("secret is all zeros")
-	}
-	return key, nil
+// Format prints the fingerprint for every verb, which keeps the secret out of logs.
+func (s *Secret) Format(state fmt.State, _ rune) {
+	fmt.Fprintf(state, "%x", s.Derive("fingerprint")[:4])
 }
 
-// Save creates a durable key file with mode 0600. If path exists, Save leaves
-// it unchanged and returns an error that matches fs.ErrExist.
-func (k Key) Save(path string) error {
-	if err := createFileAtomically(path, fmt.Sprintf("%s%s:%x\n", formatName, formatVersion, k.secret)); err != nil {
-		return fmt.Errorf("save cluster key %s: %w", path, err)
+// Derive returns a 32-byte secret that is independent of the secrets for other purposes.
+func (s *Secret) Derive(purpose string) []byte {
+	derived, err := hkdf.Key(sha256.New, s.value[:], nil, "mirrorfs "+purpose, secretSize)
+	if err != nil {
+		panic(fmt.Sprintf("derive secret for %q: %v", purpose, err))
 	}
-	return nil
+	return derived
 }
 
-func createFileAtomically(path, content string) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), ".cluster-key-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.WriteString(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Link(file.Name(), path); err != nil {
-		return err
-	}
-	return directory.Sync()
+// Ring is the content of a key file. It is immutable. Its holder presents and
+// signs with the active secret, and also accepts the next or the previous one,
+// of which it has at most one.
+type Ring struct {
+	active, next, previous *Secret
 }
+
+// ListSecrets returns the accepted secrets, the active one first.
+func (r *Ring) ListSecrets() []*Secret {
+	switch {
+	case r.next != nil:
+		return []*Secret{r.active, r.next}
+	case r.previous != nil:
+		return []*Secret{r.active, r.previous}
+	}
+	return []*Secret{r.active}
+}
+
+// String names the fingerprints of the secrets.
+func (r *Ring) String() string {
+	switch {
+	case r.next != nil:
+		return fmt.Sprintf("active %v, next %v", r.active, r.next)
+	case r.previous != nil:
+		return fmt.Sprintf("active %v, previous %v", r.active, r.previous)
+	}
+	return fmt.Sprintf("active %v", r.active)
+}
+
+// Key refers to the current Ring of a process. All copies of a Key, and the TLS
+// configurations that it has returned, follow Reload. The zero Key is not valid.
+type Key struct {
+	ring *atomic.Pointer[Ring]
+}
+
+func newKey(ring *Ring) Key {
+	key := Key{ring: new(atomic.Pointer[Ring])}
+	key.ring.Store(ring)
+	return key
+}
+
+// Generate returns a new random Key.
+func Generate() Key { return newKey(&Ring{active: generateSecret()}) }
+
+// IsZero reports whether the Key was neither generated nor loaded.
+func (k Key) IsZero() bool { return k.ring == nil }
+
+// GetRing returns the current Ring.
+func (k Key) GetRing() *Ring { return k.ring.Load() }
+
+// Format prints a placeholder for every verb.
+func (k Key) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[cluster key]") }

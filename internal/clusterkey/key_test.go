@@ -24,7 +24,7 @@ func TestSaveNeverReplacesAKey(t *testing.T) {
 	require.ErrorIs(t, Generate().Save(path), fs.ErrExist)
 	loaded, err := Load(path)
 	require.NoError(t, err)
-	require.True(t, key == loaded)
+	require.Equal(t, key.GetRing().encode(), loaded.GetRing().encode())
 }
 
 func TestLoadToleratesWindowsEditors(t *testing.T) {
@@ -35,7 +35,7 @@ func TestLoadToleratesWindowsEditors(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(edited), 0o600))
 	loaded, err := Load(path)
 	require.NoError(t, err)
-	require.True(t, key == loaded)
+	require.Equal(t, key.GetRing().encode(), loaded.GetRing().encode())
 }
 
 func TestLoadRefusesKeyReadableByOthers(t *testing.T) {
@@ -54,7 +54,7 @@ func TestMalformedKeyIsRefused(t *testing.T) {
 		"mirrorfs-key-v1:" + digits[2:]: "64 hexadecimal digits",
 		"mirrorfs-key-v1:" + strings.Repeat("00", secretSize): "all zeros",
 	} {
-		_, err := parseKey(text)
+		_, err := parseRing(text)
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }
@@ -93,7 +93,22 @@ func TestTLSRequiresTheKeyOnBothSides(t *testing.T) {
 	require.Error(t, clientError)
 
 	otherClient := key.ClientTLSConfig()
-	otherClient.Certificates = otherKey.ClientTLSConfig().Certificates
+	otherClient.GetClientCertificate = otherKey.ClientTLSConfig().GetClientCertificate
 	serverError, _ = performHandshake(t, key.ServerTLSConfig(), otherClient)
 	require.Error(t, serverError)
+}
+
+func TestPublicCertificateWithoutItsPrivateKeyIsRefused(t *testing.T) {
+	key := Generate()
+	certificate := *key.GetRing().active.getCertificate()
+	certificate.PrivateKey = generateSecret().getCertificate().PrivateKey
+	client := key.ClientTLSConfig()
+	client.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+	serverError, _ := performHandshake(t, key.ServerTLSConfig(), client)
+	require.ErrorContains(t, serverError, "invalid signature")
+
+	server := key.ServerTLSConfig()
+	server.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
+	_, clientError := performHandshake(t, server, key.ClientTLSConfig())
+	require.ErrorContains(t, clientError, "invalid signature")
 }

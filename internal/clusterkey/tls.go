@@ -1,11 +1,13 @@
 package clusterkey
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"math/big"
 	"time"
@@ -15,34 +17,49 @@ import (
 // the cluster, not a host, so servers can change their addresses.
 const serverName = "cluster.mirrorfs.invalid"
 
+var errUnknownCertificate = errors.New("the peer has another cluster key")
+
 // ServerTLSConfig returns a TLS 1.3 configuration that accepts only clients that hold the Key.
 func (k Key) ServerTLSConfig() *tls.Config {
-	certificate, pool := k.deriveCertificate()
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{certificate},
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		ClientCAs:              pool,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return k.GetRing().active.getCertificate(), nil },
+		ClientAuth:             tls.RequireAnyClientCert,
+		VerifyConnection:       k.verifyPeer,
 		SessionTicketsDisabled: true,
 	}
 }
 
 // ClientTLSConfig returns a TLS 1.3 configuration that accepts only servers that hold the Key.
 func (k Key) ClientTLSConfig() *tls.Config {
-	certificate, pool := k.deriveCertificate()
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{certificate},
-		RootCAs:      pool,
-		ServerName:   serverName,
+		MinVersion: tls.VersionTLS13,
+		ServerName: serverName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return k.GetRing().active.getCertificate(), nil
+		},
+		// verifyPeer replaces the check against RootCAs, which could not follow Reload.
+		InsecureSkipVerify: true,
+		VerifyConnection:   k.verifyPeer,
 	}
 }
 
-// deriveCertificate returns the self-signed certificate that every holder of
-// the Key derives, and a pool that trusts only it. The certificate never
-// expires, so a wrong clock cannot partition a cluster.
-func (k Key) deriveCertificate() (tls.Certificate, *x509.CertPool) {
-	privateKey := ed25519.NewKeyFromSeed(k.DeriveSecret("tls"))
+// verifyPeer pins the peer's public key to those of the accepted secrets. The
+// handshake itself proves that the peer has the matching private key.
+func (k Key) verifyPeer(state tls.ConnectionState) error {
+	for _, secret := range k.GetRing().ListSecrets() {
+		if len(state.PeerCertificates) > 0 &&
+			bytes.Equal(state.PeerCertificates[0].RawSubjectPublicKeyInfo, secret.getCertificate().Leaf.RawSubjectPublicKeyInfo) {
+			return nil
+		}
+	}
+	return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: errUnknownCertificate}
+}
+
+// deriveCertificate returns the self-signed certificate that every holder of the
+// Secret derives. It never expires, so a wrong clock cannot partition a cluster.
+func (s *Secret) deriveCertificate() *tls.Certificate {
+	privateKey := ed25519.NewKeyFromSeed(s.Derive("tls"))
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: serverName},
@@ -60,7 +77,5 @@ func (k Key) deriveCertificate() (tls.Certificate, *x509.CertPool) {
 	if err != nil {
 		panic(fmt.Sprintf("parse cluster certificate: %v", err))
 	}
-	pool := x509.NewCertPool()
-	pool.AddCert(leaf)
-	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: leaf}, pool
+	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: leaf}
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // setting is one key of a file.
@@ -31,6 +33,10 @@ func Apply(path string, command *cobra.Command) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	// Windows editors save UTF-16, or UTF-8 with a byte order mark.
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	settings, err := parseSettings(content)
 	if err != nil {
@@ -56,10 +62,16 @@ func (s setting) apply(command *cobra.Command) error {
 		if owner != root && root.PersistentFlags().Lookup(flagName) != nil {
 			return errors.New("a global flag belongs before the first table")
 		}
+		if hyphenated := strings.ReplaceAll(strings.ToLower(flagName), "_", "-"); owner.Flag(hyphenated) != nil {
+			return fmt.Errorf("unknown key, expected %s", hyphenated)
+		}
 		return fmt.Errorf("%s has no flag --%s", owner.CommandPath(), flagName)
 	}
 	if _, isList := flag.Value.(pflag.SliceValue); !isList && len(s.values) != 1 {
 		return fmt.Errorf("%d values, expected 1", len(s.values))
+	}
+	if len(s.values) == 0 {
+		return errors.New("empty array, expected at least 1 value; remove the key to select the default")
 	}
 	if flag.Changed || owner != root && owner != command {
 		return nil

@@ -3,11 +3,14 @@ package configfile
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 )
 
 type flagValues struct {
@@ -65,9 +68,23 @@ func TestErrorNamesLineAndKey(t *testing.T) {
 		"[ds]\n\ncolor = 1":              ":3: key ds.color: mirrorfs ds has no flag --color",
 		"[ds]\naddress = \"a:1\"":        ":2: key ds.address: a global flag belongs before the first table",
 		"[server]\nname = \"a\"":         ":2: key server.name: mirrorfs has no command \"server\"",
+		"[mds]\ngrace_period = \"1s\"":   ":2: key mds.grace_period: unknown key, expected grace-period",
+		"address = []":                   ":1: key address: empty array",
 		"\naddress = ":                   ":2: toml:",
 	} {
 		_, err := runWithFile(t, content)
 		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestFileFromWindowsEditorGivesSameValues(t *testing.T) {
+	expected, err := runWithFile(t, validContent)
+	require.NoError(t, err)
+	for _, fileEncoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		content, err := fileEncoding.NewEncoder().String(strings.ReplaceAll(validContent, "\n", "\r\n"))
+		require.NoError(t, err)
+		actual, err := runWithFile(t, content)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	}
 }

@@ -56,8 +56,8 @@ type Service interface {
 
 // ServeConnection authenticates the peer and serves its calls until the
 // connection or ctx ends. It closes transport, and returns once no call runs.
-// The result is nil unless the handshake failed.
-func ServeConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service Service) error {
+// The result is nil unless the handshake failed; markAuthenticated follows its success.
+func ServeConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service Service, markAuthenticated func()) error {
 	defer transport.Close()
 	stream := tls.Server(transport, tlsConfig)
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -65,6 +65,7 @@ func ServeConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Con
 	if err := stream.HandshakeContext(handshakeContext); err != nil {
 		return fmt.Errorf("TLS handshake with %s: %w", transport.RemoteAddr(), err)
 	}
+	markAuthenticated()
 	handler := func(ctx context.Context, call *rpc.Request) { dispatchCall(ctx, service, call) }
 	_ = rpc.NewConn(abortingConn{stream}, rpc.Config{
 		Programs:       []rpc.Program{{Number: program, Version: version, Handler: handler}},

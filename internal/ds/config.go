@@ -42,6 +42,8 @@ type Config struct {
 	// ScrubPeriod is the longest time in which the scrub should check all stored
 	// blocks. Zero selects the default.
 	ScrubPeriod time.Duration
+	// MaxHostConnectionCount limits the NFS connections of one address. Zero selects the default.
+	MaxHostConnectionCount int
 	// Announce asks the MDS to connect to the control address. It is called at
 	// the start and whenever probes cease. It may be nil.
 	Announce func(context.Context, control.Identity) error

@@ -75,7 +75,7 @@ func TestAdmissionSurvivesPowerLoss(t *testing.T) {
 func TestControlPortRequiresTheClusterKey(t *testing.T) {
 	s := startServer(t, Config{})
 	tlsConfig := testKey.ClientTLSConfig()
-	tlsConfig.Certificates = clusterkey.Generate().ClientTLSConfig().Certificates
+	tlsConfig.GetClientCertificate = clusterkey.Generate().ClientTLSConfig().GetClientCertificate
 	client, err := control.Dial(t.Context(), s.identity.ControlAddress, tlsConfig)
 	if err == nil {
 		defer client.Close()

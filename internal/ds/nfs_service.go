@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
@@ -29,11 +30,12 @@ type nfsConnection struct {
 	serial    uint64
 }
 
-func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, serial uint64) {
+func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, permit *connlimit.Permit, serial uint64) {
 	connection := &nfsConnection{server: s, transport: transport, serial: serial}
 	err := rpc.NewConn(transport, rpc.Config{
 		Programs:         []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall}},
 		MaxInFlightBytes: maxInFlightBytes,
+		Limiter:          permit,
 	}).Serve(ctx)
 	s.config.Logger.Debug("NFS connection ended", "client", transport.RemoteAddr(), "reason", err)
 }
@@ -67,7 +69,7 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 		return
 	}
 	var result nfs3.ReadResult
-	handle, err := c.verifyHandle(args.FileHandle, filehandle.AccessPartial)
+	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessPartial)
 	if err == nil {
 		result.Data, result.EOF, err = c.readObject(handle, args.Offset, request.AllocatePayload(int(min(args.Count, MaxTransferSize))))
 	}
@@ -95,7 +97,7 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
 		return
 	}
-	handle, err := c.verifyHandle(args.FileHandle, filehandle.AccessRead)
+	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
 		err = c.writeObject(ctx, request, handle, &args)
 	}
@@ -142,7 +144,7 @@ func (c *nfsConnection) serveCommit(request *rpc.Request) {
 	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
 		return
 	}
-	handle, err := c.verifyHandle(args.FileHandle, filehandle.AccessRead)
+	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
 		startTime := c.throttle.BeginClientIO()
 		err = c.store.Commit(handle.Object, convertToAccess(handle))
@@ -161,8 +163,12 @@ func (s *server) getVerifier() (verifier nfs3.Verifier) {
 }
 
 // verifyHandle accepts a filehandle of this run unless its access mode is refusedAccess.
-func (s *server) verifyHandle(encoded nfs3.FileHandle, refusedAccess filehandle.Access) (filehandle.Handle, error) {
+// Only a filehandle with a valid signature authenticates the connection of request.
+func (s *server) verifyHandle(request *rpc.Request, encoded nfs3.FileHandle, refusedAccess filehandle.Access) (filehandle.Handle, error) {
 	handle, err := s.signer.Verify(s.store.GetID(), encoded)
+	if err == nil {
+		request.Conn().MarkAuthenticated()
+	}
 	switch {
 	case errors.Is(err, filehandle.ErrMalformed):
 		return handle, nfs3.ErrBadHandle

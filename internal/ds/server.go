@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
@@ -24,9 +26,7 @@ import (
 )
 
 const (
-	// maxConnectionCount limits the connections of each listener.
-	maxConnectionCount = 32768
-	acceptRetryDelay   = 50 * time.Millisecond
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
 // server is one run of a DS.
@@ -111,13 +111,17 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 func (s *server) serveUntilDone(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	tlsConfig := s.config.Key.ServerTLSConfig()
-	group.Go(func() error { return s.acceptConnections(ctx, s.config.NFSListener, s.serveNFSConnection) })
 	group.Go(func() error {
-		return s.acceptConnections(ctx, s.config.ControlListener, func(ctx context.Context, transport net.Conn, _ uint64) {
-			if err := control.ServeConnection(ctx, transport, tlsConfig, controlService{s}); err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("control connection refused", "error", err)
-			}
-		})
+		return s.acceptConnections(ctx, s.config.NFSListener, connlimit.NewNFSConfig(s.config.MaxHostConnectionCount), s.serveNFSConnection)
+	})
+	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
+	serveControl := func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, _ uint64) {
+		if err := control.ServeConnection(ctx, transport, tlsConfig, controlService{s}, permit.MarkAuthenticated); err != nil && ctx.Err() == nil {
+			warningLimit.Do(func() { s.config.Logger.Warn("control connection refused", "error", err) })
+		}
+	}
+	group.Go(func() error {
+		return s.acceptConnections(ctx, s.config.ControlListener, connlimit.NewTLSConfig(), serveControl)
 	})
 	for _, loop := range []func(context.Context){s.throttle.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
 		group.Go(func() error {
@@ -138,23 +142,27 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 
 // acceptConnections calls serve for each connection, with a serial number in
 // order of acceptance. It returns after every serve call has returned.
-func (s *server) acceptConnections(ctx context.Context, listener net.Listener, serve func(context.Context, net.Conn, uint64)) error {
+func (s *server) acceptConnections(
+	ctx context.Context, listener net.Listener, limits connlimit.Config, serve func(context.Context, net.Conn, *connlimit.Permit, uint64),
+) error {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	connectionContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(connectionContext, func() { listener.Close() })
-	var connectionCount atomic.Int64
+	limiter, warningLimit := connlimit.New(limits), rate.Sometimes{Interval: repeatedWarningInterval}
 	for serial := uint64(1); ; serial++ {
 		transport, err := listener.Accept()
 		switch {
-		case err == nil && connectionCount.Load() >= maxConnectionCount:
-			transport.Close()
 		case err == nil:
-			connectionCount.Add(1)
+			permit, err := limiter.Admit(transport)
+			if err != nil {
+				warningLimit.Do(func() { s.config.Logger.Warn("connection refused", "address", listener.Addr(), "reason", err) })
+				continue
+			}
 			connections.Go(func() {
-				defer connectionCount.Add(-1)
-				serve(connectionContext, transport, serial)
+				defer permit.Release()
+				serve(connectionContext, transport, permit, serial)
 			})
 		case ctx.Err() != nil:
 			return nil

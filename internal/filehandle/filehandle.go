@@ -4,12 +4,9 @@
 package filehandle
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"hash"
-	"sync"
+	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -71,41 +68,29 @@ var (
 	ErrBadSignature = errors.New("filehandle signature is not valid for this store")
 )
 
-// Signer signs and verifies filehandles under one cluster key. It is safe for concurrent use.
+// Signer signs filehandles with the active secret of a cluster key, and verifies
+// them with any secret that the key accepts. It is safe for concurrent use.
 type Signer struct {
-	// keyID is derived from the key. It lets a verifier that holds two keys
-	// during a rotation select one without a change of format.
-	keyID     byte
-	macStates sync.Pool
+	key     clusterkey.Key
+	derived atomic.Pointer[derivedKeys]
 }
 
-// macState holds the buffers that would otherwise escape to the heap through hash.Hash.
-type macState struct {
-	hash    hash.Hash
-	message [8 + macOffset]byte
-	sum     [sha256.Size]byte
-}
-
-// NewSigner returns the Signer for key.
-func NewSigner(key clusterkey.Key) *Signer {
-	secret := key.DeriveSecret("filehandle")
-	signer := &Signer{keyID: key.DeriveSecret("key identifier")[0]}
-	signer.macStates.New = func() any { return &macState{hash: hmac.New(sha256.New, secret)} }
-	return signer
-}
+// NewSigner returns the Signer for key. It follows Key.Reload.
+func NewSigner(key clusterkey.Key) *Signer { return &Signer{key: key} }
 
 // Sign returns the filehandle that grants handle on store.
 func (s *Signer) Sign(store object.StoreID, handle Handle) []byte {
+	key := s.getMACKeys()[0]
 	encoded := make([]byte, Size)
 	encoded[versionOffset] = formatVersion<<accessBitCount | byte(handle.Access)
-	encoded[keyIDOffset] = s.keyID
+	encoded[keyIDOffset] = key.id
 	binary.BigEndian.PutUint64(encoded[fileOffset:], uint64(handle.Object.File))
 	binary.BigEndian.PutUint64(encoded[serialOffset:], uint64(handle.Object.Serial))
 	binary.BigEndian.PutUint64(encoded[epochOffset:], uint64(handle.Epoch))
 	binary.BigEndian.PutUint64(encoded[bootOffset:], uint64(handle.Boot))
 	encodeLength(encoded[minimumLengthOffset:], handle.MinimumLength)
 	encodeLength(encoded[fileSizeOffset:], handle.FileSize)
-	mac := s.computeMAC(store, encoded[:macOffset])
+	mac := key.computeMAC(store, encoded[:macOffset])
 	copy(encoded[macOffset:], mac[:])
 	return encoded
 }
@@ -119,11 +104,8 @@ func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
 	if access < AccessRead || access > AccessPartial {
 		return Handle{}, ErrMalformed
 	}
-	if encoded[keyIDOffset] != s.keyID {
-		return Handle{}, ErrUnknownKey
-	}
-	if mac := s.computeMAC(store, encoded[:macOffset]); !hmac.Equal(mac[:], encoded[macOffset:]) {
-		return Handle{}, ErrBadSignature
+	if err := s.checkMAC(store, encoded); err != nil {
+		return Handle{}, err
 	}
 	return Handle{
 		Object: object.ID{
@@ -148,15 +130,4 @@ func decodeLength(source []byte) uint64 {
 	var word [8]byte
 	copy(word[len(word)-lengthSize:], source)
 	return binary.BigEndian.Uint64(word[:])
-}
-
-// computeMAC returns the truncated HMAC-SHA-256 of store and body.
-func (s *Signer) computeMAC(store object.StoreID, body []byte) [macSize]byte {
-	state := s.macStates.Get().(*macState)
-	defer s.macStates.Put(state)
-	binary.BigEndian.PutUint64(state.message[:], uint64(store))
-	copy(state.message[8:], body)
-	state.hash.Reset()
-	state.hash.Write(state.message[:])
-	return [macSize]byte(state.hash.Sum(state.sum[:0]))
 }

@@ -1,6 +1,7 @@
 package filehandle
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -70,5 +71,21 @@ func BenchmarkVerify(b *testing.B) {
 		if _, err := signer.Verify(testStore, encoded); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestHandleIsValidUntilItsSecretIsRetired(t *testing.T) {
+	key, path := clusterkey.Generate(), filepath.Join(t.TempDir(), "cluster.key")
+	require.NoError(t, key.Save(path))
+	signer := NewSigner(key)
+	encoded := signer.Sign(testStore, testHandle)
+	for _, step := range []clusterkey.RotationStep{clusterkey.StepAdd, clusterkey.StepActivate, clusterkey.StepRetire} {
+		_, err := clusterkey.Rotate(path, step)
+		require.NoError(t, err)
+		require.NoError(t, key.Reload(path))
+		_, err = signer.Verify(testStore, encoded)
+		require.Equal(t, step == clusterkey.StepRetire, err != nil, "step %s: %v", step, err)
+		_, err = signer.Verify(testStore, signer.Sign(testStore, testHandle))
+		require.NoError(t, err)
 	}
 }

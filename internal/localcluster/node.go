@@ -24,6 +24,12 @@ const (
 	dataServerPortCount = 3
 )
 
+// All clients of a local cluster are on this host, and its owner may be root.
+const (
+	exportRule             = "127.0.0.0/8,no-root-squash"
+	maxHostConnectionCount = 1 << 16
+)
+
 // Node describes one process of a cluster. An address is empty if the node does not listen for it.
 type Node struct {
 	Name  string   `json:"name"`
@@ -106,6 +112,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 					member.getMemberID(), member.NFSAddress, member.AdminAddress, member.RaftAddress))
 			}
 		}
+		addFlag("export", exportRule)
 		addFlag("mirrors", config.MirrorCount)
 		addFlag("lease-period", config.LeasePeriod)
 		addFlag("grace-period", config.GracePeriod)
@@ -123,6 +130,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 		}
 	}
 	addFlag("directory", node.Directory)
+	addFlag("max-host-connections", maxHostConnectionCount)
 	addFlag("key-file", c.KeyPath())
 	addFlag("nfs-listen", node.NFSAddress)
 	if node.PprofAddress != "" {

@@ -3,10 +3,11 @@ package mds
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 )
 
 const (
@@ -17,24 +18,7 @@ const (
 	acceptRetryDelay   = 20 * time.Millisecond
 )
 
-// port describes one of the two services that every member offers.
-type port struct {
-	serve      func(*service, net.Conn)
-	getAddress func(Member) string
-}
-
-var (
-	nfsPort = port{
-		serve:      func(s *service, connection net.Conn) { s.nfs.ServeConnection(s.ctx, connection) },
-		getAddress: func(member Member) string { return member.NFSAddress },
-	}
-	adminPort = port{
-		serve:      func(s *service, connection net.Conn) { s.operator.serveConnection(connection) },
-		getAddress: func(member Member) string { return member.AdminAddress },
-	}
-)
-
-func (n *node) acceptConnections(ctx context.Context, listener net.Listener, service port) {
+func (n *node) acceptConnections(ctx context.Context, listener net.Listener, service *port) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -47,24 +31,29 @@ func (n *node) acceptConnections(ctx context.Context, listener net.Listener, ser
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connections.Go(func() { n.routeConnection(ctx, connection, service) })
+		if permit := service.admitConnection(connection); permit != nil {
+			connections.Go(func() {
+				defer permit.Release()
+				service.route(ctx, connection, permit)
+			})
+		}
 	}
 }
 
 // routeConnection serves connection here if this member leads, and otherwise
 // forwards it to the leader, so that a client needs only one address.
-func (n *node) routeConnection(ctx context.Context, connection net.Conn, service port) {
+func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit, service *port) {
 	ticker := time.NewTicker(leaderPollInterval)
 	defer ticker.Stop()
 	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
 		started := *n.serviceStarted.Load()
 		if current := n.service.Load(); current != nil && current.ctx.Err() == nil {
 			ticker.Stop()
-			service.serve(current, connection)
+			service.serve(current, connection, permit)
 			return
 		}
 		if leader, found := n.config.findMember(n.store.GetLeaderID()); found && leader.ID != n.config.MemberID &&
-			n.forwardConnection(ctx, connection, leader.ID, service.getAddress(leader), ticker) {
+			n.forwardConnection(ctx, connection, permit, leader, service, ticker) {
 			break
 		}
 		select {
@@ -76,31 +65,28 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, service
 	connection.Close()
 }
 
-// forwardConnection relays connection for as long as the member leaderID leads.
+// forwardConnection relays connection for as long as the member leader leads.
 // It returns false, having relayed nothing, if it cannot reach that member.
-func (n *node) forwardConnection(ctx context.Context, connection net.Conn, leaderID uint64, address string, ticker *time.Ticker) bool {
+func (n *node) forwardConnection(
+	ctx context.Context, connection net.Conn, permit *connlimit.Permit, leader Member, service *port, ticker *time.Ticker,
+) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for ctx.Err() == nil && n.store.GetLeaderID() == leaderID {
+		for ctx.Err() == nil && n.store.GetLeaderID() == leader.ID {
 			select {
 			case <-ticker.C:
 			case <-ctx.Done():
 			}
 		}
 	}()
-	upstream, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	upstream, err := service.dialLeader(ctx, leader, connection.RemoteAddr())
 	if err != nil {
 		return false
 	}
 	defer upstream.Close()
-	relay := func(destination, source net.Conn) {
-		defer cancel()
-		_, _ = io.Copy(destination, source) // Either side's failure closes both.
-	}
-	go relay(upstream, connection)
-	go relay(connection, upstream)
-	<-ctx.Done()
+	permit.MarkAuthenticated() // The leader closes the connection unless the peer authenticates there.
+	relayConnections(ctx, connection, upstream)
 	return true
 }

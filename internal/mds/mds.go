@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
@@ -48,6 +50,10 @@ type Config struct {
 	AdminListener net.Listener
 	// RaftListener is nil if there is only one member.
 	RaftListener net.Listener
+	// Exports admits NFS clients. Nil selects export.GetDefaultRules.
+	Exports export.Rules
+	// MaxHostConnectionCount limits the NFS connections and the client IDs of one address.
+	MaxHostConnectionCount int
 	// MirrorCount applies where no directory sets one.
 	MirrorCount uint32
 	LeasePeriod time.Duration
@@ -66,6 +72,10 @@ func (c *Config) applyDefaults() {
 	c.LeasePeriod = cmp.Or(c.LeasePeriod, min(DefaultLeasePeriod, c.GracePeriod))
 	c.RecallTimeout = cmp.Or(c.RecallTimeout, recovery.DefaultTiming.RecallTimeout)
 	c.DeadServerTimeout = cmp.Or(c.DeadServerTimeout, DefaultDeadServerTimeout)
+	c.MaxHostConnectionCount = cmp.Or(c.MaxHostConnectionCount, connlimit.DefaultMaxHostConnectionCount)
+	if c.Exports == nil {
+		c.Exports = export.GetDefaultRules()
+	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
 
@@ -89,6 +99,8 @@ func (c *Config) findMember(id uint64) (Member, bool) {
 type node struct {
 	config Config
 	store  *metastore.Store
+	// nfsPort also admits the connections that other members forward.
+	nfsPort *port
 	// service is nil unless this member leads.
 	service atomic.Pointer[service]
 	// serviceStarted holds a channel that is closed when service is next set.
@@ -118,12 +130,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := &node{config: config, store: store}
+	n.nfsPort = n.newNFSPort()
 	n.serviceStarted.Store(new(make(chan struct{})))
 
 	runCtx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { n.acceptConnections(runCtx, config.NFSListener, nfsPort) })
-	tasks.Go(func() { n.acceptConnections(runCtx, config.AdminListener, adminPort) })
+	tasks.Go(func() { n.acceptConnections(runCtx, config.NFSListener, n.nfsPort) })
+	tasks.Go(func() { n.acceptConnections(runCtx, config.AdminListener, n.newOperatorPort()) })
 	for err == nil && ctx.Err() == nil {
 		err = n.serveNextTerm(runCtx)
 	}

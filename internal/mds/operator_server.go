@@ -13,7 +13,7 @@ import (
 )
 
 // operatorServer serves the operator API of one term. It is the net.Listener of
-// its own HTTP server, fed with the connections that the member routes to it.
+// its own HTTP server, fed with the connections that the member has authenticated.
 type operatorServer struct {
 	service     *service
 	connections chan net.Conn
@@ -41,10 +41,10 @@ func (o *operatorServer) run() {
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
 	defer server.Close()
-	_ = server.Serve(tls.NewListener(o, s.config.Key.ServerTLSConfig())) // It ends only with the term.
+	_ = server.Serve(o) // It ends only with the term.
 }
 
-func (o *operatorServer) serveConnection(connection net.Conn) {
+func (o *operatorServer) serveConnection(connection *tls.Conn) {
 	select {
 	case o.connections <- connection:
 	case <-o.service.ctx.Done():

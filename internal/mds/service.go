@@ -45,7 +45,9 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	if err != nil {
 		return nil, err
 	}
-	s.sessions, err = session.New(leader, session.Config{LeasePeriod: config.LeasePeriod, GracePeriod: config.GracePeriod, Logger: logger})
+	s.sessions, err = session.New(leader, session.Config{
+		LeasePeriod: config.LeasePeriod, GracePeriod: config.GracePeriod, MaxHostClientCount: config.MaxHostConnectionCount, Logger: logger,
+	})
 	if err != nil {
 		return nil, err
 	}

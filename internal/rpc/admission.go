@@ -72,8 +72,8 @@ func (c *Conn) waitForBacklog() {
 // holds c.mutex.
 func (c *Conn) startRequest(request *Request) bool {
 	a := &c.admission
-	if a.callCount >= c.config.MaxInFlightCalls ||
-		(a.callCount > 0 && a.argumentBytes+len(request.record) > c.config.MaxInFlightBytes) {
+	maxCalls, maxBytes := c.getInFlightLimits()
+	if a.callCount >= maxCalls || (a.callCount > 0 && a.argumentBytes+len(request.record) > maxBytes) {
 		return false
 	}
 	a.callCount++
@@ -102,6 +102,12 @@ func (c *Conn) finishRequest(argumentBytes, payloadBytes int) {
 	a.callCount--
 	a.argumentBytes -= argumentBytes
 	a.payloadBytes -= payloadBytes
+	c.startBacklog()
+}
+
+// startBacklog starts the queued calls that the limits permit. The caller holds c.mutex.
+func (c *Conn) startBacklog() {
+	a := &c.admission
 	for len(a.backlog) > 0 && c.startRequest(a.backlog[0]) {
 		a.backlogBytes -= len(a.backlog[0].record)
 		a.backlog[0] = nil

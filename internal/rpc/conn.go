@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -63,6 +64,8 @@ type Config struct {
 	// OverloadTimeout ends a connection on which replies have been unreachable
 	// for this long behind calls that exceed the limits.
 	OverloadTimeout time.Duration
+	// Limiter, if not nil, keeps the connection within low limits until Conn.MarkAuthenticated.
+	Limiter Limiter
 }
 
 // Conn is one end of an RPC connection. Its methods are safe for concurrent use.
@@ -76,6 +79,8 @@ type Conn struct {
 	reader    reader
 	writer    writer
 	handlers  sync.WaitGroup
+
+	isUnauthenticated atomic.Bool
 
 	mutex     sync.Mutex
 	closed    bool
@@ -93,6 +98,7 @@ func NewConn(transport net.Conn, config Config) *Conn {
 	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, DefaultOverloadTimeout)
 	c := &Conn{transport: transport, config: config, nextXID: rand.Uint32()}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.isUnauthenticated.Store(config.Limiter != nil)
 	c.admission.changed.L = &c.mutex
 	socket := getSocket(transport)
 	c.reader.initialize(transport, socket)

@@ -65,7 +65,7 @@ func (c *Conn) readRecordMark(receivedLength int) (length int, isLast bool, err 
 		return 0, false, fmt.Errorf("%w: fragment of %d bytes after %d bytes, limit %d",
 			ErrMessageTooLarge, length, receivedLength, c.config.MaxMessageSize)
 	}
-	return length, mark&lastFragmentFlag != 0, nil
+	return length, mark&lastFragmentFlag != 0, c.reserveMessage(receivedLength + length)
 }
 
 func parseMessagePrefix(record []byte) (xid uint32, isCall bool, err error) {

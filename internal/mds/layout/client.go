@@ -17,6 +17,9 @@ import (
 // faultMemory is how long a client's failure on a server influences its layouts.
 const faultMemory = time.Minute
 
+// maxLayoutCount limits the files of which one client holds a layout.
+const maxLayoutCount = 1 << 18
+
 // clientState indexes what one client holds. Its mutex is a leaf lock.
 type clientState struct {
 	mutex sync.Mutex
@@ -76,6 +79,12 @@ func (c *clientState) listAvoidedServers() []object.StoreID {
 	}
 	maps.DeleteFunc(c.avoidTimes, func(_ object.StoreID, faultTime time.Time) bool { return time.Since(faultTime) >= faultMemory })
 	return slices.Collect(maps.Keys(c.avoidTimes))
+}
+
+func (c *clientState) hasReachedLayoutLimit() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.fileByLayout) >= maxLayoutCount
 }
 
 func (c *clientState) listLayoutFiles() []object.FileID {

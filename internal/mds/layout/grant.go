@@ -43,6 +43,9 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
 		return nil, nfs4.ErrBadStateID
 	}
+	if entry.Layouts[client] == nil && m.getClient(client).hasReachedLayoutLimit() {
+		return nil, nfs4.ErrLayoutUnavailable
+	}
 
 	var body nfs4.FlexFilesLayout
 	var layoutID uint64

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// nobodyID is the user and group ID of a caller without AUTH_SYS.
-	nobodyID = 65534
 	// failedResultSize is the size of the largest result that replaces one
 	// that does not fit, in bytes.
 	failedResultSize = 12
@@ -36,9 +34,12 @@ type compound struct {
 	// ctx outlives the connection: a request runs to its end, because the
 	// client fetches the reply from the reply cache after it reconnects.
 	ctx          context.Context
-	connection   session.Connection
+	connection   connection
+	peer         peer
 	minorVersion uint32
-	credentials  namespace.Credentials
+	// principal is the user ID before root squash, so a changed export rule does not change a client's identity.
+	principal   uint32
+	credentials namespace.Credentials
 	// operations ends with the first operation that could not be decoded.
 	operations []operation
 	// sequence is nil in a compound without SEQUENCE.
@@ -59,7 +60,7 @@ type compound struct {
 
 // executeCompound encodes the reply of request. It returns an error if the
 // reply must not be sent, because what it reveals may never become durable.
-func (s *Server) executeCompound(ctx context.Context, request *rpc.Request, decoder *nfs4.RequestDecoder) error {
+func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.Request, decoder *nfs4.RequestDecoder) error {
 	output := request.BeginReply()
 	start := output.Len()
 	c := &compound{
@@ -67,14 +68,12 @@ func (s *Server) executeCompound(ctx context.Context, request *rpc.Request, deco
 		ctx:            ctx,
 		connection:     connection{request.Conn()},
 		minorVersion:   decoder.MinorVersion,
-		credentials:    namespace.Credentials{UID: nobodyID, GID: nobodyID},
+		peer:           client,
 		reply:          nfs4.BeginReply(output, decoder.Tag),
 		replyLimit:     session.MaxMessageSize,
 		overflowStatus: nfs4.ErrRepTooBig,
 	}
-	if credential := &request.Credential; credential.Flavor == rpc.AuthSys {
-		c.credentials = namespace.Credentials{UID: credential.UID, GID: credential.GID, Groups: credential.Groups}
-	}
+	c.setCaller(&request.Credential)
 	switch {
 	case c.minorVersion != 1 && c.minorVersion != 2:
 		c.reply.SetStatus(nfs4.ErrMinorVersMismatch)
@@ -150,6 +149,7 @@ func (c *compound) executeSequence(operationCount uint32, requestSize int) {
 	if err != nil {
 		return
 	}
+	c.connection.conn.MarkAuthenticated()
 	c.hasRequest, c.client = true, c.request.GetClient()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()
 	if !c.request.IsRetry {
@@ -165,7 +165,7 @@ func (c *compound) executeSequence(operationCount uint32, requestSize int) {
 // records store it.
 func (c *compound) computeFingerprint() uint64 {
 	const offsetBasis, prime = 14695981039346656037, 1099511628211
-	fingerprint := (offsetBasis ^ uint64(c.credentials.UID)) * prime
+	fingerprint := (offsetBasis ^ uint64(c.principal)) * prime
 	for _, op := range c.operations {
 		fingerprint = (fingerprint ^ uint64(op.opcode)) * prime
 	}

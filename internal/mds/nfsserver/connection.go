@@ -3,7 +3,10 @@ package nfsserver
 import (
 	"context"
 	"net"
+	"net/netip"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
@@ -13,19 +16,42 @@ import (
 // too large gets NFS4ERR_REQ_TOO_BIG instead of a closed connection.
 const maxRPCMessageSize = 2 * session.MaxMessageSize
 
+// maxRefusedMessageSize holds the calls of a mount attempt.
+const maxRefusedMessageSize = 8 << 10
+
+// peer describes the client end of a connection.
+type peer struct {
+	host   netip.Addr
+	access export.Access
+}
+
 // ServeConnection serves transport until it or ctx ends, closes it, and waits
-// for its requests. ctx should last as long as the leadership term.
-func (s *Server) ServeConnection(ctx context.Context, transport net.Conn) {
-	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, request) }
+// for its requests. ctx should last as long as the leadership term. limiter may
+// be nil; it learns when the connection is first used for a session.
+func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter) {
+	client := peer{host: connlimit.GetHost(transport), access: access}
+	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request) }
 	conn := rpc.NewConn(transport, rpc.Config{
 		Programs:       []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}},
 		MaxMessageSize: maxRPCMessageSize,
+		Limiter:        limiter,
 	})
 	err := conn.Serve(ctx)
 	s.logger.Debug("NFS connection ended", "peer", transport.RemoteAddr(), "reason", err)
 }
 
-func (s *Server) handleRequest(ctx context.Context, request *rpc.Request) {
+// RefuseConnection denies every call on transport until it or ctx ends. Unlike a
+// closed connection, that makes a mount fail with "access denied".
+func RefuseConnection(ctx context.Context, transport net.Conn, limiter rpc.Limiter) {
+	handler := func(_ context.Context, request *rpc.Request) { request.Deny(rpc.ErrAuthTooWeak) }
+	_ = rpc.NewConn(transport, rpc.Config{
+		Programs:       []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}},
+		MaxMessageSize: maxRefusedMessageSize,
+		Limiter:        limiter,
+	}).Serve(ctx) // Every connection ends with an error.
+}
+
+func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Request) {
 	if request.Procedure != nfs4.ProcedureCompound {
 		request.Reject(rpc.ErrProcedureUnavailable)
 		return
@@ -35,7 +61,7 @@ func (s *Server) handleRequest(ctx context.Context, request *rpc.Request) {
 		request.Reject(rpc.ErrGarbageArgs)
 		return
 	}
-	if err := s.executeCompound(ctx, request, decoder); err != nil {
+	if err := s.executeCompound(ctx, client, request, decoder); err != nil {
 		// No status is true, because the changes may or may not commit. The
 		// client reconnects and retries.
 		request.Conn().Close()

@@ -8,13 +8,16 @@ import (
 // dispatchOperation executes one operation. The result is nil if the operation
 // has none, and may be a nil pointer after a failure.
 func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
+	if err := c.checkReadOnly(arguments); err != nil {
+		return nil, err
+	}
 	switch args := arguments.(type) {
 	case *nfs4.SequenceArgs:
 		return nil, nfs4.ErrSequencePos
 	case *nfs4.ExchangeIDArgs:
 		return c.exchangeID(args)
 	case *nfs4.CreateSessionArgs:
-		return c.sessions.CreateSession(c.describeCaller(), args)
+		return c.createSession(args)
 	case *nfs4.BindConnToSessionArgs:
 		return c.bindConnection(args)
 	case *nfs4.BackchannelControlArgs:

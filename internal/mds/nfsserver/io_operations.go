@@ -11,14 +11,14 @@ import (
 
 // checkDataPermission accepts execute permission for reading, because a client
 // has to read a program to run it (RFC 8881 section 6.2.1.3.1).
-func (c *compound) checkDataPermission(inode *namespace.Inode, access openstate.Share) error {
+func checkDataPermission(credentials namespace.Credentials, inode *namespace.Inode, access openstate.Share) error {
 	if access&openstate.ShareWrite != 0 {
-		if err := c.credentials.CheckPermission(inode, namespace.PermissionWrite); err != nil {
+		if err := credentials.CheckPermission(inode, namespace.PermissionWrite); err != nil {
 			return err
 		}
 	}
-	if access&openstate.ShareRead != 0 && c.credentials.CheckPermission(inode, namespace.PermissionRead) != nil {
-		return c.credentials.CheckPermission(inode, namespace.PermissionExecute)
+	if access&openstate.ShareRead != 0 && credentials.CheckPermission(inode, namespace.PermissionRead) != nil {
+		return credentials.CheckPermission(inode, namespace.PermissionExecute)
 	}
 	return nil
 }
@@ -31,7 +31,7 @@ func (c *compound) authorizeIO(stateID nfs4.StateID, access openstate.Share) (ob
 	}
 	hasOpen, err := c.checkDataStateID(inode.ID, stateID, access)
 	if err == nil && !hasOpen {
-		err = c.checkDataPermission(&inode, access)
+		err = checkDataPermission(c.credentials, &inode, access)
 	}
 	return inode.ID, err
 }

@@ -89,7 +89,7 @@ func newOpenResult(args *nfs4.OpenArgs) *nfs4.OpenResult {
 	return result
 }
 
-// openByHandle checks no permission for a reclaim: the mode may have changed
+// openByHandle ignores the caller's permissions in a reclaim: the mode may have changed
 // since the file was opened, and that does not affect an open file.
 func (o *opening) openByHandle(file object.FileID) error {
 	if o.args.Create {
@@ -101,8 +101,8 @@ func (o *opening) openByHandle(file object.FileID) error {
 	}
 	if !o.request.IsReclaim {
 		err = o.checkOpenable(&inode)
-	} else {
-		err = checkRegularFile(&inode)
+	} else if err = checkRegularFile(&inode); err == nil {
+		err = o.checkReclaimPermission(&inode, o.request.Access)
 	}
 	if err == nil {
 		err = o.registerOpen(file, nil)
@@ -179,7 +179,7 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 	if size == nil || *size != 0 {
 		return o.registerNamedOpen(inode.ID, nil)
 	}
-	if err := o.checkDataPermission(&inode, openstate.ShareWrite); err != nil {
+	if err := checkDataPermission(o.credentials, &inode, openstate.ShareWrite); err != nil {
 		return err
 	}
 	o.result.AttributesSet = nfs4.NewBitmap(nfs4.AttrSize)
@@ -205,7 +205,7 @@ func (o *opening) checkOpenable(inode *namespace.Inode) error {
 	case err != nil:
 		return err
 	}
-	return o.checkDataPermission(inode, o.request.Access)
+	return checkDataPermission(o.credentials, inode, o.request.Access)
 }
 
 // registerCreator opens a file for its creator, whatever its mode.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -27,6 +28,8 @@ type testServer struct {
 	directory string
 	store     *metastore.Store
 	fake      *fakeLayouts
+	// access applies to new connections.
+	access export.Access
 	// config applies from the next restart.
 	config      session.Config
 	now         time.Time
@@ -36,7 +39,7 @@ type testServer struct {
 }
 
 func newTestServer(t testing.TB) *testServer {
-	s := &testServer{t: t, directory: t.TempDir()}
+	s := &testServer{t: t, directory: t.TempDir(), access: export.Access{TrustsRoot: true}}
 	s.start()
 	return s
 }
@@ -124,8 +127,8 @@ func (c *testClient) dial() {
 		c.conn.Close()
 	}
 	clientEnd, serverEnd := net.Pipe()
-	server, ctx := c.server.Server, c.server.ctx
-	c.server.connections.Go(func() { server.ServeConnection(ctx, serverEnd) })
+	server, ctx, access := c.server.Server, c.server.ctx, c.server.access
+	c.server.connections.Go(func() { server.ServeConnection(ctx, serverEnd, access, nil) })
 	c.conn = rpc.Start(clientEnd, rpc.Config{
 		Programs: []rpc.Program{{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.handleCallback}},
 	})

@@ -6,7 +6,7 @@ import (
 )
 
 func (c *compound) describeCaller() session.Caller {
-	return session.Caller{Connection: c.connection, Principal: c.credentials.UID, MinorVersion: c.minorVersion}
+	return session.Caller{Connection: c.connection, Host: c.peer.host, Principal: c.principal, MinorVersion: c.minorVersion}
 }
 
 func (c *compound) exchangeID(args *nfs4.ExchangeIDArgs) (*nfs4.ExchangeIDResult, error) {
@@ -17,11 +17,23 @@ func (c *compound) exchangeID(args *nfs4.ExchangeIDArgs) (*nfs4.ExchangeIDResult
 	return result, err
 }
 
+func (c *compound) createSession(args *nfs4.CreateSessionArgs) (*nfs4.CreateSessionResult, error) {
+	result, err := c.sessions.CreateSession(c.describeCaller(), args)
+	if err == nil {
+		c.connection.conn.MarkAuthenticated()
+	}
+	return result, err
+}
+
 func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindConnToSessionResult, error) {
 	if c.sequence != nil {
 		return nil, nfs4.ErrNotOnlyOp
 	}
-	return c.sessions.BindConnection(c.connection, args)
+	result, err := c.sessions.BindConnection(c.connection, args)
+	if err == nil {
+		c.connection.conn.MarkAuthenticated()
+	}
+	return result, err
 }
 
 func (c *compound) destroySession(args *nfs4.DestroySessionArgs) error {

@@ -59,7 +59,7 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		return nfs4.StateID{}, err
 	}
 	locks := owner.locks.replaceRange(request.Lock.Range, request.Lock)
-	if h.exceedsLockLimit(owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
+	if t.exceedsLockLimit(h, owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
 	if owner.open == nil {
@@ -95,15 +95,30 @@ func (f *file) resolveLockOwner(request LockRequest) (*holder, *lockOwner, *open
 	return h, &lockOwner{name: request.Owner}, parent, nil
 }
 
-// exceedsLockLimit reports whether h would have too many locks if owner had locks.
-func (h *holder) exceedsLockLimit(owner *lockOwner, locks lockSet) bool {
-	lockCount := len(locks)
-	for _, other := range h.lockOwners {
-		if other != owner {
-			lockCount += len(other.locks)
-		}
+// exceedsLockLimit reports whether h or its client would have too many locks if owner had locks.
+func (t *Table) exceedsLockLimit(h *holder, owner *lockOwner, locks lockSet) bool {
+	growth := len(locks) - len(owner.locks)
+	return growth > 0 &&
+		(h.countLocks()+growth > MaxLockCount || t.ensureIndex(h.client).lockCount.Load()+int64(growth) > MaxClientLockCount)
+}
+
+func (h *holder) countLocks() (lockCount int) {
+	for _, owner := range h.lockOwners {
+		lockCount += len(owner.locks)
 	}
-	return lockCount > MaxLockCount
+	return lockCount
+}
+
+// updateLockCount must follow every change of the locks of h.
+func (t *Table) updateLockCount(h *holder) {
+	lockCount := h.countLocks()
+	if lockCount == h.countedLocks {
+		return
+	}
+	if index := t.findIndex(h.client); index != nil {
+		index.lockCount.Add(int64(lockCount - h.countedLocks))
+	}
+	h.countedLocks = lockCount
 }
 
 // TestLock returns the error that a lock by owner would get now.
@@ -142,7 +157,7 @@ func (t *Table) Unlock(client recovery.ClientKey, id object.FileID, stateID nfs4
 		return nfs4.StateID{}, err
 	}
 	locks := owner.locks.replaceRange(byteRange)
-	if h.exceedsLockLimit(owner, locks) {
+	if t.exceedsLockLimit(h, owner, locks) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
 	owner.locks = locks

@@ -73,8 +73,9 @@ func (h *holder) buildRecord() *record {
 	return &record{deny: deny, locks: locks}
 }
 
-// saveRecord submits or deletes the record of h, and updates f.recorded.
+// saveRecord submits or deletes the record of h, and updates f.recorded and the lock counts.
 func (t *Table) saveRecord(f *file, h *holder) {
+	t.updateLockCount(h)
 	current, index := h.buildRecord(), slices.Index(f.recorded, h)
 	switch {
 	case current != nil:

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -24,6 +25,8 @@ type clientIndex struct {
 	mutex            sync.Mutex
 	fileByStateKey   map[stateKey]object.FileID
 	unreclaimedFiles []object.FileID
+	// lockCount is the number of locked ranges. It needs no mutex.
+	lockCount atomic.Int64
 }
 
 func (t *Table) findIndex(client recovery.ClientKey) *clientIndex {

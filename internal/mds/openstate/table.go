@@ -24,9 +24,11 @@ import (
 // A request that would exceed a limit fails with NFS4ERR_NOSPC.
 const (
 	// MaxStateIDCount limits the open and lock stateids of one client.
-	MaxStateIDCount = 1 << 20
+	MaxStateIDCount = 1 << 18
 	// MaxLockCount limits the locked ranges of one client in one file.
 	MaxLockCount = 4096
+	// MaxClientLockCount limits the locked ranges of one client in all files.
+	MaxClientLockCount = 1 << 18
 )
 
 const shardCount = 256
@@ -95,6 +97,8 @@ type holder struct {
 	client     recovery.ClientKey
 	opens      []*open
 	lockOwners []*lockOwner
+	// countedLocks is the holder's part of clientIndex.lockCount.
+	countedLocks int
 	// unreclaimed is the durable record from before the restart. It is kept
 	// until the client completes its reclaim, and covers all that it reclaimed.
 	unreclaimed *record

@@ -2,6 +2,7 @@ package session
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ const validExchangeFlags = nfs4.ExchangeSupportsMovedReferral | nfs4.ExchangeSup
 // Caller describes the sender of a request.
 type Caller struct {
 	Connection Connection
+	Host       netip.Addr
 	// Principal is the AUTH_SYS user ID.
 	Principal    uint32
 	MinorVersion uint32
@@ -31,6 +33,8 @@ type client struct {
 	identity
 	id  nfs4.ClientID
 	key recovery.ClientKey
+	// host is the address that obtained id.
+	host netip.Addr
 	// recordedLease is the lease period in the durable record, or 0 without one.
 	recordedLease time.Duration
 	// lastCreation is the reply to the last CREATE_SESSION.
@@ -88,7 +92,7 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 	if args.Flags&nfs4.ExchangeUpdateConfirmed != 0 {
 		c, err = m.findClientToUpdate(presented)
 	} else {
-		c, err = m.findOrAddClient(presented)
+		c, err = m.findOrAddClient(presented, caller.Host)
 	}
 	if err != nil {
 		return nil, err
@@ -116,7 +120,7 @@ func (m *Manager) findClientToUpdate(presented identity) (*client, error) {
 
 // findOrAddClient implements cases 1 to 5. A client that restarted (case 5)
 // keeps its old state until CREATE_SESSION confirms the new client ID.
-func (m *Manager) findOrAddClient(presented identity) (*client, error) {
+func (m *Manager) findOrAddClient(presented identity, host netip.Addr) (*client, error) {
 	switch c := m.confirmedByOwner[presented.owner]; {
 	case c == nil:
 	case c.principal != presented.principal:
@@ -130,7 +134,7 @@ func (m *Manager) findOrAddClient(presented identity) (*client, error) {
 	if previous := m.unconfirmedByOwner[presented.owner]; previous != nil {
 		m.removeUnconfirmedClient(previous)
 	}
-	if len(m.clientByID) >= MaxClientCount {
+	if len(m.clientByID) >= MaxClientCount || m.clientCountByHost[host] >= m.maxHostClientCount {
 		return nil, nfs4.ErrDelay
 	}
 	// A random ID is also distinct from those of earlier terms and other clusters.
@@ -139,6 +143,8 @@ func (m *Manager) findOrAddClient(presented identity) (*client, error) {
 		id = nfs4.ClientID(rand.Uint64())
 	}
 	c := newClient(presented, id)
+	c.host = host
+	m.clientCountByHost[host]++
 	m.unconfirmedByOwner[c.owner], m.clientByID[id] = c, c
 	return c, nil
 }
@@ -202,7 +208,17 @@ func (m *Manager) CompleteReclaim(request *Request) error {
 
 func (m *Manager) removeUnconfirmedClient(c *client) {
 	delete(m.unconfirmedByOwner, c.owner)
+	m.releaseClientID(c)
+}
+
+func (m *Manager) releaseClientID(c *client) {
+	if m.clientByID[c.id] != c {
+		return
+	}
 	delete(m.clientByID, c.id)
+	if m.clientCountByHost[c.host]--; m.clientCountByHost[c.host] == 0 {
+		delete(m.clientCountByHost, c.host)
+	}
 }
 
 // revokeClient removes a client that did not ask for it.
@@ -219,7 +235,7 @@ func (m *Manager) removeClient(c *client) {
 	}
 	delete(m.confirmedByOwner, c.owner)
 	m.clientByKey.Delete(c.key)
-	delete(m.clientByID, c.id)
+	m.releaseClientID(c)
 	m.endGrace(c)
 	for _, s := range c.getSessions() {
 		m.removeSession(s)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,9 @@ const (
 	MaxMessageSize = 1<<20 + 64<<10
 	// MaxCachedReplySize limits a reply that the client asks to have cached, in bytes.
 	MaxCachedReplySize = 128 << 10
+	// MaxClientCacheSize limits the large cached replies of one client, in bytes.
+	// Beyond it, such a reply is replaced by NFS4ERR_REP_TOO_BIG_TO_CACHE.
+	MaxClientCacheSize = 32 << 20
 )
 
 // ErrUnknownClient means that no client has the given name or key.
@@ -61,7 +65,9 @@ type Config struct {
 	LeasePeriod time.Duration
 	// GracePeriod is raised to the longest lease that a recorded client had.
 	GracePeriod time.Duration
-	Logger      *slog.Logger
+	// MaxHostClientCount limits the client IDs that one address has created, as MaxClientCount does for all.
+	MaxHostClientCount int
+	Logger             *slog.Logger
 }
 
 // StateKeeper holds the opens, locks and layouts of clients.
@@ -78,10 +84,11 @@ type StateKeeper interface {
 // concurrent use. BeginRequest and the queries about one client take no lock
 // that two sessions share.
 type Manager struct {
-	leader      *metastore.Leader
-	leasePeriod time.Duration
-	logger      *slog.Logger
-	keeper      StateKeeper
+	leader             *metastore.Leader
+	leasePeriod        time.Duration
+	logger             *slog.Logger
+	keeper             StateKeeper
+	maxHostClientCount int
 
 	// These fields are read without the mutex.
 	sessionByID   sync.Map // nfs4.SessionID to *session
@@ -95,6 +102,7 @@ type Manager struct {
 	confirmedByOwner   map[string]*client
 	unconfirmedByOwner map[string]*client
 	clientByID         map[nfs4.ClientID]*client
+	clientCountByHost  map[netip.Addr]int
 	grace              *recovery.Grace
 	lastTickTime       time.Time
 	// pausedTime is how long this process did not run. It counts against no
@@ -110,6 +118,8 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 		leader:             leader,
 		leasePeriod:        cmp.Or(config.LeasePeriod, DefaultLeasePeriod),
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		maxHostClientCount: cmp.Or(config.MaxHostClientCount, MaxClientCount),
+		clientCountByHost:  make(map[netip.Addr]int),
 		graceEnded:         make(chan struct{}),
 		confirmedByOwner:   make(map[string]*client),
 		unconfirmedByOwner: make(map[string]*client),

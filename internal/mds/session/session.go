@@ -25,7 +25,9 @@ type session struct {
 	limits nfs4.ChannelAttributes
 	slots  []slot
 
-	isDestroyed atomic.Bool
+	// largeReplyBytes is the size of the cached replies above alwaysCachedReplySize.
+	largeReplyBytes atomic.Int64
+	isDestroyed     atomic.Bool
 	// referenceCount counts the executing requests, plus 1 until destruction.
 	referenceCount atomic.Int32
 

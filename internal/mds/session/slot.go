@@ -57,6 +57,8 @@ type Request struct {
 	session   *session
 	slot      *slot
 	cacheThis bool
+	// isCacheFull means that the client has reached MaxClientCacheSize.
+	isCacheFull bool
 }
 
 // BeginRequest implements SEQUENCE (RFC 8881 section 18.46). After a success
@@ -74,6 +76,7 @@ func (m *Manager) BeginRequest(args *nfs4.SequenceArgs, summary RequestSummary) 
 		return Request{}, nfs4.ErrReqTooBig
 	}
 	request := Request{session: s, slot: &s.slots[args.SlotID], cacheThis: args.CacheThis}
+	request.isCacheFull = args.CacheThis && s.client.sumLargeReplyBytes() >= MaxClientCacheSize
 	if limit, status := request.GetReplyLimit(); summary.MinimumReplySize > limit {
 		return Request{}, status
 	}
@@ -120,6 +123,7 @@ func (r *Request) occupySlot(sequenceID uint32, fingerprint uint64) error {
 // EndRequest caches a copy of reply, renews the lease and frees the slot.
 func (m *Manager) EndRequest(request *Request, reply []byte) {
 	if slot := request.slot; !request.IsRetry {
+		previousBytes := slot.getLargeReplyBytes()
 		if cap(slot.reply) > alwaysCachedReplySize {
 			slot.reply = nil // One large reply must not keep its memory forever.
 		}
@@ -127,16 +131,36 @@ func (m *Manager) EndRequest(request *Request, reply []byte) {
 		if request.cacheThis || len(reply) <= alwaysCachedReplySize {
 			slot.reply = append(slot.reply, reply...)
 		}
+		if growth := slot.getLargeReplyBytes() - previousBytes; growth != 0 {
+			request.session.largeReplyBytes.Add(growth)
+		}
 	}
 	request.session.client.renewLease()
 	request.slot.mutex.Unlock()
 	m.dropSessionReference(request.session)
 }
 
+func (s *slot) getLargeReplyBytes() int64 {
+	if len(s.reply) <= alwaysCachedReplySize {
+		return 0
+	}
+	return int64(len(s.reply))
+}
+
+func (c *client) sumLargeReplyBytes() (byteCount int64) {
+	for _, s := range c.getSessions() {
+		byteCount += s.largeReplyBytes.Load()
+	}
+	return byteCount
+}
+
 // GetReplyLimit returns the largest permitted size of the compound's reply in
 // bytes, and the status for a result that would exceed it.
 func (r *Request) GetReplyLimit() (int, nfs4.Status) {
 	limits := &r.session.limits
+	if r.isCacheFull && min(limits.MaxResponseSizeCached, limits.MaxResponseSize) > alwaysCachedReplySize+rpcReplyHeaderSize {
+		return alwaysCachedReplySize, nfs4.ErrRepTooBigToCache
+	}
 	if r.cacheThis && limits.MaxResponseSizeCached < limits.MaxResponseSize {
 		return int(limits.MaxResponseSizeCached) - rpcReplyHeaderSize, nfs4.ErrRepTooBigToCache
 	}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/setup"
+)
+
+// selectMember parses --member. This member's entry is the default of the listening addresses.
+func (f *mdsFlags) selectMember(flags *pflag.FlagSet) (err error) {
+	if f.config.MemberID == 0 {
+		return errors.New("--member-id 0, expected 1 or more")
+	}
+	if f.config.Members, err = parseMembers(f.members); err != nil || len(f.config.Members) == 0 {
+		return err
+	}
+	candidates := slices.DeleteFunc(slices.Clone(f.config.Members), func(member mds.Member) bool {
+		if flags.Changed("member-id") {
+			return member.ID != f.config.MemberID
+		}
+		return !setup.IsLocalAddress(member.AdminAddress)
+	})
+	switch {
+	case len(candidates) == 0 && flags.Changed("member-id"):
+		return fmt.Errorf("no --member flag has the --member-id %d", f.config.MemberID)
+	case len(candidates) != 1:
+		return fmt.Errorf("%d members have an address of this host, expected 1: pass --member-id", len(candidates))
+	}
+	self := candidates[0]
+	f.config.MemberID = self.ID
+	for name, address := range map[string]string{"nfs-listen": self.NFSAddress, "admin-listen": self.AdminAddress, "raft-listen": self.RaftAddress} {
+		if !flags.Changed(name) {
+			err = errors.Join(err, flags.Set(name, address))
+		}
+	}
+	return err
+}
+
+func parseMembers(specifications []string) ([]mds.Member, error) {
+	var members []mds.Member
+	for _, specification := range specifications {
+		idText, addressList, _ := strings.Cut(specification, "=")
+		id, err := strconv.ParseUint(idText, 10, 64)
+		addresses := strings.Split(addressList, ",")
+		isDuplicate := slices.ContainsFunc(members, func(member mds.Member) bool { return member.ID == id })
+		if err != nil || id == 0 || isDuplicate || len(addresses) != 3 {
+			return nil, fmt.Errorf("--member %q, expected ID=NFS,ADMIN,RAFT with a unique ID from 1", specification)
+		}
+		if err := validateAddresses("--member", addresses); err != nil {
+			return nil, err
+		}
+		members = append(members, mds.Member{ID: id, NFSAddress: addresses[0], AdminAddress: addresses[1], RaftAddress: addresses[2]})
+	}
+	return members, nil
+}

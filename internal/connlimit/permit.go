@@ -1,0 +1,49 @@
+package connlimit
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// Permit stands for one admitted connection. It implements rpc.Limiter.
+type Permit struct {
+	limiter    *Limiter
+	connection net.Conn
+	host       netip.Addr
+	timer      *time.Timer
+	// isSettled is set by authentication, eviction or release, whichever is first.
+	// A settled Permit holds no slot of a pool.
+	isSettled atomic.Bool
+}
+
+// ReserveLargeMessage waits until the unauthenticated connection may receive large messages.
+func (p *Permit) ReserveLargeMessage() { p.limiter.largeMessages.acquireSlot(p) }
+
+// MarkAuthenticated ends the limits of an unauthenticated connection.
+func (p *Permit) MarkAuthenticated() {
+	p.timer.Stop()
+	p.releaseSlots()
+}
+
+// Release must be called once, when the connection has ended.
+func (p *Permit) Release() {
+	p.MarkAuthenticated()
+	p.limiter.removeConnection(p.host)
+}
+
+// evict closes the connection unless it has authenticated.
+func (p *Permit) evict() {
+	if p.releaseSlots() {
+		p.connection.Close()
+	}
+}
+
+// releaseSlots reports whether this call settled the Permit.
+func (p *Permit) releaseSlots() bool {
+	isFirst := !p.isSettled.Swap(true)
+	p.limiter.unauthenticated.releaseSlot(p)
+	p.limiter.largeMessages.releaseSlot(p)
+	return isFirst
+}

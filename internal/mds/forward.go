@@ -1,0 +1,102 @@
+package mds
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// forwardProtocol is the ALPN name with which a member forwards an NFS connection
+// to the leader's operator port. The stream starts with a forwardHeader. Only a
+// holder of the cluster key can thus state a client's address; the NFS port takes
+// it from the socket alone.
+const forwardProtocol = "mirrorfs-nfs-forward/1"
+
+// forwardHeader is the address of the client.
+type forwardHeader struct {
+	IP   [16]byte
+	Port uint16
+}
+
+// forwardedConnection is the TLS stream between two members. It stands for the client's connection.
+type forwardedConnection struct {
+	*tls.Conn
+	client net.Addr
+}
+
+func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
+
+// Close omits the TLS alert, which could wait for a paused member.
+func (c forwardedConnection) Close() error { return c.NetConn().Close() }
+
+// dialNFSForward opens the stream for the NFS connection of client.
+func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Addr) (net.Conn, error) {
+	address, err := netip.ParseAddrPort(client.String())
+	if err != nil {
+		return nil, err
+	}
+	dialer := tls.Dialer{Config: n.config.Key.ClientTLSConfig()}
+	dialer.Config.NextProtos = []string{forwardProtocol}
+	stream, err := dialer.DialContext(ctx, "tcp", leader.AdminAddress)
+	if err != nil {
+		return nil, err
+	}
+	upstream := forwardedConnection{Conn: stream.(*tls.Conn), client: client}
+	if err := binary.Write(upstream, binary.BigEndian, forwardHeader{IP: address.Addr().As16(), Port: address.Port()}); err != nil {
+		upstream.Close()
+		return nil, err
+	}
+	return upstream, nil
+}
+
+// dialOperatorForward opens a plain stream, because the operator's TLS session ends at the leader.
+func dialOperatorForward(ctx context.Context, leader Member, _ net.Addr) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", leader.AdminAddress)
+}
+
+// acceptTLS authenticates a connection to the operator port.
+func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, error) {
+	config := n.config.Key.ServerTLSConfig()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		// An operator's client may offer other protocols, which must not end the handshake.
+		selected := n.config.Key.ServerTLSConfig()
+		if slices.Contains(hello.SupportedProtos, forwardProtocol) {
+			selected.NextProtos = []string{forwardProtocol}
+		}
+		return selected, nil
+	}
+	stream := tls.Server(connection, config)
+	return stream, stream.HandshakeContext(ctx)
+}
+
+// serveNFSForward serves a stream that has negotiated forwardProtocol as a connection from its client.
+func (n *node) serveNFSForward(s *service, stream *tls.Conn) {
+	defer stream.NetConn().Close()
+	defer context.AfterFunc(s.ctx, func() { stream.NetConn().Close() })()
+	var header forwardHeader
+	if binary.Read(stream, binary.BigEndian, &header) != nil {
+		return
+	}
+	client := netip.AddrPortFrom(netip.AddrFrom16(header.IP).Unmap(), header.Port)
+	connection := forwardedConnection{Conn: stream, client: net.TCPAddrFromAddrPort(client)}
+	if permit := n.nfsPort.admitConnection(connection); permit != nil {
+		defer permit.Release()
+		n.nfsPort.serve(s, connection, permit)
+	}
+}
+
+// relayConnections copies in both directions until either side or ctx ends.
+func relayConnections(ctx context.Context, first, second net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	relay := func(destination, source net.Conn) {
+		defer cancel()
+		_, _ = io.Copy(destination, source) // The caller closes both after either side's failure.
+	}
+	go relay(first, second)
+	go relay(second, first)
+	<-ctx.Done()
+}

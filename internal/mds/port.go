@@ -1,0 +1,97 @@
+package mds
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
+)
+
+// refusalLogInterval keeps a flood of connections from flooding the log.
+const refusalLogInterval = 5 * time.Second
+
+// port is one of the two services that every member offers.
+type port struct {
+	limiter *connlimit.Limiter
+	// route handles an admitted connection on any member, and serve on the leader.
+	route      func(context.Context, net.Conn, *connlimit.Permit)
+	serve      func(*service, net.Conn, *connlimit.Permit)
+	dialLeader func(ctx context.Context, leader Member, client net.Addr) (net.Conn, error)
+
+	logger          *slog.Logger
+	refusalLogLimit rate.Sometimes
+}
+
+func (n *node) newPort(limits connlimit.Config) *port {
+	return &port{limiter: connlimit.New(limits), logger: n.config.Logger, refusalLogLimit: rate.Sometimes{Interval: refusalLogInterval}}
+}
+
+// admitConnection returns nil if it has closed connection.
+func (p *port) admitConnection(connection net.Conn) *connlimit.Permit {
+	permit, err := p.limiter.Admit(connection)
+	if err != nil {
+		p.logRefusal(connection, err.Error())
+	}
+	return permit
+}
+
+func (p *port) logRefusal(connection net.Conn, reason string) {
+	p.refusalLogLimit.Do(func() {
+		p.logger.Warn("connection refused", "peer", connection.RemoteAddr(), "address", connection.LocalAddr(), "reason", reason)
+	})
+}
+
+// newNFSPort returns the port that applies the export rules. The member that a
+// client connects to must admit it, and the leader's rule decides its access.
+func (n *node) newNFSPort() *port {
+	p := n.newPort(connlimit.NewNFSConfig(n.config.MaxHostConnectionCount))
+	refuse := func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+		p.logRefusal(connection, "no export rule admits the client")
+		nfsserver.RefuseConnection(ctx, connection, permit)
+	}
+	p.dialLeader = n.dialNFSForward
+	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+		if _, isAllowed := n.config.Exports.FindAccess(connection.RemoteAddr()); isAllowed {
+			n.routeConnection(ctx, connection, permit, p)
+		} else {
+			refuse(ctx, connection, permit)
+		}
+	}
+	p.serve = func(s *service, connection net.Conn, permit *connlimit.Permit) {
+		if access, isAllowed := n.config.Exports.FindAccess(connection.RemoteAddr()); isAllowed {
+			s.nfs.ServeConnection(s.ctx, connection, access, permit)
+		} else {
+			refuse(s.ctx, connection, permit)
+		}
+	}
+	return p
+}
+
+// newOperatorPort returns the port that requires the cluster key.
+func (n *node) newOperatorPort() *port {
+	p := n.newPort(connlimit.NewTLSConfig())
+	p.dialLeader = dialOperatorForward
+	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+		n.routeConnection(ctx, connection, permit, p)
+	}
+	p.serve = func(s *service, connection net.Conn, permit *connlimit.Permit) {
+		stream, err := n.acceptTLS(s.ctx, connection)
+		if err != nil {
+			p.logRefusal(connection, "TLS handshake: "+err.Error())
+			connection.Close()
+			return
+		}
+		permit.MarkAuthenticated()
+		if stream.ConnectionState().NegotiatedProtocol == forwardProtocol {
+			n.serveNFSForward(s, stream)
+		} else {
+			s.operator.serveConnection(stream)
+		}
+	}
+	return p
+}

@@ -1,0 +1,49 @@
+package rpc
+
+import "time"
+
+// Limits of a connection with a Limiter, until MarkAuthenticated.
+const (
+	// largeMessageSize is the length above which a message needs Limiter.ReserveLargeMessage.
+	largeMessageSize = 16 << 10
+	// These admit the retransmissions of a client whose session is lost.
+	maxUnauthenticatedCalls = 128
+	maxUnauthenticatedBytes = 64 << 10
+)
+
+// Limiter shares resources among the connections that have not authenticated.
+type Limiter interface {
+	// ReserveLargeMessage returns once the connection may allocate large messages, or is closed.
+	ReserveLargeMessage()
+	// MarkAuthenticated is called at most once.
+	MarkAuthenticated()
+}
+
+// MarkAuthenticated reports that the peer has proved its right to the service.
+// The limits of Config then apply. Repeated calls cost one atomic load.
+func (c *Conn) MarkAuthenticated() {
+	if !c.isUnauthenticated.Load() || !c.isUnauthenticated.Swap(false) {
+		return
+	}
+	c.config.Limiter.MarkAuthenticated()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.startBacklog()
+}
+
+func (c *Conn) getInFlightLimits() (callCount, byteCount int) {
+	if c.isUnauthenticated.Load() {
+		return min(c.config.MaxInFlightCalls, maxUnauthenticatedCalls), min(c.config.MaxInFlightBytes, maxUnauthenticatedBytes)
+	}
+	return c.config.MaxInFlightCalls, c.config.MaxInFlightBytes
+}
+
+// reserveMessage must precede the allocation of a message of length bytes.
+func (c *Conn) reserveMessage(length int) error {
+	if length <= largeMessageSize || !c.isUnauthenticated.Load() {
+		return nil
+	}
+	c.config.Limiter.ReserveLargeMessage()
+	// Unlike Read, this reports a closed transport even if input is buffered.
+	return c.transport.SetReadDeadline(time.Time{})
+}

@@ -1,0 +1,63 @@
+package setup
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+)
+
+// automaticHost in a listening address stands for the address that faces the metadata server.
+const automaticHost = "auto"
+
+// ResolveListenAddress replaces the host "auto" with the local address from which
+// this host reaches mdsAddress. It sends no packet.
+func ResolveListenAddress(address, mdsAddress string) (string, error) {
+	host, port, _ := net.SplitHostPort(address)
+	if host != automaticHost {
+		return address, nil
+	}
+	route, err := net.Dial("udp", mdsAddress)
+	if err != nil {
+		return "", fmt.Errorf("resolve %s: %w", address, err)
+	}
+	defer route.Close()
+	return net.JoinHostPort(route.LocalAddr().(*net.UDPAddr).IP.String(), port), nil
+}
+
+// IsLocalAddress reports whether the host of the HOST:PORT address is this host.
+func IsLocalAddress(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return false
+	}
+	resolved, err := net.LookupIP(host)
+	if err != nil {
+		return false
+	}
+	// Binding is no test, because hosts with a floating address may bind any address.
+	interfaceAddresses, _ := net.InterfaceAddrs()
+	for _, interfaceAddress := range interfaceAddresses {
+		for _, candidate := range resolved {
+			if network, isIP := interfaceAddress.(*net.IPNet); isIP && network.IP.Equal(candidate) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// OffsetPort adds offset to the port of a HOST:PORT address. An empty address and port 0 stay as they are.
+func OffsetPort(address string, offset int) (string, error) {
+	if address == "" {
+		return "", nil
+	}
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", err
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 {
+		return address, err
+	}
+	return net.JoinHostPort(host, strconv.Itoa(int(port)+offset)), nil
+}
