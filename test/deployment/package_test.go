@@ -1,0 +1,63 @@
+package deployment
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fusefs"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+func runProgram(t *testing.T, name string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.Command(name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+// extractPackage packages the binary under test, and returns the root of its files.
+func extractPackage(t *testing.T) string {
+	if _, err := exec.LookPath("dpkg-deb"); err != nil {
+		t.Skip("dpkg-deb is not installed")
+	}
+	directory := t.TempDir()
+	runProgram(t, "../../packaging/build", "--version", "1.2.3", "--binary", clustertest.GetExecutable(t), "--output", directory)
+	packages, err := filepath.Glob(filepath.Join(directory, "mirrorfs_1.2.3_*.deb"))
+	require.NoError(t, err)
+	require.Len(t, packages, 1)
+	root := filepath.Join(directory, "root")
+	runProgram(t, "dpkg-deb", "--extract", packages[0], root)
+	return root
+}
+
+func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
+	t.Parallel()
+	root := extractPackage(t)
+	for _, path := range []string{"lib/systemd/system/mirrorfs-mds.service", "lib/systemd/system/mirrorfs-ds.service", "share/bash-completion/completions/mirrorfs"} {
+		require.FileExists(t, filepath.Join(root, "usr", path))
+	}
+	s := startSite(t, 1)
+	s.startTwoDataServers()
+	helper := filepath.Join(root, "usr/sbin/mount.mirrorfs")
+	mount := func(options string) string {
+		mountPoint := t.TempDir()
+		runProgram(t, helper, s.nfsAddresses[0], mountPoint, "-n", "-o", options)
+		t.Cleanup(func() { require.NoError(t, fusefs.Detach(mountPoint)) })
+		return mountPoint
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(mount("rw,_netdev,nofail,name-cache=1s"), "file"), []byte("content"), 0o644))
+	path := filepath.Join(mount("ro"), "file")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(content))
+	require.ErrorIs(t, os.Remove(path), syscall.EROFS)
+
+	output, err := exec.Command(helper, s.nfsAddresses[0], t.TempDir(), "-o", "color=red").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "unknown flag: --color")
+}
