@@ -56,6 +56,8 @@ type Layout struct {
 	IsStale bool
 	// Returned is not nil during a recall, and is closed when the layout is gone.
 	Returned chan struct{}
+	// RecallTime is the start of the recall.
+	RecallTime time.Time
 	// CancelWrite stops the write of recovery.ServerWriter.
 	CancelWrite func()
 }

@@ -39,6 +39,9 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 		return nil, err
 	}
 	defer m.unlock(entry)
+	if isRecallStalled(entry.Layouts[client]) {
+		m.abandonLayout(entry, client)
+	}
 	hasLayoutStateID := parseStateID(args.StateID) != 0
 	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
 		return nil, nfs4.ErrBadStateID

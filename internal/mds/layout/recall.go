@@ -76,7 +76,7 @@ func (m *Manager) startRecall(entry *filestate.Entry, client recovery.ClientKey,
 	if layout.Returned != nil {
 		return
 	}
-	layout.Returned = make(chan struct{})
+	layout.Returned, layout.RecallTime = make(chan struct{}), time.Now()
 	entry.WakeWaiters()
 	if client == recovery.ServerWriter {
 		time.AfterFunc(serverWriteDrain, layout.CancelWrite)
@@ -84,6 +84,20 @@ func (m *Manager) startRecall(entry *filestate.Entry, client recovery.ClientKey,
 	}
 	layout.Sequence++
 	go m.repeatRecall(client, entry.File.ID, layout, makeStateID(layout))
+}
+
+// abandonLayout ends a layout that its client will not return.
+func (m *Manager) abandonLayout(entry *filestate.Entry, client recovery.ClientKey) {
+	m.removeLayout(entry, client)
+	entry.File.AbandonIntent(client)
+}
+
+// isRecallStalled reports whether a client that asks for a layout has had time to
+// return its recalled one. Linux can keep that one in use until it gets another,
+// so NFS4ERR_RECALLCONFLICT would be answered forever. NFS4ERR_BAD_STATEID makes
+// it discard the layout.
+func isRecallStalled(layout *filestate.Layout) bool {
+	return layout != nil && layout.Returned != nil && time.Since(layout.RecallTime) >= holdTimeout
 }
 
 func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
@@ -95,8 +109,7 @@ func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, la
 		if errors.Is(err, nfs4.ErrNoMatchingLayout) || errors.Is(err, nfs4.ErrBadStateID) {
 			m.notifyFile(file, func(entry *filestate.Entry) {
 				if entry.Layouts[client] == layout {
-					m.removeLayout(entry, client)
-					entry.File.AbandonIntent(client)
+					m.abandonLayout(entry, client)
 				}
 			})
 			return
@@ -110,8 +123,8 @@ func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, la
 			return
 		case <-time.After(delay):
 		}
-		// The next recall must follow the seqid of a partial return. Linux can also accept a
-		// recall and drop the layout without a return; it then refuses the same seqid as old.
+		// The next recall must follow the seqid of a partial return. Linux can also refuse
+		// the seqid of a recall that it has accepted as old.
 		if entry := m.Files.LockIfActive(file); entry != nil {
 			if layout.Sequence != stateID.Sequence || errors.Is(err, nfs4.ErrOldStateID) {
 				layout.Sequence++
