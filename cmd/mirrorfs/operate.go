@@ -10,7 +10,8 @@ import (
 )
 
 func newSetMirrorsCommand(global *globalFlags) *cobra.Command {
-	return &cobra.Command{
+	var isRecursive bool
+	command := &cobra.Command{
 		Use:     "set-mirrors PATH COUNT",
 		Short:   "Set the mirror count of a file, or of a directory's future children",
 		Example: "  mirrorfs set-mirrors --cluster demo /references 3",
@@ -21,12 +22,22 @@ func newSetMirrorsCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("mirror count %q, expected 2 or 3", arguments[1])
 			}
+			if isRecursive {
+				fileCount, err := operator.SetTreeMirrorCount(command.Context(), path, uint32(count))
+				if err != nil {
+					return err
+				}
+				return global.printLine(command, map[string]any{"path": path, "mirror_count": count, "file_count": fileCount},
+					"The mirror count of %s and of %s below it is %d.", path, formatCount(fileCount, "file"), count)
+			}
 			if err := operator.SetMirrorCount(command.Context(), path, uint32(count)); err != nil {
 				return err
 			}
 			return global.printLine(command, map[string]any{"path": path, "mirror_count": count}, "The mirror count of %s is %d.", path, count)
 		}),
 	}
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "also change every existing file and directory below PATH")
+	return command
 }
 
 func newMoveMirrorCommand(global *globalFlags) *cobra.Command {

@@ -63,8 +63,14 @@ func newRootCommand() *cobra.Command {
 		newSetMirrorsCommand(global),
 		newMoveMirrorCommand(global),
 		newSetServerStateCommand(global),
+		newDrainCommand(global),
+		newRemoveServerCommand(global),
+		newRebalanceCommand(global),
 		newEvictCommand(global),
 		newRotateKeyCommand(global),
+		newBackupCommand(global),
+		newRestoreCommand(global),
+		newOrphansCommand(global),
 	)
 	root.AddCommand(newBenchCommand(global), newVersionCommand(global))
 	addUsageHintToArgumentErrors(root)

@@ -102,6 +102,9 @@ func printStatus(output io.Writer, status admin.Status) {
 	summary.addRow("Repairs:", fmt.Sprintf("%d completed, %s copied", status.CompletedRepairCount, humanize.IBytes(status.RepairBytesCopied)))
 	summary.addRow("Repair backlog:", formatBacklog(status))
 	summary.addRow("Files at risk:", status.Repair.AtRiskFileCount)
+	if status.Rebalance.IsActive {
+		summary.addRow("Rebalance:", fmt.Sprintf("%s moved, %s", formatCount(status.Rebalance.MovedCount, "mirror"), humanize.IBytes(status.Rebalance.MovedBytes)))
+	}
 	summary.addRow("Data servers:", fmt.Sprintf("%d of %d online", status.CountOnlineServers(), len(status.DataServers)))
 	summary.print(output)
 

@@ -14,6 +14,7 @@ import (
 // ErrBadRequest or ErrUnavailable reaches the caller with that cause. No call
 // waits for a copy, and a call may be repeated if its reply is lost.
 type Backend interface {
+	Operations
 	// Announce tells the MDS that a data server waits for admission.
 	Announce(ctx context.Context, identity control.Identity) error
 	// GetStatus returns the health of the cluster.

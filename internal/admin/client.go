@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -110,23 +111,33 @@ func (c *Client) EvictClient(ctx context.Context, clientName string) error {
 	return c.call(ctx, evictClientPath, request{ClientName: []byte(clientName)}, &emptyReply{})
 }
 
-// call tries the members in turn, until one is available or RetryTimeout has elapsed.
 func (c *Client) call(ctx context.Context, path string, parameters, reply any) error {
-	memberCount := len(c.config.Addresses)
-	if memberCount == 0 {
-		return fmt.Errorf("ClientConfig.Addresses is empty: %w", ErrBadRequest)
-	}
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return fmt.Errorf("encode the body of %s: %w", path, err)
 	}
+	return c.callWithRetries(ctx, func(address string) error { return c.callMember(ctx, address, path, body, reply) })
+}
+
+// callWithRetries tries the members in turn, until one is available or RetryTimeout has elapsed.
+func (c *Client) callWithRetries(ctx context.Context, attempt func(address string) error) error {
+	memberCount := len(c.config.Addresses)
+	if memberCount == 0 {
+		return fmt.Errorf("ClientConfig.Addresses is empty: %w", ErrBadRequest)
+	}
+	// A member's own explanation says more than a failure to reach another.
+	var explanation error
 	deadline := time.Now().Add(c.config.RetryTimeout)
 	index := int(c.memberIndex.Load())
 	for attemptCount := 1; ; attemptCount++ {
-		err := c.callMember(ctx, c.config.Addresses[index], path, body, reply)
+		err := attempt(c.config.Addresses[index])
 		if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
+		if _, isRemote := errors.AsType[*remoteError](err); isRemote {
+			explanation = err
+		}
+		err = cmp.Or(explanation, err)
 		index = (index + 1) % memberCount
 		c.memberIndex.Store(int32(index))
 		if ctx.Err() != nil || attemptCount >= memberCount && !time.Now().Before(deadline) {
@@ -142,27 +153,41 @@ func (c *Client) call(ctx context.Context, path string, parameters, reply any) e
 	}
 }
 
-func (c *Client) callMember(ctx context.Context, address, path string, body []byte, reply any) error {
+// sendRequest returns a response with status 200, whose body the caller must close.
+func sendRequest(ctx context.Context, httpClient *http.Client, address, path string, body []byte) (*http.Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, bytes.NewReader(body))
 	if err != nil {
-		return fmt.Errorf("metadata server address %q: %w", address, err)
+		return nil, fmt.Errorf("metadata server address %q: %w", address, err)
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
-	response, err := c.httpClient.Do(httpRequest)
+	response, err := httpClient.Do(httpRequest)
 	if err != nil {
-		return classifyTransportError(address, err)
+		return nil, classifyTransportError(address, err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer response.Body.Close()
+	replyBody, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return nil, classifyTransportError(address, err)
+	}
+	var failure errorReply
+	if json.Unmarshal(replyBody, &failure) != nil {
+		return nil, fmt.Errorf("%s at %s: unexpected HTTP status %s", path, address, response.Status)
+	}
+	return nil, &remoteError{message: failure.Message, cause: causeByHTTPStatus[response.StatusCode]}
+}
+
+func (c *Client) callMember(ctx context.Context, address, path string, body []byte, reply any) error {
+	response, err := sendRequest(ctx, c.httpClient, address, path, body)
+	if err != nil {
+		return err
 	}
 	defer response.Body.Close()
 	replyBody, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	if err != nil {
 		return classifyTransportError(address, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		var failure errorReply
-		if json.Unmarshal(replyBody, &failure) != nil {
-			return fmt.Errorf("%s at %s: unexpected HTTP status %s", path, address, response.Status)
-		}
-		return &remoteError{message: failure.Message, cause: causeByHTTPStatus[response.StatusCode]}
 	}
 	if err := json.Unmarshal(replyBody, reply); err != nil {
 		return fmt.Errorf("decode the reply to %s from %s: %w", path, address, err)

@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
@@ -40,6 +43,7 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, evictClientPath, func(ctx context.Context, r request) (emptyReply, error) {
 		return emptyReply{}, backend.EvictClient(ctx, string(r.ClientName))
 	})
+	registerOperations(mux, backend)
 	return mux
 }
 
@@ -69,4 +73,25 @@ func writeJSON(writer http.ResponseWriter, status int, reply any) {
 	writer.WriteHeader(status)
 	// A write fails only if the caller has disconnected.
 	_ = json.NewEncoder(writer).Encode(reply)
+}
+
+// RefuseCall answers the first call on an authenticated connection with ErrUnavailable and reason.
+func RefuseCall(connection io.ReadWriter, reason string) error {
+	httpRequest, err := http.ReadRequest(bufio.NewReader(io.LimitReader(connection, 2*maxRequestBytes)))
+	if err != nil {
+		return err
+	}
+	// Unread input would reset the connection and discard the reply.
+	if _, err := io.Copy(io.Discard, httpRequest.Body); err != nil {
+		return err
+	}
+	body, err := json.Marshal(errorReply{Message: fmt.Sprintf("%v: %s", ErrUnavailable, reason)})
+	if err != nil {
+		return err
+	}
+	response := http.Response{
+		StatusCode: http.StatusServiceUnavailable, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
+	}
+	return response.Write(connection)
 }

@@ -33,8 +33,9 @@ type Status struct {
 	// RECLAIM_COMPLETE from a client in grace, in milliseconds.
 	ReclaimDurationMS float64 `json:"reclaim_duration_ms"`
 
-	Repair  RepairProgress `json:"repair"`
-	Members []Member       `json:"members"`
+	Repair    RepairProgress  `json:"repair"`
+	Rebalance RebalanceStatus `json:"rebalance"`
+	Members   []Member        `json:"members"`
 
 	// BlockedRepairs lists some of the pending repairs that cannot proceed.
 	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`

@@ -67,6 +67,7 @@ func (v *Identity) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.Boot)
 	xdr.Uint64(c, &v.BootSequence)
 	v.History.CodeXDR(c)
+	xdr.Bool(c, &v.IsProbed)
 }
 
 // CodeXDR implements xdr.Value.
@@ -89,6 +90,7 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.CapacityBytes)
 	xdr.Uint64(c, &v.FreeBytes)
 	xdr.Uint64(c, &v.UsedBytes)
+	xdr.Uint64(c, &v.LiveBytes)
 	xdr.Uint64(c, &v.ObjectCount)
 	xdr.Bool(c, &v.IsFull)
 	xdr.Int64(c, &v.SyncLatency)

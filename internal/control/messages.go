@@ -40,6 +40,8 @@ type Identity struct {
 	BootSequence uint64 `json:"boot_sequence"`
 	// History is the latest position that the DS has persisted.
 	History HistoryPosition `json:"history"`
+	// IsProbed means that an MDS has probed the DS within the last second.
+	IsProbed bool `json:"probed"`
 }
 
 // AdmitRequest lets a DS serve. The DS persists ClusterID and History before it
@@ -69,7 +71,9 @@ type ProbeReply struct {
 	CapacityBytes uint64
 	FreeBytes     uint64
 	UsedBytes     uint64
-	ObjectCount   uint64
+	// LiveBytes is the part of UsedBytes that objects refer to.
+	LiveBytes   uint64
+	ObjectCount uint64
 	// IsFull is true while the DS refuses writes for lack of space.
 	IsFull bool
 	// SyncLatency is the recent duration of a disk sync, or the age of the

@@ -31,7 +31,7 @@ func (s *server) runAnnouncements(ctx context.Context) {
 	}
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
 	for isRunning := true; isRunning; isRunning = waitForDelay(ctx, announceInterval) {
-		if probeTime := s.lastProbeTime.Load(); probeTime != nil && time.Since(*probeTime) < probeTimeout {
+		if s.isProbed() {
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, announceTimeout)
@@ -85,4 +85,10 @@ func (s *server) runScrub(ctx context.Context) {
 func (s *server) computeScrubDelay(stepBytes uint64) time.Duration {
 	fraction := float64(stepBytes) / float64(max(s.store.GetStatistics().LiveBytes, stepBytes))
 	return min(time.Duration(fraction*float64(s.config.ScrubPeriod)), maxScrubDelay)
+}
+
+// isProbed reports whether a probe has been accepted within probeTimeout.
+func (s *server) isProbed() bool {
+	probeTime := s.lastProbeTime.Load()
+	return probeTime != nil && time.Since(*probeTime) < probeTimeout
 }

@@ -37,7 +37,7 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 	statistics := s.store.GetStatistics()
 	return control.ProbeReply{
 		Sequence: statistics.Sequence, CapacityBytes: statistics.CapacityBytes, FreeBytes: statistics.FreeBytes,
-		UsedBytes: statistics.UsedBytes, ObjectCount: statistics.ObjectCount, IsFull: statistics.IsFull,
+		UsedBytes: statistics.UsedBytes, LiveBytes: statistics.LiveBytes, ObjectCount: statistics.ObjectCount, IsFull: statistics.IsFull,
 		SyncLatency: statistics.SyncLatency, Damaged: statistics.Damaged,
 		BytesRead: s.bytesRead.Load(), BytesWritten: s.bytesWritten.Load(), BytesCopied: s.copies.GetBytesCopied(),
 	}, nil

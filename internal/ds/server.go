@@ -190,7 +190,7 @@ func (s *server) getIdentity() control.Identity {
 	return control.Identity{
 		Name: s.config.Name, FailureDomain: s.config.FailureDomain,
 		NFSAddress: s.config.AdvertisedNFSAddress, ControlAddress: s.config.AdvertisedControlAddress,
-		ClusterID: state.clusterID, History: state.history,
+		ClusterID: state.clusterID, History: state.history, IsProbed: s.isProbed(),
 		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.store.GetBootSequence(),
 	}
 }

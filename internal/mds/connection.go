@@ -13,6 +13,8 @@ import (
 const (
 	// leaderTimeout is how long a new connection waits for a leader.
 	leaderTimeout = 10 * time.Second
+	// refusalDelay is how long an operator waits for this member to join before it learns the reason.
+	refusalDelay = time.Second
 	// leaderPollInterval is how soon a change of leader closes the forwarded connections.
 	leaderPollInterval = 50 * time.Millisecond
 	acceptRetryDelay   = 20 * time.Millisecond
@@ -54,6 +56,10 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 		}
 		if leader, found := n.config.findMember(n.store.GetLeaderID()); found && leader.ID != n.config.MemberID &&
 			n.forwardConnection(ctx, connection, permit, leader, service, ticker) {
+			break
+		}
+		if reason := n.store.GetStatus().WaitReason; reason != "" && service.refuse != nil && time.Until(deadline) < leaderTimeout-refusalDelay {
+			service.refuse(connection, reason)
 			break
 		}
 		select {

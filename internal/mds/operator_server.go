@@ -3,6 +3,7 @@ package mds
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -67,3 +68,13 @@ func (o *operatorServer) Close() error { return nil }
 
 // Addr implements net.Listener.
 func (o *operatorServer) Addr() net.Addr { return o.service.config.AdminListener.Addr() }
+
+func (n *node) refuseOperator(connection net.Conn, reason string) {
+	err := connection.SetDeadline(time.Now().Add(refusalDelay))
+	if err == nil {
+		err = admin.RefuseCall(tls.Server(connection, n.config.Key.ServerTLSConfig()), fmt.Sprintf("member %d is waiting: %s", n.config.MemberID, reason))
+	}
+	if err != nil {
+		n.config.Logger.Debug("cannot answer an operator call", "address", connection.RemoteAddr(), "error", err)
+	}
+}

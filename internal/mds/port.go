@@ -22,6 +22,8 @@ type port struct {
 	route      func(context.Context, net.Conn, *connlimit.Permit)
 	serve      func(*service, net.Conn, *connlimit.Permit)
 	dialLeader func(ctx context.Context, leader Member, client net.Addr) (net.Conn, error)
+	// refuse, if not nil, tells a caller why this member has not joined the others.
+	refuse func(connection net.Conn, reason string)
 
 	logger          *slog.Logger
 	refusalLogLimit rate.Sometimes
@@ -75,7 +77,7 @@ func (n *node) newNFSPort() *port {
 // newOperatorPort returns the port that requires the cluster key.
 func (n *node) newOperatorPort() *port {
 	p := n.newPort(connlimit.NewTLSConfig())
-	p.dialLeader = dialOperatorForward
+	p.dialLeader, p.refuse = dialOperatorForward, n.refuseOperator
 	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
 		n.routeConnection(ctx, connection, permit, p)
 	}

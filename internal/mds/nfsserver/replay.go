@@ -14,7 +14,7 @@ import (
 
 // A replay record's key is replayPrefix, the session ID and the slot ID.
 const (
-	replayPrefix    = 's'
+	replayPrefix    = byte(records.PrefixReplay)
 	replayKeyLength = 1 + len(nfs4.SessionID{}) + 4
 	replayVersion   = 1
 	// replayRetention is the least time for which a record outlives its session.

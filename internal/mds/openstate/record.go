@@ -12,7 +12,7 @@ import (
 
 // A record's key is recordPrefix, the client key and the file ID.
 const (
-	recordPrefix    = 'l'
+	recordPrefix    = byte(records.PrefixReclaimable)
 	recordKeyLength = 1 + 8 + 8
 	recordVersion   = 1
 )

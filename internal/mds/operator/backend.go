@@ -103,25 +103,3 @@ func (b *Backend) MoveMirror(ctx context.Context, path, serverName string) error
 		return fmt.Errorf("%w: %q has no mirror on data server %q", admin.ErrNotFound, path, serverName)
 	}))
 }
-
-// SetMirrorCount implements admin.Backend.
-func (b *Backend) SetMirrorCount(ctx context.Context, path string, count uint32) error {
-	if err := b.CheckMirrorCount(count); err != nil {
-		return fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
-	}
-	setCount := func(inode *namespace.Inode) error {
-		inode.MirrorCount = count
-		return nil
-	}
-	if inode, err := b.Namespace.ResolvePath(path); err == nil && inode.Type == namespace.TypeDirectory {
-		_, err := b.Namespace.Update(inode.ID, nil, setCount)
-		return b.finishCall(ctx, err)
-	}
-	return b.finishCall(ctx, b.updateFileAt(path, func(entry *filestate.Entry) error {
-		_, err := b.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
-			entry.File.SetMirrorCount(count)
-			return setCount(inode)
-		})
-		return err
-	}))
-}

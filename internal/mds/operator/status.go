@@ -45,6 +45,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		BacklogBytes: counts.RepairBytes, BytesPerSecond: rate.BytesPerSecond, FilesPerSecond: rate.FilesPerSecond,
 		RemainingMS: rate.EstimateDuration(counts.PendingRepairs, counts.RepairBytes).Milliseconds(), AtRiskFileCount: counts.LastCopies,
 	}
+	status.Rebalance = admin.RebalanceStatus(b.Repairs.GetRebalanceStatus())
 	blockers := b.Repairs.ListBlockers()
 	for _, file := range slices.Sorted(maps.Keys(blockers)) {
 		path, _ := b.Namespace.FindPath(file) // An unlinked file has no path.

@@ -26,6 +26,13 @@ const (
 	PrefixStoreMirror Prefix = 'x' // store, file: index of the mirrors on each store
 )
 
+// The records of NFS clients, whose packages define their keys.
+const (
+	PrefixClient      Prefix = 'c' // a client that may reclaim
+	PrefixReclaimable Prefix = 'l' // a client's locks or share denials on a file
+	PrefixReplay      Prefix = 's' // the latest namespace change of a session slot
+)
+
 // keyedVersion is the format version of the values under a Prefix.
 const keyedVersion = 1
 

@@ -101,6 +101,21 @@ func (f *File) Relocate(store object.StoreID) bool {
 	return mirror != nil && f.markLeaving(mirror, nil)
 }
 
+// RelocateSettled is Relocate with a target outside avoided, which it records at
+// once. It returns false if the file is being written, verified or repaired.
+func (f *File) RelocateSettled(store object.StoreID, avoided []object.StoreID) bool {
+	f.ObserveFleet()
+	mirror := f.findMirrorOnStore(store)
+	if mirror == nil || !f.IsSettled() || f.CountAvailableCopies() < len(f.Mirrors) || !f.markLeaving(mirror, avoided) {
+		return false
+	}
+	avoidedByWriter := f.avoided
+	f.avoided = avoided
+	f.addMirror(CoverageEmpty)
+	f.avoided = avoidedByWriter
+	return true
+}
+
 // markLeaving starts the replacement of mirror if a server outside avoided can take its place.
 func (f *File) markLeaving(mirror *Mirror, avoided []object.StoreID) bool {
 	if mirror.IsLeaving {

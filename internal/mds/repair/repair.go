@@ -42,6 +42,7 @@ type Scheduler struct {
 	rescans     map[filestate.Priority]chan struct{}
 	bytesCopied atomic.Uint64
 	meter       rateMeter
+	rebalancer  rebalancer
 
 	mutex     sync.Mutex
 	copySlots map[object.StoreID]*copySlots

@@ -12,7 +12,7 @@ import (
 
 // A record's key is recordPrefix and the client key.
 const (
-	recordPrefix    = 'c'
+	recordPrefix    = byte(records.PrefixClient)
 	recordKeyLength = 1 + 8
 	recordVersion   = 1
 )

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/restore"
+)
+
+// createFileAtomically creates or replaces path, with mode 0600, once write has succeeded and its output is durable.
+func createFileAtomically(path string, write func(*os.File) error) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	file, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+".")
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return directory.Sync()
+}
+
+func newBackupCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Write a backup of the metadata while the cluster runs",
+		Long: `Write a consistent backup of the metadata while the cluster runs. It holds names, attributes
+and mirror locations, not file contents or the cluster key. FILE is replaced only by a complete backup.`,
+		Example: "  mirrorfs backup --cluster demo metadata.backup",
+		Args:    cobra.ExactArgs(1),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			var size int64
+			err := createFileAtomically(arguments[0], func(file *os.File) (err error) {
+				if err = operator.WriteBackup(command.Context(), file); err == nil {
+					size, err = file.Seek(0, io.SeekCurrent)
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return global.printLine(command, map[string]any{"path": arguments[0], "size": size}, "Wrote %s to %s.", humanize.IBytes(uint64(size)), arguments[0])
+		}),
+	}
+}
+
+// restoredFile is a file that differs from its state in the backup.
+type restoredFile struct {
+	Path    string          `json:"path"`
+	Outcome restore.Outcome `json:"outcome"`
+}
+
+func newRestoreCommand(global *globalFlags) *cobra.Command {
+	var config restore.Config
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Create a metadata server's directory from a backup",
+		Long: `Create the directory of one metadata server member from a backup. Every member must be stopped and
+the data servers must run. The other two of three members then start with empty directories.
+
+From then on the data servers refuse all other metadata. No object is changed or deleted: each file gets the
+newest content that is known to be complete, and mirrorfs orphans gives access to all other objects.
+The command lists the files that differ from the backup. It needs room for the metadata in TMPDIR.`,
+		Example: `  mirrorfs restore --cluster demo metadata.backup
+  mirrorfs restore --directory /var/lib/mirrorfs/mds --key-file cluster.key metadata.backup`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := global.completeRestoreConfig(&config); err != nil {
+				return err
+			}
+			backup, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			var result struct {
+				restore.Summary
+				Files []restoredFile `json:"files"`
+			}
+			config.Backup = bufio.NewReader(backup)
+			config.ReportFile = func(path string, outcome restore.Outcome) {
+				result.Files = append(result.Files, restoredFile{path, outcome})
+			}
+			if result.Summary, err = restore.Run(command.Context(), config); err != nil {
+				return err
+			}
+			return global.printResult(command, result, func(output io.Writer) { printRestoreResult(output, result.Summary, result.Files) })
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Directory, "directory", "", "create the member's files in `DIRECTORY` (default that of mds0 with --cluster)")
+	flags.StringSliceVar(&config.ControlAddresses, "data-server", nil, "control `HOST:PORT` of each data server that joined or moved after the backup")
+	flags.StringSliceVar(&config.SkippedServers, "skip-server", nil, "`NAME` of each data server that may be unreachable")
+	return command
+}
+
+// completeRestoreConfig adds the key, and the directory and running data servers of a local cluster.
+func (g *globalFlags) completeRestoreConfig(config *restore.Config) error {
+	if err := validateAddresses("--data-server", config.ControlAddresses); err != nil {
+		return err
+	}
+	if g.clusterDirectory == "" {
+		if config.Directory == "" {
+			return errors.New("--directory is required")
+		}
+		key, err := g.loadKey()
+		if err == nil {
+			config.TLS = key.ClientTLSConfig()
+		}
+		return err
+	}
+	cluster, err := g.openRunningCluster()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	config.TLS = cluster.Key().ClientTLSConfig()
+	if config.Directory == "" {
+		config.Directory = cluster.NodesOfKind(localcluster.KindMDS)[0].Directory
+	}
+	nodes, err := listNodeReports(cluster)
+	for _, node := range nodes {
+		if node.Kind == localcluster.KindDS && node.State == localcluster.NodeRunning {
+			config.ControlAddresses = append(config.ControlAddresses, node.ControlAddress)
+		}
+	}
+	return err
+}
+
+func printRestoreResult(output io.Writer, summary restore.Summary, files []restoredFile) {
+	for _, file := range files {
+		fmt.Fprintf(output, "%-11s  %s\n", file.Outcome, escapeControlCharacters(file.Path))
+	}
+	counts := summary.FileCounts
+	fmt.Fprintf(output, "Restored the metadata against %s.\nFiles: %d unchanged, %d updated, %d in conflict, %d unavailable, %d lost.\nKept %s.\n",
+		formatCount(summary.ServerCount, "data server"), counts[restore.OutcomeUnchanged], counts[restore.OutcomeUpdated],
+		counts[restore.OutcomeConflict], counts[restore.OutcomeUnavailable], counts[restore.OutcomeLost], formatCount(summary.OrphanCount, "orphan object"))
+}

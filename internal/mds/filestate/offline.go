@@ -1,0 +1,52 @@
+package filestate
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// StoredFile is the record of a file in metadata that has no Table, as during a restore.
+type StoredFile struct {
+	ID object.FileID
+	// Record is the zero Record if the file has never had a layout. It is read-only.
+	Record   recovery.Record
+	priority Priority
+}
+
+// ListStoredFiles returns up to limit files that have a record and an ID above after, in ID order.
+func ListStoredFiles(leader *metastore.Leader, after object.FileID, limit int) (files []object.FileID, err error) {
+	err = records.ScanKeys(leader, records.MakeKey(records.PrefixFile), makeFileKey(after), func(key, _ []byte) bool {
+		files = append(files, object.FileID(records.GetKeyField(key, 0)))
+		return len(files) < limit
+	})
+	return files, err
+}
+
+// LoadStoredFile reads the record of a file.
+func LoadStoredFile(leader *metastore.Leader, id object.FileID) (StoredFile, error) {
+	stored := storedRecord{record: &recovery.Record{}}
+	_, err := records.GetValue(leader, makeFileKey(id), &stored)
+	return StoredFile{ID: id, Record: *stored.record, priority: stored.priority}, err
+}
+
+// ReplaceRecord adds to batch the replacement of the record and of its index
+// entries. It deletes no object. record must be settled or have evidence.
+func (f *StoredFile) ReplaceRecord(batch *metastore.Batch, record *recovery.Record) {
+	for _, mirror := range f.Record.Mirrors {
+		batch.Delete(makeStoreMirrorKey(mirror.Store, f.ID))
+	}
+	for _, mirror := range record.Mirrors {
+		batch.Set(makeStoreMirrorKey(mirror.Store, f.ID), nil)
+	}
+	priority := priorityNone
+	if record.Evidence != 0 {
+		priority = PriorityRepair
+		if len(record.Mirrors) <= 1 {
+			priority = PriorityLastCopy
+		}
+	}
+	changeIndexEntries(batch, f.ID, makeIndexState(&f.Record, f.priority), makeIndexState(record, priority))
+	records.SetValue(batch, makeFileKey(f.ID), &storedRecord{priority: priority, record: record})
+}

@@ -1,0 +1,89 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// WriteBackup implements admin.Backend.
+func (b *Backend) WriteBackup(ctx context.Context, output io.Writer) error {
+	if err := b.finishCall(ctx, nil); err != nil {
+		return err
+	}
+	_, err := b.Store.Backup(ctx, output)
+	return err
+}
+
+// selectOrphans returns those of objects that are orphans.
+func (b *Backend) selectOrphans(store object.StoreID, objects []object.ID) (orphans []object.ID, err error) {
+	for _, id := range objects {
+		if isOrphan, err := b.Repairs.IsOrphan(store, id); err != nil {
+			return nil, err
+		} else if isOrphan {
+			orphans = append(orphans, id)
+		}
+	}
+	return orphans, nil
+}
+
+// ListOrphans implements admin.Backend.
+func (b *Backend) ListOrphans(ctx context.Context, store object.StoreID, after object.ID) (page admin.OrphanPage, err error) {
+	view := b.Fleet.GetView(store)
+	objects, err := b.Fleet.ListObjects(store, after)
+	if err != nil {
+		return page, fmt.Errorf("data server %q: %w", view.Name, err)
+	}
+	if objects = objects[:min(len(objects), admin.MaxOrphanCount)]; len(objects) > 0 {
+		page.Last = objects[len(objects)-1]
+	}
+	orphans, err := b.selectOrphans(store, objects)
+	if err = b.finishCall(ctx, err); err == nil {
+		page.Orphans, err = b.describeOrphans(view, orphans)
+	}
+	return page, err
+}
+
+// describeOrphans reads the lengths with fences, which no file's layout can depend on.
+func (b *Backend) describeOrphans(view *fleet.View, ids []object.ID) ([]admin.Orphan, error) {
+	epoch := b.Fleet.AllocateEpoch()
+	fences := make([]recovery.Fence, len(ids))
+	for index, id := range ids {
+		fences[index] = recovery.Fence{Fence: control.Fence{Object: id, Epoch: epoch, Cut: control.NoCut}, Store: view.Store, Boot: view.Boot}
+	}
+	results, err := b.Fleet.Fence(fences)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	}
+	orphans := make([]admin.Orphan, len(ids))
+	for index, id := range ids {
+		if err := results[index].Err; err != nil {
+			return nil, fmt.Errorf("data server %q: %w", view.Name, err)
+		}
+		location := recovery.Location{Store: view.Store, Boot: view.Boot, Object: id, MinimumLength: results[index].Status.Length}
+		path, _ := b.Namespace.FindPath(id.File) // The metadata may lack the file.
+		orphans[index] = admin.Orphan{Length: location.MinimumLength, Path: path, MirrorHandle: admin.MirrorHandle{
+			ServerName: view.Name, NFSAddress: view.NFSAddress, Object: id, Handle: b.Layouts.SignHandle(location, epoch, filehandle.AccessRead),
+		}}
+	}
+	return orphans, nil
+}
+
+// DeleteOrphans implements admin.Backend.
+func (b *Backend) DeleteOrphans(ctx context.Context, store object.StoreID, objects []object.ID) error {
+	if b.Fleet.GetView(store).Boot == 0 {
+		return fmt.Errorf("%w: store %016x", admin.ErrNotFound, store)
+	}
+	orphans, err := b.selectOrphans(store, objects)
+	for _, id := range orphans {
+		b.Fleet.DeleteOrphan(store, id)
+	}
+	return b.finishCall(ctx, err)
+}

@@ -1,0 +1,122 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// childPageLength limits the entries of one SetChildMirrorCounts call.
+const childPageLength = 1024
+
+// RemoveServer implements admin.Backend.
+func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
+	result := fmt.Errorf("%w %q", fleet.ErrUnknownServer, serverName)
+	for _, view := range b.Fleet.ListViews() {
+		if view.Name != serverName {
+			continue
+		}
+		isEmpty, err := b.Files.IsStoreEmpty(view.Store)
+		switch {
+		case err != nil:
+			return b.finishCall(ctx, err)
+		case !isEmpty:
+			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, serverName)
+		case !b.Fleet.RemoveServer(view.Store):
+			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, serverName)
+		}
+		result = nil
+	}
+	return b.finishCall(ctx, result)
+}
+
+// SetRebalancing implements admin.Backend.
+func (b *Backend) SetRebalancing(ctx context.Context, isActive bool) error {
+	b.Repairs.SetRebalancing(isActive)
+	return b.finishCall(ctx, nil)
+}
+
+// SetMirrorCount implements admin.Backend.
+func (b *Backend) SetMirrorCount(ctx context.Context, path string, count uint32) error {
+	if err := b.CheckMirrorCount(count); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
+	}
+	inode, err := b.Namespace.ResolvePath(path)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("%q: %w", path, err)
+	case !hasMirrorCount(inode.Type):
+		err = fmt.Errorf("%w: %q is not a regular file or a directory", admin.ErrBadRequest, path)
+	default:
+		err = b.setInodeMirrorCount(inode.ID, inode.Type, count)
+	}
+	return b.finishCall(ctx, err)
+}
+
+func hasMirrorCount(fileType namespace.FileType) bool {
+	return fileType == namespace.TypeRegular || fileType == namespace.TypeDirectory
+}
+
+func (b *Backend) setInodeMirrorCount(id object.FileID, fileType namespace.FileType, count uint32) error {
+	setCount := func(inode *namespace.Inode) error {
+		inode.MirrorCount = count
+		return nil
+	}
+	if fileType == namespace.TypeDirectory {
+		_, err := b.Namespace.Update(id, nil, setCount)
+		return err
+	}
+	return b.Layouts.UpdateFile(id, func(entry *filestate.Entry) error {
+		if entry.File.MirrorCount == count {
+			return nil
+		}
+		_, err := b.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+			entry.File.SetMirrorCount(count)
+			return setCount(inode)
+		})
+		return err
+	})
+}
+
+// SetChildMirrorCounts implements admin.Backend. It skips what is deleted meanwhile.
+func (b *Backend) SetChildMirrorCounts(ctx context.Context, position admin.DirectoryPosition, count uint32) (page admin.ChildPage, err error) {
+	if err := b.CheckMirrorCount(count); err != nil {
+		return page, fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
+	}
+	if position.Directory == 0 {
+		inode, err := b.Namespace.ResolvePath(string(position.Path))
+		if err != nil || inode.Type != namespace.TypeDirectory {
+			return page, b.finishCall(ctx, err)
+		}
+		position.Directory = inode.ID
+	}
+	entries, isEnd, err := b.Namespace.ReadDirectory(namespace.Credentials{}, position.Directory, position.Cookie, childPageLength)
+	if errors.Is(err, syscall.ESTALE) {
+		return page, b.finishCall(ctx, nil)
+	}
+	if err == nil && !isEnd {
+		page.Remaining = append(page.Remaining, admin.DirectoryPosition{Directory: position.Directory, Cookie: entries[len(entries)-1].Cookie})
+	}
+	for _, entry := range entries {
+		if !hasMirrorCount(entry.Type) {
+			continue
+		}
+		switch err := b.setInodeMirrorCount(entry.ID, entry.Type, count); {
+		case errors.Is(err, syscall.ESTALE):
+		case err != nil:
+			return page, b.finishCall(ctx, err)
+		case entry.Type == namespace.TypeDirectory:
+			page.Remaining = append(page.Remaining, admin.DirectoryPosition{Directory: entry.ID})
+		default:
+			page.FileCount++
+		}
+	}
+	return page, b.finishCall(ctx, err)
+}

@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// balanceTolerance is the fraction by which a server may exceed its share of the data.
+	balanceTolerance = 0.05
+	// A rebalance adds a move only while the repair backlog is below both limits.
+	maxRebalanceFileCount = 256
+	maxRebalanceBytes     = 4 << 30
+	// maxRebalancePassCount ends a rebalance that clients keep undoing.
+	maxRebalancePassCount = 8
+	// quietCheckCount checks without pending work let the servers' probes show their new usage.
+	quietCheckCount = 5
+)
+
+// RebalanceStatus describes the running or the latest rebalance of this term.
+type RebalanceStatus struct {
+	IsActive               bool
+	MovedCount, MovedBytes uint64
+}
+
+// rebalancer holds the state of the one rebalance that may run.
+type rebalancer struct {
+	mutex  sync.Mutex
+	status RebalanceStatus
+	cancel context.CancelFunc
+}
+
+// GetRebalanceStatus returns the progress of the rebalance.
+func (s *Scheduler) GetRebalanceStatus() RebalanceStatus {
+	s.rebalancer.mutex.Lock()
+	defer s.rebalancer.mutex.Unlock()
+	return s.rebalancer.status
+}
+
+// SetRebalancing starts a rebalance unless one is running, or stops it. Moves
+// that have started are durable repairs and always finish.
+func (s *Scheduler) SetRebalancing(isActive bool) {
+	r := &s.rebalancer
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.status.IsActive && !isActive:
+		r.cancel()
+	case !r.status.IsActive && isActive:
+		ctx, cancel := context.WithCancel(s.ctx)
+		r.status, r.cancel = RebalanceStatus{IsActive: true}, cancel
+		go func() {
+			defer cancel()
+			s.logFailure("rebalance failed", s.rebalanceServers(ctx))
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.status.IsActive = false
+		}()
+	}
+}
+
+// serverLoad is the projected usage of a server during one pass.
+type serverLoad struct {
+	store object.StoreID
+	// shareBytes is the server's part of all data, in proportion to its capacity.
+	shareBytes float64
+	// excessBytes is negative for a server below its share.
+	excessBytes float64
+}
+
+// rebalanceServers makes passes until one finds no move.
+func (s *Scheduler) rebalanceServers(ctx context.Context) error {
+	for passCount := 0; s.waitUntilQuiet(ctx) && passCount < maxRebalancePassCount; passCount++ {
+		before := s.GetRebalanceStatus().MovedCount
+		loads := s.measureLoads()
+		for _, source := range slices.Clone(loads) {
+			if source.excessBytes > balanceTolerance*source.shareBytes {
+				if err := s.moveExcess(ctx, source, loads); err != nil {
+					return err
+				}
+			}
+		}
+		if s.GetRebalanceStatus().MovedCount == before {
+			break
+		}
+	}
+	return nil
+}
+
+// waitUntilQuiet waits for the pending repairs, and reports whether ctx continues.
+func (s *Scheduler) waitUntilQuiet(ctx context.Context) bool {
+	for quietCount := 0; quietCount < quietCheckCount && ctx.Err() == nil && s.waitForCheck(); quietCount++ {
+		if s.Files.GetCounts().PendingRepairs > 0 {
+			quietCount = -1
+		}
+	}
+	return ctx.Err() == nil
+}
+
+func (s *Scheduler) measureLoads() (loads []*serverLoad) {
+	var totalBytes, totalCapacity float64
+	for _, view := range s.Fleet.ListViews() {
+		if view.State == recovery.ServerUp && !view.IsDraining && view.Health.CapacityBytes > 0 {
+			live, capacity := float64(view.Health.LiveBytes), float64(view.Health.CapacityBytes)
+			loads = append(loads, &serverLoad{store: view.Store, shareBytes: capacity, excessBytes: live})
+			totalBytes, totalCapacity = totalBytes+live, totalCapacity+capacity
+		}
+	}
+	for _, load := range loads {
+		load.shareBytes *= totalBytes / totalCapacity
+		load.excessBytes -= load.shareBytes
+	}
+	return loads
+}
+
+// moveExcess relocates files of source until it is at its share. It yields to other repairs.
+func (s *Scheduler) moveExcess(ctx context.Context, source *serverLoad, loads []*serverLoad) error {
+	var updateErr error
+	scanErr := s.Files.ScanStore(source.store, func(id object.FileID) bool {
+		for ctx.Err() == nil && s.isBacklogLong() {
+			s.waitForCheck()
+		}
+		if ctx.Err() != nil {
+			return false
+		}
+		updateErr = s.updateFile(id, func(entry *filestate.Entry) { s.moveFile(entry, source, loads) })
+		return updateErr == nil && source.excessBytes > 0
+	})
+	return cmp.Or(scanErr, updateErr)
+}
+
+func (s *Scheduler) isBacklogLong() bool {
+	counts := s.Files.GetCounts()
+	return counts.LastCopies > 0 || counts.PendingRepairs >= maxRebalanceFileCount || counts.RepairBytes >= maxRebalanceBytes
+}
+
+// moveFile moves a mirror to the emptiest server that can take it. The target
+// never ends up with more excess than the source, so no move is undone.
+func (s *Scheduler) moveFile(entry *filestate.Entry, source *serverLoad, loads []*serverLoad) {
+	length := entry.File.Length
+	size := float64((length + object.BlockSize - 1) / object.BlockSize * object.BlockSize)
+	slices.SortFunc(loads, func(a, b *serverLoad) int { return cmp.Compare(a.excessBytes, b.excessBytes) })
+	for _, target := range loads {
+		if length == 0 || target.excessBytes >= 0 || target.excessBytes+size > source.excessBytes-size {
+			return
+		}
+		var avoided []object.StoreID
+		for _, view := range s.Fleet.ListViews() {
+			if view.Store != target.store {
+				avoided = append(avoided, view.Store)
+			}
+		}
+		if entry.File.RelocateSettled(source.store, avoided) {
+			source.excessBytes, target.excessBytes = source.excessBytes-size, target.excessBytes+size
+			s.Schedule(entry)
+			s.rebalancer.mutex.Lock()
+			s.rebalancer.status.MovedCount++
+			s.rebalancer.status.MovedBytes += length
+			s.rebalancer.mutex.Unlock()
+			return
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package restore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// Outcome says what a file holds after a restore.
+type Outcome string
+
+const (
+	// OutcomeUnchanged files show no sign of a change since the backup.
+	OutcomeUnchanged Outcome = "unchanged"
+	// OutcomeUpdated files have newer content, on which all their objects agree.
+	OutcomeUpdated Outcome = "updated"
+	// OutcomeConflict files are at least as new as the backup, and have orphan objects with other content.
+	OutcomeConflict Outcome = "conflict"
+	// OutcomeUnavailable files wait for a data server that the restore did not reach.
+	OutcomeUnavailable Outcome = "unavailable"
+	// OutcomeLost files have no object that is known to be complete, usually because they were deleted.
+	OutcomeLost Outcome = "lost"
+)
+
+// foundObject is a fenced object on a reachable server.
+type foundObject struct {
+	id     object.ID
+	status object.Status
+	store  object.StoreID
+	boot   object.BootID
+	// rollbackEpoch is the server's latest rollback that the backup knows of.
+	rollbackEpoch object.Epoch
+	// isRolledBack means that the server's disk is older than the backup.
+	isRolledBack bool
+}
+
+// backupFile is a file as the backup describes it, with the objects that exist now.
+type backupFile struct {
+	record      recovery.Record
+	inode       namespace.Inode
+	objects     []foundObject
+	isReachable func(object.StoreID) bool
+	// epoch is the Serial of no object.
+	epoch object.Epoch
+}
+
+// reconciliation is the state of a file after the restore.
+//
+// Invariant: record has no intent and no cut, and the objects that it lists have
+// the same content. No repair can therefore overwrite or drop other content.
+type reconciliation struct {
+	record  recovery.Record
+	outcome Outcome
+	// isContentUnknown means that the backup does not vouch for the content, so the size is record.Length.
+	isContentUnknown    bool
+	mirroredObjectCount int
+}
+
+func (f *backupFile) reconcile() reconciliation {
+	result := reconciliation{record: recovery.Record{MirrorCount: f.inode.MirrorCount}, outcome: OutcomeUnchanged}
+	if f.inode.LinkCount == 0 {
+		// The MDS destroys an unlinked file, and would delete its mirrors.
+		return result
+	}
+	result.record.GrantEpoch, result.record.History = f.record.GrantEpoch, f.record.History
+	if source, found := f.findSource(); found {
+		f.adoptObjects(&result, source)
+	} else if f.hasSavedData() {
+		f.recordMissingData(&result)
+	} else if len(f.objects) > 0 {
+		result.outcome = OutcomeConflict
+	}
+	return result
+}
+
+func (f *backupFile) hasSavedData() bool {
+	return len(f.record.Mirrors) > 0 && (f.record.Length > 0 || f.record.IsUnverified && f.inode.Size > 0)
+}
+
+func (f *backupFile) hasVerifiedContent(found foundObject) bool {
+	return len(f.record.Mirrors) > 0 && !f.record.IsUnverified &&
+		found.status.HasSameContent(object.Status{Length: f.record.Length, Digest: f.record.Digest})
+}
+
+func (f *backupFile) findMirror(found foundObject) (recovery.Mirror, bool) {
+	index := slices.IndexFunc(f.record.Mirrors, func(mirror recovery.Mirror) bool { return mirror.Serial == found.id.Serial })
+	if index < 0 {
+		return recovery.Mirror{}, false
+	}
+	return f.record.Mirrors[index], true
+}
+
+// isComplete reports whether found holds at least what was saved at the time of the backup.
+func (f *backupFile) isComplete(found foundObject) bool {
+	mirror, isListed := f.findMirror(found)
+	isIntact := !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
+	return f.hasVerifiedContent(found) || isListed && mirror.IsComplete() && isIntact
+}
+
+// findSource returns the object whose content the file gets. An object that the
+// backup does not vouch for can be an unfinished copy or a partial mirror, so it
+// counts only as one of a whole set of identical mirrors.
+func (f *backupFile) findSource() (foundObject, bool) {
+	complete := slices.DeleteFunc(slices.Clone(f.objects), func(found foundObject) bool { return !f.isComplete(found) })
+	if len(complete) > 0 {
+		return slices.MaxFunc(complete, f.compareSources), true
+	}
+	if len(f.objects) == 0 || f.hasOtherContent(f.objects[0]) || len(f.selectIdentical(f.objects[0])) < int(f.inode.MirrorCount) {
+		return foundObject{}, false
+	}
+	return f.objects[0], true
+}
+
+// compareSources prefers an undamaged object, then a changed one, then the latest
+// write. Between equal writes, an applied truncate wins.
+func (f *backupFile) compareSources(a, b foundObject) int {
+	getRank := func(isPreferred bool) int {
+		if isPreferred {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(
+		cmp.Compare(b.status.DamagedBlockCount, a.status.DamagedBlockCount),
+		cmp.Compare(getRank(!f.hasVerifiedContent(a)), getRank(!f.hasVerifiedContent(b))),
+		cmp.Compare(a.status.WriteEpoch, b.status.WriteEpoch),
+		cmp.Compare(a.status.WriteCount, b.status.WriteCount),
+		cmp.Compare(b.status.Length, a.status.Length))
+}
+
+func (f *backupFile) hasOtherContent(source foundObject) bool {
+	return slices.ContainsFunc(f.objects, func(other foundObject) bool {
+		return other.id != source.id && !other.status.HasSameContent(source.status)
+	})
+}
+
+// selectIdentical returns source and its identical objects, one for each server.
+func (f *backupFile) selectIdentical(source foundObject) []foundObject {
+	identical := []foundObject{source}
+	for _, other := range f.objects {
+		isServerUsed := slices.ContainsFunc(identical, func(selected foundObject) bool { return selected.store == other.store })
+		if !isServerUsed && other.status.HasSameContent(source.status) {
+			identical = append(identical, other)
+		}
+	}
+	return identical
+}
+
+func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
+	record := &result.record
+	for _, found := range f.selectIdentical(source) {
+		record.Mirrors = append(record.Mirrors, recovery.Mirror{
+			Store: found.store, Serial: found.id.Serial, Cut: control.NoCut, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
+		})
+	}
+	record.Source, record.Length, record.Digest = source.id.Serial, source.status.Length, source.status.Digest
+	if len(record.Mirrors) != int(record.MirrorCount) {
+		record.Evidence |= recovery.EvidenceMirrorCount
+	}
+	if source.status.DamagedBlockCount > 0 {
+		record.Evidence, record.IsUnverified = record.Evidence|recovery.EvidenceDamage, true
+	}
+	result.mirroredObjectCount, result.isContentUnknown = len(record.Mirrors), !f.hasVerifiedContent(source)
+	hasNewerWrite := !f.record.IsUnverified || source.status.WriteEpoch > f.record.GrantEpoch || source.status.Length != f.inode.Size
+	if f.hasOtherContent(source) {
+		result.outcome = OutcomeConflict
+	} else if result.isContentUnknown && hasNewerWrite {
+		result.outcome = OutcomeUpdated
+	}
+}
+
+// recordMissingData gives the file a single mirror that no copy can overwrite,
+// and a length that makes a missing or short object an error instead of zeros.
+func (f *backupFile) recordMissingData(result *reconciliation) {
+	mirror := recovery.Mirror{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost}
+	result.outcome = OutcomeLost
+	if index := slices.IndexFunc(f.record.Mirrors, func(mirror recovery.Mirror) bool {
+		return mirror.IsComplete() && !f.isReachable(mirror.Store)
+	}); index >= 0 {
+		mirror, result.outcome = f.record.Mirrors[index], OutcomeUnavailable
+	}
+	mirror.Cut = control.NoCut
+	record := &result.record
+	record.Mirrors, record.Source, record.Length = []recovery.Mirror{mirror}, mirror.Serial, f.record.Length
+	record.IsUnverified, record.Evidence = true, recovery.EvidenceDataLoss
+	if f.record.IsUnverified {
+		record.Length = max(record.Length, f.inode.Size)
+	}
+}

@@ -1,0 +1,136 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	filePageLength = 4096
+	noFile         = object.FileID(math.MaxUint64)
+)
+
+// fileWalk merges the file records with the servers' object lists by file ID, so
+// its memory does not depend on the number of files.
+type fileWalk struct {
+	leader     *metastore.Leader
+	names      *namespace.Namespace
+	servers    []*dataServer
+	reportFile func(path string, outcome Outcome)
+	summary    Summary
+
+	// page holds the next files that have a record.
+	page    []object.FileID
+	isAtEnd bool
+}
+
+func (w *fileWalk) reconcileFiles(ctx context.Context) (err error) {
+	for id := object.FileID(0); ; {
+		if id, err = w.findNextFile(ctx, id); err != nil || id == noFile {
+			return err
+		}
+		objects, err := w.takeObjects(ctx, id)
+		if err == nil {
+			err = w.reconcileFile(id, objects)
+		}
+		if err != nil {
+			return fmt.Errorf("file %d: %w", id, err)
+		}
+	}
+}
+
+// findNextFile returns the lowest ID above previous that has a record or an object, or noFile.
+func (w *fileWalk) findNextFile(ctx context.Context, previous object.FileID) (next object.FileID, err error) {
+	if len(w.page) > 0 && w.page[0] == previous {
+		w.page = w.page[1:]
+	}
+	if len(w.page) == 0 && !w.isAtEnd {
+		if w.page, err = filestate.ListStoredFiles(w.leader, previous, filePageLength); err != nil {
+			return 0, err
+		}
+		w.isAtEnd = len(w.page) < filePageLength
+	}
+	next = noFile
+	if len(w.page) > 0 {
+		next = w.page[0]
+	}
+	for _, server := range w.servers {
+		if err := server.fillPage(ctx); err != nil {
+			return 0, err
+		}
+		if len(server.page) > 0 {
+			next = min(next, server.page[0].id.File)
+		}
+	}
+	return next, ctx.Err()
+}
+
+// takeObjects returns the objects of a file, except those that were dropped before the backup.
+func (w *fileWalk) takeObjects(ctx context.Context, id object.FileID) (objects []foundObject, err error) {
+	for _, server := range w.servers {
+		for len(server.page) > 0 && server.page[0].id.File == id {
+			found := server.page[0]
+			server.page = server.page[1:]
+			isDropped, err := fleet.HasDeletionRecord(w.leader, found.store, found.id)
+			if err = errors.Join(err, server.fillPage(ctx)); err != nil {
+				return nil, err
+			}
+			if !isDropped {
+				objects = append(objects, found)
+			}
+		}
+	}
+	return objects, nil
+}
+
+func (w *fileWalk) isReachable(store object.StoreID) bool {
+	return slices.ContainsFunc(w.servers, func(server *dataServer) bool { return server.identity.Store == store })
+}
+
+func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error {
+	inode, err := w.names.GetInode(id)
+	if errors.Is(err, syscall.ESTALE) {
+		w.summary.OrphanCount += len(objects)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	stored, err := filestate.LoadStoredFile(w.leader, id)
+	if err != nil {
+		return err
+	}
+	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, epoch: getRestoreEpoch(w.summary.Term)}
+	result := file.reconcile()
+	w.summary.FileCounts[result.outcome]++
+	w.summary.OrphanCount += len(objects) - result.mirroredObjectCount
+	if result.outcome != OutcomeUnchanged {
+		path, _ := w.names.FindPath(id) // An unlinked file has no path.
+		w.reportFile(path, result.outcome)
+	}
+
+	var batch metastore.Batch
+	stored.ReplaceRecord(&batch, &result.record)
+	if !result.isContentUnknown {
+		w.leader.Submit(&batch)
+		return nil
+	}
+	_, err = w.names.Update(id, &batch, func(inode *namespace.Inode) error {
+		if result.outcome != OutcomeUnchanged {
+			inode.ModifyTime = w.names.Now()
+			inode.ChangeTime = inode.ModifyTime
+		}
+		inode.Size = result.record.Length
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,116 @@
+package operations
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+func (c *testCluster) waitForMembers(expectedStates ...admin.MemberState) admin.Status {
+	c.t.Helper()
+	slices.Sort(expectedStates)
+	return c.waitForStatus(fmt.Sprint("member states ", expectedStates), func(status admin.Status) bool {
+		var states []admin.MemberState
+		for _, member := range status.Members {
+			states = append(states, member.State)
+		}
+		slices.Sort(states)
+		return slices.Equal(expectedStates, states)
+	})
+}
+
+func (c *testCluster) waitForAllMembers() admin.Status {
+	return c.waitForMembers(admin.MemberLeader, admin.MemberFollower, admin.MemberFollower)
+}
+
+func TestEveryMemberCanBeReplacedInTurn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
+	members := c.NodesOfKind(localcluster.KindMDS)
+	for _, member := range members {
+		c.waitForAllMembers()
+		c.destroyNode(member.Name)
+		c.waitForMembers(admin.MemberLeader, admin.MemberFollower, admin.MemberUnreachable)
+		c.writeFile("/"+member.Name, 0, []byte(member.Name))
+		require.NoError(t, c.StartNode(member.Name))
+	}
+	c.waitForAllMembers()
+	require.Regexp(t, `Member 3: +\S+, (follower|leader)`, c.runCommand("status"))
+	for _, member := range members {
+		c.requireContent("/"+member.Name, []byte(member.Name))
+	}
+}
+
+func TestStatusNamesMemberThatOthersWaitFor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
+	for _, name := range []string{"mds0", "mds1", "mds2"} {
+		c.runCommand("node", "kill", name)
+	}
+	require.NoError(t, c.StartNode("mds0"))
+	require.NoError(t, c.StartNode("mds1"))
+	c.requireFailure("members [3] must be reachable", "status", "--connect-timeout", "100ms")
+}
+
+func reserveAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startMember runs members[index] as an operator does, and returns the function that kills it.
+func (c *testCluster) startMember(members []localcluster.Node, index int) (kill func()) {
+	own := members[index]
+	arguments := []string{
+		"mds", "--directory", own.Directory, "--key-file", c.KeyPath(), "--member-id", fmt.Sprint(index + 1),
+		"--nfs-listen", own.NFSAddress, "--admin-listen", own.AdminAddress, "--raft-listen", own.RaftAddress,
+	}
+	for index, member := range members {
+		arguments = append(arguments, "--member", fmt.Sprintf("%d=%s,%s,%s", index+1, member.NFSAddress, member.AdminAddress, member.RaftAddress))
+	}
+	process := exec.Command(clustertest.GetExecutable(c.t), arguments...)
+	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(c.t, process.Start())
+	kill = func() {
+		// Both calls fail for a process that was killed before.
+		_ = process.Process.Kill()
+		_ = process.Wait()
+	}
+	c.t.Cleanup(kill)
+	return kill
+}
+
+func TestMemberCanBeReplacedAtNewAddress(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
+	c.writeFile("/before", 0, []byte("before"))
+	c.waitForAllMembers()
+	c.destroyNode("mds2")
+	members := c.NodesOfKind(localcluster.KindMDS)
+	members[2] = localcluster.Node{
+		Directory: t.TempDir(), NFSAddress: reserveAddress(t), AdminAddress: reserveAddress(t), RaftAddress: reserveAddress(t),
+	}
+
+	c.startMember(members, 2)
+	var killMember func()
+	for index := range 2 {
+		c.runCommand("node", "kill", members[index].Name)
+		killMember = c.startMember(members, index)
+		c.waitForStatus("a leader", func(admin.Status) bool { return true })
+	}
+	require.Equal(t, members[2].NFSAddress, c.waitForAllMembers().Members[2].NFSAddress)
+
+	killMember()
+	c.writeFile("/after", 0, []byte("after"))
+	c.requireContent("/before", []byte("before"))
+}

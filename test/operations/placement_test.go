@@ -1,0 +1,99 @@
+package operations
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+func (c *testCluster) addDataServer() {
+	config := c.Config()
+	config.DataServerCount++
+	require.NoError(c.t, c.Reconfigure(config))
+	require.NoError(c.t, c.Start(harness.NewContext(c.t)))
+}
+
+func TestDrainSurvivesRestartAndEndsWithRemovableServer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.writeFiles("/data", 1500, 1000)
+	c.requireFailure("no data server can take another mirror", "drain", "ds0", "--timeout", "2s")
+	c.requireFailure("drain it first", "remove-server", "ds0")
+	c.requireFailure("unknown data server", "drain", "ds9")
+
+	c.addDataServer()
+	c.RestartNode("mds0")
+	require.Equal(t, "ds0 is empty and can be stopped.\n", c.runCommand("drain", "ds0", "--timeout", "60s"))
+	c.requireFailure("stop it first", "remove-server", "ds0")
+	c.stopServer("ds0")
+	c.runCommand("remove-server", "ds0")
+	c.RestartNode("mds0")
+	require.Len(t, c.WaitUntilSettled().DataServers, 2)
+	c.runCommand("verify", "/")
+}
+
+func TestStatusShowsBacklogAndFilesAtRiskAcrossRestart(t *testing.T) {
+	t.Parallel()
+	const fileCount, size = 20, 8192
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.writeFiles("/data", fileCount, size)
+	c.stopServer("ds1")
+	c.runCommand("set-server-state", "ds1", "dead")
+	hasBacklog := func(status admin.Status) bool {
+		return status.PendingRepairCount == fileCount && len(status.BlockedRepairs) == fileCount &&
+			status.Repair == admin.RepairProgress{BacklogBytes: fileCount * size, AtRiskFileCount: fileCount}
+	}
+	c.waitForStatus("the backlog", hasBacklog)
+	require.Contains(t, c.runCommand("status"), "20 files, 160 KiB, no recent progress")
+	c.RestartNode("mds0")
+	c.waitForStatus("the backlog after a restart", hasBacklog)
+
+	config := c.Config()
+	config.DataServerCount++
+	require.NoError(t, c.Reconfigure(config))
+	require.NoError(t, c.StartNode("ds2"))
+	status := c.WaitUntilSettled()
+	require.Zero(t, status.Repair.BacklogBytes)
+	require.Zero(t, status.Repair.AtRiskFileCount)
+	c.runCommand("remove-server", "ds1")
+}
+
+func TestRebalanceFillsNewServersAndConverges(t *testing.T) {
+	t.Parallel()
+	const fileCount = 200
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.writeFiles("/data", fileCount, 16384)
+	c.addDataServer()
+	c.addDataServer()
+
+	require.InDelta(t, fileCount, runJSONCommand[admin.RebalanceStatus](c, "rebalance").MovedCount, 0.05*fileCount)
+	for _, server := range c.WaitUntilSettled().DataServers {
+		require.InEpsilon(t, fileCount/2, server.ObjectCount, 0.1, server.Name)
+	}
+	require.Zero(t, runJSONCommand[admin.RebalanceStatus](c, "rebalance").MovedCount)
+	c.runCommand("verify", "/")
+}
+
+func TestRecursiveMirrorCountReachesEveryFileBelowPath(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	c.writeFiles("/tree", 1100, 100)
+	c.writeFiles("/tree/nested", 2, 100)
+	c.writeFile("/outside", 0, []byte("content"))
+	require.NoError(t, c.files.Symlink(t.Context(), "/outside", "/tree/link"))
+
+	require.Contains(t, c.runCommand("set-mirrors", "--recursive", "/tree", "3"), "1102 files")
+	c.writeFile("/tree/nested/new", 0, []byte("content"))
+	c.WaitUntilSettled()
+	for path, expectedCount := range map[string]int{"/tree/1099": 3, "/tree/nested/1": 3, "/tree/nested/new": 3, "/outside": 2} {
+		require.Len(t, c.listMirrorServers(path), expectedCount, path)
+	}
+	c.runCommand("set-mirrors", "--recursive", "/tree/nested", "2")
+	c.WaitUntilSettled()
+	require.Len(t, c.listMirrorServers("/tree/nested/1"), 2)
+	c.runCommand("verify", "/")
+}
