@@ -34,6 +34,23 @@ MIRRORFS_TEST_MUTATIONS=1 go test ./test/mutation -run Mutation/simulation
 A seed names a schedule only for one version of the code, so each fault has a scenario test in
 `internal/mds/recovery`. Each of those tests fails on the code before its fix.
 
+## Results
+
+Seeds 1 to 1,000,000 on 12 cores of a shared machine (279 s, 758 s of CPU): no violation, and 1,888 schedules
+ended at the known gap below.
+
+| Counter | Count |
+|---|---|
+| Events | 1,135,023,984 |
+| Saved writes | 33,096,067 |
+| Partial mirrors in layouts | 1,318,913 |
+| Stale reports | 140,772 |
+| Detected rollbacks, hidden rollbacks | 132,119 and 114,124 |
+| Block writes of copies that outlived their MDS | 49,483 |
+| Copies that build a composite | 43,198 |
+
+The default 4,000 schedules detect each of the 12 planted faults in `test/mutation/simulation_test.go`.
+
 ## Faults found
 
 The first version violated an invariant in 98 of 25,000 schedules.
