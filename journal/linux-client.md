@@ -41,8 +41,8 @@ The client repeated LAYOUTGET, the MDS answered RECALLCONFLICT, and the repeated
 guess was that the client had dropped the layout, so the MDS now repeats such a recall with the next seqid. The hang
 came back, and a capture showed the client accepting each new seqid, which means that a segment was still in use.
 We infer that it waits for its own LAYOUTGET. A LAYOUTGET that arrives 3 s into a recall now ends the old layout,
-and BAD_STATEID makes Linux discard it. More than 30 targeted DS kills did not reproduce the hang without that
-change, so the cure follows from the kernel's source and has not been observed.
+and BAD_STATEID makes Linux discard it. More than 60 targeted DS kills did not reproduce the hang without that
+change, so only a stub client tests it (`TestHolderOfAStalledRecallGetsANewLayout`); the effect on Linux is inferred.
 
 **A reader of a paused DS hung.** Only writers were recalled when a server failed, and Linux never gives up on a
 connected server. Readers are now recalled too.

@@ -1,0 +1,71 @@
+package kernel
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+// stalledHolder accepts every recall and returns no layout. Linux reaches that state too rarely for a test.
+type stalledHolder struct{}
+
+func (stalledHolder) RecallLayout(nfs4.FileHandle, nfs4.StateID) nfs4.Status { return nfs4.OK }
+func (stalledHolder) BeginRecovery()                                         {}
+func (stalledHolder) EndRecovery()                                           {}
+func (stalledHolder) Reclaim(context.Context, *nfs4client.Recovery) error    { return nil }
+func (stalledHolder) Reopen(context.Context, *nfs4client.Recovery) error     { return nil }
+
+func TestHolderOfAStalledRecallGetsANewLayout(t *testing.T) {
+	t.Parallel()
+	const name = "output.bam"
+	ctx, cluster := t.Context(), clustertest.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	require.NoError(t, files.WriteFile(ctx, "/"+name, nil, 0o644))
+	require.NoError(t, files.Chmod(ctx, "/"+name, 0o666))
+	session := nfs4client.NewSession(nfs4client.Config{
+		Addresses: cluster.MDSAddresses(), OwnerID: "stalled", Credential: &rpc.Credential{Flavor: rpc.AuthSys},
+		DialContext: new(net.Dialer).DialContext, State: stalledHolder{}, Logger: slog.New(slog.DiscardHandler),
+	})
+	defer session.Close()
+	_, err := session.Start(ctx)
+	require.NoError(t, err)
+	attributes, err := files.Resolve(ctx, "/"+name)
+	require.NoError(t, err)
+	putFile := &nfs4.PutFHArgs{FileHandle: nfs4.FileHandle(attributes.Handle)}
+
+	var open nfs4.OpenResult
+	require.NoError(t, session.Send(ctx, nfs4client.Request{Build: func(compound *nfs4client.Compound) {
+		compound.Add(putFile, nil)
+		owner := nfs4.StateOwner{ClientID: compound.ClientID, Owner: "owner"}
+		compound.Add(&nfs4.OpenArgs{ShareAccess: nfs4.ShareAccessBoth, Owner: owner, Claim: nfs4.ClaimFH}, &open)
+	}}))
+	var layout nfs4.LayoutGetResult
+	getLayout := func(stateID nfs4.StateID) error {
+		return session.Send(ctx, nfs4client.Request{Build: func(compound *nfs4client.Compound) {
+			compound.Add(putFile, nil)
+			compound.Add(&nfs4.LayoutGetArgs{
+				LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: nfs4.IOModeReadWrite, StateID: stateID,
+				Length: nfs4.LengthToEOF, MaxCount: 4 * kibibyte,
+			}, &layout)
+		}})
+	}
+	require.NoError(t, getLayout(open.StateID))
+	recalled := layout.StateID
+
+	truncated := startCall(func() error { return files.Truncate(ctx, "/"+name, 1) })
+	waitUntil(t, "the layout is recalled", func() bool { return errors.Is(getLayout(recalled), nfs4.ErrRecallConflict) })
+	waitUntil(t, "the layout is revoked", func() bool { return errors.Is(getLayout(recalled), nfs4.ErrBadStateID) })
+	require.NoError(t, <-truncated)
+	require.NoError(t, getLayout(open.StateID))
+	require.NotEqual(t, recalled.Other, layout.StateID.Other)
+}
