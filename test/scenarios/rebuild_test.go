@@ -101,16 +101,28 @@ func TestRebuildTakesSingleCopyFilesFirst(t *testing.T) {
 	c.attachFaultyDisk(c.addDataServer()).limitWriteRate(slowCopyBytesPerSecond)
 
 	c.destroyDataServer("ds0")
+	harness.WaitUntil(t, "status shows the rate and the time remaining", func() bool {
+		progress := c.GetStatus().Repair
+		return progress.BytesPerSecond > 0 && progress.RemainingMS > 0
+	})
 	c.requireIntact(files)
+	// Until the scan of the lost server has found a file, others rightly use the idle disk.
+	var scanEnd int64
+	for path := range files {
+		if explanation := c.ExplainFile(path); isSingleCopy[explanation.File] {
+			scanEnd = max(scanEnd, explanation.History[0].Time.UnixNano())
+		}
+	}
 	copies := c.ReadEvents().SelectKind(eventlog.KindCopyStart).SelectRole(eventlog.RoleTarget)
 	overtakingFiles, overtakingCount := map[object.FileID]bool{}, 0
 	for _, event := range copies {
 		if isSingleCopy[event.Object.File] {
 			overtakingCount = len(overtakingFiles)
-		} else {
+		} else if event.TimeNanoseconds > scanEnd {
 			overtakingFiles[event.Object.File] = true
 		}
 	}
+	t.Logf("overtaking files: %d", overtakingCount)
 	require.Less(t, overtakingCount, fileCount/2, "of %d files with two copies, those copied before the last file with one", 2*fileCount)
 }
 
