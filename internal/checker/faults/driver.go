@@ -98,7 +98,7 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 		return err
 	}
 	d.Load.EnableClientCrashes()
-	mdsFaults := []fault{{"mds_kill", killMember}, {"mds_pause", pauseMember}, {"mds_kill_in_grace", killMembersTwice}, {"all_kill", killAllServers}}
+	mdsFaults := []fault{{"mds_kill", killMember}, {"mds_pause", pauseMember}, {"mds_kill_in_grace", killMembersTwice}, {"all_kill", killAllServers}, {"mds_quiet", waitForGraceEnd}}
 	if d.LosesDisks && d.Cluster.Config().MDSMemberCount > 1 {
 		mdsFaults = append(mdsFaults, fault{"mds_wipe", wipeMetadataDisk}, fault{"mds_rollback", rollBackMetadataDisk})
 	}

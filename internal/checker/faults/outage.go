@@ -2,9 +2,11 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 )
@@ -48,6 +50,20 @@ func killMembersTwice(ctx context.Context, s *sequence) error {
 	members := s.drawNodes(localcluster.KindMDS)
 	restart := func() error { return s.runWhileKilled(newSleep(ctx, s.drawDuration(500*time.Millisecond)), members...) }
 	return runInOrder(restart, func() error { return s.waitForLeader(ctx) }, newSleep(ctx, s.drawDuration(100*time.Millisecond)), restart)
+}
+
+// waitForGraceEnd injects nothing. Each restart gives dead clients a new grace period,
+// so their files become writable only if the MDS sometimes runs for a whole one.
+func waitForGraceEnd(ctx context.Context, s *sequence) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	_, err := s.Cluster.Admin().WaitForStatus(ctx, func(status admin.Status) error {
+		if status.Grace.IsActive {
+			return fmt.Errorf("grace has not ended: %+v", status.Grace)
+		}
+		return nil
+	})
+	return err
 }
 
 func killAllServers(ctx context.Context, s *sequence) error {

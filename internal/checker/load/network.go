@@ -6,8 +6,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
+
+// maxHeldBytes is what a connection accepts during a partition, like a socket's send buffer.
+const maxHeldBytes = 4 << 20
 
 // Partition describes how a client is cut off.
 type Partition struct {
@@ -40,16 +45,24 @@ func (n *network) startPartition(partition Partition) (heal func()) {
 	}
 }
 
-// waitUntilPassable returns nil when a request or a reply may pass.
-func (n *network) waitUntilPassable(address string, isRequest bool, canceled <-chan struct{}) error {
+// checkPath returns an error if a request or a reply is lost. If it is held back,
+// healed is not nil, and is closed when it may pass.
+func (n *network) checkPath(address string, isRequest bool) (healed <-chan struct{}, err error) {
 	n.mutex.Lock()
-	partition, healed := n.partition, n.healed
-	n.mutex.Unlock()
-	if !slices.Contains(partition.Addresses, address) || (isRequest && partition.IsOneWay) {
-		return nil
+	defer n.mutex.Unlock()
+	switch {
+	case !slices.Contains(n.partition.Addresses, address) || (isRequest && n.partition.IsOneWay):
+		return nil, nil
+	case n.partition.IsReset:
+		return nil, fmt.Errorf("injected partition from %s: %w", address, syscall.ECONNRESET)
 	}
-	if partition.IsReset {
-		return fmt.Errorf("injected partition from %s: %w", address, syscall.ECONNRESET)
+	return n.healed, nil
+}
+
+func (n *network) waitUntilPassable(address string, isRequest bool, canceled <-chan struct{}) error {
+	healed, err := n.checkPath(address, isRequest)
+	if healed == nil {
+		return err
 	}
 	select {
 	case <-healed:
@@ -67,21 +80,31 @@ func (n *network) dialContext(ctx context.Context, protocol, address string) (ne
 	if err != nil {
 		return nil, err
 	}
-	lifetime, cancel := context.WithCancel(context.Background())
-	return &connection{Conn: socket, network: n, address: address, closed: lifetime.Done(), markClosed: cancel}, nil
+	c := &connection{Conn: socket, network: n, address: address}
+	c.lifetime, c.markClosed = context.WithCancel(context.Background())
+	return c, nil
 }
 
+// connection delivers held bytes when the partition ends, even after Close, as TCP
+// does. So servers receive the late writes of clients that have given up or died.
 type connection struct {
 	net.Conn
 	network    *network
 	address    string
-	closed     <-chan struct{}
+	lifetime   context.Context
 	markClosed func()
+
+	// writeMutex orders the writes to Conn, and guards held and delivered.
+	writeMutex sync.Mutex
+	held       []byte
+	// delivered is closed when held has been sent.
+	delivered chan struct{}
+	isHolding atomic.Bool
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if partitionErr := c.network.waitUntilPassable(c.address, false, c.closed); partitionErr != nil {
+	if partitionErr := c.network.waitUntilPassable(c.address, false, c.lifetime.Done()); partitionErr != nil {
 		c.Close()
 		return 0, partitionErr
 	}
@@ -89,14 +112,54 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
-	if err := c.network.waitUntilPassable(c.address, true, c.closed); err != nil {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for len(c.held) >= maxHeldBytes && c.lifetime.Err() == nil {
+		delivered := c.delivered
+		c.writeMutex.Unlock()
+		select {
+		case <-delivered:
+		case <-c.lifetime.Done():
+		}
+		c.writeMutex.Lock()
+	}
+	healed, err := c.network.checkPath(c.address, true)
+	switch {
+	case c.lifetime.Err() != nil:
+		return 0, net.ErrClosed
+	case err != nil:
 		c.Close()
 		return 0, err
+	case healed == nil && !c.isHolding.Load():
+		return c.Conn.Write(buffer)
+	case !c.isHolding.Swap(true):
+		c.delivered = make(chan struct{})
+		go c.deliverHeldBytes(healed)
 	}
-	return c.Conn.Write(buffer)
+	c.held = append(c.held, buffer...)
+	return len(buffer), nil
+}
+
+func (c *connection) deliverHeldBytes(healed <-chan struct{}) {
+	<-healed
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err := c.SetWriteDeadline(time.Time{})
+	if err == nil {
+		_, err = c.Conn.Write(c.held)
+	}
+	c.held = nil
+	c.isHolding.Store(false)
+	close(c.delivered)
+	if err != nil || c.lifetime.Err() != nil {
+		c.Close()
+	}
 }
 
 func (c *connection) Close() error {
 	c.markClosed()
+	if c.isHolding.Load() {
+		return c.SetReadDeadline(time.Now())
+	}
 	return c.Conn.Close()
 }
