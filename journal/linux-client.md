@@ -52,6 +52,13 @@ DS's EOF only in the page cache. Extending the objects would have made every suc
 filehandle carries the file size instead, which needed 7-byte lengths to fit in 64 bytes, and every truncate
 recalls the readers.
 
+## Open fault
+
+In both complete runs of the package, on a heavily loaded machine, one of the two-host tests with disjoint writers
+hung: `disjoint_large_writes` on 4.1 in `fsync`, and `disjoint_small_writes` on 4.2. In the second, the MDS had no
+intent and no pending work, the size was complete, one repair of 0 bytes had run, and neither guest sent anything
+to the MDS for 17 s. The guest seems to wait inside the kernel. No stack was captured; a failed test now prints them.
+
 ## Restart stall
 
 The MDS serves within milliseconds of its start, but a busy client waited over 3 s in 8 of 24 restarts, which is
