@@ -52,18 +52,23 @@ type commitQueue struct {
 	// overlay is modified under mutex.
 	overlay overlay
 
-	mutex           sync.Mutex
-	capacityChanged sync.Cond
-	open            *group
-	sealed          []*group
-	unapplied       []unappliedGroup
-	lastSequence    uint64
-	lastDataLength  int
+	// capacityFreed holds a channel that is closed, and replaced, when the backlog shrinks.
+	capacityFreed atomic.Pointer[chan struct{}]
+	// waiting is the stack of submissions that found mutex locked.
+	waiting atomic.Pointer[submission]
+	// open is the group that accepts batches, or nil. It is set under mutex.
+	open atomic.Pointer[group]
+
+	mutex          sync.Mutex
+	sealed         []*group
+	unapplied      []unappliedGroup
+	lastSequence   uint64
+	lastDataLength int
 }
 
 func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
 	q := &commitQueue{needsConfirmation: needsConfirmation, ready: ready, done: make(chan struct{})}
-	q.capacityChanged.L = &q.mutex
+	q.capacityFreed.Store(new(make(chan struct{})))
 	q.overlay.initialize()
 	return q
 }
@@ -72,26 +77,68 @@ func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue 
 // if the queue has stopped.
 func (q *commitQueue) reserveCapacity(cost int64) bool {
 	for !q.isStopped.Load() {
+		freed := *q.capacityFreed.Load()
 		if backlog := q.backlogCost.Load(); backlog < maxBacklogCost {
 			if q.backlogCost.CompareAndSwap(backlog, backlog+cost) {
 				return true
 			}
 			continue
 		}
-		q.mutex.Lock()
-		for q.backlogCost.Load() >= maxBacklogCost && !q.isStopped.Load() {
-			q.capacityChanged.Wait()
+		select {
+		case <-freed:
+		case <-q.done:
 		}
-		q.mutex.Unlock()
 	}
 	return false
 }
 
+// submission is a batch that waits for the mutex.
+type submission struct {
+	data  []byte
+	nodes []overlayNode
+	cost  int64
+	next  *submission
+	// isEnqueued is shared by all submissions on one stack.
+	isEnqueued chan struct{}
+}
+
 // enqueueBatch appends an encoded batch, whose cost is reserved, to the open group and makes its
 // writes visible. One lock covers both, so the log order is the order of visibility.
+//
+// Under contention one caller waits for the mutex and enqueues the batches of all others. If each
+// waited itself, the mutex would pass from one sleeping goroutine to the next, at the rate at which
+// the scheduler wakes them; see journal/nightly-speed.md.
 func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64) {
+	const spinCount = 200
+	for range spinCount {
+		if q.mutex.TryLock() {
+			q.enqueueLocked(data, nodes, cost)
+			q.mutex.Unlock()
+			return
+		}
+	}
+	own, isEnqueued := &submission{data: data, nodes: nodes, cost: cost}, make(chan struct{})
+	for {
+		if own.next, own.isEnqueued = q.waiting.Load(), isEnqueued; own.next != nil {
+			own.isEnqueued = own.next.isEnqueued
+		}
+		if q.waiting.CompareAndSwap(own.next, own) {
+			break
+		}
+	}
+	if own.next != nil {
+		<-own.isEnqueued
+		return
+	}
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	for waiting := q.waiting.Swap(nil); waiting != nil; waiting = waiting.next {
+		q.enqueueLocked(waiting.data, waiting.nodes, waiting.cost)
+	}
+	q.mutex.Unlock()
+	close(isEnqueued)
+}
+
+func (q *commitQueue) enqueueLocked(data []byte, nodes []overlayNode, cost int64) {
 	open := q.getOpenGroupLocked()
 	if open.data == nil {
 		open.data = make([]byte, 0, q.lastDataLength+q.lastDataLength/4)
@@ -103,16 +150,18 @@ func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64)
 }
 
 func (q *commitQueue) getOpenGroupLocked() *group {
-	if q.open == nil {
+	open := q.open.Load()
+	if open == nil {
 		q.lastSequence++
-		q.open = &group{sequence: q.lastSequence, finished: make(chan struct{})}
-		q.newest.Store(q.open)
+		open = &group{sequence: q.lastSequence, finished: make(chan struct{})}
+		q.newest.Store(open)
+		q.open.Store(open)
 		if q.isStopped.Load() {
-			q.open.finish(ErrNotLeader)
+			open.finish(ErrNotLeader)
 		}
 		sendSignal(q.ready)
 	}
-	return q.open
+	return open
 }
 
 func (g *group) finish(err error) {
@@ -123,9 +172,11 @@ func (g *group) finish(err error) {
 func (q *commitQueue) waitDurable(ctx context.Context) error {
 	target := q.newest.Load()
 	if q.needsConfirmation {
-		q.mutex.Lock()
-		target = q.getOpenGroupLocked()
-		q.mutex.Unlock()
+		if target = q.open.Load(); target == nil {
+			q.mutex.Lock()
+			target = q.getOpenGroupLocked()
+			q.mutex.Unlock()
+		}
 	}
 	if q.isStopped.Load() {
 		return ErrNotLeader
@@ -146,7 +197,7 @@ func (q *commitQueue) waitDurable(ctx context.Context) error {
 func (q *commitQueue) sealGroup(acceptsData, acceptsEmpty bool, index uint64) *group {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	open := q.open
+	open := q.open.Load()
 	if open == nil || len(open.data) > 0 && !acceptsData || len(open.data) == 0 && !acceptsEmpty {
 		return nil
 	}
@@ -154,7 +205,7 @@ func (q *commitQueue) sealGroup(acceptsData, acceptsEmpty bool, index uint64) *g
 		q.lastDataLength = min(len(open.data), maxBacklogCost)
 		q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
 	}
-	q.open = nil
+	q.open.Store(nil)
 	q.sealed = append(q.sealed, open)
 	return open
 }
@@ -178,7 +229,7 @@ func (q *commitQueue) releaseApplied(index uint64) {
 		q.overlay.evictBatches(q.unapplied[0].lastBatchSequence)
 		q.backlogCost.Add(-q.unapplied[0].cost)
 	}
-	q.capacityChanged.Broadcast()
+	close(*q.capacityFreed.Swap(new(make(chan struct{}))))
 }
 
 // stop fails all unfinished and future groups. The caller must not seal or finish afterwards.
@@ -190,9 +241,8 @@ func (q *commitQueue) stop() {
 	for _, sealed := range q.sealed {
 		sealed.finish(ErrNotLeader)
 	}
-	if q.open != nil {
-		q.open.finish(ErrNotLeader)
+	if open := q.open.Load(); open != nil {
+		open.finish(ErrNotLeader)
 	}
 	q.sealed = nil
-	q.capacityChanged.Broadcast()
 }
