@@ -34,11 +34,13 @@ type process struct {
 	pidfd int
 }
 
-// spawnProcess starts command in its own session and records it in pidFilePath.
+// spawnProcess starts command in its own process group and records it in pidFilePath.
 func spawnProcess(command *exec.Cmd, pidFilePath string, isDetached bool) error {
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if !isDetached {
-		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	// Linux shares the CPU equally between sessions. With one session for each node,
+	// the metadata server and the owner's clients would each get 1/92 of a busy machine.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if isDetached {
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}
 	started := make(chan error)
 	go func() {
