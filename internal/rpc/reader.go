@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -12,9 +11,8 @@ const (
 	// idleBufferSize holds a typical metadata message. It is the only read
 	// buffer of an idle connection.
 	idleBufferSize = 1024
-	// burstBufferSize is the size of the pooled buffer that a reader uses while
-	// small messages arrive faster than idleBufferSize bytes per read.
-	burstBufferSize = 32 << 10
+	// burstBufferSize is the size of the pooled buffer that a reader holds while a socket has input.
+	burstBufferSize = 16 << 10
 	// directReadSize is the length from which data bypasses the read buffer.
 	directReadSize = 2 << 10
 )
@@ -25,42 +23,64 @@ type reader struct {
 	socket    syscall.RawConn // nil if the transport is not a plain socket
 	unread    []byte          // aliases idle or burst
 	burst     *buffer
-	saturated bool // the last read filled the buffer, so more input is likely
 	inMessage bool // the current message is incomplete
 	idle      [idleBufferSize]byte
+
+	socketErr    error
+	fillCallback func(uintptr) bool // fillFromSocket, bound once to avoid an allocation per read
 }
 
 func (r *reader) initialize(transport net.Conn, socket syscall.RawConn) {
-	r.transport, r.socket = transport, socket
+	r.transport, r.socket, r.fillCallback = transport, socket, r.fillFromSocket
 }
 
 // fill reads until at least length bytes are unread. The length is at most
 // idleBufferSize.
 func (r *reader) fill(length int) error {
 	for len(r.unread) < length {
-		// A read between messages can block indefinitely, so it must not hold
-		// the burst buffer.
-		useBurst := r.saturated && (r.inMessage || len(r.unread) > 0)
-		storage := r.idle[:]
-		if useBurst {
-			if r.burst == nil {
-				r.burst = allocateBuffer(burstBufferSize)
-			}
-			storage = r.burst.data
+		var err error
+		if r.socket == nil {
+			retained := copy(r.idle[:], r.unread)
+			var count int
+			count, err = r.transport.Read(r.idle[retained:])
+			r.unread = r.idle[:retained+count]
+		} else if err = r.socket.Read(r.fillCallback); err == nil {
+			err = r.socketErr
 		}
-		retained := copy(storage, r.unread)
-		if !useBurst {
-			r.burst.release()
-			r.burst = nil
-		}
-		count, err := r.transport.Read(storage[retained:])
-		r.unread = storage[:retained+count]
-		r.saturated = len(r.unread) == len(storage)
 		if err != nil && len(r.unread) < length {
 			return err
 		}
 	}
 	return nil
+}
+
+// fillFromSocket performs one read. If there is no input, it releases the burst
+// buffer and returns false, to be called again when the socket is readable.
+func (r *reader) fillFromSocket(descriptor uintptr) bool {
+	if r.burst == nil {
+		r.burst = allocateBuffer(burstBufferSize)
+	}
+	retained := copy(r.burst.data, r.unread)
+	count, errno := readSocket(descriptor, r.burst.data[retained:])
+	if errno == syscall.EAGAIN {
+		r.unread = r.idle[:copy(r.idle[:], r.burst.data[:retained])]
+		r.burst.release()
+		r.burst = nil
+		return false
+	}
+	count, r.socketErr = convertReadResult(count, errno)
+	r.unread = r.burst.data[:retained+count]
+	return true
+}
+
+func convertReadResult(count int, errno syscall.Errno) (int, error) {
+	switch {
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
 }
 
 // copyUnread moves buffered input to destination and returns its length.
@@ -102,24 +122,18 @@ func (r *reader) discard(length int) error {
 // for input while it holds call.mutex.
 func (r *reader) readPayload(call *pendingCall, destination []byte) (consumed int, err error) {
 	abandoned := false
-	readSocket := func(descriptor uintptr) bool {
+	readDirectly := func(descriptor uintptr) bool {
 		call.mutex.Lock()
 		defer call.mutex.Unlock()
 		if abandoned = call.abandoned; abandoned {
 			return true
 		}
-		count, readErr := syscall.Read(int(descriptor), destination[consumed:])
-		switch {
-		case errors.Is(readErr, syscall.EAGAIN):
+		count, errno := readSocket(descriptor, destination[consumed:])
+		if errno == syscall.EAGAIN {
 			return false
-		case errors.Is(readErr, syscall.EINTR):
-		case readErr != nil:
-			err = os.NewSyscallError("read", readErr)
-		case count == 0:
-			err = io.EOF
-		default:
-			consumed += count
 		}
+		count, err = convertReadResult(count, errno)
+		consumed += count
 		return true
 	}
 	for consumed < len(destination) && !abandoned && err == nil {
@@ -132,7 +146,7 @@ func (r *reader) readPayload(call *pendingCall, destination []byte) (consumed in
 			}
 			call.mutex.Unlock()
 		case r.socket != nil && missing >= directReadSize:
-			if waitErr := r.socket.Read(readSocket); waitErr != nil {
+			if waitErr := r.socket.Read(readDirectly); waitErr != nil {
 				err = waitErr
 			}
 		default:

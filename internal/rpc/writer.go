@@ -2,14 +2,11 @@ package rpc
 
 import (
 	"bufio"
-	"errors"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -134,22 +131,21 @@ func (w *writer) writeSocket(descriptor uintptr) bool {
 	if w.extendBatch(); len(w.batch) == 0 {
 		return true
 	}
-	segments := make([][]byte, 0, 16)
+	segments := make([]syscall.Iovec, 0, 16)
 	for index := 0; index < len(w.batch) && len(segments) < maxSegmentsPerWrite; index++ {
 		for _, segment := range w.batch[index].segments {
 			if len(segment) > 0 {
-				segments = append(segments, segment)
+				segments = append(segments, makeVector(segment))
 			}
 		}
 	}
-	byteCount, err := unix.Writev(int(descriptor), segments)
-	switch {
-	case err == nil:
+	switch byteCount, errno := writeSocket(descriptor, segments); errno {
+	case 0:
 		w.advanceBatch(byteCount)
-	case errors.Is(err, unix.EAGAIN):
+	case syscall.EAGAIN:
 		return !w.mayWait
-	case !errors.Is(err, unix.EINTR):
-		w.socketErr = os.NewSyscallError("writev", err)
+	default:
+		w.socketErr = os.NewSyscallError("writev", errno)
 	}
 	return true
 }

@@ -95,7 +95,8 @@ func (l *writeLog) close() error {
 
 // appendRecord adds r with its data blocks, given in parts, and returns the location of the first.
 func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
-	var scratch [maxFrameRecordBytes]byte
+	// Most records fit, and a whole block here would grow the stack of every request.
+	var scratch [256]byte
 	encoded := r.appendEncoding(scratch[:0])
 	blockCount := len(r.checksums)
 
