@@ -184,6 +184,11 @@ func (q *commitQueue) waitDurable(ctx context.Context) error {
 	if target == nil {
 		return nil
 	}
+	if ctx.Done() == nil {
+		// A select would lock the group's channel again after the wake-up.
+		<-target.finished
+		return target.err
+	}
 	select {
 	case <-target.finished:
 		return target.err

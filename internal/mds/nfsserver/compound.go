@@ -91,7 +91,9 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		// The request stays in progress while it waits, so a slow disk expires no lease.
 		defer s.sessions.EndRequest(&c.request, c.reply.Bytes())
 	}
-	return s.leader.WaitDurable(ctx)
+	// The end of the term ends this wait. Selecting on ctx too would make all
+	// requests contend for the lock of its channel.
+	return s.leader.WaitDurable(context.Background())
 }
 
 func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {
