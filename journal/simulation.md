@@ -76,10 +76,9 @@ probe contradicts. The writer has continued on A and the partial mirror C. If A 
 composite of B and C lacks those writes, and the repair later overwrites or drops A. B's write count cannot reveal
 this: a crash just before a write looks the same as a rollback of it.
 
-This fault is open. Waiting until A is declared dead closes it, but then a file whose A is really destroyed is
-unavailable until A is replaced, declared dead or times out, and `TestWriterSurvivesLossOfBothOriginalMirrors`
-requires it to resume without that. The simulation ends a schedule at the start of such a composite and counts it
-as "known gap".
+A composite with a restarted part therefore waits until no complete mirror is expected back
+(`TestCompositeOfRestartedMirrorWaitsForCompleteMirror`). If A is really destroyed, the file is unavailable until
+A is replaced, declared dead or times out.
 
 ## Wrong guesses
 

@@ -59,7 +59,7 @@ func (l mirrorLoss) run(t testing.TB) (waitAfterStop, waitAfterDestruction time.
 		l.method.resume(c, "ds0")
 		require.NoError(t, c.WaitUntilReady(c.newContext()))
 	}
-	c.DestroyNode("ds1")
+	c.destroyDataServer("ds1")
 	require.Equal(t, "repairing", c.ExplainFile("large").State)
 	require.Contains(t, c.listMirrorServers("large"), "ds1", "the repair completed before the second failure")
 	if l.isDestroyedFirst {

@@ -177,20 +177,7 @@ func (m *metadataServer) checkCopyStart(planned recovery.Copy) {
 		return mirror.Store == planned.Target.Store && mirror.Until != 0
 	}) {
 		m.count("composite sources")
-		if m.isHiddenRollbackInComposite() {
-			panic(knownGap{})
-		}
 	}
-}
-
-// knownGap ends a schedule that has reached the open fault described in
-// journal/simulation.md, "Composite of a restarted mirror".
-type knownGap struct{}
-
-func (m *metadataServer) isHiddenRollbackInComposite() bool {
-	return m.loss.isRollback && slices.ContainsFunc(m.file.Mirrors, func(mirror recovery.Mirror) bool {
-		return mirror.Store == m.loss.store.id && mirror.IsSuspect && !mirror.IsComplete() && mirror.Coverage <= recovery.CoveragePartial
-	})
 }
 
 // checkCopyWrite verifies that no copy, however late, writes to a mirror of a newer layout.

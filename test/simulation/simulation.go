@@ -85,8 +85,6 @@ func Run(config Config, coverage Coverage) (violation *Violation) {
 		coverage[CounterEvents] += w.eventCount
 		switch cause := recover().(type) {
 		case nil:
-		case knownGap:
-			w.count("known gap: composite of a rolled-back mirror")
 		case *Violation:
 			violation = cause
 		default:

@@ -98,7 +98,8 @@ func (f *File) planRollbackCheck(source *Mirror) (action Action, isNeeded bool) 
 // planComposite rebuilds a complete mirror from usable mirrors, none of which is
 // complete: it writes the partial mirrors, oldest first, over the newest replaced
 // mirror. It starts only if their coverage reaches the present without a gap.
-// A hidden rollback of one of its parts goes unnoticed; see journal/simulation.md.
+// A suspect part may lack saved writes, so it is used only once no complete
+// mirror is expected back.
 func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	blocked := Action{Blocker: Blocker{Cause: BlockedByNoSource}}
 	bases := f.selectMirrors(func(mirror *Mirror) bool { return isUsable(mirror) && mirror.Coverage == CoverageFull })
@@ -107,6 +108,7 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	}
 	base := slices.MaxFunc(bases, func(a, b *Mirror) int { return cmp.Compare(a.Until, b.Until) })
 	var first *Mirror
+	isSuspect := base.IsSuspect
 	for covered := base.Until; covered != 0; {
 		next := f.findMirror(func(mirror *Mirror) bool {
 			return isUsable(mirror) && mirror.Coverage == CoveragePartial &&
@@ -115,7 +117,11 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 		if next == nil {
 			return blocked
 		}
-		first, covered = cmp.Or(first, next), next.Until
+		first, covered, isSuspect = cmp.Or(first, next), next.Until, isSuspect || next.IsSuspect
+	}
+	awaited := f.findMirror(func(mirror *Mirror) bool { return mirror.IsComplete() && f.getServer(mirror).State == ServerDown })
+	if isSuspect && awaited != nil {
+		return blockOnServer(awaited)
 	}
 	return f.planCopy(control.CopyWrittenRanges, first, base)
 }

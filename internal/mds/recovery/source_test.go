@@ -26,6 +26,18 @@ func TestCompositeSourceReplacesUnreachableCompleteMirror(t *testing.T) {
 	f.requireCopy(control.CopyDifferences, storeB, storeC)
 }
 
+func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
+	for _, restarted := range []object.StoreID{storeB, storeC} {
+		f := newFileWithPartialMirror(t)
+		f.setState(storeB, ServerUp)
+		f.restartServer(restarted)
+		f.setState(storeA, ServerDown)
+		require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByServer, Store: storeA}}, f.planPastFences())
+		f.setState(storeA, ServerDead)
+		f.requireCopy(control.CopyWrittenRanges, storeC, storeB)
+	}
+}
+
 func TestRestartedMirrorWithMostWritesIsSource(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requireGrant(writer)
