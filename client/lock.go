@@ -51,6 +51,17 @@ type lockOwner struct {
 type lockState struct {
 	ownerByID map[uint64]*lockOwner
 	isBusy    bool
+	// weaken, if not nil, applies the unlock or downgrade in progress to its owner's ranges.
+	weaken func()
+}
+
+// settleBeforeReclaim gives up what the request in progress may already have
+// released. Reclaiming that could conflict with the lock of the next holder.
+func (l *lockState) settleBeforeReclaim() {
+	if l.weaken != nil {
+		l.weaken()
+	}
+	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner *lockOwner) bool { return len(owner.ranges) == 0 })
 }
 
 func (l *lockState) isHeldThrough(file *File) bool {
@@ -195,11 +206,14 @@ func (f *File) requestLock(lock Lock) error {
 			defer s.mutex.Unlock()
 			compound.Add(&s.putFH, nil)
 			compound.Add(f.newLockArgs(compound.ClientID, lock.Owner, locked), &result)
+			if owner := s.locks.ownerByID[lock.Owner]; owner != nil && lock.Type == ReadLock {
+				s.locks.weaken = func() { owner.ranges = owner.ranges.downgrade(locked) }
+			}
 		},
 		Apply: func(compound *nfs4client.Compound) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if compound.Status != nfs4.OK || f.isClosed {
+			if s.locks.weaken = nil; compound.Status != nfs4.OK || f.isClosed {
 				return
 			}
 			owner := &lockOwner{file: f, stateID: nfs4.StateID{Other: result.StateID.Other}}
@@ -234,6 +248,7 @@ func (f *File) requestUnlock(lock Lock) error {
 			if owner = s.locks.ownerByID[lock.Owner]; owner == nil {
 				return
 			}
+			s.locks.weaken = func() { owner.ranges = owner.ranges.remove(unlocked) }
 			compound.Add(&s.putFH, nil)
 			args := &nfs4.UnlockArgs{Type: nfs4.LockWrite, StateID: owner.stateID, Offset: unlocked.offset, Length: unlocked.getWireLength()}
 			compound.Add(args, &nfs4.UnlockResult{})
@@ -244,6 +259,7 @@ func (f *File) requestUnlock(lock Lock) error {
 		Apply: func(compound *nfs4client.Compound) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
+			s.locks.weaken = nil
 			if isUnlocked = compound.HasSucceeded(nfs4.OpUnlock); !isUnlocked {
 				return
 			}

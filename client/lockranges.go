@@ -63,3 +63,14 @@ func (ranges lockRanges) add(added lockRange) lockRanges {
 	}
 	return append(result, added)
 }
+
+// downgrade turns the held parts of shared into read locks.
+func (ranges lockRanges) downgrade(shared lockRange) lockRanges {
+	result := ranges
+	for _, held := range ranges {
+		if held.overlaps(shared) {
+			result = result.add(lockRange{max(held.offset, shared.offset), min(held.end, shared.end), ReadLock})
+		}
+	}
+	return result
+}

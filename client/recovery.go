@@ -157,6 +157,7 @@ func (s *fileState) loseOpen(file *File) {
 }
 
 func collectLockReclaims(s *fileState, tasks *taskList) {
+	s.locks.settleBeforeReclaim()
 	for ownerID, owner := range s.locks.ownerByID {
 		for _, locked := range owner.ranges {
 			tasks.add(owner.file.credential, &lockReclaim{ownerID: ownerID, owner: owner, locked: locked})
@@ -191,7 +192,10 @@ func (t *lockReclaim) ApplyResults(results nfs4client.Results) (isDone bool) {
 	if results.Status == nfs4.OK {
 		t.owner.stateID.Other = t.result.StateID.Other
 	} else {
-		s.failOpens(ErrLockLost)
+		// A CLOSE whose reply was lost has released the lock, after committing the writes.
+		if !s.isReadyToClose(t.owner.file) {
+			s.failOpens(ErrLockLost)
+		}
 		// The owner's other locks last until it closes the file.
 		delete(s.locks.ownerByID, t.ownerID)
 	}

@@ -40,11 +40,14 @@ encode a retry afresh.
 ## Limits
 
 - The compound must have exactly one such change, and otherwise only filehandle operations, LOOKUP,
-  LOOKUPP, ACCESS and GETATTR. Those run again, and can fail if their file has been removed since.
+  LOOKUPP, ACCESS and GETATTR. Those run again. At first they failed if their file had been removed
+  since, which reported an error for a change that had succeeded; the independent checker found that.
 - Records of a session that has ended are deleted by the second hourly sweep. A client that is cut
   off for more than an hour can repeat a change.
-- OPEN returns state, so it cannot be answered on a lost session. An exclusive creation is
-  recognized by its stored verifier. Other creations are repeated: a guarded one gets EXIST, and an
-  unchecked one gets ACCESS if its mode forbids the access that it asks for.
+- OPEN returns state, so it cannot be answered on a lost session. The first design relied on the
+  exclusive verifier. The independent checker showed the gap: if another client removes the file
+  before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its
+  retransmission turns that into a note by client, path and open-owner, and the OPEN on the new
+  session opens that file, or an unlinked replacement. The note lasts two lease periods.
 - The server does not promise `CREATE_SESSION4_FLAG_PERSIST`. With it, Linux would replace exclusive
   creations by guarded ones.

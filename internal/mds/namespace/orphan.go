@@ -54,3 +54,23 @@ func (n *Namespace) Destroy(id object.FileID, batch *metastore.Batch) error {
 	t.commit(nil, id)
 	return nil
 }
+
+// CreateOrphan creates an empty regular file without a link.
+func (n *Namespace) CreateOrphan(caller Credentials, attributes Attributes) (Inode, error) {
+	id := object.FileID(n.leader.AllocateID())
+	t, err := n.beginTransaction(id)
+	if err != nil {
+		return Inode{}, err
+	}
+	defer t.release()
+	var noDirectory Inode
+	now := n.Now()
+	inode := t.insertInode(n.makeInode(id, &noDirectory, &CreateRequest{Type: TypeRegular}, now))
+	inode.LinkCount, inode.ChangeTime = 0, now
+	if err := setInitialAttributes(caller, &noDirectory, inode, attributes, now); err != nil {
+		return Inode{}, err
+	}
+	t.batch.Set(makeFileKey(orphanTable, id), nil)
+	t.commit(nil, id)
+	return *inode, nil
+}

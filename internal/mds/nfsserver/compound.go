@@ -182,7 +182,7 @@ func (c *compound) executeFrom(firstIndex int) {
 		if status == nfs4.OK {
 			var err error
 			result, err = c.dispatchOperation(op.args)
-			status = c.toStatus(op.opcode, err)
+			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
 		}
 		c.reply.AppendResult(op.opcode, status, result)
 		if c.getReplySpace() < 0 {

@@ -12,6 +12,8 @@ type fileCursor struct {
 	file    object.FileID
 	isSet   bool
 	stateID nfs4.StateID
+	// named is the inode as it was when the compound reached it by a name, or nil.
+	named *namespace.Inode
 }
 
 func (f *fileCursor) getFile() (object.FileID, error) {
@@ -28,6 +30,21 @@ func (c *compound) getSavedFile() (object.FileID, error) { return c.saved.getFil
 // setCurrentFile also clears the current stateid.
 func (c *compound) setCurrentFile(file object.FileID) {
 	c.current = fileCursor{file: file, isSet: true}
+}
+
+// setCurrentNamedFile makes the result of a lookup or a creation the current file.
+func (c *compound) setCurrentNamedFile(inode *namespace.Inode) {
+	c.current = fileCursor{file: inode.ID, isSet: true, named: inode}
+}
+
+// explainStaleName converts the error of an operation on a file that was removed
+// after the compound looked it up. The client used a name, not a stale handle.
+func (c *compound) explainStaleName(opcode nfs4.Opcode, status nfs4.Status) nfs4.Status {
+	usesSavedFile := opcode == nfs4.OpRename || opcode == nfs4.OpLink
+	if status == nfs4.ErrStale && opcode != nfs4.OpPutFH && (c.current.named != nil || usesSavedFile && c.saved.named != nil) {
+		return nfs4.ErrNoEnt
+	}
+	return status
 }
 
 func (c *compound) clearCurrentFile() { c.current = fileCursor{} }

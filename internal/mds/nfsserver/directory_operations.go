@@ -23,6 +23,12 @@ func (c *compound) getReplayedChangeInfo(file object.FileID) nfs4.ChangeInfo {
 	return nfs4.ChangeInfo{After: inode.Change}
 }
 
+// describeRemovedFile returns the attributes that answer the rest of a successful
+// compound if its file no longer exists.
+func (c *compound) describeRemovedFile(file object.FileID, fileType namespace.FileType) *namespace.Inode {
+	return &namespace.Inode{ID: file, Type: fileType, UID: c.credentials.UID, GID: c.credentials.GID}
+}
+
 // toUnlinkError converts an error of REMOVE or RENAME, which may not return NFS4ERR_PERM for a sticky
 // directory (RFC 8881 section 15.2).
 func toUnlinkError(err error) error {
@@ -45,7 +51,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 		return nil, nfs4.ErrInval
 	}
 	if file, isReplayed := c.takeReplayedResult(); isReplayed {
-		c.setCurrentFile(file)
+		c.setCurrentNamedFile(c.describeRemovedFile(file, namespace.FileType(args.Type)))
 		return &nfs4.CreateResult{ChangeInfo: c.getReplayedChangeInfo(directory), AttributesSet: args.Attributes.Mask}, nil
 	}
 	inode, change, err := c.namespace.Create(c.credentials, directory, args.Name, namespace.CreateRequest{
@@ -57,7 +63,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
-	c.setCurrentFile(inode.ID)
+	c.setCurrentNamedFile(&inode)
 	return &nfs4.CreateResult{ChangeInfo: toChangeInfo(change), AttributesSet: args.Attributes.Mask}, nil
 }
 
@@ -71,7 +77,7 @@ func (c *compound) createRegularFile(
 		return inode, change, attributesSet, err
 	}
 	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Verifier: verifier}
-	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, nil)
+	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, c.addReplayRecord)
 	if err != nil {
 		return inode, change, attributesSet, err
 	}
@@ -99,13 +105,15 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, isReplayed := c.takeReplayedResult(); isReplayed {
+	if linked, isReplayed := c.takeReplayedResult(); isReplayed {
+		c.saved.file, c.saved.named = linked, c.describeRemovedFile(linked, namespace.TypeRegular)
 		return &nfs4.LinkResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
 	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.addReplayRecord)
 	if err != nil {
 		return nil, err
 	}
+	c.saved.named = c.describeRemovedFile(file, namespace.TypeRegular)
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
 }
 

@@ -58,7 +58,12 @@ func (c *compound) getCurrentInode() (namespace.Inode, error) {
 	if err != nil {
 		return namespace.Inode{}, err
 	}
-	return c.namespace.GetInode(file)
+	inode, err := c.namespace.GetInode(file)
+	if errors.Is(err, syscall.ESTALE) && c.current.named != nil {
+		// The whole compound takes effect before the removal.
+		return *c.current.named, nil
+	}
+	return inode, err
 }
 
 func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
@@ -66,10 +71,10 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.namespace.GetInode(file); err != nil {
+	c.setCurrentFile(file)
+	if _, err := c.namespace.GetInode(file); err != nil && c.replayed == nil {
 		return err
 	}
-	c.setCurrentFile(file)
 	return nil
 }
 
@@ -87,10 +92,11 @@ func (c *compound) executeLookup(name string) error {
 		return err
 	}
 	inode, err := c.namespace.Lookup(c.credentials, directory, name)
-	if err != nil {
+	// A replayed change has succeeded, whatever has happened to its path since.
+	if err != nil && c.replayed == nil {
 		return err
 	}
-	c.setCurrentFile(inode.ID)
+	c.setCurrentNamedFile(&inode)
 	return nil
 }
 

@@ -126,7 +126,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
-	inode, err := c.namespace.GetInode(file)
+	inode, err := c.getCurrentInode()
 	if err != nil {
 		return nil, err
 	}

@@ -149,10 +149,17 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 	if o.args.Attributes.Mask.Has(nfs4.AttrSize) {
 		size = &o.args.Attributes.Size
 	}
+	if isResumed, err := o.resumeInterruptedCreate(size); isResumed {
+		return err
+	}
 	inode, change, attributesSet, err := o.createRegularFile(directory, o.args.Name, &o.args.Attributes, verifier)
 	if err == nil {
-		o.result.ChangeInfo, o.result.AttributesSet = change, attributesSet
-		return o.registerCreator(&inode, size)
+		o.result.ChangeInfo, o.result.AttributesSet, o.request.IsCreator = change, attributesSet, true
+		if err = o.registerCreator(&inode, size); errors.Is(err, errNameChanged) {
+			// The creation has taken effect, so it must not be repeated.
+			return o.openReplacement(size)
+		}
+		return err
 	}
 	if !errors.Is(err, syscall.EEXIST) || o.args.CreateMode == nfs4.CreateGuarded {
 		return err

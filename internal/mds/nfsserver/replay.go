@@ -63,7 +63,7 @@ func (c *compound) isReplayable() bool {
 
 // addReplayRecord adds the record of this compound to the batch of its change.
 func (c *compound) addReplayRecord(batch *metastore.Batch, file object.FileID) {
-	if c.isReplayable() {
+	if _, isCreate := c.computeCreateHash(); isCreate || c.isReplayable() {
 		record := replayRecord{sequenceID: c.sequence.SequenceID, fingerprint: c.computeFingerprint(), client: c.client, file: file}
 		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(&record))
 	}
@@ -78,11 +78,8 @@ func (c *compound) takeReplayedResult() (object.FileID, bool) {
 	return c.replayed.file, true
 }
 
-// findReplayRecord returns the record of this very request, or nil.
-func (c *compound) findReplayRecord() (*replayRecord, error) {
-	if !c.isReplayable() {
-		return nil, nil
-	}
+// readReplayRecord returns the record of this very request, or nil.
+func (c *compound) readReplayRecord() (*replayRecord, error) {
 	value, found, err := c.leader.Get(makeReplayKey(c.sequence))
 	if !found {
 		return nil, err
@@ -100,7 +97,11 @@ func (c *compound) findReplayRecord() (*replayRecord, error) {
 // handleLostSession answers a compound whose session does not exist. For a
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
-	record, err := c.findReplayRecord()
+	var record *replayRecord
+	err := c.noteInterruptedCreate()
+	if err == nil && c.isReplayable() {
+		record, err = c.readReplayRecord()
+	}
 	if record == nil {
 		if err == nil {
 			err = nfs4.ErrBadSession

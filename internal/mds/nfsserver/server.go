@@ -37,13 +37,14 @@ type Config struct {
 
 // Server serves NFS for one leadership term. It is safe for concurrent use.
 type Server struct {
-	leader    *metastore.Leader
-	sessions  *session.Manager
-	namespace *namespace.Namespace
-	layouts   Layouts
-	opens     *openstate.Table
-	scope     string
-	logger    *slog.Logger
+	leader             *metastore.Leader
+	sessions           *session.Manager
+	namespace          *namespace.Namespace
+	layouts            Layouts
+	opens              *openstate.Table
+	interruptedCreates *interruptedCreates
+	scope              string
+	logger             *slog.Logger
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -52,14 +53,19 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	interrupted, err := loadInterruptedCreates(config.Leader, 2*config.Sessions.GetLeasePeriod())
+	if err != nil {
+		return nil, err
+	}
 	s := &Server{
-		leader:    config.Leader,
-		sessions:  config.Sessions,
-		namespace: config.Namespace,
-		layouts:   config.Layouts,
-		opens:     opens,
-		scope:     config.ServerScope,
-		logger:    cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		interruptedCreates: interrupted,
+		leader:             config.Leader,
+		sessions:           config.Sessions,
+		namespace:          config.Namespace,
+		layouts:            config.Layouts,
+		opens:              opens,
+		scope:              config.ServerScope,
+		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	return s, nil
@@ -81,6 +87,7 @@ func (s *Server) Run(ctx context.Context) {
 		var sweeper replaySweeper
 		runPeriodically(ctx, replayRetention, func() { s.logFailure("sweep replay records", sweeper.sweepRecords(s)) })
 	})
+	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.interruptedCreates.removeExpired) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }
 

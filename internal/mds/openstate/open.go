@@ -34,6 +34,8 @@ type OpenRequest struct {
 	Owner        string
 	Access, Deny Share
 	IsReclaim    bool
+	// IsCreator permits opening a file that has no link.
+	IsCreator bool
 }
 
 // Open creates or upgrades an open and returns its stateid. It fails with
@@ -81,7 +83,7 @@ func (t *Table) CheckOpen(request OpenRequest) error {
 func (t *Table) checkOpen(f *file, request OpenRequest) error {
 	if isUnused, err := t.isUnused(f); err != nil {
 		return err
-	} else if isUnused {
+	} else if isUnused && !request.IsCreator {
 		return nfs4.ErrStale
 	}
 	conflicts := func(h *holder, o *open) bool {

@@ -15,15 +15,16 @@ type Prefix byte
 
 // The records of mirrors and data servers, with their key fields.
 const (
-	PrefixCluster     Prefix = 'g' // no field: the cluster's identity
-	PrefixRestore     Prefix = 'b' // no field: the term of the latest restore from a backup
-	PrefixTerm        Prefix = 'h' // term: the start of a leadership term
-	PrefixServer      Prefix = 'v' // store: a data server
-	PrefixDeletion    Prefix = 'q' // store, file, serial: an object to delete
-	PrefixFile        Prefix = 'f' // file: its mirrors, intent and evidence
-	PrefixIntent      Prefix = 'w' // file, client: index of write intents
-	PrefixPending     Prefix = 'r' // priority, file: index of repairs and verifications
-	PrefixStoreMirror Prefix = 'x' // store, file: index of the mirrors on each store
+	PrefixCluster           Prefix = 'g' // no field: the cluster's identity
+	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup
+	PrefixTerm              Prefix = 'h' // term: the start of a leadership term
+	PrefixServer            Prefix = 'v' // store: a data server
+	PrefixDeletion          Prefix = 'q' // store, file, serial: an object to delete
+	PrefixFile              Prefix = 'f' // file: its mirrors, intent and evidence
+	PrefixIntent            Prefix = 'w' // file, client: index of write intents
+	PrefixPending           Prefix = 'r' // priority, file: index of repairs and verifications
+	PrefixInterruptedCreate Prefix = 'j' // client, request hash, file: a creating OPEN that must be resumed
+	PrefixStoreMirror       Prefix = 'x' // store, file: index of the mirrors on each store
 )
 
 // The records of NFS clients, whose packages define their keys.

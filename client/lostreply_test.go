@@ -1,0 +1,114 @@
+package client_test
+
+import (
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+// lostReplyFixture has a client that can lose a reply to a restart, and a second client that acts meanwhile.
+type lostReplyFixture struct {
+	t           *testing.T
+	cluster     *clustertest.Cluster
+	network     *faultyNetwork
+	files, peer *client.Client
+}
+
+func newLostReplyFixture(t *testing.T) *lostReplyFixture {
+	t.Parallel()
+	f := &lostReplyFixture{t: t, cluster: clustertest.Start(t, clustertest.Options{}), network: newFaultyNetwork()}
+	f.files, f.peer = f.cluster.NewClient(client.Options{DialContext: f.network.dial}), f.cluster.NewClient(client.Options{})
+	return f
+}
+
+// loseReply runs meanwhile after the next request that contains trigger has been executed, then restarts the server.
+func (f *lostReplyFixture) loseReply(trigger string, meanwhile func() error) {
+	f.network.getConnection(f.cluster.MDSAddresses()[0]).loseReplyTo(trigger, sync.OnceFunc(func() {
+		assert.NoError(f.t, meanwhile())
+		assert.NoError(f.t, f.cluster.KillNode("mds0"))
+		assert.NoError(f.t, f.cluster.StartNode("mds0"))
+	}))
+}
+
+func TestInterruptedCreationOfRemovedNameIsNotRepeated(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	require.NoError(t, f.files.WriteFile(ctx, "original", nil, 0o644))
+	for name, create := range map[string]func(string) error{
+		"marker-file": func(name string) error {
+			file, err := f.files.OpenFile(ctx, name, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o444)
+			if err != nil {
+				return err
+			}
+			writeAt(t, file, []byte("data"), 0)
+			return file.Close()
+		},
+		"marker-directory": func(name string) error { return f.files.Mkdir(ctx, name, 0o755) },
+		"marker-link":      func(name string) error { return f.files.Link(ctx, "original", name) },
+	} {
+		f.loseReply(name, func() error { return f.peer.Remove(ctx, name) })
+		require.NoError(t, create(name), name)
+		_, err := f.files.Stat(ctx, name)
+		require.ErrorIs(t, err, fs.ErrNotExist, name)
+	}
+}
+
+func TestInterruptedCreationOpensTheRenamedFile(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	f.loseReply("marker", func() error { return f.peer.Rename(ctx, "marker", "renamed") })
+	require.NoError(t, f.files.WriteFile(ctx, "marker", []byte("data"), 0o644))
+	requireContents(t, f.peer, "renamed", []byte("data"))
+	_, err := f.files.Stat(ctx, "marker")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestInterruptedReleaseDoesNotReclaimTheLock(t *testing.T) {
+	exclusive, shared := client.Lock{Type: client.WriteLock}, client.Lock{Type: client.ReadLock}
+	for name, release := range map[string]func(*client.File) error{
+		"unlock":    func(file *client.File) error { return file.Unlock(t.Context(), exclusive) },
+		"downgrade": func(file *client.File) error { return file.TryLock(t.Context(), shared) },
+		"close":     (*client.File).Close,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := newLostReplyFixture(t), t.Context()
+			file, next := createFile(t, f.files, "file"), openFile(t, f.peer, "file", os.O_RDONLY)
+			require.NoError(t, file.TryLock(ctx, exclusive))
+			f.loseReply("", func() error { return next.TryLock(ctx, shared) })
+			require.NoError(t, release(file))
+
+			third := openFile(t, f.cluster.NewClient(client.Options{}), "file", os.O_RDWR)
+			require.NoError(t, next.TryLock(ctx, shared))
+			require.ErrorIs(t, third.TryLock(ctx, exclusive), syscall.EAGAIN)
+		})
+	}
+}
+
+func TestLookupOfReplacedNameIsNeverStale(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := clustertest.Start(t, clustertest.Options{}), t.Context()
+	var clients errgroup.Group
+	for range 8 {
+		files := cluster.NewClient(client.Options{})
+		clients.Go(func() error {
+			for range 300 {
+				_, statErr := files.Stat(ctx, "name/child")
+				_, lookupErr := files.Stat(ctx, "name")
+				for _, err := range []error{statErr, lookupErr, files.Mkdir(ctx, "name", 0o755), files.Remove(ctx, "name")} {
+					if client.ToErrno(err) == syscall.ESTALE {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, clients.Wait())
+}

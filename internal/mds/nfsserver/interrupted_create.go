@@ -1,0 +1,165 @@
+package nfsserver
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// createKey identifies a creating OPEN across sessions. It omits the verifier,
+// which Linux draws afresh when it repeats the OPEN.
+type createKey struct {
+	client recovery.ClientKey
+	// requestHash covers the path to the directory, the name and the open-owner.
+	requestHash uint64
+}
+
+type interruptedCreate struct {
+	file   object.FileID
+	expiry time.Time
+}
+
+// interruptedCreates holds the files that an OPEN created just before its session
+// was lost. An OPEN returns state, so it cannot be replayed on the lost session;
+// its repetition on the next session opens that file instead of creating another.
+type interruptedCreates struct {
+	leader   *metastore.Leader
+	lifetime time.Duration
+	// count lets every other OPEN skip the lock.
+	count atomic.Int64
+	mutex sync.Mutex
+	byKey map[createKey]interruptedCreate
+}
+
+func makeInterruptedCreateKey(key createKey, file object.FileID) []byte {
+	return records.MakeKey(records.PrefixInterruptedCreate, uint64(key.client), key.requestHash, uint64(file))
+}
+
+func loadInterruptedCreates(leader *metastore.Leader, lifetime time.Duration) (*interruptedCreates, error) {
+	i := &interruptedCreates{leader: leader, lifetime: lifetime, byKey: map[createKey]interruptedCreate{}}
+	err := records.ScanKeys(leader, records.MakeKey(records.PrefixInterruptedCreate), nil, func(stored, _ []byte) bool {
+		key := createKey{recovery.ClientKey(records.GetKeyField(stored, 0)), records.GetKeyField(stored, 1)}
+		i.addFile(key, object.FileID(records.GetKeyField(stored, 2)))
+		return true
+	})
+	return i, err
+}
+
+func (i *interruptedCreates) addFile(key createKey, file object.FileID) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	var batch metastore.Batch
+	if old, found := i.byKey[key]; found {
+		batch.Delete(makeInterruptedCreateKey(key, old.file))
+	}
+	batch.Set(makeInterruptedCreateKey(key, file), nil)
+	i.leader.Submit(&batch)
+	i.byKey[key] = interruptedCreate{file: file, expiry: time.Now().Add(i.lifetime)}
+	i.count.Store(int64(len(i.byKey)))
+}
+
+func (i *interruptedCreates) findFile(key createKey) (object.FileID, bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	create, found := i.byKey[key]
+	return create.file, found && time.Now().Before(create.expiry)
+}
+
+// removeWhere removes the matching entries together with batch.
+func (i *interruptedCreates) removeWhere(batch *metastore.Batch, isRemoved func(createKey, interruptedCreate) bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for key, create := range i.byKey {
+		if isRemoved(key, create) {
+			batch.Delete(makeInterruptedCreateKey(key, create.file))
+			delete(i.byKey, key)
+		}
+	}
+	i.leader.Submit(batch)
+	i.count.Store(int64(len(i.byKey)))
+}
+
+func (i *interruptedCreates) removeExpired() {
+	now := time.Now()
+	i.removeWhere(new(metastore.Batch), func(_ createKey, create interruptedCreate) bool { return now.After(create.expiry) })
+}
+
+// computeCreateHash returns the requestHash of the compound's first creating OPEN, if it has one.
+func (c *compound) computeCreateHash() (hash uint64, found bool) {
+	for _, op := range c.operations {
+		switch args := op.args.(type) {
+		case *nfs4.PutFHArgs:
+			hash = xxh3.Hash(args.FileHandle)
+		case *nfs4.LookupArgs:
+			hash = xxh3.HashStringSeed(args.Name, hash)
+		case *nfs4.OpenArgs:
+			return xxh3.HashStringSeed(args.Owner.Owner, xxh3.HashStringSeed(args.Name, hash)), args.Create
+		}
+	}
+	return 0, false
+}
+
+// noteInterruptedCreate runs for a compound on a lost session.
+func (c *compound) noteInterruptedCreate() error {
+	hash, isCreate := c.computeCreateHash()
+	if !isCreate {
+		return nil
+	}
+	record, err := c.readReplayRecord()
+	if record != nil {
+		c.interruptedCreates.addFile(createKey{record.client, hash}, record.file)
+	}
+	return err
+}
+
+// resumeInterruptedCreate opens the file that an earlier attempt of this OPEN
+// created, whatever its name is now. isResumed is false if there was no such attempt.
+func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err error) {
+	if o.interruptedCreates.count.Load() == 0 {
+		return false, nil
+	}
+	hash, _ := o.computeCreateHash()
+	key := createKey{o.client, hash}
+	file, found := o.interruptedCreates.findFile(key)
+	if !found {
+		return false, nil
+	}
+	o.request.IsCreator, o.result.AttributesSet = true, o.args.Attributes.Mask
+	inode, err := o.namespace.GetInode(file)
+	if err == nil {
+		err = o.registerCreator(&inode, size)
+	}
+	if errors.Is(err, syscall.ESTALE) || errors.Is(err, errNameChanged) {
+		err = o.openReplacement(size)
+	}
+	if err == nil {
+		var batch metastore.Batch
+		o.addReplayRecord(&batch, o.request.File)
+		o.interruptedCreates.removeWhere(&batch, func(other createKey, _ interruptedCreate) bool { return other == key })
+	}
+	return true, err
+}
+
+// openReplacement serves a creator whose file another client has removed before
+// it was open. The creator gets an unlinked file, as if it had been open all along.
+func (o *opening) openReplacement(size *uint64) error {
+	decoded, err := decodeSettableAttributes(&o.args.Attributes)
+	if err != nil {
+		return err
+	}
+	inode, err := o.namespace.CreateOrphan(o.credentials, decoded.changes)
+	if err != nil {
+		return err
+	}
+	return o.registerCreator(&inode, size)
+}
