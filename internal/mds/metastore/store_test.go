@@ -124,6 +124,8 @@ func TestFailedLogWriteOrSyncStopsTheStore(t *testing.T) {
 				}
 				return nil
 			})))
+			// The zero-filling of the next segment must not consume the failure.
+			require.Eventually(t, func() bool { return len(store.node.writer.log.pool.prepared) > 0 }, time.Minute, time.Millisecond)
 			failsOnce.Store(true)
 			submitValue(leader, "a", "1")
 			require.ErrorIs(t, leader.WaitDurable(newTestContext(t)), ErrNotLeader)
