@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"time"
 )
 
 // NodeKind is the mirrorfs command that a node runs, and the prefix of its name.
@@ -150,4 +151,14 @@ func (c *Cluster) buildEnvironment(node Node) []string {
 	}
 	// Of several entries with one key, os/exec keeps the last.
 	return append(append(environment, os.Environ()...), c.options.Environment...)
+}
+
+// getTimerSlack returns how late the kernel may wake a node from a sleep. The Go
+// runtime polls every 20 µs during a blocking system call such as a sync, which
+// costs a fifth of the CPU time of data servers that outnumber the cores.
+func (c *Cluster) getTimerSlack(node Node) time.Duration {
+	if node.Kind == KindDS && c.description.Config.DataServerCount > runtime.NumCPU() {
+		return 2 * time.Millisecond
+	}
+	return 0
 }

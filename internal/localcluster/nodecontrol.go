@@ -153,7 +153,7 @@ func (c *Cluster) spawnNode(node Node) error {
 	}
 	defer logFile.Close()
 	command.Stdout, command.Stderr = logFile, logFile
-	return spawnProcess(command, c.getPIDFilePath(node.Name), c.options.Detach)
+	return spawnProcess(command, c.getPIDFilePath(node.Name), c.options.Detach, c.getTimerSlack(node))
 }
 
 // waitUntilStarted returns ErrNotRunning if the process exits first.

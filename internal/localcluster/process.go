@@ -35,7 +35,7 @@ type process struct {
 }
 
 // spawnProcess starts command in its own process group and records it in pidFilePath.
-func spawnProcess(command *exec.Cmd, pidFilePath string, isDetached bool) error {
+func spawnProcess(command *exec.Cmd, pidFilePath string, isDetached bool, timerSlack time.Duration) error {
 	// Linux shares the CPU equally between sessions. With one session for each node,
 	// the metadata server and the owner's clients would each get 1/92 of a busy machine.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -48,7 +48,7 @@ func spawnProcess(command *exec.Cmd, pidFilePath string, isDetached bool) error 
 		// that thread is reserved for as long as the child lives.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		if err := command.Start(); err != nil {
+		if err := startWithTimerSlack(command, timerSlack); err != nil {
 			started <- err
 			return
 		}
@@ -62,6 +62,15 @@ func spawnProcess(command *exec.Cmd, pidFilePath string, isDetached bool) error 
 		_ = command.Wait()
 	}()
 	return <-started
+}
+
+// startWithTimerSlack starts command from a locked thread, whose timer slack it
+// inherits. A slack of 0 is the default.
+func startWithTimerSlack(command *exec.Cmd, slack time.Duration) error {
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	return errors.Join(command.Start(), unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0))
 }
 
 func writePIDFile(path string, pid int) error {

@@ -13,7 +13,7 @@ import (
 
 func spawnSleepingProcess(t *testing.T) (spawned *process, pidFilePath string) {
 	pidFilePath = filepath.Join(t.TempDir(), "node.pid")
-	require.NoError(t, spawnProcess(exec.Command("sleep", "600"), pidFilePath, false))
+	require.NoError(t, spawnProcess(exec.Command("sleep", "600"), pidFilePath, false, 0))
 	spawned, err := openProcess(pidFilePath)
 	require.NoError(t, err)
 	t.Cleanup(func() {
