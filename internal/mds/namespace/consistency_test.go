@@ -83,6 +83,7 @@ func (f *fixture) checkConsistency() map[string]object.FileID {
 		require.Equal(f.t, expectedCounts[table], f.countKeys(table), "key count of table %c", table)
 	}
 	require.EqualValues(f.t, len(nameCountsByID), f.GetFileCount())
+	f.checkQuotaUsage(nameCountsByID)
 	f.checkCacheSize(math.MaxInt)
 	return idsByPath
 }

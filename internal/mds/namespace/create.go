@@ -60,6 +60,9 @@ func (n *Namespace) Create(
 	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
 		return Inode{}, ChangeInfo{}, err
 	}
+	if err := n.quotas.find(target.directory.quota.id).checkSpace(QuotaAmount{FileCount: 1}); err != nil {
+		return Inode{}, ChangeInfo{}, err
+	}
 	now := n.Now()
 	inode := t.insertInode(n.makeInode(id, target.directory, &request, now))
 	if err := setInitialAttributes(caller, target.directory, inode, request.Attributes, now); err != nil {
@@ -79,6 +82,7 @@ func (n *Namespace) Create(
 // makeInode returns a new inode with the defaults of its type and no owner.
 func (n *Namespace) makeInode(id object.FileID, directory *Inode, request *CreateRequest, now int64) Inode {
 	inode := Inode{ID: id, Type: request.Type, Mode: 0o644, LinkCount: 1, AccessTime: now, ModifyTime: now}
+	inode.quota.id = directory.quota.id
 	switch request.Type {
 	case TypeRegular:
 		inode.MirrorCount = cmp.Or(directory.MirrorCount, n.defaultMirrorCount)

@@ -79,13 +79,26 @@ type Inode struct {
 	// xattrCount is the number of extended attributes, and xattrBytes the sum of their value lengths.
 	xattrCount uint32
 	xattrBytes uint32
+	quota      quotaCharge
 }
 
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
+// hasQuotaFlag is set in the stored type of an inode that has a quotaCharge.
+const hasQuotaFlag FileType = 1 << 31
+
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
-	xdr.Uint32(c, &r.Type)
+	storedType := r.Type
+	if r.quota.id != 0 {
+		storedType |= hasQuotaFlag
+	}
+	if xdr.Uint32(c, &storedType); c.IsDecoding() {
+		r.Type, r.quota = storedType&^hasQuotaFlag, quotaCharge{}
+	}
+	if storedType&hasQuotaFlag != 0 {
+		r.quota.CodeXDR(c)
+	}
 	xdr.Uint32(c, &r.Mode)
 	xdr.Uint32(c, &r.UID)
 	xdr.Uint32(c, &r.GID)

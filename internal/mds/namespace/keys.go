@@ -21,6 +21,8 @@ const (
 	superblockKey      = "ns"
 	clockLimitKey      = "nt"
 	fileCountKeyPrefix = "nc" // shard index -> count
+	quotaKeyPrefix     = "nq" // quota ID -> quotaRecord
+	unsettledKeyPrefix = "nu" // file ID -> nothing; see quotaCharge
 
 	// fileKeyLength is the length of a table byte and a file ID.
 	fileKeyLength = 9

@@ -31,6 +31,9 @@ func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name
 	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
 		return ChangeInfo{}, err
 	}
+	if err := n.checkLinkQuota(inode, target.directory); err != nil {
+		return ChangeInfo{}, err
+	}
 	now := n.Now()
 	if err := t.setEntry(&target, inode, now); err != nil {
 		return ChangeInfo{}, err

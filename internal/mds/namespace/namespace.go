@@ -8,8 +8,8 @@
 // A refused operation returns a syscall.Errno, and ESTALE means that no inode has the given ID.
 // Any other error comes from the metastore or reports a corrupt record.
 //
-// Lock order: the directory move mutex, inode locks by ascending ID, then the leaf locks of the
-// clock, the file counter and the cache.
+// Lock order: the directory move mutex, inode locks by ascending ID, the quota mutex, then the leaf
+// locks of the clock, the file counter and the cache.
 package namespace
 
 import (
@@ -67,6 +67,7 @@ type Namespace struct {
 	bucketVersions bucketVersions
 	clock          clock
 	fileCounter    fileCounter
+	quotas         quotaTable
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
 	directoryMoveMutex sync.Mutex
@@ -86,8 +87,8 @@ func (s *superblock) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &s.hashSeed)
 }
 
-// New opens the namespace in leader, and creates the root directory in an empty store. It reads a
-// fixed number of records.
+// New opens the namespace in leader, and creates the root directory in an empty store. It reads
+// the quotas and a fixed number of other records.
 func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	n := &Namespace{
 		leader:             leader,
@@ -103,7 +104,7 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 		config.ReadClock = time.Now
 	}
 	n.cache.initialize(cmp.Or(config.CacheCapacity, defaultCacheCapacity))
-	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.fileCounter.load(leader)); err != nil {
+	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.fileCounter.load(leader), n.quotas.load(leader)); err != nil {
 		return nil, err
 	}
 	if !isFormatted {

@@ -76,6 +76,9 @@ func (n *Namespace) tryRename(
 	if err := checkRename(caller, &source, &target, targetAncestors); err != nil {
 		return RenameResult{}, err
 	}
+	if err := t.moveCharge(&source, &target, targetAncestors); err != nil {
+		return RenameResult{}, err
+	}
 	if source.Directory == target.Directory && source.bucket.nameHash == target.bucket.nameHash {
 		target.bucket = source.bucket
 	}

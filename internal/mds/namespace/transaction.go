@@ -22,6 +22,8 @@ type transaction struct {
 	members        []member
 	batch          *metastore.Batch
 	fileCountDelta int64
+	// createdQuota becomes visible together with the charge of its directory.
+	createdQuota *quota
 	// writtenBuckets holds the version counters to increment.
 	writtenBuckets []*atomic.Uint64
 
@@ -176,6 +178,9 @@ func (t *transaction) setRecord(key []byte, record xdr.Value) {
 
 // commit calls hook with file, submits the batch and publishes the changed inodes.
 func (t *transaction) commit(hook BatchHook, file object.FileID) {
+	if t.chargeQuotas() {
+		defer t.namespace.quotas.mutex.Unlock()
+	}
 	for i := range t.members {
 		m := &t.members[i]
 		if !m.isChanged {

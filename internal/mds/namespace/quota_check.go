@@ -1,0 +1,108 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// checkSpace returns EDQUOT if the quota, which may be nil, cannot take addition. Concurrent
+// operations do not see each other's additions.
+func (q *quota) checkSpace(addition QuotaAmount) error {
+	if q == nil {
+		return nil
+	}
+	exceeds := func(used, added, limit uint64) bool {
+		return limit != 0 && added != 0 && added > limit-min(used, limit)
+	}
+	record := q.record.Load()
+	if exceeds(q.usedBytes.Load(), addition.Bytes, record.limit.Bytes) ||
+		exceeds(record.settled.FileCount, addition.FileCount, record.limit.FileCount) {
+		return syscall.EDQUOT
+	}
+	return nil
+}
+
+func (q *quota) isScanning() bool { return q != nil && q.record.Load().isScanning }
+
+// CheckQuotaGrowth returns EDQUOT if the quota of inode does not let it grow to size. The change
+// function of Update may call it.
+func (n *Namespace) CheckQuotaGrowth(inode *Inode, size uint64) error {
+	return n.quotas.find(inode.quota.id).checkSpace(QuotaAmount{Bytes: size - min(size, inode.Size)})
+}
+
+// CheckWriteQuota returns EDQUOT if the quota of file id has reached its byte limit.
+func (n *Namespace) CheckWriteQuota(id object.FileID) error {
+	if len(n.quotas.getAll()) == 0 {
+		return nil
+	}
+	inode, err := n.GetInode(id)
+	if err != nil {
+		return err
+	}
+	return n.CheckQuotaGrowth(&inode, inode.Size+1)
+}
+
+// checkLinkQuota refuses a hard link in another quota than that of file.
+func (n *Namespace) checkLinkQuota(file, directory *Inode) error {
+	fileQuota, directoryQuota := n.quotas.find(file.quota.id), n.quotas.find(directory.quota.id)
+	switch {
+	case fileQuota == directoryQuota:
+		return nil
+	case fileQuota.isScanning() || directoryQuota.isScanning():
+		// Both may be in the tree, which the scan has only partly charged.
+		return syscall.EAGAIN
+	}
+	return syscall.EXDEV
+}
+
+// moveCharge applies the quotas to a rename. A file with one link takes its charge along. Other
+// moves between quotas give EXDEV, which makes mv copy. targetAncestors is nil unless a directory
+// changes its parent.
+func (t *transaction) moveCharge(source, target *resolution, targetAncestors []object.FileID) error {
+	table, file := &t.namespace.quotas, source.file
+	current, from, to := table.find(file.quota.id), table.find(source.directory.quota.id), table.find(target.directory.quota.id)
+	switch {
+	case file.Type == TypeDirectory:
+		return table.checkDirectoryMove(from, to, targetAncestors)
+	case current == to:
+		return nil
+	case file.LinkCount > 1 && from != to:
+		return t.namespace.checkLinkQuota(file, target.directory)
+	case file.LinkCount > 1 && !to.isScanning():
+		// The file had links in two trees before one of them got its quota.
+		return nil
+	}
+	// A partly charged tree is not over its limit by a rename within it.
+	if !to.isScanning() {
+		addition := QuotaAmount{Bytes: file.getChargedSize(), FileCount: 1}
+		if replaced := target.file; replaced != nil && replaced.LinkCount == 1 {
+			addition = QuotaAmount{Bytes: addition.Bytes - min(addition.Bytes, replaced.getChargedSize())}
+		}
+		if err := to.checkSpace(addition); err != nil {
+			return err
+		}
+	}
+	t.assignQuota(file, target.directory.quota.id)
+	return nil
+}
+
+// checkDirectoryMove takes the quotas of the two parents. It delays a move in a tree that is being
+// scanned, because the scan could miss the directory.
+func (table *quotaTable) checkDirectoryMove(from, to *quota, targetAncestors []object.FileID) error {
+	if from.isScanning() || to.isScanning() {
+		return syscall.EAGAIN
+	}
+	if targetAncestors != nil {
+		for _, q := range table.getAll() {
+			if record := q.record.Load(); record.isScanning && slices.Contains(targetAncestors, record.directory) {
+				return syscall.EAGAIN
+			}
+		}
+	}
+	if from != to {
+		return syscall.EXDEV
+	}
+	return nil
+}

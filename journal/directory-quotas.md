@@ -1,0 +1,49 @@
+# Directory quotas
+
+## Problem
+
+Usage must be available at once and stay exact through rename, hard links and a crash. A layout commit, at up to
+300,000 per second, must stay one small record.
+
+## Who is charged
+
+Recursive totals in every ancestor would lock and rewrite the whole path on each commit, and a file with two links
+has no single path. So each inode names one quota, inherited at its creation, as with project quotas. A move that
+would recharge a whole tree gives `EXDEV`. This option was chosen by reasoning; recursive totals were not built.
+
+Nesting was dropped. Without it, removing a quota deletes one record: IDs are never reused, so a stale ID in an inode
+means no quota. With it, a removal would have to recharge the tree to the outer quota.
+
+## When the total is written
+
+`BenchmarkGrowth`: 25,000 files in one tree, 300,000 durable updates, real disk, 32 shared cores at a load average of
+about 40. The three variants ran alternately.
+
+| Variant | Updates per second |
+|---|---|
+| No quota | 427,389; 381,704; 390,643 |
+| Quota record in every batch, under one lock (measured with shrinking files, which take that path) | 210,718; 196,312; 177,434 |
+| Deferred growth (chosen) | 406,920; 402,638; 318,477 |
+
+With deferral, the inode records how much of its size the quota record lacks, and one key marks such inodes. Memory
+has the exact total. Every 10 s, and at the start of a term, the marked inodes are settled. The benchmark omits that
+settlement, which rewrites each growing inode once per 10 s.
+
+Reading the files with write intents at start-up would also recover the total, without the key, but it would add
+25,000 inode reads to the restart stall. The inode's `unsettledTerm` lets commits run during the recovery without
+counting a byte twice.
+
+## Existing trees
+
+The scan charges a directory before it lists it, so a concurrent create or file rename is charged by itself or found
+by the scan. A directory that moves behind the cursor would be missed, above all when a scan resumes after a restart,
+so such renames get `DELAY` during the scan.
+
+The first draft of the settlement stopped only at an empty page. New files have higher IDs, so under load it could
+have followed them forever. It stops at the first short page.
+
+## Enforcement
+
+Refusing a commit would lose the size of data that the mirrors already hold, and ending the intent would recover that
+size anyway. The commit stands, and the writer is recalled and gets `EDQUOT` from its next LAYOUTGET. A hard limit
+would need a maximum length in the signed filehandle, and a new layout whenever a file reached it.
