@@ -104,7 +104,7 @@ func TestOperatorCommandsChangeMirrors(t *testing.T) {
 
 	requireFailure(t, cluster, "/missing", "explain", "/missing")
 	requireFailure(t, cluster, "nobody", "evict", "nobody")
-	requireFailure(t, cluster, "expected active, draining or dead", "set-server-state", "ds0", "asleep")
+	requireFailure(t, cluster, "expected active, maintenance, draining or dead", "set-server-state", "ds0", "asleep")
 }
 
 func TestConfigurationFileSelectsCluster(t *testing.T) {

@@ -67,7 +67,8 @@ func (f *dsFlags) selectDisk() (err error) {
 	}
 	f.config.Name += ":" + f.directory
 	for _, address := range []*string{
-		&f.nfsAddress, &f.controlAddress, &f.pprofAddress, &f.config.AdvertisedNFSAddress, &f.config.AdvertisedControlAddress,
+		&f.nfsAddress, &f.controlAddress, &f.pprofAddress, &f.metricsAddress,
+		&f.config.AdvertisedNFSAddress, &f.config.AdvertisedControlAddress,
 	} {
 		if *address, err = setup.OffsetPort(*address, index); err != nil {
 			return fmt.Errorf("disk %s: %w", f.directory, err)

@@ -93,13 +93,14 @@ func newNodeListCommand(global *globalFlags) *cobra.Command {
 			}
 			return global.printResult(command, reports, func(output io.Writer) {
 				var nodes table
-				nodes.addRow("NAME", "STATE", "PID", "NFS", "PPROF", "DIRECTORY")
+				nodes.addRow("NAME", "STATE", "PID", "NFS", "METRICS", "PPROF", "DIRECTORY")
 				for _, node := range reports {
 					var pid any = "-"
 					if node.PID != 0 {
 						pid = node.PID
 					}
-					nodes.addRow(node.Name, node.State, pid, cmp.Or(node.NFSAddress, "-"), cmp.Or(node.PprofAddress, "-"), node.Directory)
+					nodes.addRow(node.Name, node.State, pid, cmp.Or(node.NFSAddress, "-"), cmp.Or(node.MetricsAddress, "-"),
+						cmp.Or(node.PprofAddress, "-"), node.Directory)
 				}
 				nodes.print(output)
 			})

@@ -59,13 +59,14 @@ func newMoveMirrorCommand(global *globalFlags) *cobra.Command {
 
 func newSetServerStateCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:   "set-server-state SERVER active|draining|dead",
-		Short: "Activate a data server, drain it, or declare it dead",
+		Use:   "set-server-state SERVER active|maintenance|draining|dead",
+		Short: "Activate a data server, put it in maintenance, drain it, or declare it dead",
 		Long: `Set the state of a data server.
 
-  active    it receives new mirrors
-  draining  it receives no new mirrors, and its mirrors are moved off
-  dead      it counts as lost, so its files are mirrored again now instead of after the timeout`,
+  active       it receives new mirrors
+  maintenance  it keeps its mirrors however long it is offline, and avoids new ones
+  draining     it receives no new mirrors, and its mirrors are moved off
+  dead         it counts as lost, so its files are mirrored again now instead of after the timeout`,
 		Example: "  mirrorfs set-server-state --cluster demo ds2 draining",
 		Args:    cobra.ExactArgs(2),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {

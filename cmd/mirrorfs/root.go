@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Health",
 		newStatusCommand(global),
+		newDashboardCommand(global),
 		newWaitCommand(global),
 		newVerifyCommand(global),
 		newExplainCommand(global),
@@ -67,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newRemoveServerCommand(global),
 		newRebalanceCommand(global),
 		newEvictCommand(global),
+		newQuotaCommand(global),
 		newRotateKeyCommand(global),
 		newBackupCommand(global),
 		newRestoreCommand(global),

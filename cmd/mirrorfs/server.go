@@ -30,12 +30,14 @@ type serverFlags struct {
 	nfsAddress             string
 	pprofAddress           string
 	maxHostConnectionCount uint32
+	metricsAddress         string
 }
 
 func (s *serverFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
 	flags.StringVar(&s.directory, "directory", "", "keep the server's disk state in `DIRECTORY` (required)")
 	flags.StringVar(&s.nfsAddress, "nfs-listen", defaultNFSAddress, "serve NFS on `HOST:PORT`")
 	flags.Uint32Var(&s.maxHostConnectionCount, "max-host-connections", connlimit.DefaultMaxHostConnectionCount, "`COUNT` of NFS clients that one address may have")
+	flags.StringVar(&s.metricsAddress, "metrics-listen", "", "serve /metrics, /healthz and /readyz, without authentication, on `HOST:PORT`")
 	flags.StringVar(&s.pprofAddress, "pprof-listen", "", "serve Go profiles, without authentication, on `HOST:PORT`")
 }
 
@@ -125,6 +127,9 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 	config.Directory, config.Logger = f.directory, global.newLogger()
 	config.Exports, config.MaxHostConnectionCount = f.exports.rules, int(f.maxHostConnectionCount)
 	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
+		return err
+	}
+	if config.Monitoring, err = startMonitoring(f.metricsAddress, config.Logger); err != nil {
 		return err
 	}
 	if len(config.Members) > 1 {
@@ -225,6 +230,9 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 	config := f.config
 	config.Directory, config.Logger, config.MaxHostConnectionCount = f.directory, logger, int(f.maxHostConnectionCount)
 	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
+		return err
+	}
+	if config.Monitoring, err = startMonitoring(f.metricsAddress, config.Logger); err != nil {
 		return err
 	}
 	if config.ControlListener, err = listenAndAdvertise("--control", f.controlAddress, &config.AdvertisedControlAddress); err != nil {

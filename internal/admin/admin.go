@@ -19,6 +19,12 @@ type Backend interface {
 	Announce(ctx context.Context, identity control.Identity) error
 	// GetStatus returns the health of the cluster.
 	GetStatus(ctx context.Context) (Status, error)
+	// GetActivity returns the traffic counters and the head of the repair queue.
+	GetActivity(ctx context.Context) (Activity, error)
+	// SetQuota sets the limit of the directory tree at path. A nil limit removes the quota.
+	SetQuota(ctx context.Context, path string, limit *QuotaAmount) error
+	// ListQuotas returns all quotas, ordered by path.
+	ListQuotas(ctx context.Context) ([]Quota, error)
 	// ExplainFile returns the mirrors, intent and repair history of a regular file.
 	ExplainFile(ctx context.Context, path string) (Explanation, error)
 	// GetMirrors returns read handles for every mirror of a regular file.

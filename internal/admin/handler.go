@@ -22,6 +22,15 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, getStatusPath, func(ctx context.Context, _ request) (Status, error) {
 		return backend.GetStatus(ctx)
 	})
+	registerCall(mux, getActivityPath, func(ctx context.Context, _ request) (Activity, error) {
+		return backend.GetActivity(ctx)
+	})
+	registerCall(mux, setQuotaPath, func(ctx context.Context, r setQuotaRequest) (emptyReply, error) {
+		return emptyReply{}, backend.SetQuota(ctx, string(r.Path), r.Limit)
+	})
+	registerCall(mux, listQuotasPath, func(ctx context.Context, _ request) ([]Quota, error) {
+		return backend.ListQuotas(ctx)
+	})
 	registerCall(mux, explainFilePath, func(ctx context.Context, r request) (Explanation, error) {
 		return backend.ExplainFile(ctx, string(r.Path))
 	})

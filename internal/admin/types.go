@@ -98,6 +98,8 @@ type GraceStatus struct {
 	// IsActive is true while some client may still reclaim.
 	IsActive    bool  `json:"active"`
 	RemainingMS int64 `json:"remaining_ms"`
+	// ClientCount is the number of clients that were in grace at the start of the term.
+	ClientCount int `json:"client_count"`
 	// MissingClients names the clients that have not sent RECLAIM_COMPLETE.
 	MissingClients []string `json:"missing_clients"`
 }
@@ -117,6 +119,8 @@ type ServerState string
 const (
 	// ServerActive servers receive new mirrors.
 	ServerActive ServerState = "active"
+	// ServerMaintenance servers keep their mirrors however long they are offline.
+	ServerMaintenance ServerState = "maintenance"
 	// ServerDraining servers receive no new mirrors, and their mirrors are moved off.
 	ServerDraining ServerState = "draining"
 	// ServerDead servers count as lost, so their files are mirrored again elsewhere.
@@ -126,11 +130,11 @@ const (
 // Validate returns an error that wraps ErrBadRequest if the state is unknown.
 func (s ServerState) Validate() error {
 	switch s {
-	case ServerActive, ServerDraining, ServerDead:
+	case ServerActive, ServerMaintenance, ServerDraining, ServerDead:
 		return nil
 	}
-	return fmt.Errorf("server state %q, expected %s, %s or %s: %w",
-		s, ServerActive, ServerDraining, ServerDead, ErrBadRequest)
+	return fmt.Errorf("server state %q, expected %s, %s, %s or %s: %w",
+		s, ServerActive, ServerMaintenance, ServerDraining, ServerDead, ErrBadRequest)
 }
 
 // DataServer describes one data server.

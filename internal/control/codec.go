@@ -97,6 +97,10 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.BytesRead)
 	xdr.Uint64(c, &v.BytesWritten)
 	xdr.Uint64(c, &v.BytesCopied)
+	for index := range v.Latency {
+		xdr.Uint64(c, &v.Latency[index])
+	}
+	xdr.Int64(c, &v.Uptime)
 	xdr.SliceFunc(c, &v.Damaged, maxDamagedObjectCount, codeID)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/latency"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -82,6 +83,9 @@ type ProbeReply struct {
 	BytesRead    uint64
 	BytesWritten uint64
 	BytesCopied  uint64
+	// Latency counts the client requests, and Uptime is the age of the counters.
+	Latency latency.Counts
+	Uptime  time.Duration
 	// Damaged lists some of the objects that have blocks with a wrong checksum.
 	Damaged []object.ID
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
 )
 
 // Defaults of Config.
@@ -47,6 +48,8 @@ type Config struct {
 	// Announce asks the MDS to connect to the control address. It is called at
 	// the start and whenever probes cease. It may be nil.
 	Announce func(context.Context, control.Identity) error
+	// Monitoring receives the server's metrics and readiness. It may be nil.
+	Monitoring *monitoring.Endpoint
 	// Logger may be nil.
 	Logger *slog.Logger
 	// FileSystem holds the object store. Nil selects the operating system's.

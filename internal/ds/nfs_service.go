@@ -79,7 +79,7 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 }
 
 func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buffer []byte) (data []byte, isEOF bool, err error) {
-	defer c.throttle.EndClientIO(c.throttle.BeginClientIO())
+	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO())
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
 	if err != nil {
 		return nil, false, err
@@ -119,7 +119,7 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 }
 
 func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, handle filehandle.Handle, args *nfs3.WriteArgs) (err error) {
-	defer c.throttle.EndClientIO(c.throttle.BeginClientIO())
+	defer c.endClientIO(&c.latencies.write, c.throttle.BeginClientIO())
 	access, isDuplicate := convertToAccess(handle), false
 	if len(args.Data) > 0 {
 		call := writeCall{transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args, object: handle.Object}
@@ -148,7 +148,7 @@ func (c *nfsConnection) serveCommit(request *rpc.Request) {
 	if err == nil {
 		startTime := c.throttle.BeginClientIO()
 		err = c.store.Commit(handle.Object, convertToAccess(handle))
-		c.throttle.EndClientIO(startTime)
+		c.endClientIO(&c.latencies.commit, startTime)
 	}
 	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: c.getVerifier()}
 	result.CodeXDR(request.BeginReply())

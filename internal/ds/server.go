@@ -46,6 +46,8 @@ type server struct {
 	lastProbeTime atomic.Pointer[time.Time]
 	// bytesRead and bytesWritten count client I/O.
 	bytesRead, bytesWritten atomic.Uint64
+	latencies               clientLatencies
+	startTime               time.Time
 }
 
 // Run serves until ctx ends, and then returns nil. If a disk error makes the
@@ -90,7 +92,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 
 	boot := object.BootID(1 + rand.Uint64N(math.MaxUint64))
 	s := &server{
-		config: config, boot: boot, store: store, state: state,
+		config: config, boot: boot, store: store, state: state, startTime: time.Now(),
 		admission: &admissionGate{boot: boot, state: state},
 		signer:    filehandle.NewSigner(config.Key),
 		writes:    newWriteFilter(),
@@ -102,6 +104,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
 	})
 	defer s.copies.Close()
+	defer config.Monitoring.Register(s)()
 	config.Logger.Info("data server started", "name", config.Name, "store", store.GetID(), "boot", boot,
 		"nfs_address", config.AdvertisedNFSAddress, "control_address", config.AdvertisedControlAddress)
 	return s.serveUntilDone(ctx)

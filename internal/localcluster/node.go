@@ -21,8 +21,8 @@ const (
 
 // The number of ports of one server, including that of the pprof listener.
 const (
-	mdsPortCount        = 4
-	dataServerPortCount = 3
+	mdsPortCount        = 5
+	dataServerPortCount = 4
 )
 
 // All clients of a local cluster are on this host, and its owner may be root.
@@ -44,6 +44,7 @@ type Node struct {
 	AdminAddress   string `json:"admin_address,omitempty"`
 	RaftAddress    string `json:"raft_address,omitempty"`
 	ControlAddress string `json:"control_address,omitempty"`
+	MetricsAddress string `json:"metrics_address,omitempty"`
 	PprofAddress   string `json:"pprof_address,omitempty"`
 }
 
@@ -75,6 +76,9 @@ func (d description) listNodes(directory string) []Node {
 				node.NFSAddress, node.ControlAddress, node.PprofAddress = takeAddress(), takeAddress(), takeAddress()
 			case KindMount:
 				node.Directory = filepath.Join(directory, mountDirectoryName, strconv.Itoa(index))
+			}
+			if kind != KindMount {
+				node.MetricsAddress = takeAddress()
 			}
 			if d.Config.MDSMemberCount == 1 {
 				node.RaftAddress = ""
@@ -134,6 +138,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 	addFlag("max-host-connections", maxHostConnectionCount)
 	addFlag("key-file", c.KeyPath())
 	addFlag("nfs-listen", node.NFSAddress)
+	addFlag("metrics-listen", node.MetricsAddress)
 	if node.PprofAddress != "" {
 		addFlag("pprof-listen", node.PprofAddress)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
 )
 
 // Defaults of the Config fields that are zero.
@@ -62,7 +63,9 @@ type Config struct {
 	RecallTimeout time.Duration
 	// DeadServerTimeout is how long a data server is down before its idle files are re-mirrored.
 	DeadServerTimeout time.Duration
-	Logger            *slog.Logger
+	// Monitoring receives the member's metrics and readiness. It may be nil.
+	Monitoring *monitoring.Endpoint
+	Logger     *slog.Logger
 }
 
 func (c *Config) applyDefaults() {
@@ -132,6 +135,7 @@ func Run(ctx context.Context, config Config) error {
 	n := &node{config: config, store: store}
 	n.nfsPort = n.newNFSPort()
 	n.serviceStarted.Store(new(make(chan struct{})))
+	defer config.Monitoring.Register(n)()
 
 	runCtx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup

@@ -17,26 +17,28 @@ import (
 // its own HTTP server, fed with the connections that the member has authenticated.
 type operatorServer struct {
 	service     *service
+	backend     *operator.Backend
 	connections chan net.Conn
 }
 
 func newOperatorServer(s *service) *operatorServer {
-	return &operatorServer{service: s, connections: make(chan net.Conn)}
-}
-
-func (o *operatorServer) run() {
-	s := o.service
 	self, _ := s.config.findMember(s.config.MemberID)
 	var members []admin.Member
 	for _, member := range s.config.Members {
 		members = append(members, admin.Member{ID: member.ID, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
 	}
+	backend := &operator.Backend{
+		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
+		Members: members, Store: s.store, Leader: s.leader, Fleet: s.fleet, Sessions: s.sessions, Namespace: s.namespace,
+		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies,
+	}
+	return &operatorServer{service: s, backend: backend, connections: make(chan net.Conn)}
+}
+
+func (o *operatorServer) run() {
+	s := o.service
 	server := &http.Server{
-		Handler: admin.NewHandler(&operator.Backend{
-			MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
-			Members: members, Store: s.store, Leader: s.leader, Fleet: s.fleet, Sessions: s.sessions, Namespace: s.namespace,
-			Files: s.files, Repairs: s.repairs, Layouts: s.layouts,
-		}),
+		Handler:           admin.NewHandler(o.backend),
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),

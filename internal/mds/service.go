@@ -2,6 +2,7 @@ package mds
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -86,6 +87,11 @@ func (s *service) run() {
 	tasks.Go(func() { s.nfs.Run(s.ctx) })
 	tasks.Go(s.repairs.Run)
 	tasks.Go(s.operator.run)
+	tasks.Go(func() {
+		if err := s.namespace.RunQuotaAccounting(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {
+			s.config.Logger.Error("quota accounting has stopped", "error", err)
+		}
+	})
 	tasks.Wait()
 	s.fleet.Wait()
 }

@@ -43,10 +43,12 @@ func (t *Throttle) BeginClientIO() time.Time {
 	return time.Now()
 }
 
-// EndClientIO records the latency of a client request.
-func (t *Throttle) EndClientIO(startTime time.Time) {
-	t.totalLatency.Add(int64(time.Since(startTime)))
+// EndClientIO records and returns the latency of a client request.
+func (t *Throttle) EndClientIO(startTime time.Time) time.Duration {
+	latency := time.Since(startTime)
+	t.totalLatency.Add(int64(latency))
 	t.finishedCount.Add(1)
+	return latency
 }
 
 // Acquire waits until the rate permits more bytes or deadline has passed, and

@@ -23,7 +23,7 @@ func (f *Fleet) ChooseServer(placement recovery.Placement) (object.StoreID, bool
 			}))
 	}
 	isPreferred := func(view *View) bool {
-		return isEligible(view) && !view.IsSlow && view.Health.FreeBytes > placement.Length
+		return isEligible(view) && !view.IsSlow && view.Policy != PolicyMaintenance && view.Health.FreeBytes > placement.Length
 	}
 	servers := f.servers.Load().list
 	var candidates []*server

@@ -23,6 +23,9 @@ const (
 	PolicyDraining
 	// PolicyDead servers are drained too, and are not waited for when unreachable.
 	PolicyDead
+	// PolicyMaintenance servers keep their mirrors however long they are unreachable,
+	// and receive new ones only if no other server can.
+	PolicyMaintenance
 )
 
 // serverRecord is the durable state of one store.
@@ -143,7 +146,7 @@ func (s *server) publish() {
 	view := &View{
 		Server: recovery.Server{
 			State: s.getState(), Boot: record.Boot, RollbackEpoch: record.RollbackEpoch,
-			IsFull: s.health.IsFull, IsSlow: s.isSlow, IsDraining: record.Policy != PolicyActive,
+			IsFull: s.health.IsFull, IsSlow: s.isSlow, IsDraining: record.Policy != PolicyActive && record.Policy != PolicyMaintenance,
 		},
 		Store: record.Store, Name: record.Name, FailureDomain: record.FailureDomain,
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
@@ -167,6 +170,8 @@ func (s *server) getState() recovery.ServerState {
 		return recovery.ServerUp
 	case s.downTime.IsZero():
 		return recovery.ServerConnecting
+	case s.record.Policy == PolicyMaintenance && !s.record.IsReplaced:
+		return recovery.ServerDown
 	case s.record.IsReplaced || s.record.Policy == PolicyDead || time.Since(s.downTime) > s.fleet.config.DeadTimeout:
 		return recovery.ServerDead
 	}

@@ -44,6 +44,10 @@ func (m *Manager) CommitLayout(client recovery.ClientKey, file object.FileID, ar
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {
 		result.NewSize = &end
+		// The data is stored, so the commit stands. The quota refuses the writer's next layout.
+		if layout := entry.Layouts[client]; layout != nil && m.Namespace.CheckWriteQuota(file) != nil {
+			m.startRecall(entry, client, layout)
+		}
 	}
 	return result, nil
 }
@@ -74,6 +78,9 @@ func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, 
 			entry.File.ObserveFleet()
 			inode, err = m.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
 				if err := change(inode); err != nil || size == nil {
+					return err
+				}
+				if err := m.Namespace.CheckQuotaGrowth(inode, *size); err != nil {
 					return err
 				}
 				entry.File.Truncate(*size)

@@ -69,6 +69,9 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 			if err := checkRecall(); err != nil {
 				return err
 			}
+			if err := m.Namespace.CheckWriteQuota(file); err != nil {
+				return err
+			}
 			intent := recovery.Intent{Client: client, LayoutID: layoutID}
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
 			if err != nil {

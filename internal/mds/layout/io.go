@@ -76,6 +76,9 @@ func (m *Manager) Write(ctx context.Context, _ recovery.ClientKey, file object.F
 	if len(data) == 0 {
 		return nil
 	}
+	if err := m.Namespace.CheckWriteQuota(file); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error { return m.writeOnce(ctx, entry, offset, data) })
 		if !errors.Is(err, recovery.ErrMustWait) || time.Now().After(deadline) || ctx.Err() != nil {

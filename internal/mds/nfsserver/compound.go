@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"context"
 	"errors"
+	"time"
 	"unicode/utf8"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -73,6 +74,7 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		replyLimit:     session.MaxMessageSize,
 		overflowStatus: nfs4.ErrRepTooBig,
 	}
+	defer c.recordLatency(time.Now())
 	c.setCaller(&request.Credential)
 	switch {
 	case c.minorVersion != 1 && c.minorVersion != 2:

@@ -45,6 +45,7 @@ type Server struct {
 	interruptedCreates *interruptedCreates
 	scope              string
 	logger             *slog.Logger
+	latencies          requestLatencies
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.

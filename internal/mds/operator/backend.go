@@ -9,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/latency"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
@@ -25,15 +26,16 @@ type Backend struct {
 	NFSAddress       string
 	CheckMirrorCount func(uint32) error
 	// Members lists every member; its states are not set.
-	Members   []admin.Member
-	Store     *metastore.Store
-	Leader    *metastore.Leader
-	Fleet     *fleet.Fleet
-	Sessions  *session.Manager
-	Namespace *namespace.Namespace
-	Files     *filestate.Table
-	Repairs   *repair.Scheduler
-	Layouts   *layout.Manager
+	Members      []admin.Member
+	Store        *metastore.Store
+	GetLatencies func() map[string]latency.Snapshot
+	Leader       *metastore.Leader
+	Fleet        *fleet.Fleet
+	Sessions     *session.Manager
+	Namespace    *namespace.Namespace
+	Files        *filestate.Table
+	Repairs      *repair.Scheduler
+	Layouts      *layout.Manager
 }
 
 var _ admin.Backend = (*Backend)(nil)
@@ -61,6 +63,7 @@ func (b *Backend) Announce(_ context.Context, identity control.Identity) error {
 
 var policyByState = map[admin.ServerState]fleet.Policy{
 	admin.ServerActive: fleet.PolicyActive, admin.ServerDraining: fleet.PolicyDraining, admin.ServerDead: fleet.PolicyDead,
+	admin.ServerMaintenance: fleet.PolicyMaintenance,
 }
 
 // SetServerState implements admin.Backend.

@@ -25,6 +25,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		Grace: admin.GraceStatus{
 			IsActive:       sessions.IsGraceActive || hasUndecidedIntents,
 			RemainingMS:    sessions.GraceRemaining.Milliseconds(),
+			ClientCount:    sessions.GraceClientCount,
 			MissingClients: sessions.MissingClients,
 		},
 		ClientCount:              sessions.ClientCount,
@@ -94,10 +95,13 @@ func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
 
 func describeServer(view *fleet.View) admin.DataServer {
 	state := admin.ServerActive
-	if view.State == recovery.ServerDead || view.Policy == fleet.PolicyDead {
+	switch {
+	case view.State == recovery.ServerDead || view.Policy == fleet.PolicyDead:
 		state = admin.ServerDead
-	} else if view.Policy == fleet.PolicyDraining {
+	case view.Policy == fleet.PolicyDraining:
 		state = admin.ServerDraining
+	case view.Policy == fleet.PolicyMaintenance:
+		state = admin.ServerMaintenance
 	}
 	return admin.DataServer{
 		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,

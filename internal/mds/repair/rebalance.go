@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -106,7 +107,7 @@ func (s *Scheduler) waitUntilQuiet(ctx context.Context) bool {
 func (s *Scheduler) measureLoads() (loads []*serverLoad) {
 	var totalBytes, totalCapacity float64
 	for _, view := range s.Fleet.ListViews() {
-		if view.State == recovery.ServerUp && !view.IsDraining && view.Health.CapacityBytes > 0 {
+		if view.State == recovery.ServerUp && view.Policy == fleet.PolicyActive && view.Health.CapacityBytes > 0 {
 			live, capacity := float64(view.Health.LiveBytes), float64(view.Health.CapacityBytes)
 			loads = append(loads, &serverLoad{store: view.Store, shareBytes: capacity, excessBytes: live})
 			totalBytes, totalCapacity = totalBytes+live, totalCapacity+capacity

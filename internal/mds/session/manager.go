@@ -104,6 +104,7 @@ type Manager struct {
 	clientByID         map[nfs4.ClientID]*client
 	clientCountByHost  map[netip.Addr]int
 	grace              *recovery.Grace
+	graceClientCount   int
 	lastTickTime       time.Time
 	// pausedTime is how long this process did not run. It counts against no
 	// lease and no grace period.
@@ -139,6 +140,7 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 	}
 	m.lastTickTime = time.Now()
 	m.grace = recovery.NewGrace(m.lastTickTime, gracePeriod, keys)
+	m.graceClientCount = len(keys)
 	if m.grace.IsActive() {
 		m.isGraceActive.Store(true)
 		m.logger.Info("grace period started", "clients", len(keys), "period", gracePeriod)
@@ -240,6 +242,8 @@ type Status struct {
 	GraceRemaining time.Duration
 	// GraceDuration is how long the grace period lasted, or has lasted so far.
 	GraceDuration time.Duration
+	// GraceClientCount is the number of clients that were in grace at the start of the term.
+	GraceClientCount int
 	// MissingClients holds the sorted names of the clients still in grace.
 	MissingClients []string
 }
@@ -250,10 +254,11 @@ func (m *Manager) GetStatus() Status {
 	defer m.unlock()
 	now := m.toServiceTime(time.Now())
 	status := Status{
-		ClientCount:    len(m.clientByID) - len(m.unconfirmedByOwner),
-		IsGraceActive:  m.grace.IsActive(),
-		GraceRemaining: m.grace.GetRemainingTime(now),
-		GraceDuration:  m.grace.GetDuration(now),
+		ClientCount:      len(m.clientByID) - len(m.unconfirmedByOwner),
+		IsGraceActive:    m.grace.IsActive(),
+		GraceRemaining:   m.grace.GetRemainingTime(now),
+		GraceClientCount: m.graceClientCount,
+		GraceDuration:    m.grace.GetDuration(now),
 	}
 	for _, key := range m.grace.ListMissingClients() {
 		status.MissingClients = append(status.MissingClients, m.findClient(key).formatName())

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+)
+
+// newHTTPServer returns a server in which a slow or idle peer holds bounded resources.
+func newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+	}
+}
+
+// startMonitoring serves a new Endpoint at address until the process ends. It returns nil for an empty address.
+func startMonitoring(address string, logger *slog.Logger) (*monitoring.Endpoint, error) {
+	if address == "" {
+		return nil, nil
+	}
+	listener, err := listenTCP("--metrics-listen", address)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := monitoring.NewEndpoint()
+	go func() { logger.Error("metrics listener failed", "error", newHTTPServer(endpoint).Serve(listener)) }()
+	return endpoint, nil
+}

@@ -1,0 +1,148 @@
+// Renders the panels from the replies of the API.
+import { createBadge, createBar, createElement, createNote, createTable, setContent } from "./elements.js";
+import { escapeName, formatBytes, formatCount, formatDuration, formatNumber, formatPath, formatTimestamp } from "./format.js";
+
+const usageWarningFraction = 0.85;
+const maxListedClientCount = 200;
+
+const sumValues = (items, key) => items.reduce((total, item) => total + item[key], 0);
+const isMemberHealthy = (member) => member.state === "leader" || member.state === "follower";
+
+export function setHealth(text, tone, detail) {
+  document.getElementById("health").className = `badge ${tone}`;
+  setContent("health", text);
+  setContent("health-detail", detail);
+}
+
+function renderHealth(status, servers) {
+  const countServers = (isMatch) => servers.filter((server) => server.state !== "dead" && isMatch(server)).length;
+  const problems = [
+    [status.repair.at_risk_file_count, "file", "at risk"],
+    [countServers((server) => !server.online), "data server", "offline"],
+    [countServers((server) => server.full), "disk", "full"],
+    [countServers((server) => server.slow), "disk", "slow"],
+    [(status.members ?? []).filter((member) => !isMemberHealthy(member)).length, "metadata member", "not in sync"],
+    [status.grace.missing_clients?.length ?? 0, "client", "missing"],
+    [status.pending_repair_count, "repair", "pending"],
+  ].filter(([count]) => count > 0);
+  const detail = problems.map(([count, noun, condition]) => `${formatCount(count, noun)} ${condition}`).join(" · ");
+  if (servers.filter((server) => server.online).length < 2) setHealth("Cannot write", "critical", "Fewer than 2 data servers are online");
+  else if (status.repair.at_risk_file_count > 0) setHealth("At risk", "critical", detail);
+  else if (problems.length > 0) setHealth("Degraded", "warning", detail);
+  else setHealth("Healthy", "good", "");
+  setContent("identity", `${status.mds_address} · member ${status.leader_id} · term ${status.term}`);
+}
+
+function renderSummary(status, servers) {
+  const createTile = (label, value, detail, tone = "") => createElement("div", `card ${tone}`,
+    createElement("div", "secondary", label), createElement("strong", "", value), createElement("div", "secondary", detail));
+  const liveServers = servers.filter((server) => server.state !== "dead");
+  const capacity = sumValues(liveServers, "capacity_bytes");
+  const used = capacity - sumValues(liveServers, "free_bytes");
+  const online = servers.filter((server) => server.online);
+  const atRiskCount = status.repair.at_risk_file_count;
+  setContent("summary",
+    createTile("Raw capacity used", formatBytes(used), `of ${formatBytes(capacity)}`, used > capacity * usageWarningFraction ? "warning" : ""),
+    createTile("Data servers online", `${online.length} / ${servers.length}`, formatCount(sumValues(online, "object_count"), "object"),
+      online.length < liveServers.length ? "warning" : ""),
+    createTile("Clients", formatNumber(status.client_count), formatCount(status.write_intent_count, "write intent")),
+    createTile("Pending repairs", formatNumber(status.pending_repair_count), `${formatNumber(status.completed_repair_count)} completed this term`),
+    createTile("Files at risk", formatNumber(atRiskCount), "one complete mirror or none", atRiskCount > 0 ? "critical" : ""),
+    createTile("Pending verifications", formatNumber(status.pending_verification_count), `${formatCount(status.pending_deletion_count, "deletion")} pending`));
+}
+
+function renderGrace(status) {
+  const outcome = createNote(`${formatCount(status.reclaimed_intent_count, "intent")} reclaimed, ${formatNumber(status.unreclaimed_intent_count)} not reclaimed · ` +
+    `${formatCount(status.accepted_report_count, "error report")} accepted, ${formatNumber(status.rejected_report_count)} rejected`);
+  if (!status.grace.active) {
+    setContent("grace", createElement("p", "", "Grace has ended."), outcome);
+    return;
+  }
+  const missing = status.grace.missing_clients ?? [];
+  const expectedCount = status.grace.client_count;
+  const badges = missing.slice(0, maxListedClientCount).map((name) => createBadge(escapeName(name), "warning"));
+  if (missing.length > badges.length) badges.push(createBadge(`${formatNumber(missing.length - badges.length)} more`));
+  setContent("grace",
+    createElement("p", "", `${formatNumber(expectedCount - missing.length)} of ${formatCount(expectedCount, "client")} done, ${formatDuration(status.grace.remaining_ms)} left`),
+    createBar(1 - missing.length / expectedCount), outcome,
+    createElement("div", "badges", createElement("span", "secondary", "Missing:"), ...badges));
+}
+
+function renderRepairs(status, queue) {
+  const { bytes_per_second: rate, remaining_ms: remainingMs } = status.repair;
+  // The status knows only the verified length of a file that is still open.
+  const backlog = Math.max(status.repair.backlog_bytes, sumValues(queue, "size"));
+  if (status.pending_repair_count === 0) {
+    setContent("repair-progress", `No repair is pending. ${formatBytes(status.repair_bytes_copied)} copied this term.`);
+    setContent("repairs");
+    return;
+  }
+  setContent("repair-progress", [
+    `${formatCount(status.pending_repair_count, "file")}, ${formatBytes(backlog)}`, `${formatBytes(rate)}/s`,
+    remainingMs > 0 ? `about ${formatDuration(remainingMs)} remaining` : "time remaining unknown",
+    ...(queue.length < status.pending_repair_count ? [`the first ${queue.length} are listed`] : []),
+  ].join(" · "));
+  const reasonByFile = new Map((status.blocked_repairs ?? []).map((repair) => [repair.file_id, repair.reason]));
+  setContent("repairs", createTable(["File", "Size", "Priority", "Blocked by"], queue.map((repair) => [
+    createFileButton(repair), formatBytes(repair.size),
+    repair.at_risk ? createBadge("at risk", "critical") : createBadge("normal"),
+    escapeName(reasonByFile.get(repair.file_id) ?? "–"),
+  ])));
+}
+
+function createFileButton(repair) {
+  if (!repair.path) return `unlinked file ${repair.file_id}`;
+  const button = createElement("button", "path", formatPath(repair.path));
+  button.value = repair.path;
+  return button;
+}
+
+function createServerBadge(server) {
+  if (server.state !== "active") return createBadge(server.online || server.state === "dead" ? server.state : `${server.state}, offline`, server.state === "dead" ? "critical" : "blue");
+  if (!server.online) return createBadge("offline", "critical");
+  if (server.full || server.slow) return createBadge(server.full ? "full" : "slow", "warning");
+  return createBadge("online", "good");
+}
+
+function renderServers(status, servers) {
+  setContent("members", ...(status.members ?? []).flatMap((member) =>
+    [`Metadata member ${member.id} `, createBadge(member.state, isMemberHealthy(member) ? "good" : "warning"), "\u2003"]));
+  const getRank = (server) => Number(server.online && server.state === "active" && !server.full && !server.slow);
+  const rows = servers.toSorted((first, second) => getRank(first) - getRank(second)).map((server) => {
+    const used = server.capacity_bytes - server.free_bytes;
+    const fraction = used / server.capacity_bytes;
+    const usage = server.capacity_bytes === 0 ? ["", "unknown", "unknown"] : [
+      createBar(fraction, fraction > usageWarningFraction ? "warning" : ""),
+      `${formatBytes(used)} / ${formatBytes(server.capacity_bytes)}`, formatNumber(server.object_count)];
+    return [escapeName(server.name), createServerBadge(server), escapeName(server.failure_domain), ...usage];
+  });
+  setContent("servers", createTable(["Data server", "State", "Domain", "Usage", "", "Objects"], rows));
+}
+
+export function renderStatus(status, repairQueue) {
+  const servers = status.data_servers ?? [];
+  renderHealth(status, servers);
+  renderSummary(status, servers);
+  renderGrace(status);
+  renderRepairs(status, repairQueue ?? []);
+  renderServers(status, servers);
+}
+
+const createFileTitle = (encodedPath) => createElement("p", "path", formatPath(encodedPath));
+
+export function renderFileError(encodedPath, message) {
+  setContent("file", createFileTitle(encodedPath), createNote(escapeName(message)));
+}
+
+export function renderFile(encodedPath, explanation) {
+  const toneByState = { clean: "good", repairing: "warning" };
+  const toneByKind = { evidence: "critical", verified: "good" };
+  const events = (explanation.history ?? []).map((event) => createElement("li", toneByKind[event.kind] ?? "",
+    createElement("span", "secondary", formatTimestamp(event.time)), createElement("b", "", event.kind), createElement("span", "", escapeName(event.detail))));
+  setContent("file", createFileTitle(encodedPath),
+    createElement("div", "badges",
+      createBadge(explanation.state, toneByState[explanation.state] ?? "blue"), createBadge(formatBytes(explanation.size)),
+      ...(explanation.intent_holder ? [createBadge(`writer: ${escapeName(explanation.intent_holder)}`)] : []),
+      ...(explanation.mirrors ?? []).map((mirror) => createBadge(`${escapeName(mirror.server_name)}: ${mirror.role}`))),
+    events.length > 0 ? createElement("ol", "timeline", ...events) : createElement("div", "secondary", "The file has no repair history."));
+}

@@ -1,0 +1,36 @@
+package mds
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+)
+
+// CheckReadiness implements monitoring.Component. A member is ready if it can
+// serve a client, itself or by forwarding to the leader.
+func (n *node) CheckReadiness(ctx context.Context) error {
+	if current := n.service.Load(); current != nil {
+		return current.leader.WaitDurable(ctx)
+	}
+	switch status := n.store.GetStatus(); {
+	case status.WaitReason != "":
+		return fmt.Errorf("the member waits: %s", status.WaitReason)
+	case status.LeaderID == 0:
+		return errors.New("no member leads")
+	case status.LeaderID == n.config.MemberID:
+		return fmt.Errorf("the member is starting term %d", status.Term)
+	}
+	return nil
+}
+
+// WriteMetrics implements monitoring.Component.
+func (n *node) WriteMetrics(ctx context.Context, writer monitoring.Writer) {
+	status, current := n.store.GetStatus(), n.service.Load()
+	isActive := current != nil && current.operator.backend.WriteMetrics(ctx, writer) == nil
+	writer.WriteFlag("mds_active", "Whether this member leads and can commit.", isActive)
+	writer.WriteGauge("mds_term", "Raft term.", float64(status.Term))
+	writer.WriteGauge("mds_committed_index", "Highest committed Raft index.", float64(status.CommittedIndex))
+	writer.WriteGauge("mds_applied_index", "Highest applied Raft index.", float64(status.AppliedIndex))
+}
