@@ -1,0 +1,42 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: an offline server alerts unless it is in maintenance
+    interval: 1m
+    input_series:
+      - {series: 'mirrorfs_server_online{server="ds0"}', values: 0x5}
+      - {series: 'mirrorfs_server_state{server="ds0",state="active"}', values: 1x5}
+      - {series: 'mirrorfs_server_online{server="ds1"}', values: 0x5}
+      - {series: 'mirrorfs_server_state{server="ds1",state="maintenance"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: MirrorfsServerOffline
+        exp_alerts:
+          - exp_labels: {server: ds0, severity: warning}
+            exp_annotations: {summary: Data server ds0 is offline.}
+  - name: followers alone do not count as an active metadata server
+    interval: 1m
+    input_series:
+      - {series: 'mirrorfs_mds_active{instance="a"}', values: 1x3 stale}
+      - {series: 'mirrorfs_mds_active{instance="b"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: MirrorfsNoActiveMetadataServer}
+      - eval_time: 6m
+        alertname: MirrorfsNoActiveMetadataServer
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No metadata server member is active, so all clients wait."}
+  - name: a quota without a limit is never full
+    interval: 1m
+    input_series:
+      - {series: 'mirrorfs_quota_used_bytes{directory_id="7"}', values: 95x20}
+      - {series: 'mirrorfs_quota_limit_bytes{directory_id="7"}', values: 100x20}
+      - {series: 'mirrorfs_quota_used_bytes{directory_id="8"}', values: 95x20}
+      - {series: 'mirrorfs_quota_limit_bytes{directory_id="8"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: MirrorfsQuotaNearlyFull
+        exp_alerts:
+          - exp_labels: {directory_id: "7", severity: warning}
+            exp_annotations: {summary: The quota of directory 7 is over 90% used.}

@@ -1,0 +1,142 @@
+package observe
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// hostileName would add an element, run a script and reverse the text if it were treated as markup.
+const hostileName = "<img id=injected src=x onerror=\"document.title='injected'\">\u202e&amp;.bam"
+
+// browser is one tab of headless Chromium.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func startBrowser(t *testing.T, executable string) *browser {
+	// chromedp disables the sandbox only for root, as which Chromium does not start otherwise.
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
+		chromedp.WindowSize(1440, 1000), chromedp.WSURLReadTimeout(harness.Timeout),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopAllocator)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	t.Cleanup(closeTab)
+	return &browser{t: t, ctx: ctx}
+}
+
+func (b *browser) evaluateScript(script string) string {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+script+")"))
+	require.NoError(b.t, err)
+	return result
+}
+
+func (b *browser) waitForScript(script string) {
+	b.t.Helper()
+	harness.WaitUntil(b.t, script, func() bool { return b.evaluateScript("Boolean("+script+")") == "true" })
+}
+
+func (b *browser) waitForText(id, expected string) {
+	b.t.Helper()
+	harness.WaitUntil(b.t, fmt.Sprintf("element %q shows %q", id, expected), func() bool {
+		return strings.Contains(b.evaluateScript(fmt.Sprintf("document.getElementById(%q)?.textContent", id)), expected)
+	})
+}
+
+func TestDashboardFollowsRestartAndRepair(t *testing.T) {
+	t.Parallel()
+	executable, screenshotPath := findTool(t, "chromium"), os.Getenv("MIRRORFS_DASHBOARD_SCREENSHOT")
+	extendPlots := func() {
+		if screenshotPath != "" {
+			time.Sleep(15 * time.Second)
+		}
+	}
+	cluster := harness.Start(t, clustertest.Options{DataServerCount: 5, GracePeriod: 5 * time.Minute, DataServerCapacityBytes: 2 << 30})
+	var started struct{ URL string }
+	require.NoError(t, startCommand(t, cluster, "dashboard", "--connect-timeout", "100ms").Decode(&started))
+	load := startLoad(t, cluster, 4)
+	firstWriter, secondWriter := cluster.NewScriptedClient("analysis-03"), cluster.NewScriptedClient("sequencer-07")
+	firstWriter.CreateFile(hostileName, harness.GenerateData(1, 1<<20))
+	lostServer := cluster.ExplainFile("/" + hostileName).Mirrors[0].ServerName
+	// The second writer keeps three files with a mirror on lostServer open, and closes one.
+	var paths []string
+	for index := 0; len(paths) < 4; index++ {
+		path := fmt.Sprintf("/lane-%02d.fastq.gz", index)
+		file := secondWriter.CreateFile(path[1:], harness.GenerateData(2, 1<<20))
+		if mirrors := cluster.ExplainFile(path).Mirrors; mirrors[0].ServerName == lostServer || mirrors[1].ServerName == lostServer {
+			if paths = append(paths, path); len(paths) > 1 {
+				continue
+			}
+		}
+		file.ReturnLayout()
+		file.Close()
+	}
+
+	page := startBrowser(t, executable)
+	origin, _, _ := strings.Cut(started.URL, "#")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Navigate(origin+"?anonymous")))
+	page.waitForText("error", "token is missing")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Navigate(started.URL)))
+	page.waitForText("health", "Healthy")
+	page.waitForText("summary", "5 / 5")
+	page.waitForScript(`/Write [\d.,]+ [KMG]iB/.test(document.getElementById("throughput").textContent)`)
+	page.waitForScript(`/Metadata p99 \d.*Data p99 \d/.test(document.getElementById("latency").textContent)`)
+	extendPlots()
+
+	firstWriter.Disconnect()
+	secondWriter.Disconnect()
+	require.NoError(t, cluster.KillNode("mds0"))
+	page.waitForText("health", "Unreachable")
+	require.NoError(t, cluster.StartNode("mds0"))
+	page.waitForText("grace", "4 of 6 clients done")
+	page.waitForText("grace", "sequencer-07")
+	page.waitForScript(`document.querySelector("#throughput rect")`)
+
+	require.NoError(t, cluster.KillNode(lostServer))
+	runCommand(t, cluster, "set-server-state", lostServer, "dead")
+	displayedName := strings.Replace(hostileName, "\u202e", `\u{202e}`, 1)
+	page.waitForText("health", "At risk")
+	page.waitForText("repairs", displayedName)
+	page.waitForText("repairs", `client "analysis-03" holds the write intent`)
+	page.evaluateScript(`[...document.querySelectorAll("#repairs button")].find((button) => button.textContent.includes("img")).click()`)
+	page.waitForText("file", displayedName+"repairing")
+	require.Equal(t, "null mirrorfs", page.evaluateScript(`document.getElementById("injected") + " " + document.title`))
+
+	runCommand(t, cluster, "evict", "analysis-03")
+	page.waitForText("file", "all mirrors hold the same 1048576 bytes")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.SendKeys("#file-path", paths[0]+"\r")))
+	page.waitForText("file", paths[0]+"clean")
+	extendPlots()
+	if screenshotPath != "" {
+		image, err := chromedp.Run(page.ctx, chromedp.FullScreenshot(100))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(screenshotPath, image, 0o644))
+	}
+
+	runCommand(t, cluster, "evict", "sequencer-07")
+	page.waitForText("grace", "Grace has ended")
+	page.waitForText("health", "Healthy")
+	load.stop()
+	require.Equal(t, "true", page.evaluateScript(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`))
+}
+
+func TestDashboardListensOnlyOnLoopback(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{DataServerCount: 2})
+	// A host name is refused too, because it can resolve to any address.
+	_, err := cluster.RunCommand("dashboard", "--listen", "localhost:0")
+	require.ErrorContains(t, err, "expected a loopback IP:PORT")
+}
