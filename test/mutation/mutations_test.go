@@ -6,7 +6,7 @@ const (
 )
 
 var (
-	replyWithoutSync = patch{"internal/mds/nfsserver/compound.go", "return s.leader.WaitDurable(ctx)", "return nil"}
+	replyWithoutSync = patch{"internal/mds/nfsserver/compound.go", "return s.leader.WaitDurable(context.Background())", "return nil"}
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
 )
 
