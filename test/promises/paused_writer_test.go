@@ -83,15 +83,14 @@ func TestPausedWriterResumedDuringCopyChangesNoMirror(t *testing.T) {
 }
 
 // requireUnchangedUntilNewLayout requires that the old layout changed nothing.
-// Nobody else has written, so the writer may then save its overwrite under a
-// new layout; the mirrors must agree with the result of its Sync.
+// Nobody else has written, so the writer must then save its overwrite under a
+// new layout.
 func requireUnchangedUntilNewLayout(t *testing.T, cluster *harness.Cluster, writer *writerProcess, file object.FileID) {
 	t.Helper()
 	expected := generateWriterContent()
 	cluster.RequireMirrors(file, expected)
-	if writer.finishSync(t) {
-		copy(expected, writerOverwrite)
-	}
+	require.True(t, writer.finishSync(t), "Sync returned ErrDataLost, although no other client changed the file")
+	copy(expected, writerOverwrite)
 	cluster.WaitUntilSettled()
 	cluster.RequireMirrors(file, expected)
 }

@@ -136,7 +136,12 @@ func TestUnreadableDiskCausesNoReadError(t *testing.T) {
 	for path := range files {
 		require.NotContains(t, c.listMirrorServers(path), "ds0", path)
 	}
-	// The final check reads the event log from this disk.
+	if c.isStopped("ds0") {
+		require.Contains(t, c.getNode("ds0").ReadLogTail(50), syscall.EIO.Error(), "the reason for the stop")
+	}
+	c.applyToNodes(c.KillNode, "ds0")
 	disk.isUnreadable.Store(false)
+	c.startNodes("ds0")
+	c.waitForObjectCount("ds0", 0)
 	c.requireIntact(files)
 }

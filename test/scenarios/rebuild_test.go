@@ -110,6 +110,7 @@ func TestRebuildTakesSingleCopyFilesFirst(t *testing.T) {
 	var scanEnd int64
 	for path := range files {
 		if explanation := c.ExplainFile(path); isSingleCopy[explanation.File] {
+			require.Equal(t, "evidence", explanation.History[0].Kind, "the first event of %s", path)
 			scanEnd = max(scanEnd, explanation.History[0].Time.UnixNano())
 		}
 	}
@@ -122,6 +123,8 @@ func TestRebuildTakesSingleCopyFilesFirst(t *testing.T) {
 			overtakingFiles[event.Object.File] = true
 		}
 	}
+	require.NotEmpty(t, isSingleCopy)
+	require.GreaterOrEqual(t, len(overtakingFiles), fileCount, "too few files with two copies remained after the scan to test their order")
 	t.Logf("overtaking files: %d", overtakingCount)
 	require.Less(t, overtakingCount, fileCount/2, "of %d files with two copies, those copied before the last file with one", 2*fileCount)
 }
