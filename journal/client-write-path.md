@@ -33,7 +33,8 @@ well. 256 MiB in 1 MiB writes to two mirrors through `mirrorio`, alternating, in
 
 The medians favor UNSTABLE by 16%, but the ranges overlap. We chose FILE_SYNC with 16 in flight,
 because it is simpler and a recall finds everything acknowledged already durable. A disk with a much
-longer sync time was not measured. `mirrorio.WriteUnstable` and `Commit` implement the other design.
+longer sync time was not measured. Commit 0db6dd5 has `mirrorio.WriteUnstable` and `Commit`, which
+implement the other design.
 
 ## One update in flight for each file, built when it is sent
 

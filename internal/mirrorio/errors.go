@@ -12,9 +12,8 @@ type Operation string
 
 // Values of Operation.
 const (
-	OperationRead   Operation = "read"
-	OperationWrite  Operation = "write"
-	OperationCommit Operation = "commit"
+	OperationRead  Operation = "read"
+	OperationWrite Operation = "write"
 )
 
 // Failure is failed I/O to one mirror.
@@ -24,7 +23,7 @@ type Failure struct {
 	Address        string
 	Operation      Operation
 	Offset, Length uint64
-	// Err is an nfs3.Status, ErrVerifierChanged or an error of the transport.
+	// Err is an nfs3.Status or an error of the transport.
 	Err error
 }
 

@@ -21,7 +21,6 @@ type fakeServer struct {
 	status   nfs3.Status
 	delay    time.Duration
 	isSilent bool
-	verifier nfs3.Verifier
 
 	mutex      sync.Mutex
 	data       []byte
@@ -42,7 +41,7 @@ func (s *fakeServer) serveCall(ctx context.Context, request *rpc.Request) {
 		var args nfs3.WriteArgs
 		if request.Decode(&args) {
 			s.data, s.writeCount = append(s.data[:args.Offset], args.Data...), s.writeCount+1
-			request.Reply(&nfs3.WriteResult{Status: s.status, Count: uint32(len(args.Data)), Stability: args.Stability, Verifier: s.verifier})
+			request.Reply(&nfs3.WriteResult{Status: s.status, Count: uint32(len(args.Data)), Stability: args.Stability})
 		}
 	case nfs3.ProcedureRead:
 		var args nfs3.ReadArgs
@@ -51,7 +50,7 @@ func (s *fakeServer) serveCall(ctx context.Context, request *rpc.Request) {
 			request.Reply(&nfs3.ReadResult{Status: s.status, Data: s.data[args.Offset:end], EOF: end == len(s.data)})
 		}
 	default:
-		request.Reply(&nfs3.CommitResult{Status: s.status, Verifier: s.verifier})
+		request.Reject(rpc.ErrProcedureUnavailable)
 	}
 }
 
@@ -111,17 +110,6 @@ func TestCanceledWriteReportsOnlyTheMirrorThatFailed(t *testing.T) {
 func TestSilentServerFailsAndBusyServerDoesNot(t *testing.T) {
 	runWithMirrors(t, &fakeServer{isSilent: true}, &fakeServer{delay: 30 * time.Second}, func(t *testing.T, pool *Pool, mirrors []Mirror) {
 		requireOnlyFailure(t, pool.WriteStable(t.Context(), mirrors, 0, []byte("data")), 0, ErrNoProgress)
-	})
-}
-
-func TestCommitDetectsAChangedVerifier(t *testing.T) {
-	second := new(fakeServer)
-	runWithMirrors(t, new(fakeServer), second, func(t *testing.T, pool *Pool, mirrors []Mirror) {
-		verifiers, err := pool.WriteUnstable(t.Context(), mirrors, 0, []byte("data"))
-		require.NoError(t, err)
-		require.NoError(t, pool.Commit(t.Context(), mirrors, verifiers))
-		second.verifier[0]++
-		requireOnlyFailure(t, pool.Commit(t.Context(), mirrors, verifiers), 1, ErrVerifierChanged)
 	})
 }
 
