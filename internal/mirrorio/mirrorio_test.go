@@ -113,6 +113,20 @@ func TestSilentServerFailsAndBusyServerDoesNot(t *testing.T) {
 	})
 }
 
+func TestSilentServerFailsSoonerTheSecondTimeAndCanReturn(t *testing.T) {
+	first := &fakeServer{isSilent: true}
+	runWithMirrors(t, first, new(fakeServer), func(t *testing.T, pool *Pool, mirrors []Mirror) {
+		requireOnlyFailure(t, pool.WriteStable(t.Context(), mirrors, 0, []byte("data")), 0, ErrNoProgress)
+		for range 2 {
+			startTime := time.Now()
+			requireOnlyFailure(t, pool.WriteStable(t.Context(), mirrors, 0, []byte("data")), 0, ErrNoProgress)
+			require.Equal(t, redialTimeout, time.Since(startTime), "simulated time")
+		}
+		first.isSilent = false
+		require.NoError(t, pool.WriteStable(t.Context(), mirrors, 0, []byte("data")))
+	})
+}
+
 func TestReadFallsBackToTheNextMirror(t *testing.T) {
 	for name, test := range map[string]struct {
 		first                *fakeServer

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,9 @@ const (
 	// stallTickCount ticks with replies to NULL only end it too: the disk hangs.
 	stallTickCount = 60
 	dialTimeout    = silenceTickCount * watchdogTick
+	// After a timeout, a new connection must answer a NULL call within redialTimeout.
+	// The metadata server replaces a mirror only after a client's second failure on it.
+	redialTimeout = 2 * time.Second
 )
 
 var (
@@ -39,6 +43,8 @@ var (
 	// ErrNoProgress is the cause of failures on a data server that stopped answering.
 	ErrNoProgress = errors.New("data server makes no progress")
 )
+
+var nullCall = rpc.Call{Program: nfs3.Program, Version: nfs3.Version}
 
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -51,6 +57,8 @@ type Pool struct {
 
 	mutex               sync.RWMutex
 	connectionByAddress map[string]*connection
+	// isSilentByAddress holds the servers that have not answered since a timeout.
+	isSilentByAddress map[string]bool
 	// watchdog is nil while there is no connection.
 	watchdog *time.Timer
 }
@@ -75,7 +83,7 @@ func NewPool(dial DialFunc) *Pool {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	p := &Pool{dial: dial, connectionByAddress: make(map[string]*connection)}
+	p := &Pool{dial: dial, connectionByAddress: make(map[string]*connection), isSilentByAddress: make(map[string]bool)}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -118,7 +126,7 @@ func (p *Pool) getConnection(address string) (*connection, error) {
 	if c == nil || c.hasEnded() {
 		c = &connection{dialed: make(chan struct{})}
 		p.connectionByAddress[address] = c
-		go p.connect(address, c)
+		go p.connect(address, c, p.isSilentByAddress[address])
 	}
 	if p.watchdog == nil {
 		p.watchdog = time.AfterFunc(watchdogTick, p.checkProgress)
@@ -126,22 +134,39 @@ func (p *Pool) getConnection(address string) (*connection, error) {
 	return c, nil
 }
 
-func (p *Pool) connect(address string, c *connection) {
+func (p *Pool) connect(address string, c *connection, wasSilent bool) {
 	defer close(c.dialed)
-	ctx, cancel := context.WithTimeout(p.lifetime, dialTimeout)
+	timeout := dialTimeout
+	if wasSilent {
+		timeout = redialTimeout
+	}
+	ctx, cancel := context.WithTimeout(p.lifetime, timeout)
 	defer cancel()
+	var conn *rpc.Conn
 	transport, err := p.dial(ctx, "tcp", address)
+	if err == nil {
+		if conn = rpc.Start(transport, rpc.Config{}); wasSilent {
+			err = conn.Call(ctx, nullCall)
+		}
+	}
+
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	delete(p.isSilentByAddress, address)
 	switch {
-	case err != nil:
-		c.dialErr = err
-		delete(p.connectionByAddress, address)
 	case p.lifetime.Err() != nil:
-		c.dialErr = ErrClosed
-		transport.Close()
-	default:
-		c.rpc.Store(rpc.Start(transport, rpc.Config{}))
+		err = ErrClosed
+	case err == nil:
+		c.rpc.Store(conn)
+		return
+	case ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
+		p.isSilentByAddress[address] = true
+		err = fmt.Errorf("%w: no connection within %v", ErrNoProgress, timeout)
+	}
+	c.dialErr = err
+	delete(p.connectionByAddress, address)
+	if conn != nil {
+		conn.Close()
 	}
 }
 
@@ -156,7 +181,9 @@ func (p *Pool) checkProgress() {
 		case c.hasEnded():
 			delete(p.connectionByAddress, address)
 		case c.pendingCount.Load() > 0:
-			c.countSilentTick()
+			if c.countSilentTick(); c.hasTimedOut.Load() {
+				p.isSilentByAddress[address] = true
+			}
 		default:
 			c.recordProgress()
 		}
@@ -177,7 +204,7 @@ func (c *connection) countSilentTick() {
 		conn.Close()
 	case silentCount == probeTickCount:
 		go func() {
-			if conn.Call(context.Background(), rpc.Call{Program: nfs3.Program, Version: nfs3.Version}) == nil {
+			if conn.Call(context.Background(), nullCall) == nil {
 				c.silentTickCount.Store(0)
 			}
 		}()
