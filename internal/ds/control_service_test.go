@@ -108,17 +108,22 @@ func TestListPagesThroughPresentObjects(t *testing.T) {
 	}
 }
 
-func TestProbedHistoryIsPersistedInTheBackground(t *testing.T) {
+func TestProbedHistoryIsReportedAtOnceAndPersistedInTheBackground(t *testing.T) {
 	t.Parallel()
-	s := startServer(t, Config{})
+	disk := vfs.NewCrashableMem()
+	s := startServer(t, Config{FileSystem: disk})
 	history := control.HistoryPosition{Term: 1, Nonce: 1, Index: 42}
 	_, err := s.control.Probe(t.Context(), control.ProbeRequest{Header: s.getHeader(), History: history})
 	require.NoError(t, err)
-	s.sendProbe()
-	require.Eventually(t, func() bool {
-		identity, err := s.control.Identify(t.Context())
-		return err == nil && identity.History == history
-	}, testTimeout, pollInterval)
+	sequence := s.sendProbe().Sequence
+	identity, err := s.control.Identify(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, history, identity.History)
+
+	// A frame that confirms the admission and a save that began before the probe can come first.
+	require.Eventually(t, func() bool { return s.sendProbe().Sequence > sequence+2 }, testTimeout, pollInterval)
+	s = startUnadmittedServer(t, Config{Directory: s.config.Directory, FileSystem: disk.CrashClone(vfs.CrashCloneCfg{})})
+	require.Equal(t, history, s.identity.History)
 }
 
 func TestServerAnnouncesItselfUntilItSucceedsAndAgainWhenProbesCease(t *testing.T) {

@@ -189,7 +189,8 @@ func waitForDelay(ctx context.Context, delay time.Duration) bool {
 }
 
 func (s *server) getIdentity() control.Identity {
-	state := s.state.getDurableState()
+	// The position of the latest probe exposes an old MDS image even before it is durable.
+	state := s.state.getCurrentState()
 	return control.Identity{
 		Name: s.config.Name, FailureDomain: s.config.FailureDomain,
 		NFSAddress: s.config.AdvertisedNFSAddress, ControlAddress: s.config.AdvertisedControlAddress,
