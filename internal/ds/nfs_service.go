@@ -1,6 +1,7 @@
 package ds
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -81,6 +82,10 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buffer []byte) (data []byte, isEOF bool, err error) {
 	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO())
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
+	needsZeros := err == nil && count < len(buffer) && offset+uint64(count) < handle.FileSize
+	if needsZeros || errors.Is(err, fencing.ErrShort) {
+		err = cmp.Or(c.checkUnfenced(handle), err)
+	}
 	if err != nil {
 		return nil, false, err
 	}
@@ -89,6 +94,16 @@ func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buff
 	data = buffer[:min(uint64(len(buffer)), length-min(length, offset))]
 	clear(data[count:])
 	return data, offset+uint64(len(data)) >= length, nil
+}
+
+// checkUnfenced returns fencing.ErrStale if a fence may have cut the object since
+// handle was signed. The bytes that it then lacks are neither a hole nor damage.
+func (s *server) checkUnfenced(handle filehandle.Handle) error {
+	info, err := s.store.GetInfo(handle.Object)
+	if err == nil && info.MinimumEpoch > handle.Epoch {
+		return fencing.ErrStale
+	}
+	return err
 }
 
 func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {

@@ -66,6 +66,23 @@ func TestShortObjectReadsAsZerosUpToTheFileSize(t *testing.T) {
 	}
 }
 
+func TestCutBytesAreNeitherZerosNorDamageForAnOlderReader(t *testing.T) {
+	s := startServer(t, Config{})
+	s.writeObject(0, []byte("abcdef"))
+	s.applyFence(control.Fence{Object: s.object, Epoch: 3, Cut: 2})
+	for _, test := range []struct {
+		epoch         object.Epoch
+		minimumLength uint64
+		count         uint32
+		expected      nfs3.Status
+	}{{2, 0, 2, nfs3.OK}, {2, 0, 6, nfs3.ErrStale}, {2, 6, 6, nfs3.ErrStale}, {4, 0, 6, nfs3.OK}, {4, 6, 6, nfs3.ErrIO}} {
+		result, _ := s.sendRead(testSigner.Sign(s.identity.Store, filehandle.Handle{
+			Object: s.object, Epoch: test.epoch, Boot: s.identity.Boot, MinimumLength: test.minimumLength, FileSize: 6, Access: filehandle.AccessRead,
+		}), 0, test.count)
+		require.Equal(t, test.expected, result.Status, "%+v", test)
+	}
+}
+
 func TestNullIsAnsweredAndOtherCallsAreRejected(t *testing.T) {
 	s := startServer(t, Config{})
 	for call, expected := range map[[3]uint32]error{

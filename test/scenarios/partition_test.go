@@ -3,7 +3,9 @@ package scenarios
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -112,6 +114,30 @@ func TestIOResumesAfterAllMirrorsStop(t *testing.T) {
 			c.requireIntact(writers.finish(files))
 		})
 	}
+}
+
+// The recall of a truncate does not reach a reader whose layout carries the old size.
+func TestReaderThatMissesATruncateGetsNoZeros(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	writer, err := c.client.Create(c.newContext(), "file")
+	require.NoError(t, err)
+	_, err = writer.Write(generateData(1, mebibyte))
+	require.NoError(t, errors.Join(err, writer.Sync()))
+	var dialer harness.Dialer
+	reader, err := c.NewClient(client.Options{DialContext: dialer.DialContext}).Open(c.newContext(), "file")
+	require.NoError(t, err)
+	buffer := make([]byte, kibibyte)
+	_, err = reader.ReadAt(buffer, 0)
+	require.NoError(t, err)
+
+	dialer.Block(c.MDSAddresses()...)
+	require.NoError(t, errors.Join(writer.Truncate(10), writer.Close()))
+	c.WaitUntilSettled()
+	time.AfterFunc(observationPeriod, func() { dialer.Restore(c.MDSAddresses()...) })
+	count, err := reader.ReadAtContext(c.newContext(), buffer, mebibyte/2)
+	require.ErrorIs(t, err, io.EOF, "read %x", buffer[:min(count, 16)])
+	require.Zero(t, count)
 }
 
 // stopMethod is a way to stop servers without harm to their disks.

@@ -14,10 +14,10 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
-func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Epoch, access filehandle.Access) []mirrorio.Mirror {
+func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Epoch, access filehandle.Access, fileSize uint64) []mirrorio.Mirror {
 	mirrors := make([]mirrorio.Mirror, len(locations))
 	for index, location := range locations {
-		mirrors[index] = mirrorio.Mirror{Address: m.Fleet.GetView(location.Store).NFSAddress, Handle: m.SignHandle(location, epoch, access)}
+		mirrors[index] = mirrorio.Mirror{Address: m.Fleet.GetView(location.Store).NFSAddress, Handle: m.signFileHandle(location, epoch, access, fileSize)}
 	}
 	return mirrors
 }
@@ -25,6 +25,7 @@ func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Ep
 // Read serves a READ that a client sends to the metadata server.
 func (m *Manager) Read(ctx context.Context, _ recovery.ClientKey, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
 	var locations []recovery.Location
+	var mirrors []mirrorio.Mirror
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
 		return m.retryUntilAvailable(ctx, entry, func() error {
 			inode, err := m.Namespace.GetInode(file)
@@ -35,6 +36,8 @@ func (m *Manager) Read(ctx context.Context, _ recovery.ClientKey, file object.Fi
 			data, eof = make([]byte, min(uint64(count), remaining)), remaining <= uint64(count)
 			if len(data) > 0 && len(entry.File.Mirrors) > 0 {
 				locations, err = m.grantRead(entry)
+				// An epoch from under the lock is below that of any later truncate.
+				mirrors = m.describeMirrors(locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead, inode.Size)
 			}
 			return err
 		}, nil)
@@ -45,7 +48,7 @@ func (m *Manager) Read(ctx context.Context, _ recovery.ClientKey, file object.Fi
 
 	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
 	defer cancel()
-	_, failures, err := m.DataServers.Read(ctx, m.describeMirrors(locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead), offset, data)
+	_, failures, err := m.DataServers.Read(ctx, mirrors, offset, data)
 	isKnownDamage := len(failures) > 0
 	for _, failure := range failures {
 		if !errors.Is(failure.Err, nfs3.ErrIO) {
@@ -111,7 +114,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset 
 	m.Scheduler.Schedule(entry)
 	m.Files.Suspend(entry)
 	if err = m.Leader.WaitDurable(ctx); err == nil {
-		err = m.DataServers.WriteStable(ctx, m.describeMirrors(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite), offset, data)
+		err = m.DataServers.WriteStable(ctx, m.describeMirrors(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite, 0), offset, data)
 	}
 	m.Files.Resume(entry)
 
