@@ -72,6 +72,14 @@ func TestAdmissionSurvivesPowerLoss(t *testing.T) {
 	require.NoError(t, s.admitTerm(5))
 }
 
+func TestStoreInAnUnsyncedDirectorySurvivesPowerLoss(t *testing.T) {
+	disk, directory := vfs.NewCrashableMem(), t.TempDir()
+	require.NoError(t, disk.MkdirAll(directory, 0o700))
+	s := startServer(t, Config{Directory: directory, FileSystem: disk})
+	restarted := startUnadmittedServer(t, Config{Directory: directory, FileSystem: disk.CrashClone(vfs.CrashCloneCfg{})})
+	require.Equal(t, s.identity.Store, restarted.identity.Store)
+}
+
 func TestControlPortRequiresTheClusterKey(t *testing.T) {
 	s := startServer(t, Config{})
 	tlsConfig := testKey.ClientTLSConfig()

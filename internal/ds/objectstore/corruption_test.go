@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -148,7 +149,7 @@ func TestMissingFileIsRefused(t *testing.T) {
 			require.NoError(t, store.log.startSegment())
 			removed := path.Join(testDirectory, name)
 			require.NoError(t, fileSystem.RemoveAll(removed))
-			require.NoError(t, syncDirectory(fileSystem, path.Dir(removed)))
+			require.NoError(t, durabledir.Sync(fileSystem, path.Dir(removed)))
 			requireRefusal(t, fileSystem)
 		})
 	}
@@ -159,7 +160,7 @@ func TestIndexOlderThanSuperblockIsRefused(t *testing.T) {
 	older := fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, store.Close())
 	require.NoError(t, vfs.CopyAcrossFS(fileSystem, path.Join(testDirectory, superblockName), older, path.Join(testDirectory, superblockName)))
-	require.NoError(t, syncDirectory(older, testDirectory))
+	require.NoError(t, durabledir.Sync(older, testDirectory))
 	requireRefusal(t, older)
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -14,7 +15,7 @@ import (
 func (s *Store) recoverState() error {
 	fileSystem, directory := s.config.FileSystem, s.config.Directory
 	s.files = newSegmentFiles(fileSystem, fileSystem.PathJoin(directory, "segments"))
-	if err := createDirectory(fileSystem, s.files.directory); err != nil {
+	if err := durabledir.Create(fileSystem, s.files.directory); err != nil {
 		return err
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 )
 
 const (
@@ -80,7 +82,7 @@ func (f *segmentFiles) createFile(segment segmentID) error {
 		return err
 	}
 	f.newestSegment.Store(uint64(segment))
-	return syncDirectory(f.fileSystem, f.directory)
+	return durabledir.Sync(f.fileSystem, f.directory)
 }
 
 // checkPresence detects a directory that was emptied or unmounted under the

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -89,28 +90,5 @@ func writeSuperblock(fileSystem vfs.FS, directory string, block superblock) erro
 	if err := fileSystem.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, directory)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(path); err == nil || parent == path {
-		return nil
-	}
-	if err := createDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
+	return durabledir.Sync(fileSystem, directory)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 )
 
 const (
@@ -56,30 +57,9 @@ func (d directory) listNumbers(prefix string) ([]uint64, error) {
 	return numbers, nil
 }
 
-func (d directory) syncEntries() error {
-	file, err := d.fileSystem.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (d directory) syncEntries() error { return durabledir.Sync(d.fileSystem, d.path) }
 
-// createDurably creates the directory and its absent ancestors, and syncs their parents.
-func (d directory) createDurably() error {
-	if _, err := d.fileSystem.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := directory{d.fileSystem, d.fileSystem.PathDir(d.path)}
-	if parent.path != d.path {
-		if err := parent.createDurably(); err != nil {
-			return err
-		}
-	}
-	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	return parent.syncEntries()
-}
+func (d directory) createDurably() error { return durabledir.Create(d.fileSystem, d.path) }
 
 // acquireLock creates the directory if it is absent and excludes other users until Close.
 func (d directory) acquireLock() (io.Closer, error) {

@@ -79,6 +79,22 @@ func TestPowerLossBeforeAnySyncKeepsAcknowledgedBatches(t *testing.T) {
 	}
 }
 
+func TestStoreInAnUnsyncedDirectorySurvivesPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	config := buildTestConfig(disk)
+	require.NoError(t, disk.MkdirAll(config.Directory, 0o700))
+	_, leader := openTestLeader(t, config)
+	var batch Batch
+	batch.Set([]byte("key"), []byte("value"))
+	leader.Submit(&batch)
+	require.NoError(t, leader.WaitDurable(t.Context()))
+
+	_, leader = openTestLeader(t, buildTestConfig(disk.CrashClone(vfs.CrashCloneCfg{})))
+	value, _, err := leader.Get([]byte("key"))
+	require.NoError(t, err)
+	require.Equal(t, "value", string(value))
+}
+
 // runUntilPowerLoss copies the disk just before a random sync, which may be part of the recovery,
 // and resets load to what had been acknowledged by then.
 func runUntilPowerLoss(t *testing.T, disk *vfs.MemFS, load *workload, random *rand.Rand) *vfs.MemFS {
