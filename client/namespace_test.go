@@ -135,6 +135,21 @@ func TestNamespace(t *testing.T) {
 		require.ErrorIs(t, files.CheckAccess(user, directory, 2), syscall.EACCES)
 	})
 
+	t.Run("OnlyAnUnprivilegedWriteClearsSetIDBits", func(t *testing.T) {
+		const mode = fs.ModeSetuid | fs.ModeSetgid | 0o777
+		for uid, expected := range map[uint32]fs.FileMode{0: mode, 1000: 0o777} {
+			require.NoError(t, files.WriteFile(ctx, "program", nil, 0o777))
+			require.NoError(t, files.Chmod(ctx, "program", mode))
+			file, err := files.OpenFile(client.WithCredentials(ctx, client.Credentials{UID: uid, GID: uid}), "program", os.O_WRONLY, 0)
+			require.NoError(t, err)
+			writeAt(t, file, []byte("data"), 0)
+			require.NoError(t, file.Close())
+			attributes, err := files.Resolve(ctx, "program")
+			require.NoError(t, err)
+			require.Equal(t, expected, attributes.FileMode(), "uid %d", uid)
+		}
+	})
+
 	t.Run("ExtendedAttributesRoundTrip", func(t *testing.T) {
 		directory := makeDirectory(t, "tagged")
 		require.NoError(t, files.SetXattr(ctx, directory, "run", []byte("42"), client.XattrCreate))

@@ -23,6 +23,8 @@ const (
 type fileUpdate struct {
 	state    *fileState
 	isActive bool
+	// isUnprivileged means that the update is not sent as root.
+	isUnprivileged bool
 
 	committed writelog.Prefix
 	closed    []*File
@@ -36,10 +38,22 @@ func (s *fileState) startUpdate() {
 	if s.update.isActive {
 		return
 	}
-	if s.isReportDue() || s.isCommitDue() || s.isReturnDue() || slices.ContainsFunc(s.opens, s.isCloseDue) {
-		s.update.isActive = true
+	if !s.isReportDue() && !s.isCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
+		return
+	}
+	s.update.isActive, s.update.isUnprivileged = true, s.needsUnprivilegedCommit()
+	if s.update.isUnprivileged {
+		s.client.session.SubmitUnprivileged(&s.update)
+	} else {
 		s.client.session.Submit(&s.update)
 	}
+}
+
+// needsUnprivilegedCommit reports whether a root client writes for another user.
+// The server clears the set-ID bits at a layout commit, unless root sends it.
+func (s *fileState) needsUnprivilegedCommit() bool {
+	return s.client.credential.UID == 0 &&
+		slices.ContainsFunc(s.opens, func(file *File) bool { return file.isWritable() && file.credential.UID != 0 })
 }
 
 // getCommittable returns the written records that a commit can save.
@@ -116,6 +130,12 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	s := u.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !u.isUnprivileged && s.needsUnprivilegedCommit() {
+		// That user's open is newer than this update, so the next update does the work.
+		u.closed = u.closed[:0]
+		compound.Add(&s.putFH, nil)
+		return
+	}
 	if s.isLastUserClosing() {
 		s.beginRelease(drainTimeout)
 	}

@@ -101,8 +101,8 @@ func removeSetIDBits(mode uint32) uint32 {
 	return mode &^ unix.S_ISUID
 }
 
-// clearSetIDBits precedes a write by an unprivileged user. The server would keep the
-// bits, because the layout commit has the mount's credentials, which may be root's.
+// clearSetIDBits precedes a write by an unprivileged user. The server would clear the
+// bits only at the layout commit, and the changed program could run before that.
 func (fs *fileSystem) clearSetIDBits(ctx context.Context, n *node) error {
 	if mode := n.mode.Load(); removeSetIDBits(mode) == mode {
 		return nil

@@ -21,6 +21,7 @@ const (
 	maxBatchesInFlight = 4
 	// maxRecoveryBatchesInFlight is the corresponding limit for reclaims.
 	maxRecoveryBatchesInFlight = 8
+	nobodyID                   = 65534
 	taskRetryDelay             = 10 * time.Millisecond
 )
 
@@ -93,6 +94,8 @@ func (b *batch) apply(compound *Compound) {
 // batcher sends submitted tasks. Its queue holds each Task at most once.
 type batcher struct {
 	session *Session
+	// credential is nil for that of the session.
+	credential *rpc.Credential
 
 	mutex       sync.Mutex
 	queue       []Task
@@ -101,6 +104,9 @@ type batcher struct {
 
 // Submit sends task in the background until it is done. It never blocks.
 func (s *Session) Submit(task Task) { s.batcher.enqueue(task) }
+
+// SubmitUnprivileged is Submit with the credential of the user nobody.
+func (s *Session) SubmitUnprivileged(task Task) { s.unprivilegedBatcher.enqueue(task) }
 
 func (b *batcher) enqueue(tasks ...Task) {
 	b.mutex.Lock()
@@ -115,7 +121,7 @@ func (b *batcher) enqueue(tasks ...Task) {
 func (b *batcher) sendQueued() {
 	s := b.session
 	var current batch
-	request := Request{Build: current.build, Apply: current.apply, isUrgent: true}
+	request := Request{Credential: b.credential, Build: current.build, Apply: current.apply, isUrgent: true}
 	for {
 		table, err := s.awaitTable(s.lifetime)
 		if err != nil || !b.dequeue(&current, table.tasksPerBatch) {

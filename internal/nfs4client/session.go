@@ -50,11 +50,11 @@ type StateHolder interface {
 
 // Session sends requests to a metadata server. It is safe for concurrent use.
 type Session struct {
-	config    Config
-	lifetime  context.Context
-	cancel    context.CancelFunc
-	connector connector
-	batcher   batcher
+	config                       Config
+	lifetime                     context.Context
+	cancel                       context.CancelFunc
+	connector                    connector
+	batcher, unprivilegedBatcher batcher
 	// identity belongs to the goroutine that runs maintain.
 	identity identity
 	// needsBinding requests BIND_CONN_TO_SESSION, for the backchannel.
@@ -80,6 +80,7 @@ func NewSession(config Config) *Session {
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.connector = connector{session: s, connected: make(chan struct{})}
 	s.batcher.session = s
+	s.unprivilegedBatcher = batcher{session: s, credential: &rpc.Credential{Flavor: rpc.AuthSys, UID: nobodyID, GID: nobodyID}}
 	s.identity.initialize()
 	return s
 }
