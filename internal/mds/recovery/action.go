@@ -52,7 +52,9 @@ type Copy struct {
 	Mode           control.CopyMode
 	Epoch          object.Epoch
 	Source, Target Location
-	Budget         time.Duration
+	// Length is the length of the source.
+	Length uint64
+	Budget time.Duration
 	// IsUrgent means that a client waits for the copy.
 	IsUrgent bool
 }

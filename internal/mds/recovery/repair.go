@@ -111,7 +111,7 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 
 func (f *File) planCopy(mode control.CopyMode, source, target *Mirror) Action {
 	return Action{Kind: ActionCopy, Copy: Copy{
-		Mode: mode, Epoch: f.round.epoch, Source: f.Locate(source), Target: f.Locate(target),
+		Mode: mode, Epoch: f.round.epoch, Source: f.Locate(source), Target: f.Locate(target), Length: source.round.status.Length,
 		Budget: f.timing.PauseBudget, IsUrgent: f.hasWaitingWriter() || mode != control.CopyDifferences,
 	}}
 }

@@ -116,7 +116,7 @@ func (d *driver) fence(action recovery.Action) (err error) {
 // copy runs a planned copy. One that no client waits for first takes a slot on
 // its target and is then planned again, so that waiting for the slot blocks no writer.
 func (d *driver) copy(planned recovery.Copy) error {
-	if slots := d.getCopySlots(planned.Target.Store); !planned.IsUrgent && d.heldSlot != slots {
+	if slots := d.getCopySlots(planned); !planned.IsUrgent && d.heldSlot != slots {
 		d.releaseSlot()
 		isLastCopy := d.entry.GetPriority() == filestate.PriorityLastCopy
 		d.runUnlocked(func() {

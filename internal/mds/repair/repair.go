@@ -45,7 +45,7 @@ type Scheduler struct {
 	rebalancer  rebalancer
 
 	mutex     sync.Mutex
-	copySlots map[object.StoreID]*copySlots
+	copySlots map[copyClass]*copySlots
 	blockers  map[object.FileID]recovery.Blocker
 	// scanned holds the condition for which each server's files were last scanned.
 	scanned map[object.StoreID]serverCondition
@@ -60,7 +60,7 @@ func New(ctx context.Context, config Config) *Scheduler {
 			filestate.PriorityRepair:       make(chan struct{}, 1),
 			filestate.PriorityVerification: make(chan struct{}, 1),
 		},
-		copySlots: map[object.StoreID]*copySlots{},
+		copySlots: map[copyClass]*copySlots{},
 		blockers:  map[object.FileID]recovery.Blocker{},
 		scanned:   map[object.StoreID]serverCondition{},
 	}
@@ -116,13 +116,14 @@ func (s *Scheduler) setBlocker(id object.FileID, blocker recovery.Blocker) {
 	}
 }
 
-func (s *Scheduler) getCopySlots(store object.StoreID) *copySlots {
+func (s *Scheduler) getCopySlots(planned recovery.Copy) *copySlots {
+	class := copyClass{target: planned.Target.Store, isSmall: planned.Length <= smallCopyBytes}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.copySlots[store] == nil {
-		s.copySlots[store] = newCopySlots()
+	if s.copySlots[class] == nil {
+		s.copySlots[class] = newCopySlots(class)
 	}
-	return s.copySlots[store]
+	return s.copySlots[class]
 }
 
 // signal wakes the reader of a channel with a buffer of one.

@@ -1,9 +1,25 @@
 package repair
 
-import "context"
+import (
+	"context"
 
-// maxCopiesPerServer limits the copies to one server that no client waits for.
-const maxCopiesPerServer = 8
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	// maxCopiesPerServer limits the copies to one server that no client waits for.
+	maxCopiesPerServer = 8
+	// A copy of at most smallCopyBytes mostly waits for one sync, which many can
+	// share, so such copies have their own limit. See journal/rebuild.md.
+	smallCopyBytes          = 64 << 10
+	maxSmallCopiesPerServer = 128
+)
+
+// copyClass selects the copies that share one copySlots.
+type copyClass struct {
+	target  object.StoreID
+	isSmall bool
+}
 
 // copySlots admits the copies to one server in order of arrival. Of the files
 // that have more than one copy left, only one at a time joins that order, so
@@ -12,8 +28,12 @@ type copySlots struct {
 	running, lowPriorityWaiter chan struct{}
 }
 
-func newCopySlots() *copySlots {
-	return &copySlots{running: make(chan struct{}, maxCopiesPerServer), lowPriorityWaiter: make(chan struct{}, 1)}
+func newCopySlots(class copyClass) *copySlots {
+	limit := maxCopiesPerServer
+	if class.isSmall {
+		limit = maxSmallCopiesPerServer
+	}
+	return &copySlots{running: make(chan struct{}, limit), lowPriorityWaiter: make(chan struct{}, 1)}
 }
 
 // acquire returns false if ctx ends or interrupt is signaled first.
