@@ -97,3 +97,15 @@ func TestRecursiveMirrorCountReachesEveryFileBelowPath(t *testing.T) {
 	require.Len(t, c.listMirrorServers("/tree/nested/1"), 2)
 	c.runCommand("verify", "/")
 }
+
+func TestEmptyDiskUnderOldNameIsRefilled(t *testing.T) {
+	t.Parallel()
+	const fileCount = 20
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.writeFiles("/data", fileCount, 8192)
+	c.destroyNode("ds0")
+	require.NoError(t, c.Start(harness.NewContext(t)))
+	c.runCommand("wait", "--timeout", "60s")
+	c.runCommand("verify", "/")
+	require.Len(t, c.WaitUntilSettled().DataServers, 2)
+}

@@ -223,3 +223,23 @@ func TestOldDiskLosesOnlyOrphansYoungerThanRestore(t *testing.T) {
 	require.Equal(t, []string{"created", "created"}, c.extractOrphans())
 	c.runCommand("verify", "/")
 }
+
+func TestUnavailableFileIsRepairedWhenSkippedServerReturns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	c.writeFile("/file", 0, []byte("old"))
+	c.WaitUntilSettled()
+	backup, servers := c.createBackup(), c.listMirrorServers("/file")
+	c.writeFile("/file", os.O_APPEND, []byte(" and new"))
+	c.destroyMetadata()
+	for _, name := range servers {
+		c.runCommand("node", "kill", name)
+	}
+
+	outcomes := c.restoreMetadata("--skip-server", servers[0], "--skip-server", servers[1], backup)
+	require.Equal(t, map[string]string{"/file": "unavailable"}, outcomes)
+	require.NoError(t, c.Start(harness.NewContext(t)))
+	c.waitForDeletions()
+	c.requireContent("/file", []byte("old and new"))
+	c.runCommand("verify", "/")
+}

@@ -1,0 +1,84 @@
+package restore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+const (
+	backupLength = 100
+	backupEpoch  = 10
+	restoreEpoch = 1000
+)
+
+// newBackupFile returns a settled file whose mirrors have the serials 1 and 2.
+func newBackupFile(objects ...foundObject) *backupFile {
+	return &backupFile{
+		record: recovery.Record{
+			MirrorCount: 2, GrantEpoch: backupEpoch, Length: backupLength, Digest: object.Digest{backupLength},
+			Mirrors: []recovery.Mirror{{Store: 1, Serial: 1, Cut: control.NoCut}, {Store: 2, Serial: 2, Cut: control.NoCut}},
+		},
+		inode:   namespace.Inode{LinkCount: 1, MirrorCount: 2, Size: backupLength},
+		objects: objects, epoch: restoreEpoch, isReachable: func(object.StoreID) bool { return true },
+	}
+}
+
+// newObject returns an object on the store with the number serial. Its length determines its content.
+func newObject(serial, length uint64, writeEpoch object.Epoch) foundObject {
+	return foundObject{
+		id: object.ID{Serial: object.Epoch(serial)}, store: object.StoreID(serial),
+		status: object.Status{Length: length, Digest: object.Digest{length}, WriteEpoch: writeEpoch},
+	}
+}
+
+func requireReconciliation(t *testing.T, file *backupFile, expectedOutcome Outcome, expectedLength uint64, expectedSerials ...object.Epoch) {
+	t.Helper()
+	result := file.reconcile()
+	var serials []object.Epoch
+	for _, mirror := range result.record.Mirrors {
+		serials = append(serials, mirror.Serial)
+		require.Equal(t, control.NoCut, mirror.Cut)
+	}
+	require.Equal(t, expectedOutcome, result.outcome)
+	require.Equal(t, expectedLength, result.record.Length)
+	require.ElementsMatch(t, expectedSerials, serials)
+	require.Equal(t, len(serials) != 2, result.record.Evidence != 0)
+	require.False(t, result.record.HasIntent())
+}
+
+func TestDifferingMirrorIsNeverACopyTarget(t *testing.T) {
+	requireReconciliation(t, newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, 300, 20)), OutcomeConflict, 300, 2)
+	requireReconciliation(t, newBackupFile(newObject(1, 400, 21), newObject(2, 300, 20)), OutcomeConflict, 400, 1)
+}
+
+func TestPendingCutAndIntentAreDiscarded(t *testing.T) {
+	file := newBackupFile(newObject(1, 300, 20), newObject(2, 300, 20))
+	file.record.IsUnverified, file.record.Intent.Client = true, 7
+	file.record.Mirrors[0].Cut, file.record.Mirrors[1].Cut = 50, 50
+	requireReconciliation(t, file, OutcomeUpdated, 300, 1, 2)
+}
+
+func TestUnknownObjectsAreAdoptedOnlyAsWholeIdenticalSet(t *testing.T) {
+	requireReconciliation(t, newBackupFile(newObject(3, 300, 20), newObject(4, 300, 20)), OutcomeUpdated, 300, 3, 4)
+	requireReconciliation(t, newBackupFile(newObject(3, 300, 20)), OutcomeLost, backupLength, restoreEpoch)
+	requireReconciliation(t, newBackupFile(newObject(3, 300, 20), newObject(4, 300, 20), newObject(5, 400, 20)), OutcomeLost, backupLength, restoreEpoch)
+}
+
+func TestPartialOrRolledBackMirrorIsNoSource(t *testing.T) {
+	file := newBackupFile(newObject(1, 300, 20), newObject(2, 50, 5))
+	file.record.Mirrors[0].Coverage, file.objects[1].isRolledBack = recovery.CoveragePartial, true
+	requireReconciliation(t, file, OutcomeLost, backupLength, restoreEpoch)
+}
+
+func TestUnreachableMirrorMustCoverSizeInBackup(t *testing.T) {
+	file := newBackupFile()
+	file.record.IsUnverified, file.record.Length = true, 0
+	file.isReachable = func(store object.StoreID) bool { return store != 2 }
+	requireReconciliation(t, file, OutcomeUnavailable, backupLength, 2)
+}
