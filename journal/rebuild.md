@@ -3,7 +3,8 @@
 ## Rebuild of an idle cluster
 
 `BenchmarkRebuild` in `test/operations`, 6 data servers on one shared disk. Other work kept the load average between 40
-and 150, so every figure is noisy and the variants were run alternately.
+and 150, so every figure is noisy and the variants were run alternately. Another job also dropped the page
+cache repeatedly during most of the runs.
 
 Large files needed no change. Rebuild against a direct-I/O copy on the same disk, in MiB/s: 704/699 before the changes
 below, and 579/675, 645/879 and 633/655 with both, neither of which is aimed at large files. The limit is a copy, not
