@@ -59,7 +59,11 @@ func (l mirrorLoss) run(t testing.TB) (waitAfterStop, waitAfterDestruction time.
 		l.method.resume(c, "ds0")
 		require.NoError(t, c.WaitUntilReady(c.newContext()))
 	}
-	c.destroyDataServer("ds1")
+	c.DestroyNode("ds1")
+	if l.method.isRestart {
+		// A restart can hide a rollback, so ds0 is trusted only once ds1 will not return.
+		c.setServerState("ds1", admin.ServerDead)
+	}
 	require.Equal(t, "repairing", c.ExplainFile("large").State)
 	require.Contains(t, c.listMirrorServers("large"), "ds1", "the repair completed before the second failure")
 	if l.isDestroyedFirst {

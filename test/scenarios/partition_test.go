@@ -143,12 +143,14 @@ func TestReaderThatMissesATruncateGetsNoZeros(t *testing.T) {
 // stopMethod is a way to stop servers without harm to their disks.
 type stopMethod struct {
 	stop, resume func(c *cluster, names ...string)
+	isRestart    bool
 }
 
 var stopMethods = map[string]stopMethod{
 	"SIGKILL": {
-		stop:   func(c *cluster, names ...string) { c.applyToNodes(c.KillNode, names...) },
-		resume: func(c *cluster, names ...string) { c.applyToNodes(c.StartNode, names...) },
+		isRestart: true,
+		stop:      func(c *cluster, names ...string) { c.applyToNodes(c.KillNode, names...) },
+		resume:    func(c *cluster, names ...string) { c.applyToNodes(c.StartNode, names...) },
 	},
 	"SIGSTOP": {
 		stop:   func(c *cluster, names ...string) { c.applyToNodes(c.PauseNode, names...) },
