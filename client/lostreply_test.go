@@ -70,6 +70,24 @@ func TestInterruptedCreationOpensTheRenamedFile(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
+func TestInterruptedCreationOpensAReadOnlyFileForWriting(t *testing.T) {
+	f := newLostReplyFixture(t)
+	require.NoError(t, f.files.Chmod(t.Context(), ".", 0o777))
+	user := client.WithCredentials(t.Context(), client.Credentials{UID: 1000, GID: 1000})
+	f.loseReply("marker", func() error { return nil })
+	require.NoError(t, f.files.WriteFile(user, "marker", []byte("data"), 0o444))
+	requireContents(t, f.peer, "marker", []byte("data"))
+}
+
+func TestInterruptedTruncateSparesLaterWrites(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	file := createFile(t, f.files, "file")
+	require.NoError(t, file.Truncate(100))
+	f.loseReply("", func() error { return f.peer.WriteFile(ctx, "file", []byte("saved"), 0o644) })
+	require.NoError(t, file.Truncate(0))
+	requireContents(t, f.peer, "file", []byte("saved"))
+}
+
 func TestInterruptedReleaseDoesNotReclaimTheLock(t *testing.T) {
 	exclusive, shared := client.Lock{Type: client.WriteLock}, client.Lock{Type: client.ReadLock}
 	for name, release := range map[string]func(*client.File) error{

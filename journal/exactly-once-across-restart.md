@@ -49,5 +49,7 @@ encode a retry afresh.
   before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its
   retransmission turns that into a note by client, path and open-owner, and the OPEN on the new
   session opens that file, or an unlinked replacement. The note lasts two lease periods.
+- SETATTR had no record at first, as if it were idempotent. It is not: a repeated truncate removed
+  data that another client had saved in between. It now has one, as does an OPEN that truncates.
 - The server does not promise `CREATE_SESSION4_FLAG_PERSIST`. With it, Linux would replace exclusive
   creations by guarded ones.

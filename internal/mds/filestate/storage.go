@@ -77,7 +77,8 @@ func (t *Table) Flush(entry *Entry) {
 
 // UpdateInode runs change under the inode's lock, and submits the inode together
 // with what change did to entry.File. If change fails, it must have changed nothing.
-func (t *Table) UpdateInode(entry *Entry, change func(*namespace.Inode) error) (namespace.Inode, error) {
+// hook, which may be nil, adds to the same batch.
+func (t *Table) UpdateInode(entry *Entry, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error) {
 	t.Flush(entry)
 	var batch metastore.Batch
 	var effects recovery.Effects
@@ -87,6 +88,9 @@ func (t *Table) UpdateInode(entry *Entry, change func(*namespace.Inode) error) (
 		}
 		effects = entry.File.TakeEffects()
 		t.addEffects(&batch, entry, effects)
+		if hook != nil {
+			hook(&batch, entry.id)
+		}
 		return nil
 	})
 	if err == nil {

@@ -66,7 +66,7 @@ func (m *Manager) recordWrite(file object.FileID, end uint64) (hasGrown bool, er
 
 // SetAttributes truncates a file or sets its mtime. It first recalls the writer,
 // the caller included, so that no earlier write or commit can follow the change.
-func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
+func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
 	if size != nil && *size > object.MaxLength {
 		return inode, nfs4.ErrFBig
 	}
@@ -76,7 +76,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, 
 				return recovery.ErrMustWait
 			}
 			entry.File.ObserveFleet()
-			inode, err = m.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error {
 				if err := change(inode); err != nil || size == nil {
 					return err
 				}

@@ -42,7 +42,7 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client recovery.ClientK
 		return nil
 	}
 	entry.RefreshedStatus = status
-	_, err = m.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+	_, err = m.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
 		inode.Size = max(inode.Size, status.Length)
 		return nil
 	})

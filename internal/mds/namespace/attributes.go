@@ -105,8 +105,8 @@ func (a Attributes) assignTo(inode *Inode, now int64) {
 }
 
 // SetAttributes applies changes to inode id.
-func (n *Namespace) SetAttributes(caller Credentials, id object.FileID, changes Attributes) (Inode, error) {
-	return n.Update(id, nil, func(inode *Inode) error { return n.ApplyAttributes(caller, inode, changes) })
+func (n *Namespace) SetAttributes(caller Credentials, id object.FileID, changes Attributes, hook BatchHook) (Inode, error) {
+	return n.updateInode(id, nil, hook, func(inode *Inode) error { return n.ApplyAttributes(caller, inode, changes) })
 }
 
 // ClearSetIDBits clears the setuid and setgid bits of inode id as a write by caller does.

@@ -154,6 +154,10 @@ func (n *Namespace) GetInode(id object.FileID) (Inode, error) {
 // with batch, which may be nil. It sets no timestamp. If change fails, nothing is submitted. change
 // may call Now, but no other method of n.
 func (n *Namespace) Update(id object.FileID, batch *metastore.Batch, change func(*Inode) error) (Inode, error) {
+	return n.updateInode(id, batch, nil, change)
+}
+
+func (n *Namespace) updateInode(id object.FileID, batch *metastore.Batch, hook BatchHook, change func(*Inode) error) (Inode, error) {
 	t, inode, err := n.lockInode(id)
 	if err != nil {
 		return Inode{}, err
@@ -164,6 +168,6 @@ func (n *Namespace) Update(id object.FileID, batch *metastore.Batch, change func
 	}
 	t.useBatch(batch)
 	t.markChanged(inode)
-	t.commit(nil, id)
+	t.commit(hook, id)
 	return *inode, nil
 }

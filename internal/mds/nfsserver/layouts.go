@@ -45,8 +45,8 @@ type Layouts interface {
 	ReleaseClient(client recovery.ClientKey)
 
 	// SetAttributes changes the size or sets an explicit modification time. It
-	// sets Size itself, after change has run.
-	SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (namespace.Inode, error)
+	// sets Size itself, after change has run. hook adds to the batch of the change.
+	SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error)
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that another client has flushed without a LAYOUTCOMMIT.
 	RefreshAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID) error

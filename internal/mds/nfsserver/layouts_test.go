@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -110,9 +111,11 @@ func (f *fakeLayouts) ReleaseClient(client recovery.ClientKey) {
 	f.recordCall(layoutCall{method: "ReleaseClient", client: client})
 }
 
-func (f *fakeLayouts) SetAttributes(_ context.Context, client recovery.ClientKey, file object.FileID, size *uint64, change func(*namespace.Inode) error) (namespace.Inode, error) {
+func (f *fakeLayouts) SetAttributes(_ context.Context, client recovery.ClientKey, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error) {
 	f.recordCall(layoutCall{method: "SetAttributes", client: client, file: file})
-	return f.namespace.Update(file, nil, func(inode *namespace.Inode) error {
+	var batch metastore.Batch
+	hook(&batch, file)
+	return f.namespace.Update(file, &batch, func(inode *namespace.Inode) error {
 		err := change(inode)
 		if size != nil {
 			inode.Size = *size

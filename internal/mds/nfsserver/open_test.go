@@ -24,7 +24,7 @@ func newWriteOperation(stateID nfs4.StateID) nfs4.Operation {
 
 // connectUser returns a client without root privileges that may create files in the root directory.
 func (s *testServer) connectUser(name string, uid uint32) *testClient {
-	_, err := s.namespace.SetAttributes(namespace.Credentials{}, namespace.RootID, namespace.Attributes{Mode: new(uint32(0o777))})
+	_, err := s.namespace.SetAttributes(namespace.Credentials{}, namespace.RootID, namespace.Attributes{Mode: new(uint32(0o777))}, nil)
 	require.NoError(s.t, err)
 	client := s.newClient(name)
 	client.credential.UID, client.credential.GID = uid, uid

@@ -50,7 +50,7 @@ func (c *compound) isReplayable() bool {
 	changeCount := 0
 	for _, op := range c.operations[1:] {
 		switch op.opcode {
-		case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
+		case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
 			changeCount++
 		case nfs4.OpPutFH, nfs4.OpPutRootFH, nfs4.OpPutPubFH, nfs4.OpSaveFH, nfs4.OpRestoreFH, nfs4.OpGetFH,
 			nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr:

@@ -53,6 +53,55 @@ func TestRetransmissionExecutesOnce(t *testing.T) {
 		require.Equal(t, successor.file, inode.ID)
 	})
 
+	t.Run("SETATTR spares a later change after a restart", func(t *testing.T) {
+		for _, attribute := range []nfs4.Bitmap{nfs4.NewBitmap(nfs4.AttrSize), nfs4.NewBitmap(nfs4.AttrMode)} {
+			server := newTestServer(t)
+			client := server.connect("client")
+			file := client.createFile("name")
+			setAttribute := func(value uint32) nfs4.Operation {
+				attributes := nfs4.Attributes{Mask: attribute, Size: uint64(value), Mode: value}
+				return newOperation(&nfs4.SetAttrArgs{StateID: file.stateID, Attributes: attributes}, new(nfs4.SetAttrResult))
+			}
+			client.mustCall(putFile(file.file), setAttribute(0o600))
+			server.restart()
+			expected, err := server.namespace.Update(file.file, nil, func(inode *namespace.Inode) error {
+				inode.Size, inode.Mode = 5000, 0o640
+				return nil
+			})
+			require.NoError(t, err)
+			client.dial()
+			require.Equal(t, nfs4.OK, client.retry(putFile(file.file), setAttribute(0o600)))
+			actual, err := server.namespace.GetInode(file.file)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+
+	t.Run("an OPEN truncates an existing file once", func(t *testing.T) {
+		server := newTestServer(t)
+		client := server.connect("client")
+		file := client.createFile("name").file
+		args := newCreateArgs("name", nfs4.CreateUnchecked, 0o644)
+		args.Attributes.Mask.Set(nfs4.AttrSize)
+		args.Owner.Owner = "truncating"
+		open := newOperation(args, new(nfs4.OpenResult))
+		client.mustCall(root, open)
+		server.restart()
+		_, err := server.namespace.Update(file, nil, func(inode *namespace.Inode) error {
+			inode.Size = 5000
+			return nil
+		})
+		require.NoError(t, err)
+		client.dial()
+		require.Equal(t, nfs4.ErrBadSession, client.retry(root, open))
+		client.reconnect()
+		client.completeReclaim()
+		client.mustCall(root, open)
+		inode, err := server.namespace.GetInode(file)
+		require.NoError(t, err)
+		require.EqualValues(t, 5000, inode.Size)
+	})
+
 	t.Run("a request that did not execute gets BADSESSION", func(t *testing.T) {
 		server := newTestServer(t)
 		client := server.connect("client")

@@ -74,6 +74,9 @@ func decodeSetTime(value nfs4.SetTime) (*namespace.Timestamp, error) {
 }
 
 func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, error) {
+	if _, isReplayed := c.takeReplayedResult(); isReplayed {
+		return &nfs4.SetAttrResult{AttributesSet: args.Attributes.Mask}, nil
+	}
 	inode, err := c.getCurrentInode()
 	if err != nil {
 		return nil, err
@@ -104,7 +107,7 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	}
 	hasExplicitModifyTime := changes.ModifyTime != nil && changes.ModifyTime.IsExplicit
 	if inode.Type != namespace.TypeRegular || size == nil && !hasExplicitModifyTime {
-		_, err := c.namespace.SetAttributes(c.credentials, file, changes)
+		_, err := c.namespace.SetAttributes(c.credentials, file, changes, c.addReplayRecord)
 		return err
 	}
 	// This check keeps a caller without permission from causing a recall. ApplyAttributes repeats it
@@ -112,7 +115,7 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	if err := c.credentials.CheckAttributes(&inode, changes); err != nil {
 		return err
 	}
-	_, err = c.layouts.SetAttributes(c.ctx, c.client, file, size, func(inode *namespace.Inode) error {
+	_, err = c.layouts.SetAttributes(c.ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		return c.namespace.ApplyAttributes(c.credentials, inode, changes)
 	})
 	return err

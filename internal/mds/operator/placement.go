@@ -77,7 +77,7 @@ func (b *Backend) setInodeMirrorCount(id object.FileID, fileType namespace.FileT
 		if entry.File.MirrorCount == count {
 			return nil
 		}
-		_, err := b.Files.UpdateInode(entry, func(inode *namespace.Inode) error {
+		_, err := b.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
 			entry.File.SetMirrorCount(count)
 			return setCount(inode)
 		})
