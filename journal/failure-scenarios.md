@@ -73,13 +73,13 @@ notice it. The client's 100 ms drain and one 400 ms pause follow.
 ## Limits that remain
 
 - A data server learns the MDS's log position every 200 ms and stores it every second. An MDS image
-  that is newer than the stored positions is not recognized as old.
+  that is newer than the positions that the servers know is not recognized as old.
 - An outdated MDS that starts while every data server is down answers metadata requests until the
   first one returns. It then stops, and it has deleted nothing.
 - Writes that a server acknowledges between the deletion of its files and the next maintenance
   check have only their other copy until the repair.
 - A client whose packets to one data server are dropped, while the MDS reaches that server, waits
-  for two 10 s timeouts before it avoids the server.
+  for timeouts of 10 s and 2 s before it avoids the server.
 - Two writers of one file that each cannot reach a different server of three save only about twice
   a second, because no pair of servers suits both. With a fourth server they run normally.
 - Concurrent repairs do not reserve space, so together they can still fill a target.

@@ -34,6 +34,7 @@ type Handle struct {
 	MinimumLength uint64
 	// FileSize is the size of the file at the grant. A shorter object reads as
 	// zeros up to it, because Linux passes a data server's EOF on to O_DIRECT readers.
+	// After a later fence, which may have cut the object, such a read is stale.
 	FileSize uint64
 	Access   Access
 }

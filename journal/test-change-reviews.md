@@ -1,0 +1,16 @@
+# Reviews of fault tests that changed after a failure
+
+A fault test that is itself wrong must be replaced by one as strict, and someone who did not write
+the change must check it. The first two changes below were made before the tests' first commits, so
+they were judged from the journal, the documents and the final code.
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `TestPausedWriterResumed*` | A resumed writer need not get `ErrDataLost`. | Yes. If nobody changed the file, `docs/go-client.md` promises that the client rewrites its data. The old filehandles must still be refused, and the mirrors are compared before the writer can reach the MDS. | No. Two tests accepted either outcome, so a client that always discards its data passed. | They now require that Sync succeeds. The test with a second writer already required the error. |
+| `TestFlockIsFreeOnSameHostWhenCloseReturns` | It holds `syscall.ForkLock`. | Yes. A forked child shares the open file, and so its flock, until its exec. That holds on a local disk too. | Yes. The non-blocking lock follows the close at once, with no retry and no sleep. | None. |
+| `TestRebuildTakesSingleCopyFilesFirst` | It counts from the end of the server scan. | Yes. A file cannot be ordered before the scan has found it. | No. A scan that ended after the copies, or no file with a single copy, gave a count of 0. | It now requires files with a single copy, and at least 100 of the other 200 still uncopied at the end of the scan. The start time must come from an evidence event. The limit of 50 is unchanged. |
+| `TestUnreadableDiskCausesNoReadError` | The server may stop. | Yes. A store whose index is unreadable must stop. | No. Nothing checked any more that the drained server deletes its objects, or why it stopped. | A stop must be for EIO. After a restart on a working disk, the object count must reach 0. |
+| `TestWriterSurvivesLossOfBothOriginalMirrors` | The destroyed server is declared dead. | Only for SIGKILL. A restarted mirror can hide a rollback, so waiting for the complete mirror is correct there. | No. The SIGSTOP cases also lost their check that recovery needs no operator. | Only the SIGKILL cases declare the server dead. |
+| `TestFailedLogWriteOrSyncStopsTheStore` | It waits for the next segment before it injects the failure. | Yes. The zero-filling of that segment could consume the single failure. | Yes. The assertions are unchanged, and the failure now always reaches the commit. | None. |
+
+Each tightened test passed on its first run.
