@@ -13,4 +13,4 @@ they were judged from the journal, the documents and the final code.
 | `TestWriterSurvivesLossOfBothOriginalMirrors` | The destroyed server is declared dead. | Only for SIGKILL. A restarted mirror can hide a rollback, so waiting for the complete mirror is correct there. | No. The SIGSTOP cases also lost their check that recovery needs no operator. | Only the SIGKILL cases declare the server dead. |
 | `TestFailedLogWriteOrSyncStopsTheStore` | It waits for the next segment before it injects the failure. | Yes. The zero-filling of that segment could consume the single failure. | Yes. The assertions are unchanged, and the failure now always reaches the commit. | None. |
 
-Each tightened test passed on its first run.
+Each tightened test passes.
