@@ -138,11 +138,12 @@ func (s *byteSize) String() string {
 func (s *byteSize) Type() string { return "size" }
 
 // registerMDSTimeouts defines the flags that the up and mds commands share.
-func registerMDSTimeouts(flags *pflag.FlagSet, leasePeriod, gracePeriod, recallTimeout, deadServerTimeout *time.Duration) {
+func registerMDSTimeouts(flags *pflag.FlagSet, leasePeriod, gracePeriod, recallTimeout, deadServerTimeout, extraMirrorTimeout *time.Duration) {
 	flags.DurationVar(leasePeriod, "lease-period", 0, "how long a silent client keeps its state (default 90s, or the grace period if that is shorter)")
 	flags.DurationVar(gracePeriod, "grace-period", 0, "how long a client may reclaim after a metadata server restart (default 90s)")
 	flags.DurationVar(recallTimeout, "recall-timeout", 0, "how long a client may keep a recalled layout before it is fenced (default 5s)")
 	flags.DurationVar(deadServerTimeout, "dead-server-timeout", 0, "how long a data server may be offline before its files are mirrored again (default 10m)")
+	flags.DurationVar(extraMirrorTimeout, "extra-mirror-timeout", 0, "how long a file keeps the extra read-only mirrors that its readers no longer need (default 10m)")
 }
 
 // remotePrefix marks a path in the cluster. Only cp requires it.

@@ -22,7 +22,7 @@ func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config
 	flags.IntVar(&config.FailureDomainCount, "failure-domains", 0, "number of failure domains (default one for each data server)")
 	flags.Var((*byteSize)(&config.DataServerCapacityBytes), "capacity", "capacity of each data server (default that of the disk)")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve Go profiles from every server, on loopback")
-	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout)
+	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
 }
 
 // overrideConfig returns stored with the values of the flags that were given.

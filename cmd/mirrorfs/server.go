@@ -118,7 +118,7 @@ For three members, give each the same three --member flags. SIGHUP reloads the c
 	flags.StringArrayVar(&options.members, "member", nil, "`ID=NFS,ADMIN,RAFT`: the HOST:PORT addresses of one member; repeat it for every member")
 	flags.Uint32Var(&config.MirrorCount, "mirrors", mds.DefaultMirrorCount, "default number of mirrors of a file, 2 or 3")
 	options.exports.register(flags)
-	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout)
+	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
 	return command
 }
 

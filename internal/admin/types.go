@@ -208,4 +208,6 @@ type MirrorHandle struct {
 	Object     object.ID `json:"object"`
 	// Handle is a signed NFSv3 read filehandle. It is empty if the server is offline.
 	Handle []byte `json:"handle"`
+	// IsExtra marks a read-only mirror of a file with many readers. It does not count as redundancy.
+	IsExtra bool `json:"extra,omitempty"`
 }

@@ -33,10 +33,11 @@ type Config struct {
 	DataServerCapacityBytes uint64 `json:"data_server_capacity_bytes"`
 
 	// The metadata server defines the defaults of these durations.
-	LeasePeriod       time.Duration `json:"lease_period_ns"`
-	GracePeriod       time.Duration `json:"grace_period_ns"`
-	RecallTimeout     time.Duration `json:"recall_timeout_ns"`
-	DeadServerTimeout time.Duration `json:"dead_server_timeout_ns"`
+	LeasePeriod        time.Duration `json:"lease_period_ns"`
+	GracePeriod        time.Duration `json:"grace_period_ns"`
+	RecallTimeout      time.Duration `json:"recall_timeout_ns"`
+	DeadServerTimeout  time.Duration `json:"dead_server_timeout_ns"`
+	ExtraMirrorTimeout time.Duration `json:"extra_mirror_timeout_ns"`
 
 	// EnablePprof makes every server serve profiles at Node.PprofAddress.
 	EnablePprof bool `json:"enable_pprof"`
@@ -72,9 +73,9 @@ func (c Config) validate() error {
 		return fmt.Errorf("failure domain count %d is below the mirror count %d", c.FailureDomainCount, c.MirrorCount)
 	case c.MountCount < 0 || c.MountCount > maxMountCount:
 		return fmt.Errorf("mount count %d, expected 0 to %d", c.MountCount, maxMountCount)
-	case min(c.LeasePeriod, c.GracePeriod, c.RecallTimeout, c.DeadServerTimeout) < 0:
-		return fmt.Errorf("negative duration among lease period %s, grace period %s, recall timeout %s and dead server timeout %s",
-			c.LeasePeriod, c.GracePeriod, c.RecallTimeout, c.DeadServerTimeout)
+	case min(c.LeasePeriod, c.GracePeriod, c.RecallTimeout, c.DeadServerTimeout, c.ExtraMirrorTimeout) < 0:
+		return fmt.Errorf("negative duration among lease period %s, grace period %s, recall timeout %s, dead server timeout %s and extra mirror timeout %s",
+			c.LeasePeriod, c.GracePeriod, c.RecallTimeout, c.DeadServerTimeout, c.ExtraMirrorTimeout)
 	}
 	return nil
 }

@@ -122,6 +122,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 		addFlag("lease-period", config.LeasePeriod)
 		addFlag("grace-period", config.GracePeriod)
 		addFlag("recall-timeout", config.RecallTimeout)
+		addFlag("extra-mirror-timeout", config.ExtraMirrorTimeout)
 		addFlag("dead-server-timeout", config.DeadServerTimeout)
 	case KindDS:
 		addFlag("name", node.Name)

@@ -23,10 +23,11 @@ import (
 
 // Defaults of the Config fields that are zero.
 const (
-	DefaultMirrorCount       = 2
-	DefaultLeasePeriod       = 90 * time.Second
-	DefaultGracePeriod       = 90 * time.Second
-	DefaultDeadServerTimeout = 10 * time.Minute
+	DefaultMirrorCount        = 2
+	DefaultLeasePeriod        = 90 * time.Second
+	DefaultGracePeriod        = 90 * time.Second
+	DefaultDeadServerTimeout  = 10 * time.Minute
+	DefaultExtraMirrorTimeout = 10 * time.Minute
 )
 
 // MaxMirrorCount is the largest mirror count of a file.
@@ -63,6 +64,8 @@ type Config struct {
 	RecallTimeout time.Duration
 	// DeadServerTimeout is how long a data server is down before its idle files are re-mirrored.
 	DeadServerTimeout time.Duration
+	// ExtraMirrorTimeout is how long a file keeps the extra mirrors that its readers no longer need.
+	ExtraMirrorTimeout time.Duration
 	// Monitoring receives the member's metrics and readiness. It may be nil.
 	Monitoring *monitoring.Endpoint
 	Logger     *slog.Logger
@@ -75,6 +78,7 @@ func (c *Config) applyDefaults() {
 	c.LeasePeriod = cmp.Or(c.LeasePeriod, min(DefaultLeasePeriod, c.GracePeriod))
 	c.RecallTimeout = cmp.Or(c.RecallTimeout, recovery.DefaultTiming.RecallTimeout)
 	c.DeadServerTimeout = cmp.Or(c.DeadServerTimeout, DefaultDeadServerTimeout)
+	c.ExtraMirrorTimeout = cmp.Or(c.ExtraMirrorTimeout, DefaultExtraMirrorTimeout)
 	c.MaxHostConnectionCount = cmp.Or(c.MaxHostConnectionCount, connlimit.DefaultMaxHostConnectionCount)
 	if c.Exports == nil {
 		c.Exports = export.GetDefaultRules()

@@ -65,10 +65,14 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	s.repairs = repair.New(ctx, repair.Config{Leader: leader, Namespace: s.namespace, Fleet: s.fleet, Files: files, Logger: logger})
 	dataServers := mirrorio.NewPool(nil)
 	context.AfterFunc(ctx, dataServers.Close)
-	s.layouts = layout.New(ctx, layout.Config{
+	s.layouts, err = layout.New(ctx, layout.Config{
 		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Fleet: s.fleet, Files: files, Scheduler: s.repairs,
 		Signer: filehandle.NewSigner(config.Key), DataServers: dataServers, MirrorCount: config.MirrorCount, Logger: logger,
+		ExtraMirrorTimeout: config.ExtraMirrorTimeout,
 	}, intents)
+	if err != nil {
+		return nil, err
+	}
 	s.nfs, err = nfsserver.New(nfsserver.Config{
 		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts,
 		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.fleet.GetClusterID()), Logger: logger,
@@ -86,6 +90,7 @@ func (s *service) run() {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.nfs.Run(s.ctx) })
 	tasks.Go(s.repairs.Run)
+	tasks.Go(s.layouts.RunExtraMirrors)
 	tasks.Go(s.operator.run)
 	tasks.Go(func() {
 		if err := s.namespace.RunQuotaAccounting(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {

@@ -96,7 +96,9 @@ func (c *fileCheck) addProblem(format string, arguments ...any) {
 func (c *fileCheck) openMirrors(set admin.MirrorSet, chunkSize uint64) {
 	isServerUsed := make(map[string]bool)
 	for _, mirror := range set.Mirrors {
-		isServerUsed[mirror.ServerName] = true
+		if !mirror.IsExtra {
+			isServerUsed[mirror.ServerName] = true
+		}
 		if len(mirror.Handle) == 0 {
 			c.addProblem("the mirror on %s is unavailable", mirror.ServerName)
 			continue

@@ -104,6 +104,7 @@ func TestFaultyMirrorSetIsReported(t *testing.T) {
 		"the mirror on ds1 has 101":     func(c *fakeCluster) { c.contentByHandle["ds1"] = append(slices.Clone(content), 0) },
 		"cannot read the mirror on ds0": func(c *fakeCluster) { delete(c.contentByHandle, "ds0") },
 		"mirror on ds1 is unavailable":  func(c *fakeCluster) { c.set.Mirrors[1].Handle = nil },
+		"mirror is 1, expected 2":       func(c *fakeCluster) { c.set.Mirrors[1].IsExtra = true },
 		"is 1, expected 2":              func(c *fakeCluster) { c.set.Mirrors[1].ServerName = "ds0" },
 		"is 2, expected 3":              func(c *fakeCluster) { c.set.RequiredMirrorCount = 3 },
 	} {

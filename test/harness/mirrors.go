@@ -49,7 +49,9 @@ func (c *Cluster) ReadIdenticalMirrors(file object.FileID) []byte {
 	serverNames := map[string]bool{}
 	for index, mirror := range set.Mirrors {
 		require.NotEmpty(c.t, mirror.Handle, "file %d: the mirror on %s is offline", file, mirror.ServerName)
-		serverNames[mirror.ServerName] = true
+		if !mirror.IsExtra {
+			serverNames[mirror.ServerName] = true
+		}
 		actual := c.ReadMirror(Mirror{Address: mirror.NFSAddress, Handle: mirror.Handle})
 		if index == 0 {
 			content = actual

@@ -24,6 +24,7 @@ var faults = []func(*world){
 	(*world).fillStore, (*world).slowStore, (*world).drainStore, (*world).declareStoreDead,
 	(*world).wipeStore, (*world).rollBackStore, (*world).corruptBlock,
 	(*world).killClient, (*world).pauseClient, (*world).relocateMirror, (*world).changeMirrorCount,
+	(*world).addExtraMirror, (*world).expireExtraMirrors,
 }
 
 func (w *world) runFaultPhase() {

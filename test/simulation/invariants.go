@@ -39,6 +39,7 @@ func (w *world) checkMirrors() {
 // checkDurableState runs after each sync of the log.
 func (w *world) checkDurableState() {
 	w.checkMirrors()
+	w.checkExtras()
 	state := &w.log.durable
 	if state.record.Evidence != 0 || state.record.IsUnverified {
 		return
@@ -163,7 +164,7 @@ func (m *metadataServer) checkCopyStart(planned recovery.Copy) {
 	m.isCopyRunning = true
 	m.count("copies: " + planned.Mode.String())
 	durable := m.log.durable.record
-	if durable.Evidence == 0 || durable.HasIntent() || m.state.record.HasIntent() {
+	if durable.Evidence == 0 && !isCopyToExtra(durable, planned) || durable.HasIntent() || m.state.record.HasIntent() {
 		m.fail("repair order", "copy with the durable record %v", describeRecord(durable))
 	}
 	for _, location := range []recovery.Location{planned.Source, planned.Target} {
@@ -198,7 +199,8 @@ func (w *world) checkFinalState() {
 		stored := w.getDurableObject(&mirror)
 		return stored.corrupt != 0 || stored.Length != record.Length || stored.getStatus().Digest != record.Digest
 	})
-	if record.Evidence != 0 || record.IsUnverified || len(record.Mirrors) != int(record.MirrorCount) || isLossListed {
+	if record.Evidence != 0 || record.IsUnverified || len(record.Mirrors) != int(record.MirrorCount) || isLossListed ||
+		record.CountCompleteExtras() < len(record.Extras) {
 		w.fail("repair converges", "final record %v", describeRecord(record))
 	}
 }
@@ -222,6 +224,9 @@ func (r recordDescription) String() string {
 				text.WriteString([...]string{" source", " suspect", " error", " leaving"}[index])
 			}
 		}
+	}
+	for _, extra := range r.Extras {
+		fmt.Fprintf(&text, "; store %d extra, complete %t", extra.Store, extra.IsComplete())
 	}
 	return text.String() + "}"
 }

@@ -50,6 +50,7 @@ func (l *metadataLog) initialize(w *world, mirrorCount uint32) {
 // cloneRecord omits the history, on which no decision depends.
 func cloneRecord(record recovery.Record) *recovery.Record {
 	record.Mirrors, record.History = slices.Clone(record.Mirrors), nil
+	record.Extras = slices.Clone(record.Extras)
 	return &record
 }
 

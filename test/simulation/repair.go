@@ -20,7 +20,7 @@ type driver struct {
 func (m *metadataServer) scheduleScan() {
 	m.schedule(m.drawLatency(), func() {
 		record := m.state.record
-		isIndexed := record.Evidence != 0 || record.IsUnverified || slices.ContainsFunc(record.Mirrors, func(mirror recovery.Mirror) bool {
+		isIndexed := record.Evidence != 0 || record.IsUnverified || len(record.Extras) > 0 || slices.ContainsFunc(record.Mirrors, func(mirror recovery.Mirror) bool {
 			server := m.GetServer(mirror.Store)
 			return server.State == recovery.ServerDead || server.IsDraining || server.RollbackEpoch > mirror.RollbackEpoch
 		})

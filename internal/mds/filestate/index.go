@@ -29,10 +29,11 @@ type indexState struct {
 	priority Priority
 	// repairBytes is the file's share of the repair backlog, and the value of its pending entry.
 	repairBytes uint64
+	hasExtras   bool
 }
 
 func makeIndexState(record *recovery.Record, priority Priority) indexState {
-	state := indexState{holder: record.Intent.Client, priority: priority}
+	state := indexState{holder: record.Intent.Client, priority: priority, hasExtras: len(record.Extras) > 0}
 	if priority == PriorityLastCopy || priority == PriorityRepair {
 		state.repairBytes = record.Length
 	}
@@ -118,6 +119,11 @@ func changeIndexEntries(batch *metastore.Batch, file object.FileID, old, current
 	if old.holder != 0 && old.holder != current.holder {
 		batch.Delete(records.MakeKey(records.PrefixIntent, id, uint64(old.holder)))
 	}
+	if current.hasExtras && !old.hasExtras {
+		batch.Set(records.MakeKey(records.PrefixExtras, id), nil)
+	} else if old.hasExtras && !current.hasExtras {
+		batch.Delete(records.MakeKey(records.PrefixExtras, id))
+	}
 }
 
 // replaceState adds before it subtracts, so that a reader never misses the file.
@@ -183,6 +189,11 @@ func (t *Table) ScanStore(store object.StoreID, visit func(object.FileID) bool) 
 	return t.scanFiles(records.MakeKey(records.PrefixStoreMirror, uint64(store)), visit)
 }
 
+// ScanFilesWithExtras visits the files that have extra mirrors until visit returns false.
+func (t *Table) ScanFilesWithExtras(visit func(object.FileID) bool) error {
+	return t.scanFiles(records.MakeKey(records.PrefixExtras), visit)
+}
+
 // IsStoreEmpty reports whether no file has a mirror on store.
 func (t *Table) IsStoreEmpty(store object.StoreID) (bool, error) {
 	isEmpty := true
@@ -193,13 +204,13 @@ func (t *Table) IsStoreEmpty(store object.StoreID) (bool, error) {
 	return isEmpty && err == nil, err
 }
 
-// scanFiles reads an index page by page, so that visit may block for long.
+// scanFiles reads an index whose keys end with a file, page by page, so that visit may block for long.
 func (t *Table) scanFiles(prefix []byte, visit func(object.FileID) bool) error {
 	const pageLength = 1024
 	for after := []byte(nil); ; {
 		var page []object.FileID
 		err := records.ScanKeys(t.leader, prefix, after, func(key, _ []byte) bool {
-			if page = append(page, object.FileID(records.GetKeyField(key, 1))); len(page) == pageLength {
+			if page = append(page, object.FileID(binary.BigEndian.Uint64(key[len(prefix):]))); len(page) == pageLength {
 				after = slices.Clone(key)
 			}
 			return len(page) < pageLength

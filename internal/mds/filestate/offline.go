@@ -34,10 +34,10 @@ func LoadStoredFile(leader *metastore.Leader, id object.FileID) (StoredFile, err
 // ReplaceRecord adds to batch the replacement of the record and of its index
 // entries. It deletes no object. record must be settled or have evidence.
 func (f *StoredFile) ReplaceRecord(batch *metastore.Batch, record *recovery.Record) {
-	for _, mirror := range f.Record.Mirrors {
+	for _, mirror := range f.Record.ListObjects() {
 		batch.Delete(makeStoreMirrorKey(mirror.Store, f.ID))
 	}
-	for _, mirror := range record.Mirrors {
+	for _, mirror := range record.ListObjects() {
 		batch.Set(makeStoreMirrorKey(mirror.Store, f.ID), nil)
 	}
 	priority := priorityNone

@@ -130,7 +130,7 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 		fleet.RecordDeletion(batch, mirror.Store, file.Locate(&mirror).Object)
 	}
 	if len(effects.Added) > 0 {
-		for _, mirror := range file.Mirrors {
+		for _, mirror := range file.ListObjects() {
 			batch.Set(makeStoreMirrorKey(mirror.Store, file.ID), nil)
 		}
 	}

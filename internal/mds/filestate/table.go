@@ -30,6 +30,8 @@ type Entry struct {
 	ConflictTime  time.Time
 	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
 	RefreshedStatus object.Status
+	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
+	ReadRotation uint32
 	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.
 	Driver chan struct{}
 

@@ -100,6 +100,7 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 				}
 			}
 			if err == nil {
+				locations = locations[:min(len(locations), maxReadMirrorCount)]
 				body, err = m.describeLayout(file, locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead)
 			}
 			return err
@@ -121,6 +122,9 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 	layout.GrantSequence = layout.Sequence
 	layout.HasWrite = layout.HasWrite || args.IOMode == nfs4.IOModeReadWrite
 	layout.HasRead = layout.HasRead || args.IOMode == nfs4.IOModeRead
+	if countNeededExtras(entry) > 0 {
+		m.hotFiles.addFile(file)
+	}
 	return &nfs4.LayoutGetResult{
 		ReturnOnClose: true,
 		StateID:       makeStateID(layout),
@@ -147,7 +151,11 @@ func (m *Manager) grantRead(entry *filestate.Entry) ([]recovery.Location, error)
 	// Effects of this call concern the earlier layouts, not the new one.
 	m.Files.Flush(entry)
 	if len(locations) > 1 {
-		first := int(m.readRotation.Add(1) % uint32(len(locations)))
+		if entry.ReadRotation == 0 {
+			entry.ReadRotation = m.readRotation.Add(1)
+		}
+		entry.ReadRotation++
+		first := int(entry.ReadRotation % uint32(len(locations)))
 		locations = slices.Concat(locations[first:], locations[:first])
 	}
 	return locations, err

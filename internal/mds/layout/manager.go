@@ -53,7 +53,9 @@ type Config struct {
 	DataServers *mirrorio.Pool
 	// MirrorCount is the default, by which free space is divided.
 	MirrorCount uint32
-	Logger      *slog.Logger
+	// ExtraMirrorTimeout is how long a file keeps the extra mirrors that its readers no longer need.
+	ExtraMirrorTimeout time.Duration
+	Logger             *slog.Logger
 }
 
 // Manager holds the layouts of one leadership term. It is safe for concurrent
@@ -68,8 +70,9 @@ type Manager struct {
 	staleLayoutCount atomic.Int64
 	// undecidedClientCount is the number of clients whose stored intents lack a verdict.
 	undecidedClientCount atomic.Int64
-	// readRotation spreads readers over the mirrors.
+	// readRotation spreads the first readers of files over the mirrors.
 	readRotation atomic.Uint32
+	hotFiles     hotFiles
 
 	reclaimedIntentCount, unreclaimedIntentCount atomic.Uint64
 	acceptedReportCount, rejectedReportCount     atomic.Uint64
@@ -86,8 +89,8 @@ type Counters struct {
 }
 
 // New returns a Manager that knows the stored intents. Its recalls end with ctx.
-func New(ctx context.Context, config Config, intents map[recovery.ClientKey][]object.FileID) *Manager {
-	m := &Manager{Config: config, ctx: ctx, startTime: time.Now()}
+func New(ctx context.Context, config Config, intents map[recovery.ClientKey][]object.FileID) (*Manager, error) {
+	m := &Manager{Config: config, ctx: ctx, startTime: time.Now(), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
 	config.Files.SetObserver(m.applyEffects)
 	for client, files := range intents {
 		state := m.getClient(client)
@@ -95,8 +98,11 @@ func New(ctx context.Context, config Config, intents map[recovery.ClientKey][]ob
 		state.isUndecided.Store(true)
 	}
 	m.undecidedClientCount.Store(int64(len(intents)))
+	if err := m.loadHotFiles(); err != nil {
+		return nil, err
+	}
 	go m.loadIntents(intents)
-	return m
+	return m, nil
 }
 
 // GetCounters returns the current Counters.

@@ -24,9 +24,13 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 		if file.Evidence != 0 {
 			explanation.Evidence = strings.Split(file.Evidence.String(), ", ")
 		}
-		for _, mirror := range file.Mirrors {
+		for index, mirror := range file.ListObjects() {
+			role := describeRole(&mirror)
+			if index >= len(file.Mirrors) {
+				role = "extra, " + role
+			}
 			explanation.Mirrors = append(explanation.Mirrors, admin.Mirror{
-				ServerName: b.Fleet.GetView(mirror.Store).Name, Object: file.Locate(&mirror).Object, Role: describeRole(&mirror),
+				ServerName: b.Fleet.GetView(mirror.Store).Name, Object: file.Locate(&mirror).Object, Role: role,
 			})
 		}
 		for _, event := range file.History {
@@ -97,12 +101,12 @@ func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.M
 		file.ObserveFleet()
 		inode, err := b.Namespace.GetInode(id)
 		set = admin.MirrorSet{Size: inode.Size, RequiredMirrorCount: file.MirrorCount, IsSettled: file.IsSettled()}
-		for _, mirror := range file.Mirrors {
+		for index, mirror := range file.ListObjects() {
 			if !mirror.IsComplete() {
 				continue
 			}
 			view, location := b.Fleet.GetView(mirror.Store), file.Locate(&mirror)
-			handle := admin.MirrorHandle{ServerName: view.Name, NFSAddress: view.NFSAddress, Object: location.Object}
+			handle := admin.MirrorHandle{ServerName: view.Name, NFSAddress: view.NFSAddress, Object: location.Object, IsExtra: index >= len(file.Mirrors)}
 			if view.State == recovery.ServerUp {
 				handle.Handle = b.Layouts.SignHandle(location, b.Fleet.AllocateEpoch(), filehandle.AccessRead)
 			}

@@ -25,6 +25,7 @@ const (
 	PrefixPending           Prefix = 'r' // priority, file: index of repairs and verifications
 	PrefixInterruptedCreate Prefix = 'j' // client, request hash, file: a creating OPEN that must be resumed
 	PrefixStoreMirror       Prefix = 'x' // store, file: index of the mirrors on each store
+	PrefixExtras            Prefix = 'a' // file: index of the files with extra mirrors
 )
 
 // The records of NFS clients, whose packages define their keys.

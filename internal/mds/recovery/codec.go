@@ -9,6 +9,7 @@ const maxStoredMirrorCount = 4096
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
 	xdr.Slice(c, &r.Mirrors, maxStoredMirrorCount)
+	xdr.Slice(c, &r.Extras, MaxExtraCount)
 	xdr.Uint64(c, &r.Source)
 	xdr.Uint64(c, &r.Intent.Client)
 	xdr.Uint64(c, &r.Intent.LayoutID)

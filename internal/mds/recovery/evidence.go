@@ -78,8 +78,11 @@ func (f *File) ReportWriteErrors(client ClientKey, stores []object.StoreID) bool
 }
 
 // ReportDamage records that the mirror on store is short, missing or fails its
-// checksums. It reports whether that is new evidence.
+// checksums. It reports whether that is new evidence, or has withdrawn an extra mirror.
 func (f *File) ReportDamage(store object.StoreID) bool {
+	if f.dropExtras(func(extra *Mirror) bool { return extra.Store == store }) {
+		return true
+	}
 	damaged := f.findMirrorOnStore(store)
 	if damaged == nil || f.Evidence&EvidenceDamage != 0 {
 		return false
@@ -144,6 +147,7 @@ func (f *File) SetMirrorCount(count uint32) {
 
 // ObserveFleet accounts for every change of the servers that hold the mirrors.
 func (f *File) ObserveFleet() {
+	f.dropFailedExtras()
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
 		server := f.environment.GetServer(mirror.Store)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type Record struct {
 	// Mirrors has at most one entry for each server. A replaced mirror stays
 	// until the repair completes.
 	Mirrors []Mirror
+	// Extras are the read-only mirrors of a file with many readers; see extra.go.
+	Extras []Mirror
 	// Source is the Serial of the mirror that is read while the mirrors may differ.
 	Source object.Epoch
 	Intent Intent
@@ -128,7 +131,8 @@ func (f *File) NeedsWork() bool {
 
 // NeedsPlan reports whether Plan may have anything to do.
 func (f *File) NeedsPlan() bool {
-	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter() || f.isTurnUnclaimed()
+	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter() || f.isTurnUnclaimed() ||
+		f.hasIncompleteExtra()
 }
 
 // IsSettled reports whether the mirrors are known to be identical and nobody writes to them.
@@ -158,6 +162,7 @@ func (f *File) Truncate(size uint64) {
 	for index := range f.Mirrors {
 		f.Mirrors[index].Cut = min(f.Mirrors[index].Cut, size)
 	}
+	f.LimitExtras(0)
 	f.Length = min(f.Length, size)
 	f.IsUnverified = true
 	f.notBefore = time.Time{}
@@ -171,6 +176,7 @@ func (f *File) DropAllMirrors() {
 		f.effects.RevokedWriter = f.Intent.Client
 	}
 	f.dropMirrors(func(*Mirror) bool { return true })
+	f.LimitExtras(0)
 	f.Record = Record{MirrorCount: f.MirrorCount}
 	f.holder = holderUnreclaimed
 	f.resetRound()
@@ -192,6 +198,9 @@ func (f *File) resetRound() {
 	for index := range f.Mirrors {
 		f.Mirrors[index].round = mirrorRound{}
 	}
+	for index := range f.Extras {
+		f.Extras[index].round = mirrorRound{}
+	}
 }
 
 func (f *File) getServer(mirror *Mirror) Server { return f.environment.GetServer(mirror.Store) }
@@ -209,8 +218,10 @@ func (f *File) findMirrorOnStore(store object.StoreID) *Mirror {
 	return f.findMirror(func(mirror *Mirror) bool { return mirror.Store == store })
 }
 
+// findMirrorBySerial also finds an extra mirror.
 func (f *File) findMirrorBySerial(serial object.Epoch) *Mirror {
-	return f.findMirror(func(mirror *Mirror) bool { return mirror.Serial == serial })
+	isMatch := func(mirror *Mirror) bool { return mirror.Serial == serial }
+	return cmp.Or(f.findMirror(isMatch), f.findExtra(isMatch))
 }
 
 // selectMirrors returns pointers that are valid until a mirror is added or dropped.
@@ -255,15 +266,21 @@ func (f *File) addMirror(coverage Coverage) bool {
 	if !found {
 		return false
 	}
+	f.dropExtras(func(extra *Mirror) bool { return extra.Store == store })
+	f.Mirrors = append(f.Mirrors, f.makeMirror(store, coverage))
+	return true
+}
+
+// makeMirror returns a new mirror, which the caller adds to the record.
+func (f *File) makeMirror(store object.StoreID, coverage Coverage) Mirror {
 	server := f.environment.GetServer(store)
 	mirror := Mirror{
 		Store: store, Serial: f.environment.AllocateEpoch(), Coverage: coverage,
 		Cut: control.NoCut, Boot: server.Boot, RollbackEpoch: server.RollbackEpoch,
 	}
-	f.Mirrors = append(f.Mirrors, mirror)
 	f.effects.Added = append(f.effects.Added, mirror)
 	f.markChanged()
-	return true
+	return mirror
 }
 
 func (f *File) dropMirrors(isDropped func(*Mirror) bool) {

@@ -63,6 +63,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		f.addEvidence(EvidenceMirrorCount, 0)
 		stalledVersion = f.environment.GetFleetVersion()
 	}
+	f.LimitExtras(0)
 	f.resetRound()
 	if !isHolder {
 		f.Intent = intent
@@ -241,6 +242,14 @@ func (f *File) recycleReplacedMirrors() {
 // does not cache bytes that a repair then overwrites.
 func (f *File) GrantRead() ([]Location, error) {
 	f.ObserveFleet()
+	locations, err := f.locateReadableMirrors()
+	if extras := f.locateReadableExtras(); len(extras) > 0 {
+		return append(locations, extras...), nil
+	}
+	return locations, err
+}
+
+func (f *File) locateReadableMirrors() ([]Location, error) {
 	readable := f.selectMirrors(func(mirror *Mirror) bool {
 		return isCertainlyComplete(mirror) && !mirror.hasCut() && f.getServer(mirror).State == ServerUp
 	})

@@ -19,10 +19,13 @@ var (
 //  2. Every old writer is fenced on the source and on the target.
 //  3. The file has no write intent.
 //
+// The copy to an extra mirror has no evidence. Its cause is the durable record of that mirror.
+//
 // No intent is granted from here until ApplyCopy. Both data servers check the
 // epoch again for every block.
 func (f *File) StartCopy(planned Copy) error {
-	if f.Evidence == 0 || f.durableVersion < f.version {
+	isExtra := f.findExtra(func(extra *Mirror) bool { return extra.Serial == planned.Target.Object.Serial && !extra.IsComplete() }) != nil
+	if f.Evidence == 0 && !isExtra || f.durableVersion < f.version {
 		return fmt.Errorf("file %d: evidence %q, version %d, durable version %d: %w",
 			f.ID, f.Evidence, f.version, f.durableVersion, ErrEvidenceNotDurable)
 	}

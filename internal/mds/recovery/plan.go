@@ -23,7 +23,9 @@ func (f *File) planMirrors() Action {
 		}
 	}
 	if f.IsSettled() {
-		return Action{}
+		if action := f.planExtras(); f.IsSettled() {
+			return f.postponeCall(action)
+		}
 	}
 	f.round.isPauseOver = false
 	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerConnecting }); mirror != nil {
@@ -36,6 +38,14 @@ func (f *File) planMirrors() Action {
 	if f.Evidence != 0 {
 		action = f.planRepair()
 	}
+	if f.IsSettled() {
+		return f.planMirrors() // A repair may have interrupted the copy to an extra mirror.
+	}
+	return f.postponeCall(action)
+}
+
+// postponeCall returns the step that must precede a fence or a copy, or else action.
+func (f *File) postponeCall(action Action) Action {
 	if action.Kind != ActionFence && action.Kind != ActionCopy {
 		return action
 	}
@@ -80,6 +90,9 @@ func (f *File) settle(status object.Status) {
 	for index := range f.Mirrors {
 		f.Mirrors[index].IsSuspect = false
 	}
+	if f.Length != status.Length || f.Digest != status.Digest {
+		f.LimitExtras(0)
+	}
 	f.Length, f.Digest = status.Length, status.Digest
 	f.IsUnverified, f.Evidence = false, 0
 	f.recoverSize(status.Length)
@@ -96,9 +109,13 @@ func (f *File) recoverSize(length uint64) {
 
 // listMissingFences returns a fence for each reachable mirror that this round has not fenced.
 func (f *File) listMissingFences(purpose control.FencePurpose) []Fence {
+	return f.listFences(purpose, f.selectMirrors(func(*Mirror) bool { return true }))
+}
+
+// listFences is listMissingFences for the given mirrors.
+func (f *File) listFences(purpose control.FencePurpose, mirrors []*Mirror) []Fence {
 	var fences []Fence
-	for index := range f.Mirrors {
-		mirror := &f.Mirrors[index]
+	for _, mirror := range mirrors {
 		if mirror.isFenced() || f.getServer(mirror).State != ServerUp {
 			continue
 		}

@@ -161,7 +161,7 @@ func (s *Scheduler) finishRollback(view *fleet.View) error {
 }
 
 func hasObject(file *recovery.File, id object.ID) bool {
-	return slices.ContainsFunc(file.Mirrors, func(mirror recovery.Mirror) bool { return mirror.Serial == id.Serial })
+	return slices.ContainsFunc(file.ListObjects(), func(mirror recovery.Mirror) bool { return mirror.Serial == id.Serial })
 }
 
 // scanServer lets every file of store observe the server's condition. It reads

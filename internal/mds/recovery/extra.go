@@ -1,0 +1,135 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
+)
+
+// An extra mirror is a read-only copy of a file that many clients read. Its
+// Coverage is CoverageEmpty until it has the recorded Length and Digest, and
+// CoverageFull from then on.
+//
+// Invariants: Record.Extras is empty while Record.IsUnverified, so no extra mirror
+// outlives the content that it copies. A server holds at most one object among
+// Mirrors and Extras. An extra mirror never counts as redundancy, and its failure
+// is no evidence.
+
+// MaxExtraCount limits the extra mirrors of one file.
+const MaxExtraCount = 18
+
+// AddExtra records one more extra mirror, which Plan then copies. It returns false
+// unless the file is settled, has data and no waiter, and a server can take it.
+func (f *File) AddExtra() bool {
+	f.ObserveFleet()
+	if !f.canCopyExtras() || f.Length == 0 || len(f.Extras) == MaxExtraCount {
+		return false
+	}
+	placement := Placement{Length: f.Length, RequiredBytes: f.Length}
+	for _, mirror := range f.ListObjects() {
+		placement.Excluded = append(placement.Excluded, mirror.Store)
+	}
+	store, found := f.environment.ChooseServer(placement)
+	if !found || !canHoldExtra(f.environment.GetServer(store)) {
+		return false
+	}
+	f.Extras = append(f.Extras, f.makeMirror(store, CoverageEmpty))
+	return true
+}
+
+// LimitExtras withdraws the newest extra mirrors until at most count remain.
+func (f *File) LimitExtras(count int) {
+	if len(f.Extras) > count {
+		firstSerial := f.Extras[count].Serial
+		f.dropExtras(func(extra *Mirror) bool { return extra.Serial >= firstSerial })
+	}
+}
+
+// ListObjects returns the mirrors and then the extra mirrors.
+func (r *Record) ListObjects() []Mirror { return slices.Concat(r.Mirrors, r.Extras) }
+
+// CountCompleteExtras returns the number of extra mirrors that have been copied.
+func (r *Record) CountCompleteExtras() (count int) {
+	for index := range r.Extras {
+		if r.Extras[index].IsComplete() {
+			count++
+		}
+	}
+	return count
+}
+
+// dropExtras reports whether it dropped any. Later writes omit a dropped mirror,
+// so the layouts that may list it are stale.
+func (f *File) dropExtras(isDropped func(*Mirror) bool) bool {
+	earlierCount := len(f.Extras)
+	f.Extras = slices.DeleteFunc(f.Extras, func(extra Mirror) bool {
+		if !isDropped(&extra) {
+			return false
+		}
+		f.effects.Dropped = append(f.effects.Dropped, extra)
+		if extra.IsComplete() {
+			f.invalidateReaders()
+		}
+		f.markChanged()
+		return true
+	})
+	return len(f.Extras) < earlierCount
+}
+
+func canHoldExtra(server Server) bool {
+	return (server.State == ServerUp || server.State == ServerConnecting) && !server.IsFull && !server.IsSlow && !server.IsDraining
+}
+
+// dropFailedExtras replaces every check and repair of an extra mirror.
+func (f *File) dropFailedExtras() {
+	f.dropExtras(func(extra *Mirror) bool {
+		server := f.getServer(extra)
+		return !canHoldExtra(server) || server.Boot != extra.Boot
+	})
+}
+
+func (f *File) findExtra(isMatch func(*Mirror) bool) *Mirror {
+	for index := range f.Extras {
+		if isMatch(&f.Extras[index]) {
+			return &f.Extras[index]
+		}
+	}
+	return nil
+}
+
+// locateReadableExtras is valid during a repair too, which changes no verified content.
+func (f *File) locateReadableExtras() (locations []Location) {
+	for index := range f.Extras {
+		if extra := &f.Extras[index]; extra.IsComplete() && f.getServer(extra).State == ServerUp {
+			locations = append(locations, f.Locate(extra))
+		}
+	}
+	return locations
+}
+
+func (f *File) canCopyExtras() bool { return f.IsSettled() && len(f.waiters) == 0 }
+
+func (f *File) hasIncompleteExtra() bool { return f.CountCompleteExtras() < len(f.Extras) }
+
+// planExtras fences and copies the extra mirrors of a settled file, one at a
+// time. A source that fails the comparison with the record leaves evidence.
+func (f *File) planExtras() Action {
+	isUp := func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerUp }
+	source := f.findMirror(isUp)
+	target := f.findExtra(func(extra *Mirror) bool { return !extra.IsComplete() && isUp(extra) })
+	if !f.canCopyExtras() || source == nil || target == nil {
+		return Action{}
+	}
+	if fences := f.listFences(control.FenceToRepair, []*Mirror{source, target}); len(fences) > 0 {
+		return Action{Kind: ActionFence, Fences: fences}
+	}
+	if source.isDamaged() {
+		f.ReportDamage(source.Store)
+		return Action{}
+	}
+	if target.round.status.HasSameContent(source.round.status) {
+		f.publish(target)
+		return f.planExtras()
+	}
+	return f.planCopy(control.CopyDifferences, source, target)
+}
