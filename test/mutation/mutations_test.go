@@ -1,5 +1,7 @@
 package mutation
 
+import "slices"
+
 const (
 	promisesPackage   = "./test/promises"
 	recoveryDirectory = "internal/mds/recovery/"
@@ -8,19 +10,21 @@ const (
 var (
 	replyWithoutSync = patch{"internal/mds/nfsserver/compound.go", "return s.leader.WaitDurable(context.Background())", "return nil"}
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
+	repairCleanFile  = patch{recoveryDirectory + "intent.go", "f.holder = holderReclaimed", "f.revokeIntent(EvidenceMissingReclaim)"}
+	// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
+	skipFence = []patch{
+		{recoveryDirectory + "plan.go", "f.round.epoch = f.environment.AllocateEpoch()", "f.round.epoch = f.GrantEpoch"},
+		{recoveryDirectory + "order.go", "planned.Epoch <= f.GrantEpoch", "false"},
+	}
 )
 
-var mutations = append(clusterMutations, simulationMutations...)
+var mutations = slices.Concat(clusterMutations, simulationMutations, checkerMutations)
 
 // Where production code checks a rule twice, a mutation removes both checks.
 var clusterMutations = []mutation{
 	{
-		// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
-		name: "skip the fence",
-		patches: []patch{
-			{recoveryDirectory + "plan.go", "f.round.epoch = f.environment.AllocateEpoch()", "f.round.epoch = f.GrantEpoch"},
-			{recoveryDirectory + "order.go", "planned.Epoch <= f.GrantEpoch", "false"},
-		},
+		name:        "skip the fence",
+		patches:     skipFence,
 		testPackage: promisesPackage, testName: "TestP2CopyWaitsForFence",
 		expectedMessage: "old filehandle is not fenced",
 	},
@@ -80,7 +84,7 @@ var clusterMutations = []mutation{
 	},
 	{
 		name:        "repair a cleanly reclaimed file",
-		patches:     []patch{{recoveryDirectory + "intent.go", "f.holder = holderReclaimed", "f.revokeIntent(EvidenceMissingReclaim)"}},
+		patches:     []patch{repairCleanFile},
 		testPackage: promisesPackage, testName: "TestF1ReclaimStormDropsAndMisfilesNothing",
 		expectedMessage: "was not left alone",
 	},
