@@ -31,7 +31,7 @@ func listNodeReports(cluster *localcluster.Cluster) ([]nodeReport, error) {
 func newNodeCommand(global *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
-		Short: "Kill, start, pause, resume or list the nodes of a local cluster",
+		Short: "Kill, start, restart, pause, resume or list the nodes of a local cluster",
 		Example: `  mirrorfs node kill --cluster demo mds0
   mirrorfs node start --cluster demo mds0`,
 		Args: cobra.NoArgs,
@@ -40,6 +40,7 @@ func newNodeCommand(global *globalFlags) *cobra.Command {
 	command.AddCommand(
 		newNodeActionCommand(global, "kill", "Send SIGKILL to a node and wait for its exit", (*localcluster.Cluster).KillNode),
 		newNodeActionCommand(global, "start", "Start a node and wait until it listens or is mounted", (*localcluster.Cluster).StartNode),
+		newNodeActionCommand(global, "restart", "Kill a node and start it, keeping the NFS port of an MDS open", (*localcluster.Cluster).RestartNode),
 		newNodeActionCommand(global, "pause", "Send SIGSTOP to a node", (*localcluster.Cluster).PauseNode),
 		newNodeActionCommand(global, "resume", "Send SIGCONT to a node", (*localcluster.Cluster).ResumeNode),
 		newNodeListCommand(global),

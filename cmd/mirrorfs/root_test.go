@@ -37,7 +37,7 @@ func TestInvalidArgumentsNameTheCause(t *testing.T) {
 		"cannot be combined":              {"ls", "--cluster", directory, "--mds-address", "127.0.0.1:1"},
 		"expected HOST:PORT":              {"ls", "--mds-address", "127.0.0.1"},
 		"every path is local":             {"cp", "a", "b"},
-		"unknown command \"restart\"":     {"node", "restart"},
+		"unknown command \"reboot\"":      {"node", "reboot"},
 		"usage: mirrorfs up DIRECTORY":    {"up"},
 		"mirror count 1, expected 2 or 3": {"up", directory, "--mirrors", "1"},
 		"data server count 2, expected 3": {"up", directory, "--mirrors", "3", "--data-servers", "2"},

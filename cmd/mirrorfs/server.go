@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/activation"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
@@ -137,11 +138,14 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 			return err
 		}
 	}
-	if config.AdminListener, err = listenTCP("--admin-listen", f.adminAddress); err != nil {
+	if err := validateAddresses("--nfs-listen", []string{f.nfsAddress}); err != nil {
 		return err
 	}
-	// The NFS port opens last, because a local cluster takes it as the sign of a start.
-	if config.NFSListener, err = listenTCP("--nfs-listen", f.nfsAddress); err != nil {
+	if config.NFSListener, err = activation.Listen(f.nfsAddress); err != nil {
+		return fmt.Errorf("--nfs-listen: %w", err)
+	}
+	// The operator port opens last, because a local cluster takes it as the sign of a start.
+	if config.AdminListener, err = listenTCP("--admin-listen", f.adminAddress); err != nil {
 		return err
 	}
 	if len(config.Members) == 0 {

@@ -34,7 +34,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := os.WriteFile(c.getRunPath(startedFileName), nil, 0o644); err != nil {
 		return err
 	}
-	startNode := func(node Node) error { return ignoreError(c.startNode(ctx, node), ErrAlreadyRunning) }
+	startNode := func(node Node) error { return ignoreError(c.startNode(ctx, node, nil), ErrAlreadyRunning) }
 	servers := slices.Concat(c.NodesOfKind(KindMDS), c.NodesOfKind(KindDS))
 	if err := applyToNodes(servers, startNode); err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/activation"
 )
 
 var (
@@ -106,10 +108,31 @@ func (c *Cluster) StartNode(name string) error {
 	if err != nil {
 		return err
 	}
-	return c.startNode(context.Background(), node)
+	return c.startNode(context.Background(), node, nil)
 }
 
-func (c *Cluster) startNode(ctx context.Context, node Node) error {
+// RestartNode is KillNode followed by StartNode, except that the NFS port of an
+// MDS refuses no connection in between, as under systemd.
+func (c *Cluster) RestartNode(name string) error {
+	node, err := c.GetNode(name)
+	if err != nil {
+		return err
+	}
+	var nfsSocket *os.File
+	if node.Kind == KindMDS {
+		if nfsSocket, err = listenShared(node.NFSAddress); err != nil {
+			return fmt.Errorf("node %s: %w", name, err)
+		}
+		defer nfsSocket.Close()
+	}
+	if err := c.KillNode(name); err != nil {
+		return err
+	}
+	return c.startNode(context.Background(), node, nfsSocket)
+}
+
+// startNode gives an MDS nfsSocket, or a new socket if that is nil.
+func (c *Cluster) startNode(ctx context.Context, node Node, nfsSocket *os.File) error {
 	unlock, err := c.acquireLock(node.Name)
 	if err != nil {
 		return err
@@ -119,7 +142,7 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	if !errors.Is(err, ErrNotRunning) {
 		return err
 	}
-	if err := c.spawnNode(node); err != nil {
+	if err := c.spawnNode(node, nfsSocket); err != nil {
 		return fmt.Errorf("start node %s: %w", node.Name, err)
 	}
 	err = c.applyToProcess(node.Name, func(nodeProcess *process) error { return waitUntilStarted(ctx, node, nodeProcess) })
@@ -129,7 +152,7 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	return err
 }
 
-func (c *Cluster) spawnNode(node Node) error {
+func (c *Cluster) spawnNode(node Node, nfsSocket *os.File) error {
 	command := exec.Command(cmp.Or(c.options.Executable, findOwnExecutable()), c.buildArguments(node)...)
 	command.Env = c.buildEnvironment(node)
 	command.Dir = c.directory
@@ -138,11 +161,21 @@ func (c *Cluster) spawnNode(node Node) error {
 		if err = detachMount(node.Directory); err == nil {
 			err = os.MkdirAll(node.Directory, 0o755)
 		}
-	} else if command.ExtraFiles, err = c.getMarkers(); err == nil && isListening(node.NFSAddress) {
+	} else if command.ExtraFiles, err = c.getMarkers(); err == nil && nfsSocket == nil && isListening(node.NFSAddress) {
 		err = fmt.Errorf("another process listens on %s", node.NFSAddress)
 	}
 	if err != nil {
 		return err
+	}
+	if node.Kind == KindMDS {
+		if nfsSocket == nil {
+			if nfsSocket, err = listenShared(node.NFSAddress); err != nil {
+				return err
+			}
+			defer nfsSocket.Close()
+		}
+		command.ExtraFiles = append([]*os.File{nfsSocket}, command.ExtraFiles...)
+		command.Env = append(command.Env, activation.CountVariable+"=1")
 	}
 	if err := os.MkdirAll(filepath.Dir(node.LogPath), 0o755); err != nil {
 		return err
@@ -164,7 +197,8 @@ func waitUntilStarted(ctx context.Context, node Node, nodeProcess *process) erro
 		switch {
 		case nodeProcess.waitForExit(time.Millisecond + elapsed/16):
 			return ErrNotRunning
-		case node.Kind == KindMount && isMounted(node.Directory), node.Kind != KindMount && isListening(node.NFSAddress):
+		case node.Kind == KindMount && isMounted(node.Directory), node.Kind == KindDS && isListening(node.NFSAddress),
+			node.Kind == KindMDS && isListening(node.AdminAddress):
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

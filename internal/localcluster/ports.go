@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -148,6 +150,23 @@ func isBlockUnused(firstPort int) bool {
 		socket.Close()
 	}
 	return true
+}
+
+// listenShared returns a listening socket with SO_REUSEPORT, so that the socket
+// of a node's next run can open before the current run ends.
+func listenShared(address string) (*os.File, error) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		controlError := socket.Control(func(descriptor uintptr) {
+			err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+		return errors.Join(controlError, err)
+	}}
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	return listener.(*net.TCPListener).File()
 }
 
 // isListening reports whether a TCP connection to address succeeds.

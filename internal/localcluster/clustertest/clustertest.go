@@ -92,8 +92,7 @@ func (c *Cluster) NewClient(options client.Options) *client.Client {
 // RestartNode kills the named node and starts it again.
 func (c *Cluster) RestartNode(name string) {
 	c.t.Helper()
-	require.NoError(c.t, c.KillNode(name))
-	require.NoError(c.t, c.StartNode(name))
+	require.NoError(c.t, c.Cluster.RestartNode(name))
 }
 
 // WaitUntilSettled returns once grace has ended and no verification or repair is pending.
