@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
@@ -25,8 +24,8 @@ type appendState struct {
 	isBusy bool
 	// isLogMovable means that every unsaved write is an append.
 	isLogMovable bool
-	// ownModifyTime is the file's mtime after this client's last turn as the writer.
-	ownModifyTime time.Time
+	// ownVersion is the file's version after this client's last turn as the writer.
+	ownVersion fileVersion
 	// The appends below writtenEnd were acknowledged by every mirror, so the file
 	// includes them. Those below reachedEnd may have reached a mirror.
 	writtenEnd, reachedEnd uint64
@@ -51,7 +50,7 @@ func (f *File) awaitExactSize(ctx context.Context) error {
 // recordWriteKind precedes each addition to the log.
 func (s *fileState) recordWriteKind(isAppend bool) {
 	if s.writes.log.GetRecordCount() == 0 {
-		s.appends.isLogMovable, s.appends.ownModifyTime = true, s.version.modifyTime
+		s.appends.isLogMovable, s.appends.ownVersion = true, s.version
 		s.appends.writtenEnd, s.appends.reachedEnd = 0, 0
 	}
 	s.appends.isLogMovable = s.appends.isLogMovable && isAppend
@@ -82,8 +81,8 @@ func (s *fileState) recordAppendOutcome(current *layout, record *writelog.Record
 // relocateAppends runs when a read-write layout arrives, together with the version.
 func (s *fileState) relocateAppends() {
 	a, log := &s.appends, &s.writes.log
-	isChangedByOthers := !s.version.modifyTime.Equal(a.ownModifyTime)
-	a.ownModifyTime = s.version.modifyTime
+	isChangedByOthers := !s.version.modifyTime.Equal(a.ownVersion.modifyTime) && !s.version.changeTime.Equal(a.ownVersion.changeTime)
+	a.ownVersion = s.version
 	if !s.hasMovableWrites() || !isChangedByOthers {
 		return
 	}

@@ -46,7 +46,8 @@ type fileState struct {
 // fileVersion holds the attributes that tell whether a file's data changed.
 type fileVersion struct {
 	change, size uint64
-	// Recovery and repair increase change, but only clients alter these times.
+	// Recovery and repair increase change. Only a saved write alters both times:
+	// the unsaved writes of a revoked layout advance modifyTime alone.
 	modifyTime, changeTime time.Time
 }
 

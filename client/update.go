@@ -200,7 +200,7 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 		case *nfs4.GetAttrArgs:
 			if status == nfs4.OK {
 				s.applyOwnVersion(decodeVersion(&operation.Result.(*nfs4.GetAttrResult).Attributes))
-				s.appends.ownModifyTime = s.version.modifyTime
+				s.appends.ownVersion = s.version
 			}
 		case *nfs4.CloseArgs:
 			if !isTemporary {

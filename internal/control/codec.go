@@ -27,6 +27,7 @@ func codeStatus(c *xdr.Codec, v *object.Status) {
 	xdr.Uint64(c, &v.DamagedBlockCount)
 	xdr.Uint64(c, &v.WriteEpoch)
 	xdr.Uint64(c, &v.WriteCount)
+	xdr.Int64(c, &v.WriteTime)
 }
 
 // CodeXDR implements xdr.Value.

@@ -58,6 +58,8 @@ type Status struct {
 	// number of client writes with that epoch. Copies change neither.
 	WriteEpoch Epoch
 	WriteCount uint64
+	// WriteTime is the time of the last client write by the data server's clock, in Unix nanoseconds.
+	WriteTime int64
 }
 
 // HasSameContent reports whether both objects are undamaged and hold the same bytes.

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
 
@@ -91,7 +93,14 @@ func TestMountSurvivesMetadataServerFaults(t *testing.T) {
 	runOnVersions(t, clientVersions, func(t *testing.T, g *guest) {
 		g.runSubtest(t, "failover_through_follower", checkFailoverThroughFollower)
 		g.runSubtest(t, "namespace_changes_run_once", checkNamespaceChangesRunOnce)
-		g.runSubtest(t, "restarts_under_writer", checkRestartsUnderWriter)
+		g.runSubtest(t, "restarts_under_writer", func(t *testing.T, g *guest) {
+			checkRestartsUnderWriter(t, g, func(cluster *localcluster.Cluster, name string) error {
+				return errors.Join(cluster.KillNode(name), cluster.StartNode(name))
+			})
+		})
+		g.runSubtest(t, "restarts_with_open_port", func(t *testing.T, g *guest) {
+			checkRestartsUnderWriter(t, g, (*localcluster.Cluster).RestartNode)
+		})
 		g.runSubtest(t, "commit_after_restart", checkCommitAfterRestart)
 		g.runSubtest(t, "fdatasync_then_client_death", checkSizeRecoveryAfterClientDeath)
 	})
@@ -149,13 +158,13 @@ func checkNamespaceChangesRunOnce(t *testing.T, g *guest) {
 }
 
 // checkRestartsUnderWriter appends and syncs without a pause, and logs the longest call around each restart.
-func checkRestartsUnderWriter(t *testing.T, g *guest) {
+func checkRestartsUnderWriter(t *testing.T, g *guest, restartNode func(*localcluster.Cluster, string) error) {
 	const name, restartCount, blockSize = "journal", 3, 4 * kibibyte
 	m := g.mountNewCluster(t, clustertest.Options{})
 	content := generateBytes(0, blockSize)
 	file := m.createFile(name, content)
 	for range restartCount {
-		restarted := startCall(func() error { return errors.Join(m.cluster.KillNode("mds0"), m.cluster.StartNode("mds0")) })
+		restarted := startCall(func() error { return restartNode(m.cluster.Cluster, "mds0") })
 		var stall time.Duration
 		for isLast := false; !isLast; {
 			isLast = len(restarted) > 0
@@ -194,11 +203,32 @@ func checkSizeRecoveryAfterClientDeath(t *testing.T, g *guest) {
 	const name = "journal"
 	m := g.mountNewCluster(t, shortLeaseOptions)
 	content := generateBytes(6, 100*kibibyte)
+	overwritten, committed := m.createFile("overwritten", content[:kibibyte]), "committed"
+	m.createFile(committed, content[:kibibyte])
+	observer := m.cluster.NewClient(client.Options{})
+	before, err := observer.Resolve(t.Context(), "/"+committed)
+	require.NoError(t, err)
+	require.NoError(t, observer.Close())
 	file := m.createFile(name, content[:kibibyte])
+	writeStart := time.Now()
 	require.NoError(t, file.Write(kibibyte, content[kibibyte:]))
 	require.NoError(t, file.SyncData())
+	require.NoError(t, overwritten.Write(0, content[kibibyte:2*kibibyte]))
+	require.NoError(t, overwritten.SyncData())
+	writeEnd := time.Now()
 	g.kill()
 
 	m.waitForStatus("the lease has expired", func(status admin.Status) bool { return status.ClientCount == 0 })
 	requireEqualBytes(t, content, m.readMirrors(name), name)
+
+	observer = m.cluster.NewClient(client.Options{})
+	for _, path := range []string{"/" + name, "/overwritten"} {
+		after, err := observer.Resolve(t.Context(), path)
+		require.NoError(t, err)
+		require.WithinRange(t, after.ModifyTime, writeStart, writeEnd, path)
+		require.Equal(t, after.ModifyTime, after.ChangeTime, path)
+	}
+	after, err := observer.Resolve(t.Context(), "/"+committed)
+	require.NoError(t, err)
+	require.Equal(t, before.ModifyTime, after.ModifyTime, "the mtime of a file without a lost commit")
 }

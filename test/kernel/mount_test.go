@@ -69,8 +69,8 @@ func (m *mount) unmount() {
 		defer m.guest.kill()
 		events := m.guest.readTrace(m.t)
 		m.t.Logf("end of the trace:\n%s", strings.Join(events[max(0, len(events)-failureTraceLineCount):], "\n"))
-		stacks, err := m.guest.runScript("/", "grep -ls nfs /proc/[0-9]*/task/*/stack | xargs -r tail -v -n 30")
-		m.t.Logf("kernel stacks inside NFS (error: %v):\n%s", err, stacks)
+		stacks, err := m.guest.call("ReadStacks", Request{})
+		m.t.Logf("kernel stacks inside NFS (error: %v):\n%s", err, stacks.Data)
 	default:
 		_, err := m.guest.runScript("/", "umount "+m.directory)
 		require.NoError(m.t, err)

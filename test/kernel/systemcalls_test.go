@@ -1,12 +1,15 @@
 package kernel
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/rpc"
 	"os"
 	"os/exec"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -62,6 +65,18 @@ func (SystemCalls) RunScript(request Request, reply *Reply) (err error) {
 
 func (SystemCalls) ReadFile(request Request, reply *Reply) (err error) {
 	reply.Data, err = os.ReadFile(request.Path)
+	return err
+}
+
+// ReadStacks returns the kernel stacks of the tasks inside NFS. A script cannot,
+// because its process would wait for a hung file when it closes the inherited descriptor.
+func (SystemCalls) ReadStacks(_ Request, reply *Reply) error {
+	paths, err := filepath.Glob("/proc/[0-9]*/task/*/stack")
+	for _, path := range paths {
+		if stack, _ := os.ReadFile(path); bytes.Contains(stack, []byte("nfs")) { // The task may have exited.
+			reply.Data = fmt.Appendf(reply.Data, "%s\n%s", path, stack)
+		}
+	}
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,7 @@ type modelObject struct {
 	state          fencing.State
 	writeEpoch     object.Epoch
 	writeCount     uint64
+	writeTime      int64
 	contentByBlock map[uint64][]byte
 	written        []span
 }
@@ -76,7 +78,7 @@ func (m *modelObject) getDigest(blocks span) object.Digest {
 func (m *modelObject) getInfo() Info {
 	info := Info{MinimumEpoch: m.state.MinimumEpoch, Presence: m.state.Presence}
 	if info.Presence == fencing.Present {
-		info.Status = object.Status{Length: m.state.Length, Digest: m.getDigest(span{0, maxBlockCount}), WriteEpoch: m.writeEpoch, WriteCount: m.writeCount}
+		info.Status = object.Status{Length: m.state.Length, Digest: m.getDigest(span{0, maxBlockCount}), WriteEpoch: m.writeEpoch, WriteCount: m.writeCount, WriteTime: m.writeTime}
 		for _, content := range m.contentByBlock {
 			info.Status.DataBlockCount += encodeBool(computeChecksum(content) != zeroBlockChecksum)
 		}
@@ -147,6 +149,7 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 		clear(data)
 	}
 	isPartial := m.random.IntN(3) == 0
+	start := time.Now().UnixNano()
 	err := m.store.Write(id, access, offset, data, isPartial)
 	if expected := model.state.CheckAccess(access, 0); expected != nil {
 		require.ErrorContains(m, err, expected.Error())
@@ -161,6 +164,10 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 	}
 	if access.Mode == fencing.Write {
 		model.writeEpoch, model.writeCount = access.Epoch, model.writeCount*encodeBool(model.writeEpoch == access.Epoch)+1
+		info, err := m.store.GetInfo(id)
+		require.NoError(m, err)
+		model.writeTime = info.Status.WriteTime
+		require.GreaterOrEqual(m, model.writeTime, start)
 	}
 	m.putObject(id, model)
 	// A write of several records is atomic only block by block.

@@ -109,6 +109,7 @@ func (o *lockedObject) getInfo() Info {
 			DamagedBlockCount: o.entry.summary.damagedCount,
 			WriteEpoch:        header.writeEpoch,
 			WriteCount:        header.writeCount,
+			WriteTime:         header.writeTime,
 		}
 	}
 	return info

@@ -110,6 +110,7 @@ type objectHeader struct {
 	fencing.State
 	writeEpoch       object.Epoch
 	writeCount       uint64
+	writeTime        int64
 	hasWrittenRanges bool
 	// hasGarbage is true from the deletion of an object until its last page is removed.
 	hasGarbage bool
@@ -117,7 +118,7 @@ type objectHeader struct {
 
 func (h objectHeader) appendEncoding(buffer []byte) []byte {
 	return appendIntegers(buffer, uint64(h.MinimumEpoch), uint64(h.Presence), h.Length,
-		uint64(h.writeEpoch), h.writeCount, encodeBool(h.hasWrittenRanges), encodeBool(h.hasGarbage))
+		uint64(h.writeEpoch), h.writeCount, uint64(h.writeTime), encodeBool(h.hasWrittenRanges), encodeBool(h.hasGarbage))
 }
 
 func decodeObjectHeader(d *decoder) objectHeader {
@@ -129,6 +130,7 @@ func decodeObjectHeader(d *decoder) objectHeader {
 		},
 		writeEpoch:       object.Epoch(d.readInteger()),
 		writeCount:       d.readInteger(),
+		writeTime:        int64(d.readInteger()),
 		hasWrittenRanges: d.readBool(),
 		hasGarbage:       d.readBool(),
 	}

@@ -17,7 +17,7 @@ import (
 
 const (
 	// formatVersion covers the superblock, the log and the index schema.
-	formatVersion      = 2
+	formatVersion      = 3
 	superblockName     = "superblock"
 	superblockMagic    = "mirrorfs objects"
 	maxSuperblockBytes = 4096

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -39,6 +40,7 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 			header.writeEpoch, header.writeCount = access.Epoch, 0
 		}
 		header.writeCount++
+		header.writeTime = time.Now().UnixNano()
 	}
 	if bytes.isEmpty() {
 		_, err := o.commitRecord(record{header: header})

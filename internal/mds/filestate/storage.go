@@ -63,6 +63,12 @@ func (t *Table) Flush(entry *Entry) {
 	if effects.MinimumSize > 0 || effects.IsContentChanged {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
 			inode.Size = max(inode.Size, effects.MinimumSize)
+			if effects.MinimumModifyTime != 0 {
+				// A data server's clock must not move the times into the future.
+				now := t.namespace.Now()
+				inode.ModifyTime = max(inode.ModifyTime, min(effects.MinimumModifyTime, now))
+				inode.ChangeTime = max(inode.ChangeTime, min(effects.MinimumChangeTime, now))
+			}
 			return nil
 		})
 		if err != nil {

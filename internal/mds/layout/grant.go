@@ -72,7 +72,7 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 			if err := m.Namespace.CheckWriteQuota(file); err != nil {
 				return err
 			}
-			intent := recovery.Intent{Client: client, LayoutID: layoutID}
+			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: m.Sessions.IsLinuxClient(client)}
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
 			if err != nil {
 				return err

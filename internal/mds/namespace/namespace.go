@@ -29,7 +29,7 @@ const (
 	// RootID is the ID of the root directory.
 	RootID object.FileID = 1
 
-	formatVersion        = 1
+	formatVersion        = 2
 	defaultMirrorCount   = 2
 	defaultCacheCapacity = 1 << 19
 	// rootMode lets every user of a new cluster create files, but not remove those of others.

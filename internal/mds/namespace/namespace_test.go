@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -138,10 +139,10 @@ func TestTimestampsIncreaseAcrossRestartWithEarlierClock(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	leader := metastoretest.NewLeader(t)
 	var batch metastore.Batch
-	batch.Set([]byte(superblockKey), xdr.Marshal(xdr.Func(func(c *xdr.Codec) { xdr.Uint32(c, new(uint32(2))) })))
+	batch.Set([]byte(superblockKey), xdr.Marshal(xdr.Func(func(c *xdr.Codec) { xdr.Uint32(c, new(uint32(formatVersion+1))) })))
 	leader.Submit(&batch)
 	_, err := New(leader, Config{})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, fmt.Sprint("format version ", formatVersion+1))
 }
 
 func TestMirrorCountIsInherited(t *testing.T) {

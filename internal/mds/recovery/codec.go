@@ -13,6 +13,7 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Source)
 	xdr.Uint64(c, &r.Intent.Client)
 	xdr.Uint64(c, &r.Intent.LayoutID)
+	xdr.Bool(c, &r.Intent.SavesWithoutCommit)
 	xdr.Uint64(c, &r.InterruptedWriter)
 	xdr.Uint64(c, &r.GrantEpoch)
 	xdr.Bool(c, &r.IsUnverified)

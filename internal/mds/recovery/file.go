@@ -47,7 +47,10 @@ type Effects struct {
 	Dropped []Mirror
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
-	// IsContentChanged requires a new change attribute, but no new mtime.
+	// MinimumModifyTime and MinimumChangeTime are the mtime and ctime that the inode
+	// must at least have, or zero. They come from a data server's clock.
+	MinimumModifyTime, MinimumChangeTime int64
+	// IsContentChanged requires a new change attribute.
 	IsContentChanged bool
 	// AreReadersStale means that existing read layouts must be recalled, and that
 	// their holders may learn no newer attributes until they return them.

@@ -15,6 +15,9 @@ type Intent struct {
 	// LayoutID identifies the first layout stateid of the intent. Commits with it
 	// or a later one are honored, after a restart too.
 	LayoutID uint64
+	// SavesWithoutCommit means that the client reports writes as saved before their
+	// layout commit, as Linux does. Other clients repeat the writes of a lost commit.
+	SavesWithoutCommit bool
 }
 
 // holderState is the state of the client that holds the intent.
@@ -125,8 +128,23 @@ func (f *File) releaseRevokedIntent() bool {
 	}
 	f.effects.RevokedWriter = f.Intent.Client
 	f.effects.IsContentChanged = true
+	f.recoverTimes()
 	f.releaseIntent()
 	return true
+}
+
+// recoverTimes makes the inode's times cover the writes of a revoked intent, whose
+// layout commit may be lost. It precedes every later writer and explicit mtime.
+// Clients take a new ctime as another client's saved write, so unsaved writes keep it.
+func (f *File) recoverTimes() {
+	for index := range f.Mirrors {
+		if status := f.Mirrors[index].round.status; status.WriteEpoch >= f.GrantEpoch {
+			f.effects.MinimumModifyTime = max(f.effects.MinimumModifyTime, status.WriteTime)
+		}
+	}
+	if f.Intent.SavesWithoutCommit {
+		f.effects.MinimumChangeTime = f.effects.MinimumModifyTime
+	}
 }
 
 // wasGranted reports whether the latest layout listed mirror, which may have lost data since.

@@ -1,0 +1,47 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRevocationRecoversTheTimesOfUncommittedWrites(t *testing.T) {
+	const writeTime = 42
+	loseWriter := func(f *fixture) { f.LoseClient(writer) }
+	for name, test := range map[string]struct {
+		savesWithoutCommit, hasWritten         bool
+		endIntent                              func(*fixture)
+		expectedModifyTime, expectedChangeTime int64
+	}{
+		"saved write":   {true, true, loseWriter, writeTime, writeTime},
+		"unsaved write": {false, true, loseWriter, writeTime, 0},
+		"no write":      {true, false, loseWriter, 0, 0},
+		"close after a restart": {true, true, func(f *fixture) {
+			f.restartMetadataServer()
+			f.ReclaimOpen(writer)
+			f.CompleteReclaim(writer)
+			f.AbandonIntent(writer)
+		}, writeTime, writeTime},
+		"repair after a return": {true, true, func(f *fixture) {
+			f.ReturnIntent(writer)
+			f.Relocate(storeB)
+		}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSettledFile(t, 2)
+			_, err := f.GrantWrite(Intent{Client: writer, SavesWithoutCommit: test.savesWithoutCommit}, nil)
+			require.NoError(t, err)
+			if test.hasWritten {
+				f.appendTo(storeA, storeB)
+			}
+			f.statuses[storeA].WriteTime, f.statuses[storeB].WriteTime = writeTime-1, writeTime
+			test.endIntent(f)
+			f.runToEnd(true)
+			require.True(t, f.IsSettled())
+			effects := f.TakeEffects()
+			require.Equal(t, test.expectedModifyTime, effects.MinimumModifyTime)
+			require.Equal(t, test.expectedChangeTime, effects.MinimumChangeTime)
+		})
+	}
+}
