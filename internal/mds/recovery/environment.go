@@ -87,6 +87,6 @@ var DefaultTiming = Timing{
 	VerificationDelay: 200 * time.Millisecond,
 	PauseBudget:       400 * time.Millisecond,
 	WriteTurn:         time.Second,
-	TurnTimeout:       time.Second,
+	TurnTimeout:       3 * time.Second,
 	RetryDelay:        50 * time.Millisecond,
 }

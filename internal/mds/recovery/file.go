@@ -83,9 +83,9 @@ type File struct {
 	// hasSeenOutage means that evidence covers an outage during the current intent.
 	hasSeenOutage bool
 	waiters       []ClientKey
-	// turnDeadline ends the wait for InterruptedWriter; extraTurnCount counts its turns in a row.
-	turnDeadline   time.Time
-	extraTurnCount int
+	// turnDeadline ends the wait for InterruptedWriter; reservedSince is the start of its turns in a row.
+	turnDeadline  time.Time
+	reservedSince time.Time
 	// avoided lists the servers that the latest writer cannot reach.
 	avoided []object.StoreID
 	// dataBytes is the space that the latest source needed, or zero after a truncate.

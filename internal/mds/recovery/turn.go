@@ -5,11 +5,16 @@ import (
 	"time"
 )
 
-// maxExtraTurnCount keeps a writer that always fails from starving the others.
-const maxExtraTurnCount = 8
+// maxReservedDuration keeps a writer that always fails from starving the others.
+const maxReservedDuration = 20 * time.Second
 
 // AddWaiter queues a request that waits for the intent. Waiters are served in order.
-func (f *File) AddWaiter(client ClientKey) { f.waiters = append(f.waiters, client) }
+func (f *File) AddWaiter(client ClientKey) {
+	f.waiters = append(f.waiters, client)
+	if client == f.InterruptedWriter {
+		f.turnDeadline = time.Time{}
+	}
+}
 
 // RemoveWaiter undoes one AddWaiter.
 func (f *File) RemoveWaiter(client ClientKey) {
@@ -36,7 +41,7 @@ func (f *File) hasWaitingWriter() bool {
 // before any other writer runs. Part of them may be on the source, and a client
 // cannot tell, so repeating an append after another client's would duplicate it.
 func (f *File) reserveNextTurn(client ClientKey) {
-	if client != ServerWriter && f.extraTurnCount < maxExtraTurnCount {
+	if client != ServerWriter && (f.reservedSince.IsZero() || f.environment.Now().Sub(f.reservedSince) < maxReservedDuration) {
 		f.InterruptedWriter = client
 	}
 }
@@ -51,8 +56,10 @@ func (f *File) hasNextTurn(client ClientKey) bool {
 }
 
 func (f *File) beginTurn(client ClientKey) {
-	if f.extraTurnCount++; f.InterruptedWriter != client {
-		f.extraTurnCount = 0
+	if f.InterruptedWriter != client {
+		f.reservedSince = time.Time{}
+	} else if f.reservedSince.IsZero() {
+		f.reservedSince = f.environment.Now()
 	}
 	f.cancelReservedTurn()
 }
