@@ -3,6 +3,8 @@ package kernel
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -101,6 +103,9 @@ func writeConcurrently(t *testing.T, name string, mounts []*mount, blockCount in
 		})
 	}
 	require.NoError(t, writers.Wait())
+	for _, m := range mounts {
+		require.Empty(t, m.guest.readTrace(t).selectEvents(fallbackPattern), "Linux can hang if a flush moves to the metadata server")
+	}
 	t.Logf("%d saved writes in %s", blockCount*len(mounts), time.Since(start))
 }
 
@@ -113,7 +118,17 @@ func checkDisjointWriters(t *testing.T, first, second *mount, blockSize, blockCo
 	})
 	first.requireContent(name, content)
 	second.requireContent(name, content)
-	require.Empty(t, first.describeHistory(name), "contention alone needs no repair")
+	// Linux reports no write that a recall cancels, although it may have reached one mirror.
+	hasCanceledWrite := slices.ContainsFunc([]*mount{first, second}, func(m *mount) bool {
+		return len(m.guest.readTrace(t).selectEvents(`ff_layout_write_error`)) > 0
+	})
+	history := first.describeHistory(name)
+	for _, line := range history {
+		if strings.HasPrefix(line, "evidence:") {
+			require.True(t, hasCanceledWrite && strings.HasPrefix(line, "evidence: mirrors differ"),
+				"contention needs no repair except for a canceled write: %q", history)
+		}
+	}
 }
 
 func checkOverlappingWriters(t *testing.T, first, second *mount) {

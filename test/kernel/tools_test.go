@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
 
@@ -68,14 +69,15 @@ func TestPipelineSurvivesServerDeaths(t *testing.T) {
 		server := waitForWriter("pileup.bcf")
 		require.NoError(t, m.cluster.KillNode(server))
 		require.NoError(t, <-finished)
+		g.dropPageCache(t)
 		require.Equal(t, string(expected), string(g.readFile(t, m.directory+"/results.txt")))
+		m.waitForStatus("a repair has completed without "+server, func(status admin.Status) bool { return status.CompletedRepairCount > 0 })
 
 		// Files that were closed just before the fault are verified when the server returns.
 		require.NoError(t, m.cluster.StartNode(server))
 		require.NoError(t, m.cluster.WaitUntilReady(t.Context()))
 		m.requireContent("results.txt", expected)
 		m.verifyAllFiles()
-		require.Positive(t, m.waitUntilSettled().CompletedRepairCount)
 	})
 }
 

@@ -24,10 +24,8 @@ type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
 	Layouts map[recovery.ClientKey]*Layout
-	// ConflictCount is the length of the current series of write layout requests
-	// that met another writer, the latest at ConflictTime; package layout maintains both.
-	ConflictCount int
-	ConflictTime  time.Time
+	// BackoffLevels counts the recent turns in which a Linux client saved nothing; package layout maintains it.
+	BackoffLevels map[recovery.ClientKey]int
 	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
 	RefreshedStatus object.Status
 	// ReadRotation selects the first mirror of a read layout; package layout maintains it.

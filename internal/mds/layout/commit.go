@@ -41,6 +41,13 @@ func (m *Manager) CommitLayout(client recovery.ClientKey, file object.FileID, ar
 	if err != nil {
 		return nil, err
 	}
+	// Linux sends an offset only after a stable write or a COMMIT.
+	if args.LastWriteOffset != nil {
+		recordFlushProgress(entry, client)
+		if entry.File.EndExtendedHold() {
+			m.Scheduler.Schedule(entry)
+		}
+	}
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {
 		result.NewSize = &end

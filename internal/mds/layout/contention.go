@@ -5,32 +5,34 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 )
 
-const (
-	// maxConflictCount is the number of conflicts in a series that recalls resolve.
-	maxConflictCount = 8
-	// maxConflictInterval ends a series. It is below holdTimeout, so the retries of
-	// a client that waits for a dead writer form none.
-	maxConflictInterval = 2 * time.Second
-)
-
-// redirectContendedWriter counts a request for a write layout, and reports whether
-// the client must write through the metadata server instead.
+// holdDurations is how long a flushing Linux client keeps a contended layout, by backoff level.
 //
-// Linux cancels its writes on a recall and asks for their range again at once, so
-// two hosts can take the layout from each other forever (journal/linux-client.md).
-// A request for the whole file is never redirected: it is part of an OPEN, or
-// comes from package client, which finishes its writes before it returns a layout.
-func redirectContendedWriter(entry *filestate.Entry, client recovery.ClientKey, args *nfs4.LayoutGetArgs, now time.Time) bool {
-	if args.Length == nfs4.LengthToEOF || !entry.File.HasIntent() || entry.File.IsHeldBy(client) {
-		return false
+// Linux cancels a flush on a recall and starts it again, so two hosts can take the
+// layout from each other forever. They must not be sent to the metadata server
+// instead: Linux hangs if it is refused a layout in the middle of a flush to
+// several mirrors (journal/linux-client.md).
+var holdDurations = [...]time.Duration{
+	0, 25 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond,
+	1600 * time.Millisecond, 6400 * time.Millisecond, 25600 * time.Millisecond,
+}
+
+// beginFlushTurn returns the hold of a new turn of client, and raises its level for the next one.
+func beginFlushTurn(entry *filestate.Entry, client recovery.ClientKey) time.Duration {
+	if entry.BackoffLevels == nil {
+		entry.BackoffLevels = map[recovery.ClientKey]int{}
 	}
-	if now.Sub(entry.ConflictTime) > maxConflictInterval {
-		entry.ConflictCount = 0
+	level := min(entry.BackoffLevels[client], len(holdDurations)-1)
+	entry.BackoffLevels[client] = level + 1
+	return holdDurations[level]
+}
+
+// recordFlushProgress makes the next hold of client shorter than the one in which it saved data.
+func recordFlushProgress(entry *filestate.Entry, client recovery.ClientKey) {
+	if level := entry.BackoffLevels[client] - 2; level > 0 {
+		entry.BackoffLevels[client] = level
+	} else {
+		delete(entry.BackoffLevels, client)
 	}
-	entry.ConflictCount++
-	entry.ConflictTime = now
-	return entry.ConflictCount > maxConflictCount
 }

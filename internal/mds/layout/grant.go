@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -52,6 +51,7 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 
 	var body nfs4.FlexFilesLayout
 	var layoutID uint64
+	retryStatus := nfs4.ErrLayoutTryLater
 	// A client returns a recalled layout only after its LAYOUTGET has been answered.
 	checkRecall := func() error {
 		if layout := entry.Layouts[client]; layout == nil {
@@ -62,8 +62,12 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 		return nil
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
-		if redirectContendedWriter(entry, client, args, time.Now()) {
-			return nil, nfs4.ErrLayoutUnavailable
+		// Linux asks for the whole file in an OPEN, and for a range when it has data to write.
+		isLinux := m.Sessions.IsLinuxClient(client)
+		isFlushing := isLinux && args.Length != nfs4.LengthToEOF
+		if isFlushing {
+			// After two lease periods of NFS4ERR_LAYOUTTRYLATER, Linux acts as if it were refused.
+			retryStatus = nfs4.ErrDelay
 		}
 		err = m.awaitTurn(ctx, entry, client, func() error {
 			if err := checkRecall(); err != nil {
@@ -72,10 +76,14 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 			if err := m.Namespace.CheckWriteQuota(file); err != nil {
 				return err
 			}
-			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: m.Sessions.IsLinuxClient(client)}
+			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: isLinux}
+			previousEpoch := entry.File.GrantEpoch
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
 			if err != nil {
 				return err
+			}
+			if isFlushing && grant.Epoch != previousEpoch {
+				entry.File.ExtendHold(beginFlushTurn(entry, client))
 			}
 			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
@@ -107,7 +115,7 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 		}, nil)
 	}
 	if err != nil {
-		return nil, toStatus(err, nfs4.ErrLayoutTryLater)
+		return nil, toStatus(err, retryStatus)
 	}
 
 	// Linux discards the reply to a LAYOUTGET inside an OPEN if it already has a

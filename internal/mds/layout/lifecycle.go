@@ -82,6 +82,7 @@ func (m *Manager) ReleaseClient(client recovery.ClientKey) {
 
 func (m *Manager) loseClient(entry *filestate.Entry, client recovery.ClientKey) {
 	m.removeLayout(entry, client)
+	delete(entry.BackoffLevels, client)
 	if entry.File.LoseClient(client) {
 		m.unreclaimedIntentCount.Add(1)
 	}

@@ -18,8 +18,7 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client recovery.ClientK
 	if entry == nil {
 		return nil
 	}
-	holder := entry.File.Intent.Client
-	if !entry.File.HasIntent() || holder == client || !m.Sessions.IsLinuxClient(holder) {
+	if intent := entry.File.Intent; !intent.SavesWithoutCommit || intent.Client == client {
 		m.Files.Unlock(entry)
 		return nil
 	}

@@ -80,6 +80,8 @@ type File struct {
 	holder holderState
 	// holderTime is the time of the grant, or the deadline of the recall.
 	holderTime time.Time
+	// extendedHold is how long after the grant no waiter causes a recall, beyond Timing.MinimumHold.
+	extendedHold time.Duration
 	// hasSeenOutage means that evidence covers an outage during the current intent.
 	hasSeenOutage bool
 	waiters       []ClientKey

@@ -69,7 +69,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		f.Intent = intent
 	}
 	f.beginTurn(intent.Client)
-	f.IsUnverified = true
+	f.IsUnverified, f.extendedHold = true, 0
 	f.holder, f.holderTime, f.hasSeenOutage = holderActive, now, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion
 	f.markChanged()

@@ -169,6 +169,9 @@ func (f *File) planRecall() Action {
 		recallTime := f.pauseAt
 		if f.hasConflictingWaiter() {
 			recallTime = f.holderTime.Add(f.timing.MinimumHold)
+			if !hasRepairWork {
+				recallTime = recallTime.Add(f.extendedHold)
+			}
 		}
 		if now.Before(recallTime) {
 			return Action{Kind: ActionWait, Until: recallTime}

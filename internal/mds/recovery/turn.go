@@ -22,6 +22,16 @@ func (f *File) RemoveWaiter(client ClientKey) {
 	f.waiters = slices.Delete(f.waiters, index, index+1)
 }
 
+// ExtendHold protects the latest grant from waiters, but not from a repair, for duration.
+func (f *File) ExtendHold(duration time.Duration) { f.extendedHold = duration }
+
+// EndExtendedHold undoes ExtendHold, and reports whether that can make a recall due.
+func (f *File) EndExtendedHold() bool {
+	wasExtended := f.extendedHold > 0
+	f.extendedHold = 0
+	return wasExtended && f.hasConflictingWaiter()
+}
+
 // CanSetAttributes reports whether an AttributeWaiter may proceed.
 func (f *File) CanSetAttributes() bool { return !f.HasIntent() && f.isNextWaiter(AttributeWaiter) }
 
