@@ -69,7 +69,9 @@ Its cost at the metadata server was not measured separately.
   built. Reading the range back loses a line when two clients append equal bytes. Committing the
   size of unwritten data shows zeros to readers. A third one was built: the server gives the next
   turn to a writer that reports an error (`recovery/turn.go`), so the rewrite lands in place. A
-  client that misses that turn gets an error instead of a duplicate.
+  client that misses that turn gets an error instead of a duplicate. The checker then found an MDS
+  restart between that grant and the rewrite, so a reclaimed intent that is revoked reserves the next
+  turn too. If its holder has nothing to write, the next writer waits 3 s, once.
 
 ## Measurements
 

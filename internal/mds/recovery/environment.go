@@ -74,7 +74,7 @@ type Timing struct {
 	PauseBudget time.Duration
 	// WriteTurn is how long a writer runs between two pauses of one repair.
 	WriteTurn time.Duration
-	// TurnTimeout is how long other writers wait for one that an error interrupted.
+	// TurnTimeout is how long other writers wait for one that an error or a restart interrupted.
 	TurnTimeout time.Duration
 	// RetryDelay follows a failed fence or copy.
 	RetryDelay time.Duration

@@ -24,7 +24,7 @@ type Record struct {
 	// Source is the Serial of the mirror that is read while the mirrors may differ.
 	Source object.Epoch
 	Intent Intent
-	// InterruptedWriter reported an error under the latest layout, and has the next turn.
+	// InterruptedWriter lost the latest layout to an error or a restart, and has the next turn.
 	InterruptedWriter ClientKey
 	// GrantEpoch is the epoch of the latest read-write layout.
 	GrantEpoch object.Epoch

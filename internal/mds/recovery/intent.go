@@ -164,7 +164,9 @@ func (f *File) planRecall() Action {
 	case holderUnreclaimed, holderReclaiming:
 		return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: f.Intent.Client}}
 	case holderReclaimed:
+		// The holder has no layout to recall, so it cannot finish its writes first.
 		f.holder = holderRevoked
+		f.reserveNextTurn(f.Intent.Client)
 	case holderActive:
 		recallTime := f.pauseAt
 		if f.hasConflictingWaiter() {

@@ -47,12 +47,13 @@ func (f *File) hasWaitingWriter() bool {
 	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != AttributeWaiter })
 }
 
-// reserveNextTurn lets a writer finish the writes that an error interrupted
+// reserveNextTurn lets a writer finish the writes that an error or a restart interrupted
 // before any other writer runs. Part of them may be on the source, and a client
 // cannot tell, so repeating an append after another client's would duplicate it.
 func (f *File) reserveNextTurn(client ClientKey) {
 	if client != ServerWriter && (f.reservedSince.IsZero() || f.environment.Now().Sub(f.reservedSince) < maxReservedDuration) {
 		f.InterruptedWriter = client
+		f.markChanged()
 	}
 }
 
