@@ -75,9 +75,12 @@ func (f *File) beginTurn(client ClientKey) {
 	f.cancelReservedTurn()
 }
 
-// isTurnUnclaimed reports whether writers wait for an interrupted one that has not asked for its turn.
+// isTurnUnclaimed reports whether the timeout runs for an interrupted writer that has not asked
+// for its turn. It starts when another writer waits. turnDeadline and reservedSince are not
+// stored, so while either is set the timeout runs without a waiter, which keeps the file in memory.
 func (f *File) isTurnUnclaimed() bool {
-	return f.InterruptedWriter != 0 && !f.HasIntent() && f.hasWaitingWriter() && !slices.Contains(f.waiters, f.InterruptedWriter)
+	isTimed := f.hasWaitingWriter() || !f.turnDeadline.IsZero() || !f.reservedSince.IsZero()
+	return isTimed && f.InterruptedWriter != 0 && !f.HasIntent() && !slices.Contains(f.waiters, f.InterruptedWriter)
 }
 
 // planTurnTimeout ends an unclaimed turn after Timing.TurnTimeout. idle is the plan apart from that.

@@ -49,3 +49,31 @@ func TestUnclaimedTurnEndsAfterTurnTimeout(t *testing.T) {
 	require.Equal(t, DefaultTiming.TurnTimeout, f.now.Sub(start))
 	f.requireGrant(otherWriter)
 }
+
+// The server evicts a file without a waiter or a plan, which would restart the timeout.
+func TestTurnTimeoutContinuesBetweenRequestsOfWaiter(t *testing.T) {
+	f := newFileRestartedInReservedTurn(t)
+	require.Equal(t, ActionWait, f.Plan().Kind)
+	f.RemoveWaiter(otherWriter)
+	require.True(t, f.NeedsPlan())
+	f.runToEnd(true)
+	f.requireGrant(otherWriter)
+}
+
+// An eviction between two retries would restart maxReservedDuration.
+func TestFileNeedsPlanBetweenConsecutiveReservedTurns(t *testing.T) {
+	f := newSettledFile(t, 2)
+	for range 2 {
+		f.requireGrant(writer)
+		require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
+		f.ReturnIntent(writer)
+		for action := f.Plan(); !f.IsSettled(); action = f.Plan() {
+			if action.Kind == ActionSync {
+				f.ApplySync(action)
+			} else {
+				f.applyFences(action)
+			}
+		}
+	}
+	require.True(t, f.NeedsPlan())
+}
