@@ -149,7 +149,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 // buildEnvironment returns the environment of a node. The data servers share
 // the machine, so each gets a part of its cores unless GOMAXPROCS is set.
 func (c *Cluster) buildEnvironment(node Node) []string {
-	const minThreadCount, maxThreadCount = 2, 8
+	const minThreadCount, maxThreadCount = 1, 8
 	var environment []string
 	if node.Kind == KindDS {
 		threadCount := 2 * runtime.NumCPU() / c.description.Config.DataServerCount

@@ -244,12 +244,25 @@ func (l *writeLog) sync() error {
 func (l *writeLog) runWriter() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	var pacer syncPacer
 	for l.lifetime.Err() == nil {
 		if l.nextSync == nil && len(l.queued) == 0 {
 			l.hasWork.Wait()
 			continue
 		}
+		start, firstBlock := time.Now(), l.writer.end
+		isSync := l.nextSync != nil
 		l.writeQueue()
+		if !isSync {
+			continue
+		}
+		pause := pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
+		// A lone writer has no next sync yet, and nothing to share one with.
+		if pause > 0 && l.nextSync != nil && len(l.queued) == 0 {
+			l.mutex.Unlock()
+			time.Sleep(pause)
+			l.mutex.Lock()
+		}
 	}
 }
 
