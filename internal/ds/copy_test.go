@@ -242,6 +242,17 @@ func TestCopyFailsIfItsSourceChanges(t *testing.T) {
 	require.ErrorIs(t, <-result, control.ErrSourceFailed)
 }
 
+func TestDeletionDuringACopyIsLogged(t *testing.T) {
+	source, target := startServerPair(t)
+	proxy, result := startStalledCopy(source, target, target.control)
+	source.applyFence(control.Fence{Object: source.object, Epoch: 3, Purpose: control.FenceToDelete})
+	proxy.resume()
+	require.ErrorIs(t, <-result, control.ErrSourceFailed)
+	start, end := source.readEvents(eventlog.KindCopyStart)[0], source.readEvents(eventlog.KindCopyEnd)[0]
+	require.True(t, !start.IsDeleted && start.WriteEpoch > 0, "%+v", start)
+	require.True(t, end.IsDeleted && end.WriteEpoch == 0 && end.Error != "", "%+v", end)
+}
+
 func TestNewAdmissionStopsARunningCopy(t *testing.T) {
 	source, target := startServerPair(t)
 	_, result := startStalledCopy(source, target, target.control)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -41,6 +42,7 @@ func newEventRecorder(writer *eventlog.Writer, boot object.BootID, logger *slog.
 func (r *eventRecorder) recordEvent(event eventlog.Event, info objectstore.Info) {
 	event.Boot, event.MinimumEpoch = r.boot, info.MinimumEpoch
 	event.WriteEpoch, event.WriteCount = info.Status.WriteEpoch, info.Status.WriteCount
+	event.IsDeleted = info.Presence == fencing.Deleted
 	if err := r.writer.Append(event); err != nil {
 		r.warningLimit.Do(func() { r.logger.Warn("event log is incomplete", "error", err) })
 	}

@@ -106,6 +106,14 @@ func TestWritesMayFollowTheFenceThatStoppedACopy(t *testing.T) {
 	require.Empty(t, Check(*input).Problems)
 }
 
+func TestDeletionThatStoppedACopyIsNoWrite(t *testing.T) {
+	input := newCorrectRestart()
+	stopped := *findEvent(input, "source", eventlog.KindCopyEnd)
+	stopped.Error, stopped.IsDeleted, stopped.WriteEpoch, stopped.WriteCount = "fenced", true, 0, 0
+	input.EventsByServer["source"] = append(input.EventsByServer["source"], stopped)
+	require.Empty(t, Check(*input).Problems)
+}
+
 func TestLossOfAServerExplainsOnlyTheRepairsOfItsFiles(t *testing.T) {
 	input := &Input{
 		Files:          Files{cleanFile: {Layouts: []Layout{{Interval{10, 20}, []string{"source:1", "lost:1"}}}}},
@@ -145,6 +153,10 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"write that failed the copy", func(input *Input) {
 			end := findEvent(input, "source", eventlog.KindCopyEnd)
 			end.Error, end.WriteEpoch = "fenced", repairEpoch+1
+		}, getViolations, "accepted a client write"},
+		{"copy that succeeds after a deletion", func(input *Input) {
+			end := findEvent(input, "source", eventlog.KindCopyEnd)
+			end.IsDeleted, end.WriteEpoch, end.WriteCount = true, 0, 0
 		}, getViolations, "accepted a client write"},
 		{"copy outlives its epoch", func(input *Input) { findEvent(input, "target", eventlog.KindCopyEnd).MinimumEpoch++ }, getViolations, "but the minimum epoch is"},
 		{"copy under a layout", moveRepair(reportedFile, 150), getViolations, "overlaps the read-write layout"},

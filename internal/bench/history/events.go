@@ -91,8 +91,8 @@ func (l *serverLog) applyEvent(event eventlog.Event, repair *fileRepair) {
 			l.result.CopyCount++
 		}
 	case eventlog.KindCopyEnd:
-		// Writes may resume once a later fence has stopped the copy.
-		if wasStopped := event.Error != "" && l.highestFences[event.Object] > event.Epoch; !wasStopped {
+		// Writes may resume once a later fence has stopped the copy, and a deletion resets the write counters.
+		if wasStopped := event.Error != "" && (event.IsDeleted || l.highestFences[event.Object] > event.Epoch); !wasStopped {
 			l.checkFence(event)
 		}
 		if index, hasStart := l.copyIndexes[getCopyKey(event)]; hasStart && event.Error == "" {

@@ -45,6 +45,8 @@ type Event struct {
 	MinimumEpoch object.Epoch `json:"minimum_epoch"`
 	WriteEpoch   object.Epoch `json:"write_epoch"`
 	WriteCount   uint64       `json:"write_count"`
+	// IsDeleted means that Object is deleted, which resets WriteEpoch and WriteCount to 0.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 
 	// The remaining fields describe copies. Peer is the control address of the
 	// other DS, and PeerObject the object there.
