@@ -78,7 +78,10 @@ func (f buggyFile) AttributesAtOpen() client.Attributes {
 
 func (f buggyFile) WriteAtContext(ctx context.Context, data []byte, offset int64) (int, error) {
 	if f.bug == lostWrite && offset+int64(len(data)) < int64(f.AttributesAtOpen().Size) {
-		return len(data), nil
+		// After a truncate the write can extend the file. Its last byte keeps the size right, so only content is wrong.
+		lastIndex := len(data) - 1
+		count, err := f.File.WriteAtContext(ctx, data[lastIndex:], offset+int64(lastIndex))
+		return lastIndex + count, err
 	}
 	return f.File.WriteAtContext(ctx, data, offset)
 }
