@@ -36,6 +36,7 @@ func runCommand(t *testing.T, commandLine string) ([]byte, error) {
 }
 
 func runReport(t *testing.T, commandLine string) (report bench.Report, fields map[string]any) {
+	clustertest.AcquireSlot(t)
 	output, err := runCommand(t, commandLine)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(output, &report))

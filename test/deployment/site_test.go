@@ -69,6 +69,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 // startSite runs mirrorfs init and starts the metadata server members.
 func startSite(t *testing.T, memberCount int, initArguments ...string) *site {
+	clustertest.AcquireSlot(t)
 	s := &site{t: t, executable: clustertest.GetExecutable(t), directory: t.TempDir()}
 	s.keyPath = filepath.Join(s.directory, "cluster.key")
 	nfsPort, adminPort := reservePort(t), reservePort(t)

@@ -10,17 +10,22 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
 
 const (
 	defaultRunGuestPath = "../../../shared/kernel-client/run-guest"
 	dropCachesPath      = "/proc/sys/vm/drop_caches"
 	guestTimeout        = 30 * time.Minute
+	// maxBootCount allows for emulated kernels that crash while they patch their own code.
+	maxBootCount = 3
 	// callTimeout limits one system call or script in a guest.
 	callTimeout = 10 * time.Minute
 )
@@ -34,8 +39,23 @@ type guest struct {
 	stopped context.Context
 }
 
-// startGuest boots a guest, which is killed when the test ends.
+// startGuest boots a guest, which is killed when the test ends. It repeats a boot
+// only if the kernel panicked before the guest connected, and so before any mount.
 func startGuest(t *testing.T, version clientVersion) *guest {
+	t.Helper()
+	clustertest.AcquireSlot(t)
+	g, err := bootGuest(t, version)
+	for bootCount := 1; err != nil && bootCount < maxBootCount && strings.Contains(err.Error(), "Kernel panic"); bootCount++ {
+		t.Logf("boot %d failed: %v", bootCount, err)
+		g, err = bootGuest(t, version)
+	}
+	require.NoError(t, err)
+	g.enableTracepoints(t)
+	return g
+}
+
+// bootGuest returns an error if the guest stops before it connects.
+func bootGuest(t *testing.T, version clientVersion) (*guest, error) {
 	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
@@ -68,11 +88,13 @@ func startGuest(t *testing.T, version clientVersion) *guest {
 	})
 
 	connection, err := listener.Accept()
-	require.NoError(t, err, "the guest did not connect")
+	if err != nil {
+		g.kill()
+		return nil, fmt.Errorf("the guest did not connect: %w: %w", err, context.Cause(stopped))
+	}
 	g.systemCalls = rpc.NewClient(connection)
 	t.Cleanup(func() { g.systemCalls.Close() })
-	g.enableTracepoints(t)
-	return g
+	return g, nil
 }
 
 // call runs one method of SystemCalls in the guest.

@@ -48,6 +48,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.DataServerCount = cmp.Or(options.DataServerCount, defaultDataServerCount)
 	executable := GetExecutable(t)
+	AcquireSlot(t)
 	local, err := localcluster.Create(t.TempDir(), options, localcluster.Options{Executable: executable})
 	require.NoError(t, err)
 	cluster := &Cluster{Cluster: local, t: t, executable: executable}
