@@ -110,6 +110,11 @@ func (SystemCalls) SyncData(request Request, _ *Reply) error {
 	return unix.Fdatasync(request.Descriptor)
 }
 
+// WriteBack returns once the dirty pages of a file are written, without a commit.
+func (SystemCalls) WriteBack(request Request, _ *Reply) error {
+	return unix.SyncFileRange(request.Descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
 func (SystemCalls) Truncate(request Request, _ *Reply) error {
 	return unix.Ftruncate(request.Descriptor, request.Length)
 }
