@@ -25,9 +25,13 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T, executable string) *browser {
+	// A killed Chromium leaves its socket in TMPDIR. The path of t.TempDir is too long for a socket.
+	temporaryDirectory, err := os.MkdirTemp("", "chromium")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(temporaryDirectory)) })
 	// chromedp disables the sandbox only for root, as which Chromium does not start otherwise.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
-		chromedp.WindowSize(1440, 1000), chromedp.WSURLReadTimeout(harness.Timeout),
+		chromedp.WindowSize(1440, 1000), chromedp.WSURLReadTimeout(harness.Timeout), chromedp.Env("TMPDIR="+temporaryDirectory),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
