@@ -66,6 +66,9 @@ func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, 
 	if err := directory.seek(ctx, fs.client, in.Offset, fs.nameCacheTimeout > 0); err != nil {
 		return fs.toStatus(err)
 	}
+	if in.Offset == 0 {
+		fs.beginStatAhead(in.Pid, directory.node, directory.page)
+	}
 	// The kernel's buffer is at least a page, so these always fit.
 	for _, entry := range directory.listDotEntries(in.Offset) {
 		add(entry, nil)

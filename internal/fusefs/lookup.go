@@ -42,6 +42,9 @@ func (fs *fileSystem) toWalkStatus(header *fuse.InHeader, err error) fuse.Status
 }
 
 func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if _, isRepeated := fs.repeatedWalkByThread.Load(header.Pid); !isRepeated && fs.lookupAhead(interrupted, header, name, out) {
+		return fuse.OK
+	}
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	for attempt := 1; ; attempt++ {
