@@ -10,6 +10,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
+// minPrefetchBlocks spares small reads the system calls of a prefetch.
+const minPrefetchBlocks = 8
+
 // blockFailure is a block whose content at location could not be read correctly.
 type blockFailure struct {
 	block    uint64
@@ -52,6 +55,7 @@ func (o *lockedObject) readBytes(offset uint64, buffer []byte) (failures []block
 		count := int(min(uint64(len(buffer)), pageBytes-offset%pageBytes))
 		if offset%blockSize == 0 && count >= blockSize {
 			count -= count % blockSize
+			o.store.prefetchExtents(current, offset/blockSize, count/blockSize)
 			failures, err = o.store.readPageBlocks(current, offset/blockSize, buffer[:count], o.store.files.readCached)
 		} else {
 			block := make([]byte, blockSize)
@@ -61,6 +65,31 @@ func (o *lockedObject) readBytes(offset uint64, buffer []byte) (failures []block
 		buffer, offset = buffer[count:], offset+uint64(count)
 	}
 	return failures, err
+}
+
+// measureExtent counts the blocks from firstBlock on that are adjacent in the log, from 1 to maxCount.
+func (p *page) measureExtent(firstBlock uint64, maxCount int) int {
+	first, count := p.getPointer(firstBlock), 1
+	for first.isStored() && count < maxCount && p.getPointer(firstBlock+uint64(count)).location == first.location+location(count) {
+		count++
+	}
+	return count
+}
+
+// prefetchExtents starts the disk reads of all extents but the first, so that
+// a file of small interleaved appends does not cost one disk latency per block.
+func (s *Store) prefetchExtents(current *page, firstBlock uint64, blockCount int) {
+	if blockCount < minPrefetchBlocks {
+		return
+	}
+	writtenEnd := location(s.log.writtenEnd.Load())
+	for i := current.measureExtent(firstBlock, blockCount); i < blockCount; {
+		pointer, count := current.getPointer(firstBlock+uint64(i)), current.measureExtent(firstBlock+uint64(i), blockCount-i)
+		if pointer.isStored() && pointer.location < writtenEnd {
+			s.files.prefetchBlocks(pointer.location, count)
+		}
+		i += count
+	}
 }
 
 // fileReader reads consecutive blocks from the segment files.
@@ -79,9 +108,7 @@ func (s *Store) readPageBlocks(current *page, firstBlock uint64, destination []b
 		case damagedLocation:
 			failures = append(failures, blockFailure{block, start})
 		default:
-			for blockCount < len(destination)/blockSize && current.getPointer(block+uint64(blockCount)).location == start+location(blockCount) {
-				blockCount++
-			}
+			blockCount = current.measureExtent(block, len(destination)/blockSize)
 			extent := destination[:blockCount*blockSize]
 			isRead := s.log.readUnwritten(start, extent) || readFile(start, extent) == nil
 			for i := range blockCount {

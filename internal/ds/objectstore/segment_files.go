@@ -222,6 +222,14 @@ func (f *segmentFiles) readCached(start location, buffer []byte) error {
 	return readPadded(reader.file, buffer, start)
 }
 
+// prefetchBlocks starts to fill the page cache. The read that follows reports any error.
+func (f *segmentFiles) prefetchBlocks(start location, blockCount int) {
+	if reader, err := f.acquireReader(start.getSegment()); err == nil {
+		_ = reader.file.Prefetch(start.getFileOffset(), int64(blockCount)*blockSize)
+		reader.release()
+	}
+}
+
 func (f *segmentFiles) acquireReader(segment segmentID) (*segmentReader, error) {
 	f.mutex.Lock()
 	reader := f.readerBySegment[segment]
