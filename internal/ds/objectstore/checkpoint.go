@@ -98,6 +98,11 @@ func (s *Store) advanceCheckpoint() error {
 	return s.refreshDiskUsage()
 }
 
+func (s *Store) hasDeadSegment() bool {
+	head, _ := s.log.getPosition()
+	return s.space.hasDeadSegment(head.getSegment())
+}
+
 // needsCompactFiles reports whether returning space matters more than write speed.
 func (s *Store) needsCompactFiles() bool { return s.isIdle() || s.space.getTotals().isLow() }
 
@@ -144,10 +149,7 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 				return err
 			}
 		}
-		err := s.writeCheckpointIf(func() bool {
-			head, _ := s.log.getPosition()
-			return s.getBacklog() > 0 || s.space.hasDeadSegment(head.getSegment())
-		})
+		err := s.writeCheckpointIf(func() bool { return s.getBacklog() > 0 || s.hasDeadSegment() })
 		if err != nil {
 			return err
 		}

@@ -20,13 +20,19 @@ const (
 	busyCleaningThreshold     = 0.4
 	idleCleaningThreshold     = 0.7
 	lowSpaceCleaningThreshold = 0.9
+
+	// A busy store with ample space cleans for a quarter of the time.
+	cleaningPauseFactor = 3
+	minCleaningStep     = 2 * time.Millisecond
+	maxCleaningPause    = 200 * time.Millisecond
 )
 
 // runReclamation returns the space of deleted objects, tombstones and sparse segments, until ctx ends.
 func (s *Store) runReclamation(ctx context.Context) error {
+	defer s.backpressure.wakeWriters(true)
 	cleaner := newCleaner(s)
 	for {
-		hasMoreWork, err := s.reclaimSpace(ctx, cleaner)
+		hasMoreWork, err := s.reclaimForWriters(ctx, cleaner)
 		if ctx.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -36,6 +42,7 @@ func (s *Store) runReclamation(ctx context.Context) error {
 			select {
 			case <-ctx.Done():
 				return nil
+			case <-s.backpressure.requests:
 			case <-time.After(maintenanceInterval):
 			}
 		}
@@ -66,7 +73,7 @@ func (s *Store) reclaimSpace(ctx context.Context, cleaner *cleaner) (hasMoreWork
 		}
 	}
 	cleanedCount, err := cleaner.cleanSparseSegments(ctx)
-	return len(deleted) == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount == maxSegmentsPerRound, err
+	return len(deleted) == maxObjectsPerRound || len(expired) == maxObjectsPerRound || cleanedCount > 0, err
 }
 
 // removeGarbage removes some pages of a deleted object, which has none before
@@ -116,21 +123,30 @@ type cleaner struct {
 
 func newCleaner(s *Store) *cleaner { return &cleaner{store: s, skipped: map[segmentID]struct{}{}} }
 
+// selectCleaningThreshold raises a busy store's threshold gradually as its space
+// runs out, because a segment that is cleaned later has fewer blocks to move.
+func selectCleaningThreshold(totals spaceTotals, isIdle bool) float64 {
+	switch {
+	case totals.isFull() || (totals.isLow() && isIdle):
+		return lowSpaceCleaningThreshold
+	case totals.isLow():
+		return lowSpaceCleaningThreshold - totals.getHeadroom()*(lowSpaceCleaningThreshold-busyCleaningThreshold)
+	case isIdle:
+		return idleCleaningThreshold
+	}
+	return busyCleaningThreshold
+}
+
 func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, err error) {
 	s := c.store
-	threshold := busyCleaningThreshold
-	if s.space.getTotals().isLow() {
-		threshold = lowSpaceCleaningThreshold
-	} else if s.isIdle() {
-		threshold = idleCleaningThreshold
-	}
+	threshold := selectCleaningThreshold(s.space.getTotals(), s.isIdle())
 	if s.needsCompactFiles() {
 		if err := c.releaseHead(threshold); err != nil {
 			return 0, err
 		}
 	}
 	searchStart := time.Now()
-	if searchStart.Before(c.nextSearch) {
+	if searchStart.Before(c.nextSearch) && !s.isDelayingWrites() {
 		return 0, nil
 	}
 	sparse := s.space.listSparseSegments(location(s.log.writtenEnd.Load()).getSegment(), threshold)
@@ -146,10 +162,11 @@ func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, er
 		if _, isSkipped := c.skipped[segment]; isSkipped || !hasRoom || usage.liveCount == 0 {
 			continue
 		}
-		if err := c.cleanSegment(segment); err != nil {
+		if err := c.cleanSegment(ctx, segment); err != nil {
 			return cleanedCount, err
 		}
 		cleanedCount++
+		s.backpressure.wakeWriters(false)
 	}
 	return cleanedCount, nil
 }
@@ -170,9 +187,26 @@ func (c *cleaner) releaseHead(threshold float64) error {
 	return nil
 }
 
-func (c *cleaner) cleanSegment(segment segmentID) error {
+// selectCleaningPause returns the pause after workDuration of cleaning, which
+// leaves the disk to writes. It shrinks to zero as the space runs out.
+func selectCleaningPause(totals spaceTotals, isIdle bool, workDuration time.Duration) time.Duration {
+	if isIdle || totals.isFull() {
+		return 0
+	}
+	return min(maxCleaningPause, time.Duration(cleaningPauseFactor*totals.getHeadroom()*float64(workDuration)))
+}
+
+func (c *cleaner) cleanSegment(ctx context.Context, segment segmentID) error {
 	s := c.store
+	workStart := time.Now()
 	scanError := scanFrames(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader, data []byte) error {
+		if workDuration := time.Since(workStart); workDuration >= minCleaningStep {
+			select {
+			case <-ctx.Done():
+			case <-time.After(selectCleaningPause(s.space.getTotals(), s.isIdle(), workDuration)):
+			}
+			workStart = time.Now()
+		}
 		dataStart := header.location + 1
 		for i := range header.records {
 			r := &header.records[i]

@@ -43,6 +43,7 @@ type spaceMap struct {
 	// changed holds the segments that the next checkpoint must store or free.
 	changed               map[segmentID]struct{}
 	blockCount, liveCount int64
+	freedSegmentCount     uint64
 	indexBytes            uint64
 	disk                  vfs.DiskUsage
 	// bytesSinceMeasurement were appended after disk was measured.
@@ -147,6 +148,7 @@ func (m *spaceMap) removeSegment(segment segmentID) {
 	defer m.mutex.Unlock()
 	m.blockCount -= int64(m.usageBySegment[segment].blockCount)
 	delete(m.usageBySegment, segment)
+	m.freedSegmentCount++
 }
 
 // listSparseSegments returns the segments before end that have live blocks and
@@ -182,23 +184,31 @@ type spaceTotals struct {
 	capacityBytes, usedBytes, liveBytes uint64
 	// freeBytes excludes the reserves, and diskFreeBytes includes them.
 	freeBytes, diskFreeBytes uint64
+	// freedSegmentCount counts the segments freed since Open.
+	freedSegmentCount uint64
 }
 
-// isFull reports whether writes are refused. The decision does not depend on a
-// write's size, so that Statistics.IsFull agrees with ErrNoSpace.
+// isFull reports whether writes must wait or be refused. The decision does not
+// depend on a write's size, so that Statistics.IsFull agrees with ErrNoSpace.
 func (t spaceTotals) isFull() bool { return t.freeBytes < maxFrameBytes }
 
 // isLow reports whether dead blocks are worth a high cleaning cost.
-func (t spaceTotals) isLow() bool { return t.isFull() || t.freeBytes < t.usedBytes/4 }
+func (t spaceTotals) isLow() bool { return t.isFull() || t.getHeadroom() < 1 }
+
+// getHeadroom falls from 1, at one free byte for four used ones, to 0 without free bytes.
+func (t spaceTotals) getHeadroom() float64 {
+	return min(1, 4*float64(t.freeBytes)/float64(max(1, t.usedBytes)))
+}
 
 func (m *spaceMap) getTotals() spaceTotals {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	totals := spaceTotals{
-		capacityBytes: m.capacityBytes,
-		usedBytes:     uint64(m.blockCount)*blockSize + m.indexBytes,
-		liveBytes:     uint64(m.liveCount) * blockSize,
-		diskFreeBytes: subtractSaturating(m.disk.AvailBytes, m.bytesSinceMeasurement),
+		capacityBytes:     m.capacityBytes,
+		usedBytes:         uint64(m.blockCount)*blockSize + m.indexBytes,
+		liveBytes:         uint64(m.liveCount) * blockSize,
+		diskFreeBytes:     subtractSaturating(m.disk.AvailBytes, m.bytesSinceMeasurement),
+		freedSegmentCount: m.freedSegmentCount,
 	}
 	available := min(
 		subtractSaturating(m.capacityBytes, totals.usedBytes),

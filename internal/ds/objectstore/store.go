@@ -95,6 +95,8 @@ type Store struct {
 	// idleTickCount is the number of maintenance intervals since the last Write.
 	idleTickCount atomic.Int64
 
+	backpressure *backpressure
+
 	checkpointRequests chan struct{}
 	stopBackground     context.CancelFunc
 	background         sync.WaitGroup
@@ -110,7 +112,7 @@ func Open(config Config) (*Store, error) {
 	if config.FileSystem == nil {
 		config.FileSystem = vfs.Default
 	}
-	s := &Store{config: config, checkpointRequests: make(chan struct{}, 1)}
+	s := &Store{config: config, backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
 	if err := s.recoverState(); err != nil {
@@ -217,7 +219,7 @@ type Statistics struct {
 	// Sequence is the durable sequence number.
 	Sequence      uint64
 	CapacityBytes uint64
-	// FreeBytes is the space that writes may still use.
+	// FreeBytes is the space that writes may use without waiting for reclamation.
 	FreeBytes uint64
 	// UsedBytes includes the index and dead blocks that are not yet reclaimed.
 	UsedBytes uint64
@@ -243,7 +245,7 @@ func (s *Store) GetStatistics() Statistics {
 		UsedBytes:     totals.usedBytes,
 		LiveBytes:     totals.liveBytes,
 		ObjectCount:   uint64(s.objectCount.Load()),
-		IsFull:        totals.isFull(),
+		IsFull:        totals.isFull() && s.backpressure.isExhausted.Load(),
 		SyncLatency:   s.log.getSyncLatency(),
 		Damaged:       slices.Clone(*s.damagedObjects.Load()),
 	}

@@ -13,7 +13,8 @@ import (
 // each aligned block as a whole, together with its share of the written range
 // that isPartial records. An access of mode Write counts as a client write.
 //
-// Write returns ErrDamaged if it would keep some bytes of a damaged block.
+// Write waits while the store is full of dead blocks that can be reclaimed.
+// It returns ErrDamaged if it would keep some bytes of a damaged block.
 func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data []byte, isPartial bool) error {
 	if access.Mode == fencing.Read {
 		return fmt.Errorf("write to object %v with a read access: %w", id, ErrInvalid)
@@ -22,13 +23,14 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 	if err != nil {
 		return err
 	}
+	spaceError := s.waitForSpace()
 	o, err := s.admitAccess(id, access, lockExclusive)
 	if err != nil {
 		return err
 	}
 	defer o.unlock()
-	if totals := s.space.getTotals(); totals.isFull() {
-		return fmt.Errorf("%d of %d bytes used, %d free on disk: %w", totals.usedBytes, totals.capacityBytes, totals.diskFreeBytes, ErrNoSpace)
+	if spaceError != nil {
+		return spaceError
 	}
 	s.idleTickCount.Store(0)
 

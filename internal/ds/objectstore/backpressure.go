@@ -1,0 +1,77 @@
+package objectstore
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+)
+
+// backpressure holds writes to a full store until reclamation has made room,
+// or has found nothing to reclaim.
+type backpressure struct {
+	// requests starts a round of reclamation at once.
+	requests chan struct{}
+	// progress is closed and replaced after each step of reclamation.
+	progress atomic.Pointer[chan struct{}]
+	// isExhausted is true if the last round found the store full and could
+	// free nothing, or if reclamation has ended.
+	isExhausted atomic.Bool
+}
+
+func newBackpressure() *backpressure {
+	b := &backpressure{requests: make(chan struct{}, 1)}
+	b.progress.Store(new(make(chan struct{})))
+	return b
+}
+
+func (b *backpressure) wakeWriters(isExhausted bool) {
+	b.isExhausted.Store(isExhausted)
+	close(*b.progress.Swap(new(make(chan struct{}))))
+}
+
+// waitForSpace returns nil or ErrNoSpace. The caller holds no object lock, because the cleaner needs them.
+func (s *Store) waitForSpace() error {
+	for {
+		progress := *s.backpressure.progress.Load()
+		totals := s.space.getTotals()
+		if !totals.isFull() {
+			return nil
+		}
+		if s.backpressure.isExhausted.Load() {
+			return fmt.Errorf("%d of %d bytes used, %d free on disk: %w", totals.usedBytes, totals.capacityBytes, totals.diskFreeBytes, ErrNoSpace)
+		}
+		select {
+		case s.backpressure.requests <- struct{}{}:
+		default:
+		}
+		<-progress
+	}
+}
+
+func (s *Store) isDelayingWrites() bool {
+	return s.space.getTotals().isFull() && !s.backpressure.isExhausted.Load()
+}
+
+// reclaimForWriters is reclaimSpace, and tells waiting writes the result. Only a
+// round that starts and ends with a full store, and frees nothing, refuses them.
+func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMoreWork bool, err error) {
+	before := s.space.getTotals()
+	if before.isFull() {
+		// The cleaner only sees the segments that are written.
+		if err := s.Sync(); err != nil {
+			return false, err
+		}
+	}
+	if hasMoreWork, err = s.reclaimSpace(ctx, cleaner); err != nil {
+		return false, err
+	}
+	if s.space.getTotals().isFull() {
+		if err := s.writeCheckpointIf(s.hasDeadSegment); err != nil {
+			return false, err
+		}
+	}
+	after := s.space.getTotals()
+	hasProgress := hasMoreWork || after.freedSegmentCount != before.freedSegmentCount
+	s.backpressure.wakeWriters(before.isFull() && after.isFull() && !hasProgress)
+	return hasMoreWork, nil
+}
