@@ -21,6 +21,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
+	"github.com/marrick-sequencing/mirrorfs/internal/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
 	"github.com/marrick-sequencing/mirrorfs/internal/setup"
 )
@@ -83,6 +84,9 @@ func ignoreShutdown(ctx context.Context, err error) error {
 	}
 	return err
 }
+
+// mdsHeapHeadroom is the allocation between two garbage collections, in bytes; see journal/metadata-speed.md.
+const mdsHeapHeadroom = 512 << 20
 
 type mdsFlags struct {
 	serverFlags
@@ -153,6 +157,7 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 			ID: config.MemberID, NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
 		}}
 	}
+	gctuning.SetMinimumHeadroom(mdsHeapHeadroom)
 	return ignoreShutdown(ctx, mds.Run(ctx, config))
 }
 

@@ -1,0 +1,38 @@
+// Package gctuning makes garbage collections rare in a process whose live heap
+// is small compared with its allocation rate.
+package gctuning
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	defaultPercent = 100
+	// maxPercent bounds the heap goal if the live heap grows sharply in one cycle.
+	maxPercent = 3200
+)
+
+// SetMinimumHeadroom lets the heap grow by headroomBytes between collections, or
+// by its live size if that is more. It has no effect if GOGC is set. GOMEMLIMIT
+// still applies. A process calls it at most once.
+func SetMinimumHeadroom(headroomBytes uint64) {
+	if os.Getenv("GOGC") == "" {
+		updatePercent(headroomBytes)
+	}
+}
+
+// updatePercent sets the GC percentage, and runs again after the next collection.
+func updatePercent(headroomBytes uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(computePercent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), headroomBytes))
+	// An object with a pointer is never combined with others by the allocator.
+	runtime.AddCleanup(new(*byte), updatePercent, headroomBytes)
+}
+
+func computePercent(liveBytes, headroomBytes uint64) int {
+	return int(min(max(100*headroomBytes/max(liveBytes, 1), defaultPercent), maxPercent))
+}
