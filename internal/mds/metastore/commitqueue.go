@@ -25,6 +25,8 @@ type group struct {
 	// finished is closed after err is set.
 	finished chan struct{}
 	err      error
+	// callbacks run after err is set.
+	callbacks callbackStack
 }
 
 // unappliedGroup is a proposed group that still occupies the overlay and the backlog.
@@ -167,9 +169,11 @@ func (q *commitQueue) getOpenGroupLocked() *group {
 func (g *group) finish(err error) {
 	g.err = err
 	close(g.finished)
+	g.callbacks.runAll(err)
 }
 
-func (q *commitQueue) waitDurable(ctx context.Context) error {
+// joinGroup returns the group whose result a caller needs, or nil if the result is already known.
+func (q *commitQueue) joinGroup() (*group, error) {
 	target := q.newest.Load()
 	if q.needsConfirmation {
 		if target = q.open.Load(); target == nil {
@@ -179,10 +183,23 @@ func (q *commitQueue) waitDurable(ctx context.Context) error {
 		}
 	}
 	if q.isStopped.Load() {
-		return ErrNotLeader
+		return nil, ErrNotLeader
 	}
+	return target, nil
+}
+
+func (q *commitQueue) runAfterDurable(run func(error)) {
+	if target, err := q.joinGroup(); target == nil {
+		run(err)
+	} else if !target.callbacks.tryPush(run) {
+		run(target.err)
+	}
+}
+
+func (q *commitQueue) waitDurable(ctx context.Context) error {
+	target, err := q.joinGroup()
 	if target == nil {
-		return nil
+		return err
 	}
 	if ctx.Done() == nil {
 		// A select would lock the group's channel again after the wake-up.

@@ -77,6 +77,10 @@ func (l *Leader) WaitDurable(ctx context.Context) error {
 	return l.queue.waitDurable(ctx)
 }
 
+// RunAfterDurable calls run once with the result of WaitDurable, possibly before it returns. It
+// parks no goroutine. Several callbacks share a goroutine, so run must not wait for another one.
+func (l *Leader) RunAfterDurable(run func(error)) { l.queue.runAfterDurable(run) }
+
 // Get returns the value of key after all submitted batches. The caller owns the result.
 func (l *Leader) Get(key []byte) (value []byte, found bool, err error) {
 	if pending := l.queue.overlay.findWrite(key); pending != nil {

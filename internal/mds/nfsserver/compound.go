@@ -29,12 +29,14 @@ type operation struct {
 	status nfs4.Status
 }
 
-// compound is the state of one COMPOUND. One goroutine uses it.
+// compound is the state of one COMPOUND. One goroutine at a time uses it.
 type compound struct {
 	*Server
 	// ctx outlives the connection: a request runs to its end, because the
 	// client fetches the reply from the reply cache after it reconnects.
 	ctx          context.Context
+	rpcRequest   *rpc.Request
+	startTime    time.Time
 	connection   connection
 	peer         peer
 	minorVersion uint32
@@ -59,14 +61,16 @@ type compound struct {
 	overflowStatus nfs4.Status
 }
 
-// executeCompound encodes the reply of request. It returns an error if the
-// reply must not be sent, because what it reveals may never become durable.
-func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.Request, decoder *nfs4.RequestDecoder) error {
+// executeCompound encodes the reply of request, which is sent once all that it
+// reveals is durable.
+func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.Request, decoder *nfs4.RequestDecoder) {
 	output := request.BeginReply()
 	start := output.Len()
 	c := &compound{
 		Server:         s,
 		ctx:            ctx,
+		rpcRequest:     request,
+		startTime:      time.Now(),
 		connection:     connection{request.Conn()},
 		minorVersion:   decoder.MinorVersion,
 		peer:           client,
@@ -74,7 +78,6 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		replyLimit:     session.MaxMessageSize,
 		overflowStatus: nfs4.ErrRepTooBig,
 	}
-	defer c.recordLatency(time.Now())
 	c.setCaller(&request.Credential)
 	switch {
 	case c.minorVersion != 1 && c.minorVersion != 2:
@@ -85,17 +88,31 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		c.decodeOperations(decoder)
 		c.executeOperations(decoder.OperationCount, request.Size())
 	}
-	if c.hasRequest {
-		if len(c.request.CachedReply) > 0 {
-			output.Truncate(start)
-			xdr.Raw(output, c.request.CachedReply)
-		}
-		// The request stays in progress while it waits, so a slow disk expires no lease.
-		defer s.sessions.EndRequest(&c.request, c.reply.Bytes())
+	if c.hasRequest && len(c.request.CachedReply) > 0 {
+		output.Truncate(start)
+		xdr.Raw(output, c.request.CachedReply)
 	}
-	// The end of the term ends this wait. Selecting on ctx too would make all
-	// requests contend for the lock of its channel.
-	return s.leader.WaitDurable(context.Background())
+	client.pendingReplies.Add(1)
+	s.leader.RunAfterDurable(c.finishRequest)
+}
+
+// finishRequest sends the reply, unless durabilityErr says that what it reveals
+// may never become durable.
+func (c *compound) finishRequest(durabilityErr error) {
+	defer c.peer.pendingReplies.Done()
+	if c.hasRequest {
+		// The request has stayed in progress until now, so a slow disk expires no lease.
+		c.sessions.EndRequest(&c.request, c.reply.Bytes())
+	}
+	c.recordLatency()
+	if durabilityErr == nil {
+		c.rpcRequest.SendReply()
+	} else {
+		// No status is true, because the changes may or may not commit. The
+		// client reconnects and retries.
+		c.connection.conn.Close()
+		c.rpcRequest.Drop()
+	}
 }
 
 func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {

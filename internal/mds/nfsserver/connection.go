@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"runtime"
+	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
@@ -23,13 +25,16 @@ const maxRefusedMessageSize = 8 << 10
 type peer struct {
 	host   netip.Addr
 	access export.Access
+	// pendingReplies counts the compounds that wait for durability.
+	pendingReplies *sync.WaitGroup
 }
 
 // ServeConnection serves transport until it or ctx ends, closes it, and waits
 // for its requests. ctx should last as long as the leadership term. limiter may
 // be nil; it learns when the connection is first used for a session.
 func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter) {
-	client := peer{host: connlimit.GetHost(transport), access: access}
+	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup)}
+	defer client.pendingReplies.Wait()
 	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request) }
 	conn := rpc.NewConn(transport, rpc.Config{
 		Programs:       []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}},
@@ -61,14 +66,20 @@ func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Re
 		request.Reject(rpc.ErrGarbageArgs)
 		return
 	}
-	if err := s.executeCompound(ctx, client, request, decoder); err != nil {
-		// No status is true, because the changes may or may not commit. The
-		// client reconnects and retries.
-		request.Conn().Close()
-		request.Drop()
-		return
+	growStack(false)
+	s.executeCompound(ctx, client, request, decoder)
+}
+
+// growStack makes the runtime enlarge the stack to 16 KiB in one step, while it
+// has few frames to copy. isUsed is always false; it keeps the array in the frame
+// without the cost of clearing it.
+//
+//go:noinline
+func growStack(isUsed bool) {
+	if isUsed {
+		var frame [10 << 10]byte
+		runtime.KeepAlive(&frame)
 	}
-	request.SendReply()
 }
 
 // connection adapts an RPC connection to session.Connection.

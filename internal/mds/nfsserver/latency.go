@@ -11,8 +11,8 @@ import (
 // durability, by the first operation that has a histogram of its own.
 type requestLatencies struct{ open, layoutGet, layoutCommit, other latency.Histogram }
 
-func (c *compound) recordLatency(startTime time.Time) {
-	c.latencies.selectHistogram(c.operations).Record(time.Since(startTime))
+func (c *compound) recordLatency() {
+	c.latencies.selectHistogram(c.operations).Record(time.Since(c.startTime))
 }
 
 func (l *requestLatencies) selectHistogram(operations []operation) *latency.Histogram {

@@ -2,8 +2,8 @@
 // server. It translates between the protocol and the packages that hold the
 // state: session, openstate, namespace and the Layouts implementation.
 //
-// Operations submit their changes without waiting for the disk. Each compound
-// then waits once, before its reply, until all that it wrote or read is durable.
+// Operations submit their changes without waiting for the disk. The reply of a
+// compound is sent once all that it wrote or read is durable.
 package nfsserver
 
 import (
