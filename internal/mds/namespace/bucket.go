@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"slices"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -34,20 +33,11 @@ type Entry struct {
 //
 // Invariant: entries are sorted by Cookie, and cookies are distinct. An empty bucket is not stored.
 type bucket struct {
-	nameHash uint64
-	entries  []Entry
-}
-
-// bucketVersions lets a transaction validate a bucket that was read without a lock, without reading
-// it again. Buckets share counters, which can cause a needless retry but never a wrong result.
-//
-// Invariant: a writer increments the bucket's counter after its submission and before it unlocks
-// the directory. So a bucket is current if, under that lock, the counter has the value that it had
-// before the bucket was read.
-type bucketVersions [1 << 16]atomic.Uint64
-
-func (v *bucketVersions) getCounter(directory object.FileID, nameHash uint64) *atomic.Uint64 {
-	return &v[(uint64(directory)+nameHash)%uint64(len(v))]
+	directory object.FileID
+	nameHash  uint64
+	// version is that of the bucketSlot before the bucket was read.
+	version uint64
+	entries []Entry
 }
 
 func makeCookie(nameHash uint64, slot uint32) uint64 {
@@ -101,15 +91,24 @@ func (n *Namespace) hashName(name string) uint64 {
 	return xxh3.HashStringSeed(name, n.hashSeed) >> (64 - n.hashBitCount)
 }
 
+// readBucket returns a bucket that the caller may modify.
 func (n *Namespace) readBucket(directory object.FileID, nameHash uint64) (*bucket, error) {
-	result := &bucket{nameHash: nameHash}
-	_, err := readRecord(n.leader, makeBucketKey(directory, nameHash), result)
-	return result, err
+	slot := n.buckets.getSlot(directory, nameHash)
+	result := &bucket{directory: directory, nameHash: nameHash, version: slot.version.Load()}
+	if cached := slot.cached.Load(); cached != nil && cached.version == result.version && cached.directory == directory && cached.nameHash == nameHash {
+		result.entries = slices.Clone(cached.entries)
+		return result, nil
+	}
+	if _, err := readRecord(n.leader, makeBucketKey(directory, nameHash), result); err != nil {
+		return nil, err
+	}
+	slot.storeCopy(result, result.version)
+	return result, nil
 }
 
-func (t *transaction) writeBucket(directory object.FileID, b *bucket) {
-	t.writtenBuckets = append(t.writtenBuckets, t.namespace.bucketVersions.getCounter(directory, b.nameHash))
-	if key := makeBucketKey(directory, b.nameHash); len(b.entries) == 0 {
+func (t *transaction) writeBucket(b *bucket) {
+	t.writtenBuckets = append(t.writtenBuckets, b)
+	if key := makeBucketKey(b.directory, b.nameHash); len(b.entries) == 0 {
 		t.batch.Delete(key)
 	} else {
 		t.setRecord(key, b)

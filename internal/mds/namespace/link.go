@@ -128,7 +128,7 @@ func (t *transaction) detachFile(directory, file *Inode, cookie uint64) {
 
 // writeDirectory stores the bucket of r and marks its directory as modified.
 func (t *transaction) writeDirectory(r *resolution, now int64) ChangeInfo {
-	t.writeBucket(r.Directory, r.bucket)
+	t.writeBucket(r.bucket)
 	r.directory.ModifyTime, r.directory.ChangeTime = now, now
 	return t.markChanged(r.directory)
 }

@@ -33,8 +33,7 @@ func CheckName(name string) error {
 // resolution is the state of a Location, read without a lock.
 type resolution struct {
 	Location
-	bucket        *bucket
-	bucketVersion uint64
+	bucket *bucket
 	// fileID is 0 if the name is absent.
 	fileID object.FileID
 
@@ -47,9 +46,7 @@ func (n *Namespace) resolveLocation(r *resolution) (err error) {
 	if err := CheckName(r.Name); err != nil {
 		return err
 	}
-	nameHash := n.hashName(r.Name)
-	r.bucketVersion = n.bucketVersions.getCounter(r.Directory, nameHash).Load()
-	if r.bucket, err = n.readBucket(r.Directory, nameHash); err != nil {
+	if r.bucket, err = n.readBucket(r.Directory, n.hashName(r.Name)); err != nil {
 		return err
 	}
 	r.fileID = r.bucket.findFile(r.Name)
@@ -109,7 +106,7 @@ func (t *transaction) validateResolution(caller Credentials, r *resolution) (isV
 	if err := caller.checkDirectory(r.directory, PermissionExecute); err != nil {
 		return false, err
 	}
-	if t.namespace.bucketVersions.getCounter(r.Directory, r.bucket.nameHash).Load() != r.bucketVersion {
+	if !t.namespace.buckets.isCurrent(r.bucket) {
 		return false, nil
 	}
 	r.file = nil

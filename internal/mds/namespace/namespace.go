@@ -62,12 +62,12 @@ type Namespace struct {
 	defaultMirrorCount uint32
 	hashSeed           uint64
 	// hashBitCount is the width of a name hash. Tests lower it to force collisions.
-	hashBitCount   uint
-	cache          inodeCache
-	bucketVersions bucketVersions
-	clock          clock
-	fileCounter    fileCounter
-	quotas         quotaTable
+	hashBitCount uint
+	cache        inodeCache
+	buckets      bucketCache
+	clock        clock
+	fileCounter  fileCounter
+	quotas       quotaTable
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
 	directoryMoveMutex sync.Mutex

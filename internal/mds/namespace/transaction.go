@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -24,8 +23,8 @@ type transaction struct {
 	fileCountDelta int64
 	// createdQuota becomes visible together with the charge of its directory.
 	createdQuota *quota
-	// writtenBuckets holds the version counters to increment.
-	writtenBuckets []*atomic.Uint64
+	// writtenBuckets is published after the submission.
+	writtenBuckets []*bucket
 
 	memberBuffer [maxLockedInodes]member
 	ownBatch     metastore.Batch
@@ -198,7 +197,7 @@ func (t *transaction) commit(hook BatchHook, file object.FileID) {
 		hook(t.batch, file)
 	}
 	t.namespace.fileCounter.submitWithDelta(t.batch, t.fileCountDelta)
-	for _, version := range t.writtenBuckets {
-		version.Add(1)
+	for _, written := range t.writtenBuckets {
+		t.namespace.buckets.publishWrite(written)
 	}
 }

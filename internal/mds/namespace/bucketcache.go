@@ -1,0 +1,41 @@
+package namespace
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+// bucketCache is a direct-mapped cache of the buckets that were last read or written. Its versions
+// also let a transaction validate a bucket that was read without a lock, without reading it again.
+// Buckets share slots, which can cause a needless read or retry but never a wrong result.
+type bucketCache [1 << 18]bucketSlot
+
+// bucketSlot is the state that the buckets with one index share.
+//
+// Invariant: a writer increments version after its submission and before it unlocks the directory.
+// So a bucket is current if, under that lock, its version equals that of the slot.
+type bucketSlot struct {
+	version atomic.Uint64
+	// cached is never modified, and is obsolete unless it has the slot's version.
+	cached atomic.Pointer[bucket]
+}
+
+func (c *bucketCache) getSlot(directory object.FileID, nameHash uint64) *bucketSlot {
+	return &c[(uint64(directory)+nameHash)%uint64(len(c))]
+}
+
+func (c *bucketCache) isCurrent(b *bucket) bool {
+	return c.getSlot(b.directory, b.nameHash).version.Load() == b.version
+}
+
+// publishWrite follows the submission of b, under the lock of its directory.
+func (c *bucketCache) publishWrite(b *bucket) {
+	slot := c.getSlot(b.directory, b.nameHash)
+	slot.storeCopy(b, slot.version.Add(1))
+}
+
+func (s *bucketSlot) storeCopy(b *bucket, version uint64) {
+	s.cached.Store(&bucket{directory: b.directory, nameHash: b.nameHash, version: version, entries: slices.Clone(b.entries)})
+}
