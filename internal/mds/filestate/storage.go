@@ -58,9 +58,14 @@ func (t *Table) Flush(entry *Entry) {
 	if entry.isDeleted {
 		return
 	}
+	changesInode := effects.MinimumSize > 0 || effects.IsContentChanged
+	if !changesInode && !entry.needsStore(effects) {
+		t.finishEffects(entry, effects)
+		return
+	}
 	var batch metastore.Batch
 	t.addEffects(&batch, entry, effects)
-	if effects.MinimumSize > 0 || effects.IsContentChanged {
+	if changesInode {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
 			inode.Size = max(inode.Size, effects.MinimumSize)
 			if effects.MinimumModifyTime != 0 {
@@ -75,7 +80,7 @@ func (t *Table) Flush(entry *Entry) {
 			t.failTerm(entry, err)
 			return
 		}
-	} else if !batch.IsEmpty() {
+	} else {
 		t.leader.Submit(&batch)
 	}
 	t.finishEffects(entry, effects)
@@ -124,11 +129,16 @@ func (t *Table) failTerm(entry *Entry, err error) {
 	t.fail(fmt.Errorf("store the state of file %d: %w", entry.id, err))
 }
 
+// needsStore reports whether the stored record is outdated. The loss of a server
+// can raise the priority of a queued file without changing its record.
+func (e *Entry) needsStore(effects recovery.Effects) bool {
+	return effects.IsRecordChanged || getPriority(e.File, e.stored.priority) != e.stored.priority
+}
+
 // addEffects adds the record and its index entries to batch.
 func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recovery.Effects) {
 	file := entry.File
-	// The loss of a server can raise the priority of a queued file without changing its record.
-	if !effects.IsRecordChanged && getPriority(file, entry.stored.priority) == entry.stored.priority {
+	if !entry.needsStore(effects) {
 		return
 	}
 	for _, mirror := range effects.Dropped {

@@ -52,8 +52,8 @@ func (m *Manager) CommitLayout(client recovery.ClientKey, file object.FileID, ar
 	if hasGrown {
 		result.NewSize = &end
 		// The data is stored, so the commit stands. The quota refuses the writer's next layout.
-		if layout := entry.Layouts[client]; layout != nil && m.Namespace.CheckWriteQuota(file) != nil {
-			m.startRecall(entry, client, layout)
+		if m.Namespace.CheckWriteQuota(file) != nil && entry.Layouts[client] != nil {
+			m.startRecall(entry, client, entry.Layouts[client])
 		}
 	}
 	return result, nil

@@ -24,7 +24,9 @@ type cacheNode struct {
 	exists bool
 
 	// The shard's mutex guards the remaining fields. A node is in the idle list if pinCount is 0.
-	pinCount     int32
+	pinCount int32
+	// wasRead means that the idle node was read since it took its position in the list.
+	wasRead      bool
 	older, newer *cacheNode
 }
 
@@ -93,24 +95,40 @@ func (c *inodeCache) unpin(node *cacheNode) {
 		delete(shard.nodesByID, node.id)
 		return
 	}
-	node.older, node.newer = shard.idleList.older, &shard.idleList
-	node.older.newer, node.newer.older = node, node
-	if shard.idleCount++; shard.idleCount > c.shardCapacity {
-		oldest := shard.idleList.newer
-		shard.removeIdleNode(oldest)
-		delete(shard.nodesByID, oldest.id)
+	if shard.appendIdleNode(node); shard.idleCount > c.shardCapacity {
+		shard.evictIdleNode()
 	}
 }
 
-// copyIdleInode returns inode id if its node is idle, and leaves the eviction order unchanged.
-func (c *inodeCache) copyIdleInode(id object.FileID) (inode Inode, found bool) {
+// copyIdleInode returns inode id if its node is idle. It postpones the node's eviction if isUse is set.
+func (c *inodeCache) copyIdleInode(id object.FileID, isUse bool) (inode Inode, found bool) {
 	shard := c.getShard(id)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if node := shard.nodesByID[id]; node != nil && node.pinCount == 0 {
+		node.wasRead = node.wasRead || isUse
 		return node.inode, true
 	}
 	return Inode{}, false
+}
+
+// evictIdleNode drops the oldest node that was not read, and gives the older ones a second chance.
+func (s *cacheShard) evictIdleNode() {
+	for {
+		oldest := s.idleList.newer
+		s.removeIdleNode(oldest)
+		if !oldest.wasRead {
+			delete(s.nodesByID, oldest.id)
+			return
+		}
+		s.appendIdleNode(oldest)
+	}
+}
+
+func (s *cacheShard) appendIdleNode(node *cacheNode) {
+	node.older, node.newer, node.wasRead = s.idleList.older, &s.idleList, false
+	node.older.newer, node.newer.older = node, node
+	s.idleCount++
 }
 
 func (s *cacheShard) removeIdleNode(node *cacheNode) {

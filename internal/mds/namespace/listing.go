@@ -99,7 +99,7 @@ func (n *Namespace) readEntryInodes(directory object.FileID, entries []EntryWith
 	for i := range entries {
 		entry := &entries[i]
 		var found bool
-		if entry.Inode, found = n.cache.copyIdleInode(entry.ID); !found {
+		if entry.Inode, found = n.cache.copyIdleInode(entry.ID, false); !found {
 			if found, err = n.readInode(entry.ID, &entry.Inode); err != nil {
 				return err
 			}

@@ -142,6 +142,9 @@ func (n *Namespace) GetFileCount() uint64 { return n.fileCounter.getTotal() }
 
 // GetInode returns the inode id.
 func (n *Namespace) GetInode(id object.FileID) (Inode, error) {
+	if inode, found := n.cache.copyIdleInode(id, true); found {
+		return inode, nil
+	}
 	node, err := n.pinInode(id)
 	if err != nil {
 		return Inode{}, err

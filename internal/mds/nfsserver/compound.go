@@ -3,6 +3,8 @@ package nfsserver
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -45,6 +47,8 @@ type compound struct {
 	credentials namespace.Credentials
 	// operations ends with the first operation that could not be decoded.
 	operations []operation
+	// operationBuffer holds the operations of a short compound.
+	operationBuffer [8]operation
 	// sequence is nil in a compound without SEQUENCE.
 	sequence *nfs4.SequenceArgs
 	client   recovery.ClientKey
@@ -54,19 +58,23 @@ type compound struct {
 	// replayed is the record of the change that this compound made earlier.
 	replayed *replayRecord
 
-	current, saved fileCursor
+	current, saved  fileCursor
+	attributeResult nfs4.GetAttrResult
 
 	reply          nfs4.ReplyEncoder
 	replyLimit     int
 	overflowStatus nfs4.Status
 }
 
+var compoundPool = sync.Pool{New: func() any { return new(compound) }}
+
 // executeCompound encodes the reply of request, which is sent once all that it
 // reveals is durable.
 func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.Request, decoder *nfs4.RequestDecoder) {
 	output := request.BeginReply()
 	start := output.Len()
-	c := &compound{
+	c := compoundPool.Get().(*compound)
+	*c = compound{
 		Server:         s,
 		ctx:            ctx,
 		rpcRequest:     request,
@@ -99,7 +107,6 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 // finishRequest sends the reply, unless durabilityErr says that what it reveals
 // may never become durable.
 func (c *compound) finishRequest(durabilityErr error) {
-	defer c.peer.pendingReplies.Done()
 	if c.hasRequest {
 		// The request has stayed in progress until now, so a slow disk expires no lease.
 		c.sessions.EndRequest(&c.request, c.reply.Bytes())
@@ -113,10 +120,14 @@ func (c *compound) finishRequest(durabilityErr error) {
 		c.connection.conn.Close()
 		c.rpcRequest.Drop()
 	}
+	c.peer.pendingReplies.Done()
+	*c = compound{}
+	compoundPool.Put(c)
 }
 
 func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {
-	c.operations = make([]operation, min(decoder.OperationCount, session.MaxOperationCount))
+	count := int(min(decoder.OperationCount, session.MaxOperationCount))
+	c.operations = slices.Grow(c.operationBuffer[:0], count)[:count]
 	for index := range c.operations {
 		opcode, args, status := decoder.DecodeOperation()
 		c.operations[index] = operation{opcode: opcode, args: args, status: status}

@@ -118,6 +118,7 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 	return nil
 }
 
+// executeGetAttr returns a result that is valid until its next call.
 func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
 	file, err := c.getCurrentFile()
 	if err == nil && !args.Mask.Intersect(contentAttributes).IsEmpty() {
@@ -130,7 +131,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
-	result := new(nfs4.GetAttrResult)
+	result := &c.attributeResult
 	if err := c.initializeAttributes(&result.Attributes, args.Mask); err != nil {
 		return nil, err
 	}
