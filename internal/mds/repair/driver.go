@@ -56,7 +56,7 @@ func (d *driver) run() {
 		case recovery.ActionNone:
 			return
 		case recovery.ActionWait:
-			d.wait(action.Until)
+			d.wait(d.alignVerification(action.Until))
 		case recovery.ActionSync:
 			err = d.sync(action)
 		case recovery.ActionFence:
@@ -78,6 +78,16 @@ func (d *driver) runUnlocked(work func()) {
 	d.Files.Suspend(d.entry)
 	work()
 	d.Files.Resume(d.entry)
+}
+
+// alignVerification rounds the start of a verification up, so that the fences of
+// many files share one call to each server. It leaves other times unchanged.
+func (d *driver) alignVerification(until time.Time) time.Time {
+	const interval = 250 * time.Millisecond
+	if d.entry.GetPriority() != filestate.PriorityVerification {
+		return until
+	}
+	return until.Add(interval - time.Duration(until.UnixNano())%interval)
 }
 
 func (d *driver) wait(until time.Time) {
