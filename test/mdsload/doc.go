@@ -1,0 +1,3 @@
+// Package mdsload benchmarks a metadata server process over sockets, without
+// I/O to data servers. See journal/metadata-speed.md.
+package mdsload
