@@ -29,12 +29,13 @@ LAYOUTCOMMIT either. Options:
 needed 6.9 and 9.4 s for 80 synced writes of 64 KiB, and writes of 8 MiB had not finished after 2 minutes. A longer
 minimum hold only moves the limit. An adaptive one needs a sign of progress, and LAYOUTCOMMIT is none, since one
 mirror's reply triggers it. After 8 conflicts in a series, the MDS answers LAYOUTUNAVAILABLE and takes the writes
-itself. With only that change the 80 writes took 1.8 and 2.8 s, and four writes of 8 MiB took 4.4 s.
+itself. With only that change the 80 writes took 1.8 and 2.8 s, and four writes of 8 MiB took 4.4 s. That answer caused the
+hang below, and is gone.
 
 **A recall overtook its LAYOUTGET reply.** Contention alone caused 1 to 3 repairs, with a report from a client that
 held no intent. From the kernel source we inferred that Linux answers NOMATCHING_LAYOUT and then uses the layout.
-Recalls now carry referring calls (RFC 8881 section 2.10.6.3), and the contention tests require an empty repair
-history.
+Recalls now carry referring calls (RFC 8881 section 2.10.6.3), and the contention tests accept no report
+in the repair history.
 
 **A recalled writer never returned its layout.** In two runs, both on 6.12 with 4.2, `fsync` hung after a DS kill.
 The client repeated LAYOUTGET, the MDS answered RECALLCONFLICT, and the repeated recall got OLD_STATEID. The first
@@ -52,18 +53,82 @@ DS's EOF only in the page cache. Extending the objects would have made every suc
 filehandle carries the file size instead, which needed 7-byte lengths to fit in 64 bytes, and every truncate
 recalls the readers.
 
-## Open fault
+## The hang of two writers
 
-In both complete runs of the package, on a heavily loaded machine, one of the two-host tests with disjoint writers
-hung: `disjoint_large_writes` on 4.1 in `fsync`, and `disjoint_small_writes` on 4.2. In the second, the MDS had no
-intent and no pending work, the size was complete, one repair of 0 bytes had run, and neither guest sent anything
-to the MDS for 17 s. The guest seems to wait inside the kernel. No stack was captured; a failed test now prints them.
+The tests with disjoint writers hung now and then, with no intent on the MDS and no traffic. The first attempts to
+print stacks hung too: a new process closes its inherited descriptor of the file, and that flushes it. Read from
+inside the test process, the stack showed `fsync` in `folio_wait_writeback` with no RPC under way. All three hung
+guests (6.1) had a `pnfs_mds_fallback_pg_init_write` event, and the trace that we read in full had it directly after
+LAYOUTUNAVAILABLE.
+
+The cause is in Linux, and the code is the same in 6.1 and 6.12. `nfs_pageio_reset_write_mds` replaces `pg_ops`
+before it flushes the mirrors. The new operations have no `pg_get_mirror`, so only mirror 0 is flushed, and the
+requests queued for mirror 1 are lost. Their pages stay in writeback forever. Linux queues each page for mirror 1
+first, so the hang needs a recall between the two mirrors, followed by a refusal. A server cannot tell that LAYOUTGET
+from the first one of a flush, so no refusal is safe. Options:
+
+- Clear `clora_changed`, so that Linux cancels nothing. 6.1 ignores the flag. Not built.
+- Recall only a writer that a DS reports as idle. That adds a delay to each handover of a lock. Not built.
+- Grow the hold of a host fourfold after each turn in which it saved nothing, from 25 ms to 25.6 s. Chosen. The sign
+  of progress is a LAYOUTCOMMIT with an offset, which needs a stable reply. It also ends the hold. One mirror's reply
+  can cause it, which costs a turn. A host that saves data in every turn keeps the hold of 2 ms.
+
+A flushing host also gets DELAY instead of LAYOUTTRYLATER, which Linux treats as a refusal after two lease periods.
+
+| Two hosts, one file for each round | Rounds | Hung guests |
+|---|---|---|
+| LAYOUTUNAVAILABLE, two 6.1 hosts, 6 MiB each | 25 | 3 |
+| Growing hold, the same hosts | 20 | 0 |
+| Growing hold, 6.12 and 6.1, alternately 6 MiB and 8 writes of 64 KiB each | 64 | 0 |
+
+The tests also required an empty repair history, which is wrong. Linux does not report a write that a recall
+cancels. If that write reached one mirror and a comparison comes before its repetition, the mirrors do differ: 8 of
+the 64 rounds had such a repair. The tests now accept that evidence alone, and only if the trace has a canceled
+write. They also forbid I/O through the MDS, which fails with the old answer whether or not the kernel hangs.
+
+## The mtime of a lost commit
+
+Setting the mtime to the present at each revocation would change files whose writes were all committed. So each DS
+stores the time of an object's last client write, and the revocation of an intent raises the mtime to it, if the
+write belongs to that intent. A commit follows its writes, so committed files keep their mtime unless the clock of
+the DS is ahead. Revocation precedes any later writer or explicit mtime; copies and comparisons change no time.
+
+The Go client takes a new ctime, or for appends a new mtime, as a sign of another writer, and its own unsaved writes
+must not look like one. The ctime therefore follows only for Linux, whose uncommitted writes are saved, and the
+append check needs both times to change. By our reading this also closes a loss: a Go appender could overwrite what a
+dead Linux host had appended with `fdatasync`. One case remains: a host that loses a commit in an MDS restart, gets a
+new layout, and writes nothing under it.
 
 ## Restart stall
 
 The MDS serves within milliseconds of its start, but a busy client waited over 3 s in 8 of 24 restarts, which is
-Linux's delay after a refused reconnect. Through a follower the wait was 0.3 to 2.1 s. A listening socket that outlives the process
-should remove the 3 s for one member; it is not built.
+Linux's delay after a refused reconnect. The listening socket now outlives the process.
+
+- **systemd** keeps it in the service's file descriptor store, and passes it back by `LISTEN_FDS`. A socket unit would
+  repeat the address of the configuration file, and would start a stopped MDS at the next connection. The store is
+  emptied at a stop, so a stopped MDS refuses connections and Go clients fail over at once.
+- **A local cluster** may have no owner process. `node restart` opens the next socket with `SO_REUSEPORT` before the
+  kill. `node kill` leaves the port closed.
+
+| Longest call of a writer that syncs every append | Restarts | Over 3 s | Others |
+|---|---|---|---|
+| Before: kill, then start | 24 | 5 (3.1 to 3.3 s) | 0.08 to 0.64 s |
+| After: `node restart` | 24 | 0 | 0.08 to 0.35 s |
+
+Both builds ran side by side on a loaded machine, on all four client versions. Under a real systemd user manager,
+the socket kept its inode through a SIGKILL and a `systemctl restart`, and was closed by `systemctl stop`. The stall
+under systemd, which includes `RestartSec=1`, was not measured.
+
+## Review of the layout changes
+
+By a reviewer who did not write them.
+
+| Change | Verdict |
+|---|---|
+| LAYOUTUNAVAILABLE after 8 conflicts | Faulty: it caused the hang. Replaced. |
+| Attribute refresh from a mirror | Sound. The query refuses none of the holder's writes, skips mirrors with a pending cut, and is discarded if the epoch has changed. It can show the length of unsaved data, as size recovery does. It missed a holder whose client record had just expired; it now reads the kind of client from the intent. |
+| A LAYOUTGET 3 s into a recall ends the layout | Safe for writes, because the intent is released only after a fence. One gap, from reading alone: a LAYOUTGET inside an OPEN gets no BAD_STATEID, so a reader that has received no recall for 3 s could keep a stale layout that the MDS has forgotten. |
+| The pipeline test restarts the killed DS before it verifies | The restart is needed, because a file closed just before the kill waits for its server. It was less strict: the required repair could follow the restart, and the result could come from the page cache. Both are now checked while the server is down. |
 
 ## The known traps
 
@@ -74,7 +139,7 @@ A name without a package is a test or subtest in `test/kernel`.
 | 1 | A clean reclaim does not prove equal mirrors | The file stays unverified until digests agree; a lost lease is evidence | `client_closes`, `client_dies` |
 | 2 | Nor does an empty LAYOUTRETURN | The same; LAYOUTERROR is evidence, on a lost session too | `TestErrorDuringOutageIsRepairedFromTheOtherMirror` |
 | 3 | Persist before replying | Every compound waits for durability | promises `TestP1SyncWaitsForDurableLayoutCommit`, `TestP2ReplyAndRepairWaitForDurableEvidence` |
-| 4 | LAYOUTCOMMIT with an old stateid, or none | Honored while the intent lasts; size and change attribute come from the mirrors. The mtime is not recovered | `commit_after_restart`, `fdatasync_then_client_death`, `flush_without_commit` |
+| 4 | LAYOUTCOMMIT with an old stateid, or none | Honored while the intent lasts; size, change attribute and mtime come from the mirrors | `commit_after_restart`, `fdatasync_then_client_death`, `flush_without_commit` |
 | 5 | LAYOUTCOMMIT after one mirror | Handles enforce only verified lengths | `killed`, `paused` |
 | 6 | The reclaim precedes its report | Verdict at RECLAIM_COMPLETE; one writer for each file | promises `TestP3SuspectFileIsRepaired` |
 | 7 | Reports carry no mirror set version | A report counts only from the intent's holder, for its mirrors | promises `TestF3StaleReportIsRejectedAndFileIsRepaired` |
