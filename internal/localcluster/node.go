@@ -155,6 +155,10 @@ func (c *Cluster) buildEnvironment(node Node) []string {
 		threadCount := 2 * runtime.NumCPU() / c.description.Config.DataServerCount
 		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", min(max(threadCount, minThreadCount), maxThreadCount)))
 	}
+	if node.Kind == KindMDS && c.isOversubscribed() {
+		// Idle threads of a busy machine cost wake-ups, and a descheduled one can hold a runtime lock.
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", min(runtime.NumCPU(), maxThreadCount)))
+	}
 	// Of several entries with one key, os/exec keeps the last.
 	return append(append(environment, os.Environ()...), c.options.Environment...)
 }
@@ -163,8 +167,13 @@ func (c *Cluster) buildEnvironment(node Node) []string {
 // runtime polls every 20 µs during a blocking system call such as a sync, which
 // costs a fifth of the CPU time of data servers that outnumber the cores.
 func (c *Cluster) getTimerSlack(node Node) time.Duration {
-	if node.Kind == KindDS && c.description.Config.DataServerCount > runtime.NumCPU() {
+	if node.Kind == KindDS && c.isOversubscribed() {
 		return 2 * time.Millisecond
 	}
 	return 0
+}
+
+// isOversubscribed reports whether the data servers outnumber the cores.
+func (c *Cluster) isOversubscribed() bool {
+	return c.description.Config.DataServerCount > runtime.NumCPU()
 }

@@ -41,7 +41,7 @@ func Start(ctx context.Context, commandLine []string, config workload.Config) (_
 	processCount := (config.ClientCount + maxClientCount - 1) / maxClientCount
 	// Many runtimes that each expect the whole machine spend their time on idle threads.
 	coreCount := runtime.GOMAXPROCS(0)
-	threadCount := min(coreCount, max(2, coreCount*3/2/processCount))
+	threadCount := min(coreCount, max(2, coreCount*3/4/processCount))
 	for index := range processCount {
 		started, err := startProcess(commandLine, threadCount)
 		if err != nil {
