@@ -15,6 +15,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
 
+const lostReplyClientName = "interrupted"
+
 // lostReplyFixture has a client that can lose a reply to a restart, and a second client that acts meanwhile.
 type lostReplyFixture struct {
 	t           *testing.T
@@ -26,7 +28,7 @@ type lostReplyFixture struct {
 func newLostReplyFixture(t *testing.T) *lostReplyFixture {
 	t.Parallel()
 	f := &lostReplyFixture{t: t, cluster: clustertest.Start(t, clustertest.Options{}), network: newFaultyNetwork()}
-	f.files, f.peer = f.cluster.NewClient(client.Options{DialContext: f.network.dial}), f.cluster.NewClient(client.Options{})
+	f.files, f.peer = f.cluster.NewClient(client.Options{Name: lostReplyClientName, DialContext: f.network.dial}), f.cluster.NewClient(client.Options{})
 	return f
 }
 
@@ -59,6 +61,20 @@ func TestInterruptedCreationOfRemovedNameIsNotRepeated(t *testing.T) {
 		_, err := f.files.Stat(ctx, name)
 		require.ErrorIs(t, err, fs.ErrNotExist, name)
 	}
+}
+
+func TestInterruptedCreationIsNotRepeatedAfterLossOfLease(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	f.network.getConnection(f.cluster.MDSAddresses()[0]).loseReplyTo("marker", sync.OnceFunc(func() {
+		assert.NoError(t, f.peer.Rename(ctx, "marker", "renamed"))
+		assert.NoError(t, f.cluster.Admin().EvictClient(ctx, lostReplyClientName))
+	}))
+	file := openFile(t, f.files, "marker", os.O_CREATE|os.O_EXCL|os.O_WRONLY)
+	writeAt(t, file, []byte("data"), 0)
+	require.NoError(t, file.Close())
+	_, err := f.files.Stat(ctx, "marker")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	requireContents(t, f.peer, "renamed", []byte("data"))
 }
 
 func TestInterruptedCreationOpensTheRenamedFile(t *testing.T) {

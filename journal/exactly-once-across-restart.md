@@ -17,12 +17,12 @@ Only the last one was built, so there are no comparative numbers.
 | The client treats EEXIST or NOENT after a retry as success | It is a guess: a `mkdir` used as a lock would succeed for two hosts. It also does nothing for Linux. |
 | Persistent sessions (RFC 8881 §2.10.6.5) | Every slot's sequence ID and reply must commit, also for GETATTR and LAYOUTCOMMIT. The reply is complete only after the change has been submitted, so they would not be in one batch. |
 | A request ID chosen by the client | A private extension, which Linux does not send. |
-| **A small record in the batch of the change** | Chosen: 53 bytes of key and value, and no additional commit. |
+| **A small record in the batch of the change** | Chosen: 61 bytes of key and value, and no additional commit. |
 
 ## Design
 
 CREATE, LINK, REMOVE, RENAME, SETXATTR and REMOVEXATTR store (session, slot) → (sequence ID,
-fingerprint, client, resulting file) atomically with their change. A client learns of a restart
+fingerprint, client and its identity, resulting file) atomically with their change. A client learns of a restart
 only by retransmitting on its old session, so the server sees the old slot and sequence ID first.
 
 - If the record matches, the compound runs again with the change replaced by its success. The
@@ -49,6 +49,8 @@ encode a retry afresh.
   before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its
   retransmission turns that into a note by client, path and open-owner, and the OPEN on the new
   session opens that file, or an unlinked replacement. The note lasts two lease periods.
+  It names the client by owner ID and verifier. With the client key, which an expired lease changes,
+  the checker saw a file created twice after a partition.
 - SETATTR had no record at first, as if it were idempotent. It is not: a repeated truncate removed
   data that another client had saved in between. It now has one, as does an OPEN that truncates.
 - The server does not promise `CREATE_SESSION4_FLAG_PERSIST`. With it, Linux would replace exclusive

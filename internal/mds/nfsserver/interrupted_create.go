@@ -11,7 +11,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -19,7 +18,8 @@ import (
 // createKey identifies a creating OPEN across sessions. It omits the verifier,
 // which Linux draws afresh when it repeats the OPEN.
 type createKey struct {
-	client recovery.ClientKey
+	// identityHash names the client, whose key changes if its lease expires meanwhile.
+	identityHash uint64
 	// requestHash covers the path to the directory, the name and the open-owner.
 	requestHash uint64
 }
@@ -42,13 +42,13 @@ type interruptedCreates struct {
 }
 
 func makeInterruptedCreateKey(key createKey, file object.FileID) []byte {
-	return records.MakeKey(records.PrefixInterruptedCreate, uint64(key.client), key.requestHash, uint64(file))
+	return records.MakeKey(records.PrefixInterruptedCreate, key.identityHash, key.requestHash, uint64(file))
 }
 
 func loadInterruptedCreates(leader *metastore.Leader, lifetime time.Duration) (*interruptedCreates, error) {
 	i := &interruptedCreates{leader: leader, lifetime: lifetime, byKey: map[createKey]interruptedCreate{}}
 	err := records.ScanKeys(leader, records.MakeKey(records.PrefixInterruptedCreate), nil, func(stored, _ []byte) bool {
-		key := createKey{recovery.ClientKey(records.GetKeyField(stored, 0)), records.GetKeyField(stored, 1)}
+		key := createKey{records.GetKeyField(stored, 0), records.GetKeyField(stored, 1)}
 		i.addFile(key, object.FileID(records.GetKeyField(stored, 2)))
 		return true
 	})
@@ -117,7 +117,7 @@ func (c *compound) noteInterruptedCreate() error {
 	}
 	record, err := c.readReplayRecord()
 	if record != nil {
-		c.interruptedCreates.addFile(createKey{record.client, hash}, record.file)
+		c.interruptedCreates.addFile(createKey{record.identityHash, hash}, record.file)
 	}
 	return err
 }
@@ -129,7 +129,7 @@ func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err err
 		return false, nil
 	}
 	hash, _ := o.computeCreateHash()
-	key := createKey{o.client, hash}
+	key := createKey{o.compound.request.ComputeIdentityHash(), hash}
 	file, found := o.interruptedCreates.findFile(key)
 	if !found {
 		return false, nil

@@ -29,6 +29,8 @@ type replayRecord struct {
 	fingerprint uint64
 	client      recovery.ClientKey
 	file        object.FileID
+	// identityHash finds the client again after its key has changed.
+	identityHash uint64
 }
 
 func (r *replayRecord) CodeXDR(c *xdr.Codec) {
@@ -37,6 +39,7 @@ func (r *replayRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.fingerprint)
 	xdr.Uint64(c, &r.client)
 	xdr.Uint64(c, &r.file)
+	xdr.Uint64(c, &r.identityHash)
 }
 
 func makeReplayKey(sequence *nfs4.SequenceArgs) []byte {
@@ -64,7 +67,10 @@ func (c *compound) isReplayable() bool {
 // addReplayRecord adds the record of this compound to the batch of its change.
 func (c *compound) addReplayRecord(batch *metastore.Batch, file object.FileID) {
 	if _, isCreate := c.computeCreateHash(); isCreate || c.isReplayable() {
-		record := replayRecord{sequenceID: c.sequence.SequenceID, fingerprint: c.computeFingerprint(), client: c.client, file: file}
+		record := replayRecord{
+			sequenceID: c.sequence.SequenceID, fingerprint: c.computeFingerprint(),
+			client: c.client, file: file, identityHash: c.request.ComputeIdentityHash(),
+		}
 		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(&record))
 	}
 }

@@ -23,7 +23,7 @@ const (
 	PrefixFile              Prefix = 'f' // file: its mirrors, intent and evidence
 	PrefixIntent            Prefix = 'w' // file, client: index of write intents
 	PrefixPending           Prefix = 'r' // priority, file: index of repairs and verifications
-	PrefixInterruptedCreate Prefix = 'j' // client, request hash, file: a creating OPEN that must be resumed
+	PrefixInterruptedCreate Prefix = 'j' // client identity hash, request hash, file: a creating OPEN that must be resumed
 	PrefixStoreMirror       Prefix = 'x' // store, file: index of the mirrors on each store
 	PrefixExtras            Prefix = 'a' // file: index of the files with extra mirrors
 )

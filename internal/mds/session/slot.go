@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 )
@@ -169,6 +171,12 @@ func (r *Request) GetReplyLimit() (int, nfs4.Status) {
 
 // GetClient returns the key of the client that sent the request.
 func (r *Request) GetClient() recovery.ClientKey { return r.session.client.key }
+
+// ComputeIdentityHash identifies the client until it restarts. Unlike its key, the hash outlasts a revocation.
+func (r *Request) ComputeIdentityHash() uint64 {
+	c := r.session.client
+	return xxh3.HashStringSeed(c.owner, xxh3.HashSeed(c.verifier[:], uint64(c.principal)))
+}
 
 // HasCompletedReclaim reports whether the client has sent RECLAIM_COMPLETE in this term.
 func (r *Request) HasCompletedReclaim() bool { return r.session.client.hasCompletedReclaim.Load() }
