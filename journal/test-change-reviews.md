@@ -14,3 +14,12 @@ they were judged from the journal, the documents and the final code.
 | `TestFailedLogWriteOrSyncStopsTheStore` | It waits for the next segment before it injects the failure. | Yes. The zero-filling of that segment could consume the single failure. | Yes. The assertions are unchanged, and the failure now always reaches the commit. | None. |
 
 Each tightened test passes.
+
+## Awaiting review
+
+| Test | Change | Reason |
+|---|---|---|
+| The repair order check of `bench nightly` (`TestLostDataServerIsRebuilt`) | A `copy_end` with an error, on an object that the data server reports as deleted, is not compared with its fence. | A deletion resets the write counters to 0, which the check took for a client write "with epoch 0". A copy that succeeds on a deleted object still fails the check, and so does a write that fails a copy. |
+| `TestPlantedClientBugsAreCaught/lost-write` | The planted bug drops all of a write but its last byte. The assertion is unchanged. | After a truncate, the dropped write also shortened the file. The size check correctly ended the run, but the test expects the content check. |
+| `TestLargeFileUsesPNFSAndSurvivesMetadataServerRestart` | The restarted MDS is paused while the second half is written back. The assertions are unchanged. | Linux drops its layout when a reply reveals the restart, and cancels the writes in flight. The test forbids every write error, so it raced with the client's own background requests. See `test-load.md`. |
+| Every test in `test/kernel` | A guest whose kernel panics before it connects to the test is booted again, at most 3 boots in all. | An emulated 6.12 kernel died of an `int3` in its initcalls. Nothing is mounted at that time. |
