@@ -46,7 +46,8 @@ These come from reading. None was reproduced.
 
 - Deletion records for a server that never returns are never removed: one key for each object that it held.
 - A rolled-back data server can advance its sequence number by cleaning while it waits for admission.
-  If it restarts again first, a rollback of a few frames is hidden.
+  If it restarts again first, a rollback of a few frames is hidden. Since fixed: the server keeps its
+  first sequence number until it is admitted.
 - On a file system without `O_DIRECT`, a data server that restarts after a failed sync can replay
   blocks that are only in the page cache. Their checksums fail once they are evicted.
 - If a restart loses the reply to a commit that also returned the layout, the Go client writes the same

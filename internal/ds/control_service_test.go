@@ -49,6 +49,25 @@ func TestOnlyTheAdmittedTermControlsTheServer(t *testing.T) {
 	s.requireContent([]byte("data"))
 }
 
+func TestBootSequenceStaysUntilAnAdmission(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := startServer(t, Config{FileSystem: disk})
+	restart := func() {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		s = startUnadmittedServer(t, Config{Directory: s.config.Directory, FileSystem: disk})
+	}
+	restart()
+	first := s.identity.BootSequence
+	restart()
+	require.Equal(t, first, s.identity.BootSequence)
+
+	require.NoError(t, s.admitTerm(5))
+	sequence := s.sendProbe().Sequence
+	require.Greater(t, sequence, first)
+	restart()
+	require.GreaterOrEqual(t, s.identity.BootSequence, sequence)
+}
+
 func TestAdmissionSurvivesPowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := startServer(t, Config{FileSystem: disk})
@@ -191,5 +210,5 @@ func TestFailedSyncStopsTheServer(t *testing.T) {
 func TestNewerStateFormatIsRefused(t *testing.T) {
 	encoded := xdr.Marshal(&serviceState{})
 	encoded[3] = stateFormatVersion + 1
-	require.ErrorContains(t, xdr.Unmarshal(encoded, &serviceState{}), "format version 2")
+	require.ErrorContains(t, xdr.Unmarshal(encoded, &serviceState{}), "format version 3")
 }

@@ -195,6 +195,6 @@ func (s *server) getIdentity() control.Identity {
 		Name: s.config.Name, FailureDomain: s.config.FailureDomain,
 		NFSAddress: s.config.AdvertisedNFSAddress, ControlAddress: s.config.AdvertisedControlAddress,
 		ClusterID: state.clusterID, History: state.history, IsProbed: s.isProbed(),
-		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.store.GetBootSequence(),
+		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.state.getDurableState().bootSequence,
 	}
 }

@@ -10,13 +10,17 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
 
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
 // serviceState is what a DS persists besides its objects.
 type serviceState struct {
 	clusterID   uint64 // zero until the first admission
 	history     control.HistoryPosition
 	scrubCursor objectstore.ScrubCursor
+	// bootSequence is the sequence number of the first run since the last admission, while
+	// isUnadmitted. Cleaning advances the store's own number, which could hide a rollback.
+	bootSequence uint64
+	isUnadmitted bool
 }
 
 // CodeXDR implements xdr.Value.
@@ -30,6 +34,8 @@ func (v *serviceState) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.scrubCursor.Object.File)
 	xdr.Uint64(c, &v.scrubCursor.Object.Serial)
 	xdr.Uint64(c, &v.scrubCursor.Offset)
+	xdr.Uint64(c, &v.bootSequence)
+	xdr.Bool(c, &v.isUnadmitted)
 }
 
 // applyAdmission adopts the cluster and the history of request, or refuses it without a change.
@@ -44,6 +50,7 @@ func (v *serviceState) applyAdmission(request control.AdmitRequest) error {
 	default:
 		v.advanceHistory(history)
 	}
+	v.isUnadmitted = false
 	return nil
 }
 
@@ -73,9 +80,11 @@ func loadState(store *objectstore.Store) (*stateKeeper, error) {
 			return nil, fmt.Errorf("decode service state: %w", err)
 		}
 	}
+	if !state.isUnadmitted {
+		state.bootSequence, state.isUnadmitted = store.GetBootSequence(), true
+	}
 	keeper := &stateKeeper{store: store, current: state}
-	keeper.durable.Store(&state)
-	return keeper, nil
+	return keeper, keeper.saveState()
 }
 
 func (k *stateKeeper) getDurableState() serviceState { return *k.durable.Load() }

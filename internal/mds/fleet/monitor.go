@@ -139,6 +139,12 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 			other.updateRecord(func(record *serverRecord) { record.IsReplaced = true })
 		}
 	}
+	// The admission makes the server forget its boot sequence number, the only sign of a rollback.
+	if s.view.Load().NeedsRollbackScan {
+		if err := f.config.Leader.WaitDurable(ctx); err != nil {
+			return err
+		}
+	}
 	return callWithTicks(ctx, admissionTickCount, func(ctx context.Context) error {
 		return client.Admit(ctx, control.AdmitRequest{Boot: identity.Boot, ClusterID: f.history.clusterID, History: f.history.getPosition()})
 	})
