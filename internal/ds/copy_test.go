@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -251,6 +252,32 @@ func TestDeletionDuringACopyIsLogged(t *testing.T) {
 	start, end := source.readEvents(eventlog.KindCopyStart)[0], source.readEvents(eventlog.KindCopyEnd)[0]
 	require.True(t, !start.IsDeleted && start.WriteEpoch > 0, "%+v", start)
 	require.True(t, end.IsDeleted && end.WriteEpoch == 0 && end.Error != "", "%+v", end)
+}
+
+func TestWriteDuringTheLastSyncIsNotLoggedAsPartOfTheCopy(t *testing.T) {
+	var beforeSync atomic.Pointer[func() error]
+	source, target := startServer(t, Config{}), startServer(t, Config{FileSystem: newFaultyDisk(&beforeSync)})
+	source.writeObject(0, []byte("data"))
+	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	writeResult := make(chan error, 1)
+	beforeSync.Store(new(func() error {
+		if beforeSync.Swap(nil) != nil {
+			// The write cannot finish during this sync, so its effect is awaited by time.
+			time.AfterFunc(100*time.Millisecond, func() {
+				writeResult <- target.writeStable(target.signHandle(filehandle.AccessReadWrite, 3), 0, []byte("new"))
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
+		return nil
+	}))
+	_, err := target.control.Copy(t.Context(), request)
+	require.NoError(t, <-writeResult)
+	if err != nil {
+		require.ErrorIs(t, err, control.ErrFenced, "only a write before the last check may fail the copy")
+		return
+	}
+	end := target.readEvents(eventlog.KindCopyEnd)[0]
+	require.Equal(t, []object.Epoch{2, 0}, []object.Epoch{end.MinimumEpoch, end.WriteEpoch})
 }
 
 func TestNewAdmissionStopsARunningCopy(t *testing.T) {

@@ -61,8 +61,12 @@ func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (contro
 	s.config.RecordEvent(t.newEvent(eventlog.KindCopyStart, false, nil), info)
 
 	reply, err := t.runToEnd(ctx)
-	if info, infoError := t.store.GetInfo(request.Target); infoError == nil {
-		s.config.RecordEvent(t.newEvent(eventlog.KindCopyEnd, reply.IsFinished, err), info)
+	if err == nil {
+		// The copy ended at its last check of the epoch. A fence during the sync that follows is not part of it.
+		info.Status = reply.Target
+		s.config.RecordEvent(t.newEvent(eventlog.KindCopyEnd, reply.IsFinished, nil), info)
+	} else if info, infoError := t.store.GetInfo(request.Target); infoError == nil {
+		s.config.RecordEvent(t.newEvent(eventlog.KindCopyEnd, false, err), info)
 	}
 	return reply, err
 }
