@@ -26,3 +26,9 @@ Load only exposed them. The changes to tests are listed in `test-change-reviews.
   cause. Nine attempts to make that recovery overlap a write did not reproduce the cancellation. In six
   of them a script's `exec` closed the inherited descriptor, which probably flushed the writes first.
 - The client failed a contended append with EIO.
+
+Repeating `bench nightly --faults ds-kill --duration 2s --rate 600` on two contended cores found two more:
+
+- The target logged `copy_end` with the state of its object after the final sync, so a later fence looked
+  like a copy that outlived its epoch. It now logs the state at the copy's last check of the epoch.
+- A file that was placed on the server at the moment of its loss counted as repaired without a cause.

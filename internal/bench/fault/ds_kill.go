@@ -35,6 +35,7 @@ type dataServerKill struct {
 	// killedAt and redundantAt count from the start of the load.
 	killedAt, redundantAt time.Duration
 	lostMirrorBytes       int64
+	loss                  history.Interval
 }
 
 func newDataServerKill(environment Environment) Fault {
@@ -57,12 +58,14 @@ func (f *dataServerKill) Inject(ctx context.Context, load Load) error {
 		return err
 	}
 	f.lostMirrorBytes, f.killedAt = progress.WatchedByteCount, time.Since(load.Start)
+	f.loss.Start = time.Now().UnixNano()
 	if err := f.Cluster.KillNode(f.server.Name); err != nil {
 		return err
 	}
 	if err := f.Operator.SetServerState(ctx, f.server.Name, admin.ServerDead); err != nil {
 		return err
 	}
+	f.loss.End = time.Now().UnixNano()
 	f.Printf("Killed %s with SIGKILL and declared it dead.", f.server.Name)
 	_, err = f.Operator.WaitForStatus(ctx, func(status admin.Status) error {
 		if status.PendingRepairCount > 0 {
@@ -87,7 +90,7 @@ func (f *dataServerKill) Finish(_ context.Context, result *workload.Result, meas
 		OtherFilesP99RepairMS: getP99(killSecond, int(f.redundantAt/time.Second)+1),
 		OtherFilesP99AfterMS:  getP99(killSecond, len(writes)),
 	}
-	return history.Faults{LostServerAddress: f.server.NFSAddress}, nil
+	return history.Faults{LostServerAddress: f.server.NFSAddress, ServerLoss: f.loss}, nil
 }
 
 func (f *dataServerKill) Close() {}

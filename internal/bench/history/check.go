@@ -43,6 +43,8 @@ type Faults struct {
 	Injections map[object.FileID]Injection
 	// LostServerAddress is the NFS address of a killed data server, if there is one.
 	LostServerAddress string
+	// ServerLoss lasts from the kill of that server until the MDS knows that it is dead.
+	ServerLoss Interval
 }
 
 // Input is the complete record of a run.
@@ -108,7 +110,19 @@ func Check(input Input) Result {
 
 func (f Faults) hasRepairCause(id object.FileID, file *File) bool {
 	_, isInjected := f.Injections[id]
-	return isInjected || len(file.Reports) > 0 || f.isInterruptedCreate(file) || file.HasLayoutOn(f.LostServerAddress)
+	return isInjected || len(file.Reports) > 0 || f.isInterruptedCreate(file) || file.HasLayoutOn(f.LostServerAddress) ||
+		f.mayBePlacedOnLostServer(file)
+}
+
+// mayBePlacedOnLostServer reports whether the loss overlaps the time from the creation
+// of the file to its first observed layout. The MDS can then replace a mirror
+// on the lost server before a client has used a layout that lists it.
+func (f Faults) mayBePlacedOnLostServer(file *File) bool {
+	placement := Interval{file.Creation.Start, Never}
+	for _, layout := range file.Layouts {
+		placement.End = min(placement.End, layout.Start)
+	}
+	return f.LostServerAddress != "" && placement.overlaps(f.ServerLoss)
 }
 
 // isInterruptedCreate reports whether the crash may have lost the reply that

@@ -120,12 +120,22 @@ func TestLossOfAServerExplainsOnlyTheRepairsOfItsFiles(t *testing.T) {
 		EventsByServer: map[string][]eventlog.Event{},
 	}
 	addRepair(input, cleanFile, 30, repairEpoch)
-	input.LostServerAddress = "lost:1"
+	input.LostServerAddress, input.ServerLoss = "lost:1", Interval{25, 26}
 	require.Empty(t, Check(*input).Problems)
 	input.LostServerAddress = "other:1"
 	result := Check(*input)
 	require.Equal(t, 1, result.CleanFileRepairCount)
 	require.EqualValues(t, 4096, result.CleanFileBytesCopied)
+}
+
+func TestLossOfAServerExplainsTheRepairOfAFilePlacedDuringIt(t *testing.T) {
+	file := &File{Creation: Interval{10, 12}, Layouts: []Layout{{Interval{15, 20}, []string{"source:1", "target:1"}}}}
+	input := &Input{Files: Files{cleanFile: file}, EventsByServer: map[string][]eventlog.Event{}}
+	addRepair(input, cleanFile, 30, repairEpoch)
+	for loss, expectedCount := range map[Interval]int{{5, 9}: 1, {9, 11}: 0, {13, 14}: 0, {16, 18}: 1} {
+		input.Faults = Faults{LostServerAddress: "lost:1", ServerLoss: loss}
+		require.Equal(t, expectedCount, Check(*input).CleanFileRepairCount, "loss during %v", loss)
+	}
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
