@@ -60,6 +60,7 @@ type lockState struct {
 func (l *lockState) settleBeforeReclaim() {
 	if l.weaken != nil {
 		l.weaken()
+		l.weaken = nil
 	}
 	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner *lockOwner) bool { return len(owner.ranges) == 0 })
 }

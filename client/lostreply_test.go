@@ -125,6 +125,16 @@ func TestInterruptedReleaseDoesNotReclaimTheLock(t *testing.T) {
 	}
 }
 
+func TestInterruptedUnlockDoesNotAffectTheNextRestart(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	file, lock := createFile(t, f.files, "file"), client.Lock{Type: client.WriteLock}
+	require.NoError(t, file.TryLock(ctx, lock))
+	f.loseReply("", func() error { return nil })
+	require.NoError(t, file.Unlock(ctx, lock))
+	f.cluster.RestartNode("mds0")
+	require.NoError(t, file.TryLock(ctx, lock))
+}
+
 func TestLookupOfReplacedNameIsNeverStale(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := clustertest.Start(t, clustertest.Options{}), t.Context()
