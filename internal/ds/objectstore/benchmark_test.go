@@ -1,8 +1,10 @@
 package objectstore
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -127,6 +129,29 @@ func BenchmarkOpenMillionObjects(b *testing.B) {
 		store = openStore(b, config)
 	}
 	b.ReportMetric(float64(store.space.indexBytes)/float64(store.GetStatistics().ObjectCount), "index-bytes/object")
+}
+
+// BenchmarkOpenManySegments opens a store with the segment table and the directory
+// entries of 100 TB. The segment files are empty, and no object refers to them.
+func BenchmarkOpenManySegments(b *testing.B) {
+	const firstSegment, segmentCount = 3, 373_000
+	config := Config{Directory: b.TempDir()}
+	store := openStore(b, config)
+	for segment := segmentID(firstSegment); segment < firstSegment+segmentCount; segment++ {
+		require.NoError(b, os.WriteFile(store.files.getPath(segment), nil, 0o600))
+		store.space.extendSegment(makeLocation(segment, 1))
+		store.space.addLiveBlocks(segment, 1)
+	}
+	require.NoError(b, errors.Join(store.writeCheckpoint(), store.Close()))
+	// The first open moves the head of the log past the added segments.
+	store = openStore(b, config)
+	for b.Loop() {
+		b.StopTimer()
+		require.NoError(b, store.Close())
+		b.StartTimer()
+		store = openStore(b, config)
+	}
+	require.GreaterOrEqual(b, store.GetStatistics().LiveBytes, uint64(segmentCount*blockSize))
 }
 
 func BenchmarkCreateStore(b *testing.B) {
