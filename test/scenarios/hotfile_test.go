@@ -177,3 +177,17 @@ func TestExtraMirrorsStayWithinTheirSpace(t *testing.T) {
 	h.readUntilSpread(1)
 	require.Len(t, h.ExplainFile(hotPath).Mirrors, 3)
 }
+
+// The readers start before the length is verified, and all of them get the source.
+func TestReadersOfOpenFileGetExtraMirrorsAfterClose(t *testing.T) {
+	t.Parallel()
+	h := startHotFile(t, clustertest.Options{DataServerCount: 4}, mebibyte)
+	ctx := harness.NewContext(t)
+	file, err := h.writer.OpenFile(ctx, hotPath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAtContext(ctx, harness.GenerateData(2, 4*mebibyte), mebibyte)
+	require.NoError(t, errors.Join(err, file.SyncContext(ctx)))
+	h.readBlocks()
+	require.NoError(t, file.CloseContext(ctx))
+	h.readUntilSpread(2)
+}

@@ -131,7 +131,7 @@ func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file
 	layout.HasWrite = layout.HasWrite || args.IOMode == nfs4.IOModeReadWrite
 	layout.HasRead = layout.HasRead || args.IOMode == nfs4.IOModeRead
 	if countNeededExtras(entry) > 0 {
-		m.hotFiles.addFile(file)
+		m.hotFiles.addFile(entry.File)
 	}
 	return &nfs4.LayoutGetResult{
 		ReturnOnClose: true,

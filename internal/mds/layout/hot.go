@@ -36,16 +36,20 @@ type hotFiles struct {
 type hotFile struct {
 	// hotTime is when the file last had enough readers to keep its extra mirrors.
 	hotTime time.Time
-	// spreadCount is the number of complete extra mirrors that the readers are spread over.
+	// spreadCount is the result of countSpreadMirrors when the readers got their layouts.
 	spreadCount int
 	extraBytes  uint64
 }
 
-func (h *hotFiles) addFile(id object.FileID) {
+func newHotFile(file *recovery.File) *hotFile {
+	return &hotFile{hotTime: time.Now(), spreadCount: countSpreadMirrors(file), extraBytes: getExtraBytes(file)}
+}
+
+func (h *hotFiles) addFile(file *recovery.File) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.byID[id] == nil && len(h.byID) < maxHotFileCount {
-		h.byID[id] = &hotFile{hotTime: time.Now()}
+	if h.byID[file.ID] == nil && len(h.byID) < maxHotFileCount {
+		h.byID[file.ID] = newHotFile(file)
 	}
 }
 
@@ -62,18 +66,28 @@ func (h *hotFiles) cloneFiles() map[object.FileID]*hotFile {
 }
 
 // countNeededExtras returns the number of extra mirrors that the file's readers justify.
+// The length of a file that is not settled may be unknown yet.
 func countNeededExtras(entry *filestate.Entry) int {
-	if entry.File.Length < minimumHotLength {
+	if entry.File.IsSettled() && entry.File.Length < minimumHotLength {
 		return 0
 	}
 	return min(max(0, len(entry.Layouts)/readersPerMirror-int(entry.File.MirrorCount)), recovery.MaxExtraCount)
+}
+
+// countSpreadMirrors returns the number of mirrors that new readers share. It is
+// zero while they may be confined to the source.
+func countSpreadMirrors(file *recovery.File) int {
+	if !file.IsSettled() {
+		return 0
+	}
+	return len(file.Mirrors) + file.CountCompleteExtras()
 }
 
 // loadHotFiles finds the extra mirrors of earlier terms, and counts their space.
 func (m *Manager) loadHotFiles() error {
 	return m.Files.ScanFilesWithExtras(func(id object.FileID) bool {
 		m.notifyFile(id, func(entry *filestate.Entry) {
-			m.hotFiles.byID[id] = &hotFile{hotTime: time.Now(), extraBytes: getExtraBytes(entry.File)}
+			m.hotFiles.byID[id] = newHotFile(entry.File)
 		})
 		return true
 	})
@@ -138,13 +152,13 @@ func (m *Manager) adjustExtras(entry *filestate.Entry, hot *hotFile, availableBy
 	hot.extraBytes = getExtraBytes(file)
 
 	// A client reads from the first mirror of its layout, so only a new layout moves it.
-	completeCount := file.CountCompleteExtras()
-	if completeCount > hot.spreadCount {
+	spreadCount := countSpreadMirrors(file)
+	if spreadCount > hot.spreadCount {
 		for client, layout := range entry.Layouts {
 			m.startRecall(entry, client, layout)
 		}
 	}
-	hot.spreadCount = completeCount
+	hot.spreadCount = spreadCount
 	if neededCount == 0 && len(file.Extras) == 0 {
 		m.hotFiles.removeFile(file.ID)
 	}
