@@ -3,7 +3,6 @@ package metastore
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,10 +12,8 @@ import (
 )
 
 const (
-	// A round starts once roundBytes are queued, or applyInterval after the previous one. A longer
-	// round inserts fewer versions of each key, and its sorted keys are closer together.
-	applyInterval = 40 * time.Millisecond
-	roundBytes    = maxBacklogCost / 16
+	// applyInterval is the pause between two rounds. It spreads the fixed cost of a round over many entries.
+	applyInterval = 4 * time.Millisecond
 	// entryOverheadCost charges an entry for its log frame, so that small entries also lead to
 	// checkpoints and the log tail stays short.
 	entryOverheadCost = 2048
@@ -50,9 +47,7 @@ type applier struct {
 	checkpointCost int64
 	requests       *mailbox[applyRequest]
 	queuedBytes    atomic.Int64
-	// roundDue receives a signal that ends the interval between two rounds.
-	roundDue chan struct{}
-	applied  observable[appliedState]
+	applied        observable[appliedState]
 	// flushedIndex is the highest index that the database holds durably.
 	flushedIndex atomic.Uint64
 	// roundMutex is held while the database does not correspond to one index.
@@ -75,12 +70,8 @@ func countDataBytes(entries []*raftpb.Entry) (total int64) {
 }
 
 func (a *applier) enqueueEntries(entries []*raftpb.Entry) {
-	queuedBytes := a.queuedBytes.Add(countDataBytes(entries))
+	a.queuedBytes.Add(countDataBytes(entries))
 	a.requests.pushItem(applyRequest{entries: entries})
-	// A new leader waits until its first entry, which is empty, is applied.
-	if queuedBytes >= roundBytes || slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return len(entry.Data) == 0 }) {
-		sendSignal(a.roundDue)
-	}
 }
 
 func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
@@ -95,10 +86,7 @@ func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
 				return err
 			}
 			onApplied(a.applied.getValue().id.Index)
-			if pause := a.computePause(a.unflushedCost - previousCost); pause > 0 {
-				waitForDuration(ctx, pause)
-			}
-			a.waitForRound(ctx)
+			waitForDuration(ctx, a.computePause(a.unflushedCost-previousCost))
 		case <-a.checkpointDone:
 			a.finishCheckpoint()
 		case <-ctx.Done():
@@ -109,16 +97,11 @@ func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
 
 // computePause returns the pause after a round that applied entries of roundCost.
 func (a *applier) computePause(roundCost int64) time.Duration {
-	return throttleInterval * time.Duration(max(0, a.sublevelCount-throttleSublevelCount)*max(0, roundCost)) / maxBacklogCost
-}
-
-// waitForRound returns when the next round is due.
-func (a *applier) waitForRound(ctx context.Context) {
-	select {
-	case <-a.roundDue:
-	case <-time.After(applyInterval):
-	case <-ctx.Done():
+	pause := throttleInterval * time.Duration(max(0, a.sublevelCount-throttleSublevelCount)*max(0, roundCost)) / maxBacklogCost
+	if a.queuedBytes.Load() < maxBacklogCost/16 {
+		return max(pause, applyInterval)
 	}
+	return pause
 }
 
 func (a *applier) handleRequests(requests []applyRequest) error {

@@ -103,7 +103,7 @@ func (s *Store) recoverState() (state memberState, err error) {
 	}
 	s.applier = &applier{
 		supervisor: s.supervisor, databases: s.databases,
-		checkpointCost: s.config.tuning.checkpointCost, requests: newMailbox[applyRequest](), roundDue: make(chan struct{}, 1),
+		checkpointCost: s.config.tuning.checkpointCost, requests: newMailbox[applyRequest](),
 	}
 	s.applier.switchDatabase(current)
 	tail, err := s.log.index.readEntries(position.Applied.Index+1, state.Commit+1, math.MaxUint64)
