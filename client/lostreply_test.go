@@ -125,14 +125,15 @@ func TestInterruptedReleaseDoesNotReclaimTheLock(t *testing.T) {
 	}
 }
 
-func TestInterruptedUnlockDoesNotAffectTheNextRestart(t *testing.T) {
+func TestUnlockSurvivesTwoLostReplies(t *testing.T) {
 	f, ctx := newLostReplyFixture(t), t.Context()
-	file, lock := createFile(t, f.files, "file"), client.Lock{Type: client.WriteLock}
+	loseNextReply := func() { f.loseReply("", func() error { return nil }) }
+	files := f.cluster.NewClient(client.Options{DialContext: f.network.dial, Trace: client.Trace{RecoveryFinished: sync.OnceFunc(loseNextReply)}})
+	file, lock := createFile(t, files, "file"), client.Lock{Type: client.WriteLock}
 	require.NoError(t, file.TryLock(ctx, lock))
-	f.loseReply("", func() error { return nil })
+	loseNextReply()
 	require.NoError(t, file.Unlock(ctx, lock))
-	f.cluster.RestartNode("mds0")
-	require.NoError(t, file.TryLock(ctx, lock))
+	require.NoError(t, openFile(t, f.peer, "file", os.O_RDWR).TryLock(ctx, lock))
 }
 
 func TestLookupOfReplacedNameIsNeverStale(t *testing.T) {
