@@ -46,8 +46,62 @@ Each mutant of `test/mutation` ran `bench nightly --faults all` with 1 member, 2
 The causes of the misses were not established. The comparison of digests after each layout return may repair
 the divergence before a client reads it. The directed tests in `test/promises` target these mutations.
 
+**A passing run is therefore weak evidence for fencing and for the grace rules.** The checker detects 5 of these
+11 mutations, and "skip the fence" only because it also breaks truncates, before any fault. That one and "repair a
+cleanly reclaimed file" were each detected in 6 of 6 further runs, and are entries of `test/mutation`, which CI
+runs. The two `liveness` mutants each need a whole timeout, and "reply before the sync" is not reliable.
+
 ## Bugs found in the first runs
 
 - A lookup or mkdir returned `ESTALE` when another client removed the entry at the same moment.
 - `Unlock` returned `ErrLockLost` after two MDS restarts, to a client that was never cut off.
 - An exclusive create ran twice when its reply was lost, another client removed the file, and the MDS restarted.
+
+Three more appeared in 45 further runs of 60 s on tmpfs and 4 cores, with 1 and 3 members and 2 and 3 mirrors. The
+other 42 passed. Each fix has a directed test.
+
+- Seed 206: an MDS restart took an interrupted appender's reserved turn, so it got `ErrAppendInterrupted`.
+- Seed 218: an exclusive create ran twice when its reply was lost and the lease then expired.
+- Seed 403: the client panicked when two MDS restarts interrupted one `Unlock`.
+
+## Longest calls
+
+Each MDS restart gives a dead client a new grace period, and its files and locks wait until one period ends. The
+faults restart the MDS more often than that. The two calls of 32 s in the first runs each ended 5.0 s, which is one
+grace period, after the last restart of a series. In 40 further runs the longest call took 12 to 41 s and spanned
+1 to 15 restarts. In 23 runs it ended within 1 s of the end of grace, and in 35 within 5 s. The other five, four
+contended locks and an append, were not traced.
+
+## Review of the quiet period
+
+`mds_quiet` waits once in each round until grace has ended. It changes no verdict and no timeout, and a grace period
+that does not end is a violation. It makes the expiry of grace occur in every round. It limits a series of restarts
+to two rounds, so no run shows that restarts without end block a dead client's files without end. It is listed in
+`fault_counts`, although it injects nothing. The change was accepted.
+
+## Run on separate machines
+
+13 virtual machines: 3 MDS members with 2 cores, 8 data servers with 1 core and ext4, and 2 load hosts with 4 cores.
+The lease was 8 s, grace 10 s, the recall timeout 3 s and the dead-server timeout 20 s. Each load host ran `--faults
+external --timeout 3m`, one with 2 mirrors and one with 3. A second cluster, from a later commit, shared the machines
+and the faults for the last 11.5 minutes. The figures are sums over both load hosts.
+
+| | `d8f9c4d` | `156b054` |
+|---|---|---|
+| Duration; clients | 31 min; 84 | 11.5 min; 42 |
+| Power losses: one server; all members; all data servers; all servers | 31; 9; 6; 4 | 12; 3; 2; 2 |
+| Partitions, of which one-way | 35, 12 | 10, 3 |
+| Pauses; process kills | 11; 31 | 4; 0 |
+| Machines replaced with an empty disk | 1 data server, 1 member | 1 member |
+| Calls; saved writes | 3,182,840; 469,708 | 526,743; 79,384 |
+| Data checked; mirror sets compared | 82 GiB; 26,365 | 14 GiB; 4,573 |
+| Accepted lease errors; longest call | 125; 38 s | 17; 29 s |
+| Violations; servers that exited by themselves | 0; 0 | 0; 0 |
+
+- A power loss drops unsynced writes. For "all servers", the two roles lost power within 1 s; twice, a partition first
+  isolated every server at one instant. The first third of the faults was drawn at random, and the rest was scripted to overlap.
+- `repair_order` was applied afterwards to the event logs, with 73,623 fences, and found no violation. The logs were
+  moved to a disk that keeps unsynced writes. In the first two minutes a power loss could still drop their ends, and
+  the replaced data server's last 40 s are missing.
+- Each longest call began while a data server was partitioned from the clients, and an MDS outage followed during it.
+- This mode crashes no client and accepts a lease error at any time. Neither commit has the fixes of seeds 218 and 403.
