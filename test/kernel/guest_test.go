@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/rpc"
@@ -24,8 +25,10 @@ const (
 	defaultRunGuestPath = "../../../shared/kernel-client/run-guest"
 	dropCachesPath      = "/proc/sys/vm/drop_caches"
 	guestTimeout        = 30 * time.Minute
-	// maxBootCount allows for emulated kernels that crash while they patch their own code.
+	// maxBootCount allows for emulated kernels that panic or hang while they boot.
 	maxBootCount = 3
+	// bootTimeout is more than 10 times the duration of a boot on an idle machine.
+	bootTimeout = 90 * time.Second
 	// callTimeout limits one system call or script in a guest.
 	callTimeout = 10 * time.Minute
 )
@@ -40,12 +43,12 @@ type guest struct {
 }
 
 // startGuest boots a guest, which is killed when the test ends. It repeats a boot
-// only if the kernel panicked before the guest connected, and so before any mount.
+// only if the kernel panicked or hung before the guest connected, and so before any mount.
 func startGuest(t *testing.T, version clientVersion) *guest {
 	t.Helper()
 	clustertest.AcquireSlot(t)
 	g, err := bootGuest(t, version)
-	for bootCount := 1; err != nil && bootCount < maxBootCount && strings.Contains(err.Error(), "Kernel panic"); bootCount++ {
+	for bootCount := 1; isBootFailure(err) && bootCount < maxBootCount; bootCount++ {
 		t.Logf("boot %d failed: %v", bootCount, err)
 		g, err = bootGuest(t, version)
 	}
@@ -54,14 +57,19 @@ func startGuest(t *testing.T, version clientVersion) *guest {
 	return g
 }
 
-// bootGuest returns an error if the guest stops before it connects.
+func isBootFailure(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || (err != nil && strings.Contains(err.Error(), "Kernel panic"))
+}
+
+// bootGuest returns an error if the guest does not connect within bootTimeout.
 func bootGuest(t *testing.T, version clientVersion) (*guest, error) {
 	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
+	require.NoError(t, listener.SetDeadline(time.Now().Add(bootTimeout)))
 
 	var output bytes.Buffer
 	command := exec.Command(cmp.Or(os.Getenv(runGuestVariable), defaultRunGuestPath),
