@@ -32,3 +32,5 @@ Repeating `bench nightly --faults ds-kill --duration 2s --rate 600` on two conte
 - The target logged `copy_end` with the state of its object after the final sync, so a later fence looked
   like a copy that outlived its epoch. It now logs the state at the copy's last check of the epoch.
 - A file that was placed on the server at the moment of its loss counted as repaired without a cause.
+
+One guest of a later run hung in its boot, so a boot now has a timeout of its own.

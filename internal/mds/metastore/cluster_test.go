@@ -169,6 +169,9 @@ func TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember(t *testing.T) {
 			c.startMembers(holderID)
 			resume := c.pauseMember(holderID)
 			c.members[holderID].isIsolated.Store(false)
+			waitUntil(t, "the damaged member has the holder's report", func() bool {
+				return c.members[damagedID].store.GetStatus().Role == RoleCatchingUp
+			})
 			c.requireNoNewLeader()
 			require.Equal(t, RoleCatchingUp, c.members[damagedID].store.GetStatus().Role)
 
