@@ -60,7 +60,7 @@ func (s Status) CountOnlineServers() int {
 
 // RepairProgress describes the Status.PendingRepairCount files that await repair.
 type RepairProgress struct {
-	// BacklogBytes sums the last verified lengths of those files.
+	// BacklogBytes sums the sizes of those files.
 	// Only differing blocks are copied, so less may be transferred.
 	BacklogBytes uint64 `json:"backlog_bytes"`
 	// BytesPerSecond and FilesPerSecond are the recent rates of copies and of completed repairs.

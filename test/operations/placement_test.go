@@ -62,6 +62,26 @@ func TestStatusShowsBacklogAndFilesAtRiskAcrossRestart(t *testing.T) {
 	c.runCommand("remove-server", "ds1")
 }
 
+func TestBacklogIncludesSizeOfOpenFile(t *testing.T) {
+	t.Parallel()
+	const size = 8192
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	file := c.createSavedFile("/open", make([]byte, size))
+	c.stopServer("ds1")
+	c.runCommand("set-server-state", "ds1", "dead")
+	hasBacklog := func(status admin.Status) bool { return status.PendingRepairCount == 1 && status.Repair.BacklogBytes == size }
+	c.waitForStatus("the backlog", hasBacklog)
+	c.RestartNode("mds0")
+	c.waitForStatus("the backlog after a restart", hasBacklog)
+
+	config := c.Config()
+	config.DataServerCount++
+	require.NoError(t, c.Reconfigure(config))
+	require.NoError(t, c.StartNode("ds2"))
+	require.NoError(t, file.Close())
+	require.Zero(t, c.WaitUntilSettled().Repair.BacklogBytes)
+}
+
 func TestRebalanceFillsNewServersAndConverges(t *testing.T) {
 	t.Parallel()
 	const fileCount = 200

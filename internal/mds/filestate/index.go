@@ -32,10 +32,12 @@ type indexState struct {
 	hasExtras   bool
 }
 
-func makeIndexState(record *recovery.Record, priority Priority) indexState {
+func (p Priority) isRepair() bool { return p == PriorityLastCopy || p == PriorityRepair }
+
+func makeIndexState(record *recovery.Record, priority Priority, size uint64) indexState {
 	state := indexState{holder: record.Intent.Client, priority: priority, hasExtras: len(record.Extras) > 0}
-	if priority == PriorityLastCopy || priority == PriorityRepair {
-		state.repairBytes = record.Length
+	if priority.isRepair() {
+		state.repairBytes = size
 	}
 	return state
 }
@@ -53,7 +55,7 @@ type Counts struct {
 	WriteIntents, PendingVerifications, PendingRepairs int
 	// LastCopies counts the pending repairs of files that had at most one reachable complete mirror.
 	LastCopies int
-	// RepairBytes sums the last verified lengths of the files with a pending repair.
+	// RepairBytes sums the sizes of the files with a pending repair, as of the latest change of their records.
 	RepairBytes uint64
 	// CompletedRepairs starts at zero in each term.
 	CompletedRepairs uint64
@@ -82,6 +84,20 @@ func makeStoreMirrorKey(store object.StoreID, id object.FileID) []byte {
 	return records.MakeKey(records.PrefixStoreMirror, uint64(store), uint64(id))
 }
 
+func makePendingKey(priority Priority, id object.FileID) []byte {
+	return records.MakeKey(records.PrefixPending, uint64(priority), uint64(id))
+}
+
+// loadIndexState returns the index entries of a stored record.
+func (t *Table) loadIndexState(id object.FileID, stored storedRecord) (indexState, error) {
+	if !stored.priority.isRepair() {
+		return makeIndexState(stored.record, stored.priority, 0), nil
+	}
+	value, _, err := t.leader.Get(makePendingKey(stored.priority, id))
+	size, _ := binary.Uvarint(value)
+	return makeIndexState(stored.record, stored.priority, size), err
+}
+
 func getPriority(file *recovery.File, stored Priority) Priority {
 	switch {
 	case file.Evidence == 0 && file.IsUnverified && !file.HasIntent():
@@ -98,9 +114,9 @@ func getPriority(file *recovery.File, stored Priority) Priority {
 func (e *Entry) GetPriority() Priority { return e.stored.priority }
 
 // updateIndexes adds to batch the changes of the file's index entries.
-func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry) {
+func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry, size uint64) {
 	old := entry.stored
-	entry.stored = makeIndexState(&entry.File.Record, getPriority(entry.File, old.priority))
+	entry.stored = makeIndexState(&entry.File.Record, getPriority(entry.File, old.priority), size)
 	changeIndexEntries(batch, entry.id, old, entry.stored)
 	t.counts.replaceState(old, entry.stored)
 }
@@ -108,10 +124,10 @@ func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry) {
 func changeIndexEntries(batch *metastore.Batch, file object.FileID, old, current indexState) {
 	id := uint64(file)
 	if current.priority != priorityNone && (current.priority != old.priority || current.repairBytes != old.repairBytes) {
-		batch.Set(records.MakeKey(records.PrefixPending, uint64(current.priority), id), binary.AppendUvarint(nil, current.repairBytes))
+		batch.Set(makePendingKey(current.priority, file), binary.AppendUvarint(nil, current.repairBytes))
 	}
 	if old.priority != priorityNone && old.priority != current.priority {
-		batch.Delete(records.MakeKey(records.PrefixPending, uint64(old.priority), id))
+		batch.Delete(makePendingKey(old.priority, file))
 	}
 	if current.holder != 0 && current.holder != old.holder {
 		batch.Set(records.MakeKey(records.PrefixIntent, id, uint64(current.holder)), nil)

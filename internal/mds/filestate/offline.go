@@ -47,6 +47,6 @@ func (f *StoredFile) ReplaceRecord(batch *metastore.Batch, record *recovery.Reco
 			priority = PriorityLastCopy
 		}
 	}
-	changeIndexEntries(batch, f.ID, makeIndexState(&f.Record, f.priority), makeIndexState(record, priority))
+	changeIndexEntries(batch, f.ID, makeIndexState(&f.Record, f.priority, f.Record.Length), makeIndexState(record, priority, record.Length))
 	records.SetValue(batch, makeFileKey(f.ID), &storedRecord{priority: priority, record: record})
 }

@@ -44,8 +44,10 @@ func (t *Table) load(entry *Entry) error {
 		}
 		stored.record.MirrorCount = inode.MirrorCount
 	}
+	if entry.stored, err = t.loadIndexState(entry.id, stored); err != nil {
+		return err
+	}
 	entry.File = recovery.NewFile(entry.id, *stored.record, t.fleet, &t.timing)
-	entry.stored = makeIndexState(stored.record, stored.priority)
 	return nil
 }
 
@@ -63,8 +65,13 @@ func (t *Table) Flush(entry *Entry) {
 		t.finishEffects(entry, effects)
 		return
 	}
+	size, err := t.getRepairSize(entry)
+	if err != nil {
+		t.failTerm(entry, err)
+		return
+	}
 	var batch metastore.Batch
-	t.addEffects(&batch, entry, effects)
+	t.addEffects(&batch, entry, effects, size)
 	if changesInode {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
 			inode.Size = max(inode.Size, effects.MinimumSize)
@@ -86,6 +93,16 @@ func (t *Table) Flush(entry *Entry) {
 	t.finishEffects(entry, effects)
 }
 
+// getRepairSize returns the file's share of the repair backlog. The record of a
+// file that has been written since its last verification has no current length.
+func (t *Table) getRepairSize(entry *Entry) (uint64, error) {
+	if entry.File.Evidence == 0 || !entry.File.IsUnverified {
+		return entry.File.Length, nil
+	}
+	inode, err := t.namespace.GetInode(entry.id)
+	return max(inode.Size, entry.File.Length), err
+}
+
 // UpdateInode runs change under the inode's lock, and submits the inode together
 // with what change did to entry.File. If change fails, it must have changed nothing.
 // hook, which may be nil, adds to the same batch.
@@ -98,7 +115,7 @@ func (t *Table) UpdateInode(entry *Entry, hook namespace.BatchHook, change func(
 			return err
 		}
 		effects = entry.File.TakeEffects()
-		t.addEffects(&batch, entry, effects)
+		t.addEffects(&batch, entry, effects, inode.Size)
 		if hook != nil {
 			hook(&batch, entry.id)
 		}
@@ -116,7 +133,7 @@ func (t *Table) Destroy(entry *Entry) {
 	effects := entry.File.TakeEffects()
 	entry.isDeleted = true
 	var batch metastore.Batch
-	t.addEffects(&batch, entry, effects)
+	t.addEffects(&batch, entry, effects, 0)
 	if err := t.namespace.Destroy(entry.id, &batch); err != nil {
 		t.failTerm(entry, err)
 		return
@@ -135,8 +152,8 @@ func (e *Entry) needsStore(effects recovery.Effects) bool {
 	return effects.IsRecordChanged || getPriority(e.File, e.stored.priority) != e.stored.priority
 }
 
-// addEffects adds the record and its index entries to batch.
-func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recovery.Effects) {
+// addEffects adds the record and its index entries to batch. A queued repair counts as size bytes.
+func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recovery.Effects, size uint64) {
 	file := entry.File
 	if !entry.needsStore(effects) {
 		return
@@ -150,7 +167,7 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 			batch.Set(makeStoreMirrorKey(mirror.Store, file.ID), nil)
 		}
 	}
-	t.updateIndexes(batch, entry)
+	t.updateIndexes(batch, entry, size)
 	if entry.isDeleted {
 		batch.Delete(makeFileKey(file.ID))
 	} else {
