@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,28 @@ func TestDrainSurvivesRestartAndEndsWithRemovableServer(t *testing.T) {
 	c.runCommand("remove-server", "ds0")
 	c.RestartNode("mds0")
 	require.Len(t, c.WaitUntilSettled().DataServers, 2)
+	c.runCommand("verify", "/")
+}
+
+func TestRemovedServerThatReturnsLosesItsObjects(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.writeFiles("/data", 20, 1000)
+	c.addDataServer()
+	c.WaitUntilSettled()
+	c.stopServer("ds0")
+	c.runCommand("set-server-state", "ds0", "dead")
+	c.WaitUntilSettled()
+	c.runCommand("remove-server", "ds0")
+	c.RestartNode("mds0")
+	c.WaitUntilSettled()
+
+	require.NoError(t, c.StartNode("ds0"))
+	c.waitForStatus("ds0 is online without objects", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool {
+			return server.Name == "ds0" && server.IsOnline && server.ObjectCount == 0
+		})
+	})
 	c.runCommand("verify", "/")
 }
 
@@ -69,7 +92,9 @@ func TestBacklogIncludesSizeOfOpenFile(t *testing.T) {
 	file := c.createSavedFile("/open", make([]byte, size))
 	c.stopServer("ds1")
 	c.runCommand("set-server-state", "ds1", "dead")
-	hasBacklog := func(status admin.Status) bool { return status.PendingRepairCount == 1 && status.Repair.BacklogBytes == size }
+	hasBacklog := func(status admin.Status) bool {
+		return status.PendingRepairCount == 1 && status.Repair.BacklogBytes == size
+	}
 	c.waitForStatus("the backlog", hasBacklog)
 	c.RestartNode("mds0")
 	c.waitForStatus("the backlog after a restart", hasBacklog)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
@@ -124,6 +125,32 @@ func (s *server) deleteObjects(objects []object.ID) error {
 	}
 	leader.Submit(&batch)
 	return nil
+}
+
+// discardDeletions removes the server's deletion records without sending them.
+func (s *server) discardDeletions() error {
+	s.deletions.mutex.Lock()
+	s.deletions.objects, s.deletions.isIncomplete = nil, true
+	s.deletions.mutex.Unlock()
+	leader, prefix := s.fleet.config.Leader, records.MakeKey(records.PrefixDeletion, uint64(s.view.Load().Store))
+	for after := []byte(nil); ; {
+		var batch metastore.Batch
+		count := 0
+		err := records.ScanKeys(leader, prefix, after, func(key, _ []byte) bool {
+			batch.Delete(key)
+			if count++; count == control.MaxFenceCount {
+				after = slices.Clone(key)
+			}
+			return count < control.MaxFenceCount
+		})
+		if err != nil || count == 0 {
+			return err
+		}
+		leader.Submit(&batch)
+		if err := leader.WaitDurable(s.fleet.ctx); err != nil || count < control.MaxFenceCount {
+			return err
+		}
+	}
 }
 
 // DeleteOrphan queues the deletion of an object that no file lists.

@@ -29,6 +29,9 @@ const MaxServerCount = 4096
 // ErrUnknownServer means that no data server has the given name.
 var ErrUnknownServer = errors.New("unknown data server")
 
+// ErrServerOnline means that a data server must be stopped first.
+var ErrServerOnline = errors.New("data server is online")
+
 // Config holds the settings of a Fleet.
 type Config struct {
 	Leader *metastore.Leader
@@ -223,16 +226,21 @@ func (f *Fleet) SetPolicy(name string, policy Policy) error {
 	return err
 }
 
-// RemoveServer stops probing and listing a store until it announces itself again.
-// It reports false, and changes nothing, if the store is up.
-func (f *Fleet) RemoveServer(store object.StoreID) (isRemoved bool) {
-	s := f.findServer(store)
+// RemoveServer stops probing and listing a store that holds no mirror, until it
+// announces itself again, and discards its queued deletions. It returns
+// ErrServerOnline, and changes nothing, if the store is up.
+func (f *Fleet) RemoveServer(store object.StoreID) error {
+	s, isOnline := f.findServer(store), false
 	s.update(func() {
-		if isRemoved = s.connection == nil; isRemoved {
-			s.record.IsReplaced = true
+		if isOnline = s.connection != nil; !isOnline {
+			// If the store returns, the orphan collection of a rollback deletes its objects.
+			s.record.IsReplaced, s.record.RollbackEpoch = true, f.AllocateEpoch()
 		}
 	})
-	return isRemoved
+	if isOnline {
+		return ErrServerOnline
+	}
+	return s.discardDeletions()
 }
 
 // FinishRollbackScan records that every file of store has been told of the

@@ -29,10 +29,12 @@ func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
 			return b.finishCall(ctx, err)
 		case !isEmpty:
 			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, serverName)
-		case !b.Fleet.RemoveServer(view.Store):
-			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, serverName)
 		}
-		result = nil
+		if result = b.Fleet.RemoveServer(view.Store); errors.Is(result, fleet.ErrServerOnline) {
+			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, serverName)
+		} else if result != nil {
+			break
+		}
 	}
 	return b.finishCall(ctx, result)
 }
