@@ -31,12 +31,27 @@ func (f *File) establishSource() Action {
 		}
 	}
 	f.publish(source)
+	source = f.avoidSlowSource(source)
 	f.designateSource(source)
 	f.recoverSize(source.round.status.Length)
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
 	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize
 	f.round.hasSource = true
 	return Action{}
+}
+
+// avoidSlowSource replaces a source on a slow or draining server with a mirror
+// that has the same content, if there is one. Copies from a slow disk time out,
+// and the file's writer waits for them. See journal/runbook-trial.md.
+func (f *File) avoidSlowSource(source *Mirror) *Mirror {
+	isAvoided := func(mirror *Mirror) bool { return f.getServer(mirror).IsSlow || f.getServer(mirror).IsDraining }
+	if !isAvoided(source) {
+		return source
+	}
+	return cmp.Or(f.findMirror(func(mirror *Mirror) bool {
+		return mirror.isFenced() && isCertainlyComplete(mirror) && !mirror.HasError && !isAvoided(mirror) &&
+			mirror.round.status.HasSameContent(source.round.status)
+	}), source)
 }
 
 // compareSources orders complete mirrors; the greatest is the best source.

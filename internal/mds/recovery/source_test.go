@@ -38,6 +38,20 @@ func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
 	}
 }
 
+func TestDrainCopiesFromOtherMirrorOnlyIfIdentical(t *testing.T) {
+	for expectedSource, writtenStores := range map[object.StoreID][]object.StoreID{storeB: {storeA, storeB}, storeA: {storeA}} {
+		f := newSettledFile(t, 2)
+		f.requireGrant(writer)
+		f.appendTo(writtenStores...)
+		f.ReturnIntent(writer)
+		f.servers[storeA].IsSlow, f.servers[storeA].IsDraining = true, true
+		f.setState(storeA, ServerUp)
+		action := f.planPastFences()
+		require.Equal(t, ActionCopy, action.Kind)
+		require.Equal(t, expectedSource, action.Copy.Source.Store)
+	}
+}
+
 func TestRestartedMirrorWithMostWritesIsSource(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requireGrant(writer)
