@@ -150,7 +150,7 @@ A name without a package is a test or subtest in `test/kernel`.
 | 12 | Delayed writes | A higher epoch for each grant; a duplicate filter | ds `TestWriteWithHigherEpochFencesOlderWriters`, `TestRetransmittedWriteDoesNotOverwriteANewerOne` |
 | 13 | ACCESS reports from fences | They never count against a server; read errors are no evidence | `TestErrorDuringOutageIsRepairedFromTheOtherMirror`, `killed_under_reader` |
 | 14 | DS restart | Handles are valid for one run; a failed sync stops the DS | `restarted`, ds `TestFailedSyncStopsTheServer` |
-| 15 | Concurrent writers | One holder at a time, or writes through the MDS | `overlapping_writers`, `disjoint_large_writes` |
+| 15 | Concurrent writers | One holder at a time, with turns that grow | `overlapping_writers`, `disjoint_large_writes` |
 | 16 | Truncate | Recall, then a durable cut that a fence applies once | `truncate_under_writer`, `Truncate` |
 | 17 | Stale readers | Recall, and no newer attributes until the return | `reader_of_moved_mirror`, `paused_under_reader` |
 | 18 | Repair source | Chosen among mirrors that were in every layout | `TestErrorDuringOutageIsRepairedFromTheOtherMirror` |

@@ -1,0 +1,46 @@
+# Trial of the runbook
+
+Someone who wrote none of the procedures followed `docs/operations.md`, `docs/monitoring.md` and `docs/security.md`
+with the real commands. The clusters were local, on tmpfs, on a machine with a load average near 80. The load was
+`bench nightly --clients 20 --open-files 100 --rate 200 --live-data 40MiB`, beside at least 60 idle files of 2 MiB.
+`wait` and `verify /` ended each series. Each ran once, so the stalls are observations and no benchmark.
+
+| Series | Application errors, wrong bytes | Longest stall |
+|---|---|---|
+| A data server returns; is declared dead and removed; has an empty disk; has an old disk. Add, rebalance, drain, remove, `set-mirrors --recursive`, backup. | 0, 0 | 403 ms |
+| Rolling restart of 4 data servers and 3 members; each member replaced at its address | 0, 0 | 112 ms |
+| A full disk of 200 MiB blocks repairs until files are deleted. `evict` of a killed mount in grace releases a waiting append at once. | 0, 0 | 134 ms |
+| Drain of a disk with 10 IOPS, first attempt: **not finished after 90 s** | 0, 0 | **91 s** |
+| The same after the fix below: finished in 25 s | 0, 0 | 12.6 s |
+| Key rotation, restart of each server, a member at a new address | None in the load; see below | 249 ms |
+| Key rotation and restarts under 20 FUSE writers, read back through a second mount | 0, 0 | 162 ms |
+| Drain, rebalance, `cp` and `status --watch` in tmux, with a leader restart. The progress bars redraw in one line. | 0, 0 | 169 ms |
+| keepalived in network namespaces; SIGKILL of the follower that holds the address | 0, 0 | 4.1 s |
+
+A backup taken under load was restored after that load had ended, since the procedure unmounts the clients. It
+reported 209 files unchanged, 78 updated and 62 lost; the load deletes files continuously. `orphans extract` returned a
+file created after the backup. `verify /` passed once the lost files were removed, and so did a new load.
+
+Not run: `systemctl` and `scp` (`node` commands and SIGHUP stood in), `restore --data-server` and `--skip-server`,
+the blocked repairs without a source or with damage on every mirror, and the Linux client on the floating address.
+
+## Faults found
+
+**A drain read from the disk that it was emptying.** The source choice kept the designated source, so about half of the
+copies read from the slow disk. They timed out, were retried, and kept the disk saturated; 40 files made no progress
+until the server was stopped. Now an identical mirror replaces a slow or draining source. A further rule in
+`compareSources` would have been shorter, but could choose between mirrors that differ, which is a safety decision.
+The remaining 12.6 s were not analyzed. Fences still go to the slow disk, and it stays the source if the mirrors differ.
+
+**The backlog in bytes omitted open files**, whose record has no verified length. It now uses the inode's size.
+
+**A removed server's deletion records stayed forever.** `remove-server` discards them. Discarding alone would leak the
+objects of a server that returns, so the removal also requests the orphan collection that follows a rollback. The
+records of a store that an empty disk replaced still stay until its name is removed.
+
+**The keepalived example could not be checked.** `vrrp_track_process` gets no process events in a network namespace,
+and every instance stayed in FAULT. The example now polls `/readyz`, which also covers a member that hangs.
+
+**An operator command does not follow a key rotation.** The benchmark's final check is one, and all its 144 file
+checks were refused, correctly, for the retired key. `verify /` with the new key passed. The rotation was repeated
+under FUSE writers to check the bytes, and the procedure now says to restart such commands.
