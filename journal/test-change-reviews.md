@@ -24,4 +24,5 @@ Each tightened test passes.
 | `TestPlantedClientBugsAreCaught/lost-write` | The planted bug drops all of a write but its last byte. The assertion is unchanged. | After a truncate, the dropped write also shortened the file. The size check correctly ended the run, but the test expects the content check. |
 | `TestLargeFileUsesPNFSAndSurvivesMetadataServerRestart` | The restarted MDS is paused while the second half is written back. The assertions are unchanged. | Linux drops its layout when a reply reveals the restart, and cancels the writes in flight. The test forbids every write error, so it raced with the client's own background requests. See `test-load.md`. |
 | Every test in `test/kernel` | A guest whose kernel panics before it connects to the test, or that has not connected after 90 s, is booted again, at most 3 boots in all. | An emulated 6.12 kernel died of an `int3` in its initcalls, and a 6.1 kernel spun on both CPUs for 8 minutes without any output. Nothing is mounted at that time. |
+| `TestUnreadableDiskCausesNoReadError` | The kill accepts a server that has already stopped. A stop must still be for EIO. | The test allowed the stop, but then failed to kill the stopped server. |
 | `TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` | It waits until the damaged member is catching up before the period in which no leader may appear. The assertions are unchanged. | It failed once under load, with the message lost. It assumed that the holder's report arrives within that fixed period. This is a suspected cause, not a reproduced one. |

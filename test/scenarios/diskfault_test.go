@@ -12,6 +12,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -136,10 +137,10 @@ func TestUnreadableDiskCausesNoReadError(t *testing.T) {
 	for path := range files {
 		require.NotContains(t, c.listMirrorServers(path), "ds0", path)
 	}
-	if c.isStopped("ds0") {
+	if err := c.KillNode("ds0"); err != nil {
+		require.ErrorIs(t, err, localcluster.ErrNotRunning)
 		require.Contains(t, c.getNode("ds0").ReadLogTail(50), syscall.EIO.Error(), "the reason for the stop")
 	}
-	c.applyToNodes(c.KillNode, "ds0")
 	disk.isUnreadable.Store(false)
 	c.startNodes("ds0")
 	c.waitForObjectCount("ds0", 0)
