@@ -29,28 +29,6 @@ const (
 	hungLatency = 5 * time.Second
 )
 
-var errNoReply = errors.New("no reply")
-
-// callWithTicks runs call with a context that ends after tickCount ticks.
-func callWithTicks(parent context.Context, tickCount int, call func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(parent)
-	defer cancel(nil)
-	var countTick func(remaining int)
-	countTick = func(remaining int) {
-		if remaining == 0 {
-			cancel(errNoReply)
-		} else if ctx.Err() == nil {
-			time.AfterFunc(probeTick, func() { countTick(remaining - 1) })
-		}
-	}
-	countTick(tickCount)
-	err := call(ctx)
-	if err != nil && errors.Is(context.Cause(ctx), errNoReply) {
-		return fmt.Errorf("%w within %v", errNoReply, time.Duration(tickCount)*probeTick)
-	}
-	return err
-}
-
 // monitor admits and probes the server until the term ends.
 func (s *server) monitor() {
 	for ctx := s.fleet.ctx; ; {
@@ -90,7 +68,7 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	}()
 	var identity control.Identity
 	address := s.view.Load().ControlAddress
-	err := callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+	err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
 		if probeClient, err = control.Dial(ctx, address, s.fleet.config.TLS); err != nil {
 			return err
 		}
@@ -145,7 +123,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 			return err
 		}
 	}
-	return callWithTicks(ctx, admissionTickCount, func(ctx context.Context) error {
+	return s.callWithTicks(ctx, admissionTickCount, func(ctx context.Context) error {
 		return client.Admit(ctx, control.AdmitRequest{Boot: identity.Boot, ClusterID: f.history.clusterID, History: f.history.getPosition()})
 	})
 }
@@ -157,7 +135,7 @@ func (s *server) probeUntilFailure(ctx context.Context, probeClient *control.Cli
 	var slowUntil time.Time
 	for outlierCount := 0; ; {
 		var health control.ProbeReply
-		err := callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+		err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
 			health, err = probeClient.Probe(ctx, s.fleet.makeProbe(admitted.header))
 			return err
 		})

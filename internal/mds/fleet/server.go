@@ -100,9 +100,11 @@ type server struct {
 	view  atomic.Pointer[View]
 	// recentPlacementCount decays; it stands for the load of new files.
 	recentPlacementCount atomic.Int64
-	announcements        chan struct{}
-	fences               chan *pendingFence
-	deletions            deletionQueue
+	// isOverdue is set while the monitor's call is late.
+	isOverdue     atomic.Bool
+	announcements chan struct{}
+	fences        chan *pendingFence
+	deletions     deletionQueue
 
 	mutex      sync.Mutex
 	record     serverRecord
