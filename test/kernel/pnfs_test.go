@@ -52,5 +52,14 @@ func TestLargeFileUsesPNFSAndSurvivesMetadataServerRestart(t *testing.T) {
 		status := m.waitUntilSettled()
 		require.EqualValues(t, 1, status.ReclaimedIntentCount)
 		require.Empty(t, m.explainFile(name).History, "a cleanly reclaimed file needs no repair")
+
+		// Without the pause, the client's recovery can overlap the writes and cancel them.
+		const racingName = "racing.bam"
+		file = m.createFile(racingName, content[:size/2])
+		m.cluster.RestartNode("mds0")
+		require.NoError(t, file.WriteAndSync(size/2, content[size/2:]))
+		require.NoError(t, file.Close())
+		m.requireContent(racingName, content)
+		require.Empty(t, g.readTrace(t).selectEvents(fallbackPattern))
 	})
 }

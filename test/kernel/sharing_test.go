@@ -123,12 +123,17 @@ func checkDisjointWriters(t *testing.T, first, second *mount, blockSize, blockCo
 		return len(m.guest.readTrace(t).selectEvents(`ff_layout_write_error`)) > 0
 	})
 	history := first.describeHistory(name)
+	if !hasCanceledWrite {
+		require.Empty(t, history, "contention without a canceled write needs no repair")
+	}
 	for _, line := range history {
 		if strings.HasPrefix(line, "evidence:") {
-			require.True(t, hasCanceledWrite && strings.HasPrefix(line, "evidence: mirrors differ"),
-				"contention needs no repair except for a canceled write: %q", history)
+			require.Regexp(t, `^evidence: mirrors differ( on \S+)?$`, line, "history: %q", history)
 		}
 	}
+	// The history keeps only its latest events, and a failed write has the same tracepoint as a canceled one.
+	status := first.waitUntilSettled()
+	require.Zero(t, status.AcceptedReportCount+status.RejectedReportCount, "error reports")
 }
 
 func checkOverlappingWriters(t *testing.T, first, second *mount) {
