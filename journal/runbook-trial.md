@@ -40,7 +40,14 @@ records of a store that an empty disk replaced still stay until its name is remo
 
 **The keepalived example could not be checked.** `vrrp_track_process` gets no process events in a network namespace,
 and every instance stayed in FAULT. The example now polls `/readyz`, which also covers a member that hangs.
+keepalived 2.2.7 runs it, but its `--config-test` ends by SIGTERM on this file, with no message; the cause is unknown.
 
 **An operator command does not follow a key rotation.** The benchmark's final check is one, and all its 144 file
 checks were refused, correctly, for the retired key. `verify /` with the new key passed. The rotation was repeated
 under FUSE writers to check the bytes, and the procedure now says to restart such commands.
+
+## Installation
+
+At commit 4f6526f, in a fresh clone, the README's commands worked as written, apart from `go test ./...`, which was not
+run. The binary of the unpacked Debian package, and one from `go install ...@latest` through a local git URL, each
+passed `bench nightly` as the user `nobody`. The package was not installed with `apt`.

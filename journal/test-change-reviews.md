@@ -15,14 +15,19 @@ they were judged from the journal, the documents and the final code.
 
 Each tightened test passes.
 
-## Awaiting review
+## Second review
 
-| Test | Change | Reason |
-|---|---|---|
-| The repair order check of `bench nightly` (`TestLostDataServerIsRebuilt`) | A `copy_end` with an error, on an object that the data server reports as deleted, is not compared with its fence. | A deletion resets the write counters to 0, which the check took for a client write "with epoch 0". A copy that succeeds on a deleted object still fails the check, and so does a write that fails a copy. |
-| The clean file check of `bench nightly --faults ds-kill` (the same test) | The lost server also explains the repair of a file if the kill and its declaration overlap the time from the file's creation to its first observed layout. | The MDS replaced the mirror of a new, unwritten file 36 ms after the kill. No client had used a layout that listed the lost server, so the check saw no cause. Files placed earlier or later are checked as before. |
-| `TestPlantedClientBugsAreCaught/lost-write` | The planted bug drops all of a write but its last byte. The assertion is unchanged. | After a truncate, the dropped write also shortened the file. The size check correctly ended the run, but the test expects the content check. |
-| `TestLargeFileUsesPNFSAndSurvivesMetadataServerRestart` | The restarted MDS is paused while the second half is written back. The assertions are unchanged. | Linux drops its layout when a reply reveals the restart, and cancels the writes in flight. The test forbids every write error, so it raced with the client's own background requests. See `test-load.md`. |
-| Every test in `test/kernel` | A guest whose kernel panics before it connects to the test, or that has not connected after 90 s, is booted again, at most 3 boots in all. | An emulated 6.12 kernel died of an `int3` in its initcalls, and a 6.1 kernel spun on both CPUs for 8 minutes without any output. Nothing is mounted at that time. |
-| `TestUnreadableDiskCausesNoReadError` | The kill accepts a server that has already stopped. A stop must still be for EIO. | The test allowed the stop, but then failed to kill the stopped server. |
-| `TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` | It waits until the damaged member is catching up before the period in which no leader may appear. The assertions are unchanged. | It failed once under load, with the message lost. It assumed that the holder's report arrives within that fixed period. This is a suspected cause, not a reproduced one. |
+Each change was judged from its commit.
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `TestTwoHostsShareFiles/*/disjoint_*` | After a traced write error, the evidence "mirrors differ" is accepted. | Yes. Linux reports no write that a recall cancels, so the mirrors can differ, and then they must be repaired. | Almost. Every byte of every mirror is still checked, and I/O through the MDS is now forbidden. But a failed write has the same tracepoint as a canceled one, the history keeps only 32 events, and events other than evidence always passed. | It now requires no error report, and an empty history without a canceled write. A cancellation still excuses any divergence in that file; only the content check covers that. |
+| `TestLargeFileUsesPNFSAndSurvivesMetadataServerRestart` | The restarted MDS is paused while the second half is written back. | Probably. It forbade cancellations that are the client's own choice, but that cause is inferred and was not reproduced. | No. The assertions are the same, but large writes could no longer overlap the client's recovery. | A second file follows the old sequence. It must have the right bytes on every mirror, with no I/O through the MDS. |
+| The repair order check of `bench nightly` | A failed copy on a deleted object is not compared with its fence. | Yes. A deletion resets the write counters. | Yes. It needs both the error and the deletion, and a new planted case shows that a copy that succeeds after a deletion is still reported. | None. |
+| The clean file check of `--faults ds-kill` | The loss explains the repair of a file that was being placed during it. | Yes. The MDS can replace a mirror that no client has seen. | Nearly. It also excuses files that were placed on other servers in that interval, which the record cannot tell apart. A test checks both limits of the interval. | None. |
+| `TestPlantedClientBugsAreCaught/lost-write` | The planted bug keeps the last byte of the write. | Yes. It planted two faults and expected the report of one. | Yes. The assertion is unchanged, and the fault is harder to see. | None. |
+| Every test in `test/kernel` | A guest that panics or hangs before it connects is booted again. | Yes. No product code has run by then. | Yes. Nothing after the connection is repeated, and each failed boot is logged. | None. |
+| `TestUnreadableDiskCausesNoReadError` | The kill accepts a stopped server. | Yes. It allowed the stop and then failed on it. | Yes. Only `ErrNotRunning` is accepted, and the stop must be for EIO. | None. |
+| `TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` | It waits until the damaged member is catching up. | It assumed a delivery time, which nothing promises. The message of the one failure was lost, so a wrongly elected leader is not excluded as its cause. | Yes. The whole period without a leader now follows the report, and the assertions are unchanged. | None. |
+
+The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
