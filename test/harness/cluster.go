@@ -36,7 +36,17 @@ type Cluster struct {
 // Start returns a ready cluster, which is killed and removed when the test ends.
 func Start(t testing.TB, options clustertest.Options) *Cluster {
 	t.Helper()
-	cluster := &Cluster{Cluster: clustertest.Start(t, options), t: t, pool: mirrorio.NewPool(nil)}
+	return wrapCluster(t, clustertest.Start(t, options))
+}
+
+// Resume is like Start for the stopped cluster in directory.
+func Resume(t testing.TB, directory string) *Cluster {
+	t.Helper()
+	return wrapCluster(t, clustertest.Resume(t, directory))
+}
+
+func wrapCluster(t testing.TB, running *clustertest.Cluster) *Cluster {
+	cluster := &Cluster{Cluster: running, t: t, pool: mirrorio.NewPool(nil)}
 	t.Cleanup(cluster.pool.Close)
 	return cluster
 }

@@ -51,7 +51,22 @@ func Start(t testing.TB, options Options) *Cluster {
 	AcquireSlot(t)
 	local, err := localcluster.Create(t.TempDir(), options, localcluster.Options{Executable: executable})
 	require.NoError(t, err)
-	cluster := &Cluster{Cluster: local, t: t, executable: executable}
+	return startNodes(t, local)
+}
+
+// Resume is like Start for the stopped cluster in directory.
+func Resume(t testing.TB, directory string) *Cluster {
+	t.Helper()
+	executable := GetExecutable(t)
+	AcquireSlot(t)
+	local, err := localcluster.Open(directory, localcluster.Options{Executable: executable})
+	require.NoError(t, err)
+	return startNodes(t, local)
+}
+
+func startNodes(t testing.TB, local *localcluster.Cluster) *Cluster {
+	t.Helper()
+	cluster := &Cluster{Cluster: local, t: t, executable: GetExecutable(t)}
 	t.Cleanup(cluster.cleanUp)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
