@@ -37,13 +37,13 @@ func TestOnlyFatalSignalEndsWaitForMetadataServer(t *testing.T) {
 		creator.waitForLine("started")
 		return creator
 	}
-	victim, survivor := startCreator("victim"), startCreator("survivor")
+	terminated, survivor := startCreator("terminated"), startCreator("survivor")
 	for range 10 {
 		time.Sleep(50 * time.Millisecond)
 		survivor.sendSignal(syscall.SIGUSR1)
 	}
-	victim.sendSignal(syscall.SIGTERM)
-	require.ErrorContains(t, victim.waitForExit(), "terminated")
+	terminated.sendSignal(syscall.SIGTERM)
+	require.ErrorContains(t, terminated.waitForExit(), "terminated")
 
 	require.NoError(t, cluster.StartNode("mds0"))
 	require.NoError(t, survivor.waitForExit())

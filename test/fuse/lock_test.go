@@ -66,16 +66,16 @@ func TestLockIsReleasedWhenHolderDies(t *testing.T) {
 	cluster := startCluster(t, clustertest.Options{LeasePeriod: 4 * time.Second})
 	_, contender := cluster.openOnBothHosts("file")
 	tryLock := bindFlock(unix.LOCK_EX | unix.LOCK_NB)
-	for _, victim := range []string{"process", "host"} {
+	for _, killedUnit := range []string{"process", "host"} {
 		holder := startProgram(t, "flock", cluster.getPath(0, "file"), "sh", "-c", "echo locked; exec sleep 600")
 		holder.waitForLine("locked")
-		require.ErrorIs(t, tryLock(contender), syscall.EAGAIN, victim)
-		if victim == "process" {
+		require.ErrorIs(t, tryLock(contender), syscall.EAGAIN, killedUnit)
+		if killedUnit == "process" {
 			holder.kill()
 		} else {
 			require.NoError(t, cluster.KillNode("mount0"))
 		}
-		waitUntil(t, "the lock of the dead "+victim+" is released", func() bool { return tryLock(contender) == nil })
+		waitUntil(t, "the lock of the dead "+killedUnit+" is released", func() bool { return tryLock(contender) == nil })
 		require.NoError(t, bindFlock(unix.LOCK_UN)(contender))
 	}
 }

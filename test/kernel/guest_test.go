@@ -168,8 +168,6 @@ func (f guestFile) Sync() error     { return f.call("Sync", Request{}) }
 func (f guestFile) SyncData() error { return f.call("SyncData", Request{}) }
 func (f guestFile) Close() error    { return f.call("Close", Request{}) }
 
-func (f guestFile) Truncate(size int) error { return f.call("Truncate", Request{Length: int64(size)}) }
-
 // Lock calls fcntl with command, a lock type and a byte range.
 func (f guestFile) Lock(command int, lockType int16, offset, length int64) error {
 	return f.call("Lock", Request{Command: command, LockType: lockType, Offset: offset, Length: length})

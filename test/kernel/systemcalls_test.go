@@ -115,10 +115,6 @@ func (SystemCalls) WriteBack(request Request, _ *Reply) error {
 	return unix.SyncFileRange(request.Descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
-func (SystemCalls) Truncate(request Request, _ *Reply) error {
-	return unix.Ftruncate(request.Descriptor, request.Length)
-}
-
 func (SystemCalls) Lock(request Request, _ *Reply) error {
 	lock := unix.Flock_t{Type: request.LockType, Start: request.Offset, Len: request.Length}
 	for {

@@ -92,18 +92,18 @@ func (s *sequence) loseMetadataDisk(ctx context.Context, hasImage bool) error {
 	if err != nil {
 		return err
 	}
-	leader, victim, lagging := members[0], members[1], members[2]
+	leader, replaced, lagging := members[0], members[1], members[2]
 	if hasImage {
-		if err := s.saveDiskImage(ctx, victim); err != nil {
+		if err := s.saveDiskImage(ctx, replaced); err != nil {
 			return err
 		}
 	}
 	return runInOrder(
 		func() error { return s.killNodes(lagging) },
 		newSleep(ctx, 300*time.Millisecond+s.drawDuration(time.Second)),
-		func() error { return s.killNodes(leader, victim) },
-		func() error { return s.replaceDisk(victim, hasImage) },
-		func() error { return s.startNodes(victim, lagging) },
+		func() error { return s.killNodes(leader, replaced) },
+		func() error { return s.replaceDisk(replaced, hasImage) },
+		func() error { return s.startNodes(replaced, lagging) },
 		newSleep(ctx, s.drawDuration(3*time.Second)),
 		func() error { return s.startNodes(leader) },
 		func() error { return s.waitUntilCaughtUp(ctx, leader) },

@@ -120,9 +120,9 @@ func (a *actor) drawCrash() {
 	if !isDrawn || a.crashTimer != nil || !a.load.hasClientCrashes.Load() {
 		return
 	}
-	victim, crashed := a.client, make(chan struct{})
+	crashing, crashed := a.client, make(chan struct{})
 	a.crashed, a.crashTimer = crashed, time.AfterFunc(delay, func() {
-		victim.Abort()
+		crashing.Abort()
 		close(crashed)
 	})
 }
