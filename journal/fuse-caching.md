@@ -24,7 +24,8 @@ a load average near 90. Only the ratios mean anything.
 | `ls -l` of 5,000 entries, s | 5.3, 4.9, 4.9 | 0.12, 0.12, 0.11 |
 
 An exact and fast `ls -l` needs the server's help: a lease on a directory and on the attributes of
-its entries, recalled before a change.
+its entries, recalled before a change. [fuse-speed.md](fuse-speed.md) describes the stat-ahead that
+the mount uses instead.
 
 ## Data
 
