@@ -39,8 +39,8 @@ fact: a mirror holds the saved writes with epochs in `[From, Until)`, once its p
 ## Known weakness of the composite source
 
 A replaced mirror B cannot be fenced while it is unreachable. If B does not restart, and a revoked writer can still
-reach it, that writer's unsaved bytes land on B. They never matter unless the only complete mirror is then lost
-before the repair completes. In that case they become part of the file, in ranges that nobody has written since.
+reach it, that writer's unsaved bytes land on B. B is therefore suspect, and is used only if the other mirrors
+are declared dead, or have restarted and hold fewer writes, before the repair completes. In that case they become part of the file, in ranges that nobody has written since.
 No later saved write is affected. Closing this needs a digest for each 4 KiB block, taken at the first pause.
 
 ## Readers never delay a writer

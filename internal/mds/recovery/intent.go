@@ -126,6 +126,9 @@ func (f *File) releaseRevokedIntent() bool {
 	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil {
 		return false
 	}
+	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
+		mirror.IsSuspect = mirror.IsSuspect || !mirror.isFenced()
+	}
 	f.effects.RevokedWriter = f.Intent.Client
 	f.effects.IsContentChanged = true
 	f.recoverTimes()

@@ -42,7 +42,8 @@ type Mirror struct {
 	// Boot and RollbackEpoch are the server's values that the other fields account for.
 	Boot          object.BootID
 	RollbackEpoch object.Epoch
-	// IsSuspect means that the server restarted with unverified writes, which can hide a rollback.
+	// IsSuspect means that the server restarted with unverified writes, which can hide a rollback,
+	// or that a revoked writer could still reach the mirror. It is a source only as a last resort.
 	IsSuspect bool
 	// HasError means that the writer reported an error on this mirror.
 	HasError bool

@@ -18,6 +18,22 @@ func TestNothingIsCopiedOrDroppedWithoutSource(t *testing.T) {
 	require.ErrorIs(t, err, ErrMustWait)
 }
 
+func TestMirrorThatRevokedWriterCouldReachIsLastResort(t *testing.T) {
+	f := newSettledFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.setState(storeB, ServerDown)
+	f.LoseClient(writer)
+	f.requireCopy(control.CopyDifferences, storeA, storeC)
+
+	f.appendTo(storeB)
+	f.setState(storeB, ServerUp)
+	f.setState(storeA, ServerDown)
+	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeA}, f.planPastFences().Blocker)
+	_, err := f.GrantRead()
+	require.ErrorIs(t, err, ErrMustWait)
+}
+
 func TestCompositeSourceReplacesUnreachableCompleteMirror(t *testing.T) {
 	f := newFileWithPartialMirror(t)
 	f.setState(storeB, ServerUp)
