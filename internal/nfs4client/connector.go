@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,13 +135,16 @@ func (c *connector) watch(ctx context.Context, watched *connection) {
 // ends, or if old, which may be nil, answers first.
 func (c *connector) connect(ctx context.Context, old *connection) *connection {
 	addresses := c.session.config.Addresses
-	index, oldReplyCount := rand.N(len(addresses)), uint64(0)
+	// A random order spreads the clients of a failed member evenly over the others.
+	order, oldReplyCount := rand.Perm(len(addresses)), uint64(0)
+	position := 0
 	if old != nil {
-		index, oldReplyCount = old.addressIndex, old.replyCount.Load()
+		position, oldReplyCount = slices.Index(order, old.addressIndex), old.replyCount.Load()
 	}
 	isOldOpen := func() bool { return old != nil && old.Err() == nil }
 	for startedAt := time.Now(); ; {
-		index = (index + 1) % len(addresses)
+		position = (position + 1) % len(order)
+		index := order[position]
 		elapsed := time.Since(startedAt)
 		timeout := min(max(elapsed/4, minConnectTimeout), maxConnectTimeout)
 		switch {
