@@ -23,8 +23,6 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/xtaci/smux v1.5.58
-
 require (
 	github.com/chromedp/cdproto v0.160.1 // indirect
 	github.com/chromedp/chromedp v0.24.0

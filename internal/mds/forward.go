@@ -8,15 +8,13 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 )
 
-// forwardProtocol is the ALPN name with which a member forwards NFS connections to
-// the leader's operator port. Each is one multiplexed stream, which starts with a
-// forwardHeader. Only a holder of the cluster key can thus state a client's
-// address; the NFS port takes it from the socket alone.
-const forwardProtocol = "mirrorfs-nfs-forward/2"
+// forwardProtocol is the ALPN name with which a member forwards an NFS connection
+// to the leader's operator port. The stream starts with a forwardHeader. Only a
+// holder of the cluster key can thus state a client's address; the NFS port takes
+// it from the socket alone.
+const forwardProtocol = "mirrorfs-nfs-forward/1"
 
 // forwardHeader is the address of the client.
 type forwardHeader struct {
@@ -24,13 +22,16 @@ type forwardHeader struct {
 	Port uint16
 }
 
-// forwardedConnection is a stream between two members. It stands for the client's connection.
+// forwardedConnection is the TLS stream between two members. It stands for the client's connection.
 type forwardedConnection struct {
-	net.Conn
+	*tls.Conn
 	client net.Addr
 }
 
 func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
+
+// Close omits the TLS alert, which could wait for a paused member.
+func (c forwardedConnection) Close() error { return c.NetConn().Close() }
 
 // dialNFSForward opens the stream for the NFS connection of client.
 func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Addr) (net.Conn, error) {
@@ -38,14 +39,13 @@ func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Add
 	if err != nil {
 		return nil, err
 	}
-	upstream, err := n.forwardDialer.OpenStream(ctx, leader.AdminAddress, func(ctx context.Context) (net.Conn, error) {
-		dialer := tls.Dialer{Config: n.config.Key.ClientTLSConfig()}
-		dialer.Config.NextProtos = []string{forwardProtocol}
-		return dialer.DialContext(ctx, "tcp", leader.AdminAddress)
-	})
+	dialer := tls.Dialer{Config: n.config.Key.ClientTLSConfig()}
+	dialer.Config.NextProtos = []string{forwardProtocol}
+	stream, err := dialer.DialContext(ctx, "tcp", leader.AdminAddress)
 	if err != nil {
 		return nil, err
 	}
+	upstream := forwardedConnection{Conn: stream.(*tls.Conn), client: client}
 	if err := binary.Write(upstream, binary.BigEndian, forwardHeader{IP: address.Addr().As16(), Port: address.Port()}); err != nil {
 		upstream.Close()
 		return nil, err
@@ -73,13 +73,10 @@ func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, e
 	return stream, stream.HandshakeContext(ctx)
 }
 
-// serveNFSForward serves a connection that has negotiated forwardProtocol.
-func (n *node) serveNFSForward(s *service, connection *tls.Conn) {
-	multiplex.Serve(s.ctx, connection, func(stream net.Conn) { n.serveForwardedStream(s, stream) })
-}
-
-// serveForwardedStream serves stream as a connection from its client.
-func (n *node) serveForwardedStream(s *service, stream net.Conn) {
+// serveNFSForward serves a stream that has negotiated forwardProtocol as a connection from its client.
+func (n *node) serveNFSForward(s *service, stream *tls.Conn) {
+	defer stream.NetConn().Close()
+	defer context.AfterFunc(s.ctx, func() { stream.NetConn().Close() })()
 	var header forwardHeader
 	if binary.Read(stream, binary.BigEndian, &header) != nil {
 		return

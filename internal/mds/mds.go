@@ -17,7 +17,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
 )
@@ -109,8 +108,6 @@ type node struct {
 	store  *metastore.Store
 	// nfsPort also admits the connections that other members forward.
 	nfsPort *port
-	// forwardDialer carries the NFS connections that this member forwards.
-	forwardDialer multiplex.Dialer
 	// service is nil unless this member leads.
 	service atomic.Pointer[service]
 	// serviceStarted holds a channel that is closed when service is next set.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,16 +134,13 @@ func (c *connector) watch(ctx context.Context, watched *connection) {
 // ends, or if old, which may be nil, answers first.
 func (c *connector) connect(ctx context.Context, old *connection) *connection {
 	addresses := c.session.config.Addresses
-	// A random order spreads the clients of a failed member evenly over the others.
-	order, oldReplyCount := rand.Perm(len(addresses)), uint64(0)
-	position := 0
+	index, oldReplyCount := rand.N(len(addresses)), uint64(0)
 	if old != nil {
-		position, oldReplyCount = slices.Index(order, old.addressIndex), old.replyCount.Load()
+		index, oldReplyCount = old.addressIndex, old.replyCount.Load()
 	}
 	isOldOpen := func() bool { return old != nil && old.Err() == nil }
 	for startedAt := time.Now(); ; {
-		position = (position + 1) % len(order)
-		index := order[position]
+		index = (index + 1) % len(addresses)
 		elapsed := time.Since(startedAt)
 		timeout := min(max(elapsed/4, minConnectTimeout), maxConnectTimeout)
 		switch {
