@@ -61,3 +61,11 @@ func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "unknown flag: --color")
 }
+
+func TestPackageRemovalDisablesServicesWithoutRunningSystemd(t *testing.T) {
+	t.Parallel()
+	// The mock prints its arguments, and rejects --now as systemctl does without a bus.
+	const mock = `systemctl() { echo "$*"; case $* in *--now*) return 1 ;; esac; }; . ../../packaging/debian/prerm`
+	require.Contains(t, runProgram(t, "sh", "-c", mock, "prerm", "remove"), "disable mirrorfs-mds.service mirrorfs-ds.service\n")
+	require.Empty(t, runProgram(t, "sh", "-c", mock, "prerm", "upgrade"))
+}
