@@ -21,8 +21,7 @@ A backup taken under load was restored after that load had ended, since the proc
 reported 209 files unchanged, 78 updated and 62 lost; the load deletes files continuously. `orphans extract` returned a
 file created after the backup. `verify /` passed once the lost files were removed, and so did a new load.
 
-Not run: `systemctl` and `scp` (`node` commands and SIGHUP stood in), `restore --data-server` and `--skip-server`,
-the blocked repairs without a source or with damage on every mirror, and the Linux client on the floating address.
+Not run: `systemctl` and `scp` (`node` commands and SIGHUP stood in), and the Linux client on the floating address.
 
 ## Faults found
 
@@ -50,4 +49,33 @@ under FUSE writers to check the bytes, and the procedure now says to restart suc
 
 At commit 4f6526f, in a fresh clone, the README's commands worked as written, apart from `go test ./...`, which was not
 run. The binary of the unpacked Debian package, and one from `go install ...@latest` through a local git URL, each
-passed `bench nightly` as the user `nobody`. The package was not installed with `apt`.
+passed `bench nightly` as the user `nobody`.
+
+A second trial ran `apt-get` install, upgrade, remove and purge in a chroot on an overlay, in private mount, network and
+PID namespaces. The configuration, the key, a data file and the user stayed. No systemd ran, so stopping a running
+service is untested. The purge left a dangling link to an enabled unit; with an empty `/run/systemd/system` and no bus,
+the removal failed in `prerm`. `prerm` now stops and disables in separate commands, and both cases pass.
+
+## Blocked repairs and a partial restore
+
+The second trial used the same load beside 20 or 24 idle files of 2 MiB, with three clusters on 4 cores. Each series ran
+once. Each ended with `wait` and `verify /` passing.
+
+| Series | Observation | Load: errors, wrong bytes, longest stall |
+|---|---|---|
+| Both servers of a file killed and declared dead | 3 blocked rows. One server returned after 12 s; the repairs finished within a second and a waiting `cat` got the right bytes. | 0, 0, 11.2 s |
+| The same, and neither returns | 51 files at risk. After `rm` of the blocked files, one row stayed; see below. | No load |
+| 32 bytes of 2 files inverted in both mirrors' segments | `cat` failed with EIO and no bytes; 2 blocked rows. `cp` over one file and `rm` of the other cleared them. | 0, 0, 37 ms |
+| Restore with `--data-server` for a server added after the backup, and `--skip-server` for 2 of 5 | Refused without `--skip-server`, naming both. Then 36 unchanged, 66 updated, 46 unavailable, 6 lost. Files whose only reachable mirror was on the new server were intact. | During the backup 0, 0, 41 ms; after the restore 0, 0, 15 ms |
+
+**An `unavailable` file waits for one particular server.** The runbook said "one of its servers". Four idle files had
+both mirrors on the two skipped servers. One server returned: one file was repaired and three stayed blocked, although
+that server held their right bytes as orphans. `orphans extract` and `cp` recovered all three. The record lists one
+mirror because a restore lists only objects known to be identical ([restore.md](restore.md)). The runbook now says so.
+
+**An interrupted `cat` of a blocked file left its client on the MDS** (not fixed). The `cat` got SIGTERM while it waited
+in the open. After a later `rm`, the file's row stayed, without a path, and `wait` and `remove-server` failed until the
+lease expired, 90 s after the interruption. The probable cause is an OPEN that succeeded and was never closed.
+
+Also not changed: a file damaged on every mirror counts as 0 `Files at risk`, and its repeated
+repair attempts fill the history in `explain`. `remove-server` advises a drain even for a dead server.
