@@ -228,6 +228,16 @@ func TestStalledCopyCannotOverwriteANewerWrite(t *testing.T) {
 	target.requireContent([]byte("new"))
 }
 
+func TestInterruptedCopyDoesNotShortenTarget(t *testing.T) {
+	source, target := startServerPair(t)
+	target.writeObject(0, generateData(2, 3*mebibyte))
+	proxy, result := startStalledCopy(source, target, target.control)
+	status := target.fenceObject(3)
+	proxy.resume()
+	require.ErrorIs(t, <-result, control.ErrFenced)
+	require.EqualValues(t, 3*mebibyte, status.Length, "length of the target")
+}
+
 func TestCopyFromAStalledSourceTimesOut(t *testing.T) {
 	t.Parallel()
 	source, target := startServerPair(t)

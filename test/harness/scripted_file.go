@@ -81,11 +81,22 @@ func (f *ScriptedFile) ReclaimOpen() {
 // TryGetLayout sends one LAYOUTGET for a read-write layout. It fails the test
 // unless the error is nil or temporary.
 func (f *ScriptedFile) TryGetLayout() error {
+	f.cluster.t.Helper()
+	return f.requestLayout(nfs4.IOModeReadWrite)
+}
+
+// GetReadLayout repeats LAYOUTGET until it has a read layout.
+func (f *ScriptedFile) GetReadLayout() {
+	f.cluster.t.Helper()
+	WaitUntil(f.cluster.t, "a read layout is granted", func() bool { return f.requestLayout(nfs4.IOModeRead) == nil })
+}
+
+func (f *ScriptedFile) requestLayout(mode nfs4.IOMode) error {
 	t := f.cluster.t
 	t.Helper()
 	var result nfs4.LayoutGetResult
 	if err := f.call(NewContext(t), newOperation(&nfs4.LayoutGetArgs{
-		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: nfs4.IOModeReadWrite,
+		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode,
 		Length: nfs4.LengthToEOF, StateID: f.openStateID, MaxCount: maxLayoutBytes,
 	}, &result)); err != nil {
 		require.True(t, IsTemporary(err), "LAYOUTGET of file %d: %v", f.ID, err)

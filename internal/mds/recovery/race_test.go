@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,12 @@ func TestEachNewLayoutHasHigherEpoch(t *testing.T) {
 	f.restartMetadataServer()
 	f.ReclaimOpen(writer)
 	f.CompleteReclaim(writer)
-	require.Greater(t, f.requireGrant(writer).Epoch, afterReturn.Epoch)
+	afterReclaim := f.requireGrant(writer)
+	require.Greater(t, afterReclaim.Epoch, afterReturn.Epoch)
+
+	f.LoseClient(writer)
+	f.runToEnd(true)
+	require.Greater(t, f.requireGrant(otherWriter).Epoch, afterReclaim.Epoch)
 }
 
 func TestStalledCopyIsFencedBeforeNextGrant(t *testing.T) {
@@ -43,6 +49,17 @@ func TestStalledCopyIsFencedBeforeNextGrant(t *testing.T) {
 			require.Greater(t, fence.Epoch, stalled.Epoch)
 		})
 	}
+}
+
+func TestCopyReplyWithOldEpochIsIgnored(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	started := f.requireCopy(control.CopyDifferences, storeA, storeC)
+	require.NoError(t, f.StartCopy(started))
+	f.restartServer(storeC)
+	expected := slices.Clone(f.Mirrors)
+	status := f.statuses[storeA]
+	f.ApplyCopy(started, control.CopyReply{IsFinished: true, Source: status, Target: status}, nil)
+	require.Equal(t, expected, f.Mirrors, "mirror state after the reply")
 }
 
 func TestEndOfIntentRecoversUncommittedSize(t *testing.T) {
