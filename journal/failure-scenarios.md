@@ -74,8 +74,8 @@ notice it. The client's 100 ms drain and one 400 ms pause follow.
 
 - A data server learns the MDS's log position every 200 ms and stores it every second. An MDS image
   that is newer than the positions that the servers know is not recognized as old.
-- An outdated MDS that starts while every data server is down answers metadata requests until the
-  first one returns. It then stops, and it has deleted nothing.
+- An outdated MDS that starts while every data server is down used to answer metadata requests until the
+  first one returned. It now answers no client before one has confirmed its log position.
 - Writes that a server acknowledges between the deletion of its files and the next maintenance
   check have only their other copy until the repair.
 - A client whose packets to one data server are dropped, while the MDS reaches that server, waits

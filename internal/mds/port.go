@@ -65,7 +65,9 @@ func (n *node) newNFSPort() *port {
 		}
 	}
 	p.serve = func(s *service, connection net.Conn, permit *connlimit.Permit) {
-		if access, isAllowed := n.config.Exports.FindAccess(connection.RemoteAddr()); isAllowed {
+		if !s.awaitConfirmation() {
+			connection.Close()
+		} else if access, isAllowed := n.config.Exports.FindAccess(connection.RemoteAddr()); isAllowed {
 			s.nfs.ServeConnection(s.ctx, connection, access, permit)
 		} else {
 			refuse(s.ctx, connection, permit)

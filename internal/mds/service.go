@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -34,11 +35,13 @@ type service struct {
 	layouts   *layout.Manager
 	nfs       *nfsserver.Server
 	operator  *operatorServer
+	// confirmed is closed once a data server has confirmed that the metadata is current.
+	confirmed chan struct{}
 }
 
 // startService loads the client and intent records. fail ends the term with an error.
 func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
-	s = &service{ctx: ctx, config: config, store: store, leader: leader}
+	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
 	logger := config.Logger
 	s.fleet, err = fleet.Start(ctx, fleet.Config{
 		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
@@ -88,7 +91,13 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 // run performs the background work until the term ends.
 func (s *service) run() {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { s.nfs.Run(s.ctx) })
+	tasks.Go(func() {
+		// Until then no client is answered, and no lease or grace period runs out.
+		if s.fleet.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
+			close(s.confirmed)
+			s.nfs.Run(s.ctx)
+		}
+	})
 	tasks.Go(s.repairs.Run)
 	tasks.Go(s.layouts.RunExtraMirrors)
 	tasks.Go(s.operator.run)
@@ -99,4 +108,16 @@ func (s *service) run() {
 	})
 	tasks.Wait()
 	s.fleet.Wait()
+}
+
+// awaitConfirmation reports whether NFS may be served, after waiting up to leaderTimeout for that.
+func (s *service) awaitConfirmation() bool {
+	select {
+	case <-s.confirmed:
+		return true
+	case <-s.ctx.Done():
+	case <-time.After(leaderTimeout):
+		s.config.Logger.Warn("no client is served until a data server is reachable")
+	}
+	return false
 }

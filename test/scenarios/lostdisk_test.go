@@ -219,9 +219,8 @@ func TestOutdatedMDSRefusesToServeAndDeletesNothing(t *testing.T) {
 			c.client.Abort()
 			if testCase.areServersStopped {
 				c.applyToNodes(c.StartNode, dataServers...)
-			} else {
-				require.ErrorIs(t, removeError, context.DeadlineExceeded, "the outdated MDS answered a client")
 			}
+			require.ErrorIs(t, removeError, context.DeadlineExceeded, "the outdated MDS answered a client")
 			harness.WaitUntil(t, "the MDS stops", func() bool { return c.isStopped("mds0") })
 			require.Contains(t, c.getNode("mds0").ReadLogTail(5), "older than the data servers")
 

@@ -141,7 +141,7 @@ func (f *Fleet) checkCluster(identity control.Identity) error {
 	}
 	err := fmt.Errorf("data server %q belongs to cluster %016x, but the metadata belongs to cluster %016x",
 		identity.Name, identity.ClusterID, f.history.clusterID)
-	if !slices.ContainsFunc(f.servers.Load().list, func(s *server) bool { return s.view.Load().Boot != 0 }) {
+	if !f.hasAdmittedServer() {
 		f.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
 	}
 	return err
@@ -165,6 +165,22 @@ func (f *Fleet) AwaitFirstContact(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// AwaitConfirmation returns once a data server has confirmed that the metadata is
+// current, or ctx has ended. A cluster that has never had one needs no confirmation.
+func (f *Fleet) AwaitConfirmation(ctx context.Context) {
+	for changed := f.Changed(); f.hasAdmittedServer() && !f.hasServerInState(recovery.ServerUp); changed = f.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *Fleet) hasAdmittedServer() bool {
+	return slices.ContainsFunc(f.servers.Load().list, func(s *server) bool { return s.view.Load().Boot != 0 })
 }
 
 func (f *Fleet) hasServerInState(state recovery.ServerState) bool {
