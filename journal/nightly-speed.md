@@ -55,3 +55,38 @@ At the maximum, the data servers use 10 to 11 cores, the clients 8 to 9, the MDS
 The profiles are flat: socket calls and thread wake-ups are about half, and no function of ours exceeds 5%. Untried:
 io_uring for sockets and syncs, which would remove the wake-ups; zero-filled log segments, which would turn three disk
 operations for each sync into two; and sending both mirrors' writes from one goroutine.
+
+## Alternating comparison with the baseline
+
+The command and the machine are in [baseline.md](baseline.md). The runs are in order. All check counters were 0.
+
+| Version | Saved writes/s | p50 | p99 | Longest stall | Reclaim | Stolen | Cores: data servers, clients, MDS |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 10,117 | 8.5 s | 19.7 s | 21.5 s | 3.28 s | 20% | 14.3, 6.0, 2.1 |
+| 11e8994 | 45,564 | 0.8 s | 13.0 s | 15.7 s | 0.66 s | 9% | 10.5, 9.0, 3.8 |
+| `baseline` | 13,112 | 7.3 s | 18.9 s | 20.6 s | 2.55 s | 11% | 14.0, 5.7, 1.9 |
+| 11e8994 | 48,252 | 0.5 s | 11.7 s | 14.1 s | 0.49 s | 4% | 10.9, 9.5, 4.3 |
+| `baseline` | 12,365 | 7.7 s | 19.7 s | 21.7 s | 3.31 s | 7% | 14.4, 5.5, 1.8 |
+| 11e8994 | 32,548 | 3.3 s | 16.5 s | 18.6 s | 0.95 s | 29% | 9.1, 7.5, 2.9 |
+
+The medians differ by a factor of 3.7. Both versions are overloaded, so the latencies measure the backlog.
+
+## Below saturation
+
+Commit 11e8994 at 23,000 writes/s, half of its median maximum. All check counters were 0.
+
+| Fault | Longest wait, ms | Details |
+|---|---|---|
+| `mds-restart` | 1,257, 1,195, 1,113 | Reclaim in 498, 540 and 445 ms |
+| `mds-restart`, 3 members | 2,012 | Reclaim in 652 ms; the members used 6.2 cores instead of 3.1 |
+| `ds-kill` | 473, 404 | Other files' p99 before, during and after the repair: 79, 180, 124 ms and 54, 119, 77 ms |
+
+Half the rate still takes 19 cores in processes, against 23 to 25 at the maximum.
+
+## Sustained load
+
+Wrong guess: that 75% of the 20 s maximum would hold. In one 5-minute run at 34,000/s without faults, the longest write
+took 12.4 s. In the last seconds the cluster saved 42,500 to 44,900/s, so it was working off a backlog. Disk use
+peaked at 43 GiB of about 92, of which about 13 were in use before. The time limit of the measuring script ended the run during
+the final check, so there is no mean rate, no p99 and no verdict on the bytes. The cause of the backlog is unknown;
+segment cleaning and compaction are the first suspects. No 10-minute run was made on one machine.
