@@ -64,6 +64,21 @@ other 42 passed. Each fix has a directed test.
 - Seed 218: an exclusive create ran twice when its reply was lost and the lease then expired.
 - Seed 403: the client panicked when two MDS restarts interrupted one `Unlock`.
 
+## Seeds 1000 to 1109
+
+110 runs of `bench nightly --faults all --data-servers 5 --duration 40s`, five at a time on tmpfs on a shared machine,
+found no violation. Odd seeds had 3 members and even seeds 1. Seeds that are 2 or 3 modulo 4 had 3 mirrors, and the others 2.
+
+| Commits | Runs, all passed |
+|---|---|
+| `11e8994`, `9b40aad` | 15 |
+| `cc746a2` (distrusts a mirror that a revoked writer could reach), `a1914ce`, `d2cedc6`, `1985301` | 49 |
+| `6f9f76f` (the MDS waits for a data server's confirmation), `6a3ae6c`, `addb3c7` | 46 |
+
+The runs had 2,427 faults, 31,120 client crashes, 7,365,651 calls, 661,151 saved writes and 37 accepted lease errors.
+They checked 100 GiB and compared 45,766 mirror sets. The longest call of a run took 10 to 39 s; those calls were not
+traced. No run lost unsynced writes, because it only killed processes.
+
 ## Longest calls
 
 Each MDS restart gives a dead client a new grace period, and its files and locks wait until one period ends. The

@@ -36,18 +36,18 @@ A seed names a schedule only for one version of the code, so each fault has a sc
 
 ## Results
 
-Seeds 1 to 1,000,000 on 12 cores of a shared machine (279 s, 758 s of CPU): no violation, and 1,888 schedules
-ended at the known gap below.
+Seeds 1 to 1,000,000 at commit `d2cedc6`, on 4 cores of a shared machine (167 s, 660 s of CPU): no violation.
+The same seeds also passed at `11e8994`.
 
 | Counter | Count |
 |---|---|
-| Events | 1,135,023,984 |
-| Saved writes | 33,096,067 |
-| Partial mirrors in layouts | 1,318,913 |
-| Stale reports | 140,772 |
-| Detected rollbacks, hidden rollbacks | 132,119 and 114,124 |
-| Block writes of copies that outlived their MDS | 49,483 |
-| Copies that build a composite | 43,198 |
+| Events | 1,160,123,123 |
+| Saved writes | 33,265,775 |
+| Partial mirrors in layouts | 1,250,803 |
+| Stale reports | 137,436 |
+| Detected rollbacks, hidden rollbacks | 129,119 and 110,304 |
+| Block writes of copies that outlived their MDS | 47,537 |
+| Copies that build a composite | 27,335 |
 
 The default 4,000 schedules detect each of the 12 planted faults in `test/mutation/simulation_test.go`.
 
