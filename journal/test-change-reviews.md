@@ -31,3 +31,8 @@ Each change was judged from its commit.
 | `TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` | It waits until the damaged member is catching up. | It assumed a delivery time, which nothing promises. The message of the one failure was lost, so a wrongly elected leader is not excluded as its cause. | Yes. The whole period without a leader now follows the report, and the assertions are unchanged. | None. |
 
 The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
+
+## Not yet reviewed
+
+`test/kernel` also repeats a boot when QEMU itself crashes (exit status 139) before the guest has connected, and so
+before any mount. That happened once in CI.

@@ -43,7 +43,7 @@ type guest struct {
 }
 
 // startGuest boots a guest, which is killed when the test ends. It repeats a boot
-// only if the kernel panicked or hung before the guest connected, and so before any mount.
+// only if the kernel or QEMU crashed or hung before the guest connected, and so before any mount.
 func startGuest(t *testing.T, version clientVersion) *guest {
 	t.Helper()
 	clustertest.AcquireSlot(t)
@@ -58,7 +58,9 @@ func startGuest(t *testing.T, version clientVersion) *guest {
 }
 
 func isBootFailure(err error) bool {
-	return errors.Is(err, os.ErrDeadlineExceeded) || (err != nil && strings.Contains(err.Error(), "Kernel panic"))
+	const emulatorCrash = "QEMU exit status 139"
+	return errors.Is(err, os.ErrDeadlineExceeded) ||
+		(err != nil && (strings.Contains(err.Error(), "Kernel panic") || strings.Contains(err.Error(), emulatorCrash)))
 }
 
 // bootGuest returns an error if the guest does not connect within bootTimeout.
