@@ -16,6 +16,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
@@ -24,8 +25,6 @@ import (
 // Defaults of the Config fields that are zero.
 const (
 	DefaultMirrorCount        = 2
-	DefaultLeasePeriod        = 90 * time.Second
-	DefaultGracePeriod        = 90 * time.Second
 	DefaultDeadServerTimeout  = 10 * time.Minute
 	DefaultExtraMirrorTimeout = 10 * time.Minute
 )
@@ -73,9 +72,9 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.MirrorCount = cmp.Or(c.MirrorCount, DefaultMirrorCount)
-	c.GracePeriod = cmp.Or(c.GracePeriod, DefaultGracePeriod)
+	c.GracePeriod = cmp.Or(c.GracePeriod, clientstate.DefaultGracePeriod)
 	// Grace lasts at least one lease, so a short grace period implies a short lease.
-	c.LeasePeriod = cmp.Or(c.LeasePeriod, min(DefaultLeasePeriod, c.GracePeriod))
+	c.LeasePeriod = cmp.Or(c.LeasePeriod, min(clientstate.DefaultLeasePeriod, c.GracePeriod))
 	c.RecallTimeout = cmp.Or(c.RecallTimeout, recovery.DefaultTiming.RecallTimeout)
 	c.DeadServerTimeout = cmp.Or(c.DeadServerTimeout, DefaultDeadServerTimeout)
 	c.ExtraMirrorTimeout = cmp.Or(c.ExtraMirrorTimeout, DefaultExtraMirrorTimeout)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -36,7 +37,7 @@ type client struct {
 
 // clientState is what a client loses when it dies.
 type clientState struct {
-	key         recovery.ClientKey
+	key         clientstate.Key
 	sessionTerm uint64
 	isCalling   bool
 	isOpen      bool
@@ -169,7 +170,7 @@ func (c *client) abortCall() {
 }
 
 func (c *client) register() {
-	key := recovery.ClientKey(c.allocateID())
+	key := clientstate.Key(c.allocateID())
 	c.callAndContinue(func(m *metadataServer) {
 		m.releaseClient(m.state.clientKeys[c.index])
 		m.state.clientKeys[c.index] = key
@@ -245,7 +246,7 @@ func (c *client) truncateFile() {
 }
 
 // receiveRecall reports whether the client answers that it has no such layout.
-func (c *client) receiveRecall(key recovery.ClientKey) (isForgotten bool) {
+func (c *client) receiveRecall(key clientstate.Key) (isForgotten bool) {
 	if key != c.key || c.now < c.pausedUntil {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
@@ -106,7 +107,7 @@ func (m *metadataServer) checkEvidence(cause string) {
 	}
 }
 
-func (m *metadataServer) checkReclaimVerdict(key recovery.ClientKey, hasReclaimedOpen bool, earlierEvidence recovery.Evidence) {
+func (m *metadataServer) checkReclaimVerdict(key clientstate.Key, hasReclaimedOpen bool, earlierEvidence recovery.Evidence) {
 	if !hasReclaimedOpen {
 		m.count("missing reclaims")
 		m.checkEvidence("a missing reclaim")
@@ -119,7 +120,7 @@ func (m *metadataServer) checkReclaimVerdict(key recovery.ClientKey, hasReclaime
 }
 
 // checkGrant verifies invariants 2 to 4 for a new read-write layout.
-func (m *metadataServer) checkGrant(key recovery.ClientKey, grant recovery.Grant) {
+func (m *metadataServer) checkGrant(key clientstate.Key, grant recovery.Grant) {
 	m.trace("mds: grants epoch %d to client %d", grant.Epoch, key)
 	stores := make([]uint64, len(grant.Mirrors))
 	for index, location := range grant.Mirrors {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -21,7 +22,7 @@ var (
 
 // layout is the metadata server's state of one client's layout.
 type layout struct {
-	key                 recovery.ClientKey
+	key                 clientstate.Key
 	hasRead, hasWrite   bool
 	isStale, isRecalled bool
 }
@@ -29,7 +30,7 @@ type layout struct {
 // waiter is a request that the metadata server holds until the file is available.
 type waiter struct {
 	// key is the request's name in the file's queue, if takesTurn.
-	key                recovery.ClientKey
+	key                clientstate.Key
 	takesTurn          bool
 	attempt            func() error
 	respond            func(error)
@@ -96,21 +97,21 @@ func (m *metadataServer) wakeWaiters() {
 }
 
 // checkLayoutGet refuses a held request whose client has been recalled or released.
-func (m *metadataServer) checkLayoutGet(index int, key recovery.ClientKey) error {
+func (m *metadataServer) checkLayoutGet(index int, key clientstate.Key) error {
 	if held := m.layouts[index]; m.state.clientKeys[index] != key || held != nil && held.isRecalled {
 		return errRecallConflict
 	}
 	return nil
 }
 
-func (m *metadataServer) addLayout(index int, key recovery.ClientKey) *layout {
+func (m *metadataServer) addLayout(index int, key clientstate.Key) *layout {
 	if m.layouts[index] == nil {
 		m.layouts[index] = &layout{key: key}
 	}
 	return m.layouts[index]
 }
 
-func (m *metadataServer) getWriteLayout(index int, key recovery.ClientKey, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
+func (m *metadataServer) getWriteLayout(index int, key clientstate.Key, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
 	m.holdRequest(&waiter{key: key, takesTurn: true, respond: respond, attempt: func() (err error) {
 		if err := m.checkLayoutGet(index, key); err != nil {
 			return err
@@ -123,7 +124,7 @@ func (m *metadataServer) getWriteLayout(index int, key recovery.ClientKey, avoid
 	}})
 }
 
-func (m *metadataServer) getReadLayout(index int, key recovery.ClientKey, locations *[]recovery.Location, respond func(error)) {
+func (m *metadataServer) getReadLayout(index int, key clientstate.Key, locations *[]recovery.Location, respond func(error)) {
 	m.holdRequest(&waiter{respond: respond, attempt: func() (err error) {
 		if len(m.file.Mirrors) == 0 && !m.file.PlaceMirrors() {
 			return errNoLayout
@@ -160,7 +161,7 @@ func (m *metadataServer) truncateFile(size uint64, respond func(error)) {
 	}})
 }
 
-func (m *metadataServer) commitLayout(key recovery.ClientKey, end uint64) error {
+func (m *metadataServer) commitLayout(key clientstate.Key, end uint64) error {
 	if !m.state.record.IsHeldBy(key) {
 		return errNoLayout
 	}
@@ -169,7 +170,7 @@ func (m *metadataServer) commitLayout(key recovery.ClientKey, end uint64) error 
 	return nil
 }
 
-func (m *metadataServer) reportErrors(key recovery.ClientKey, stores []object.StoreID) {
+func (m *metadataServer) reportErrors(key clientstate.Key, stores []object.StoreID) {
 	if len(stores) == 0 {
 		return
 	}
@@ -195,14 +196,14 @@ func (m *metadataServer) returnLayout(index int) {
 }
 
 // abandonLayout handles the last CLOSE, and a recall that the client answers with NOMATCHING_LAYOUT.
-func (m *metadataServer) abandonLayout(index int, key recovery.ClientKey) {
+func (m *metadataServer) abandonLayout(index int, key clientstate.Key) {
 	m.updateFile(func(file *recovery.File) {
 		m.layouts[index] = nil
 		file.AbandonIntent(key)
 	})
 }
 
-func (m *metadataServer) completeReclaim(key recovery.ClientKey, hasReclaimedOpen bool) {
+func (m *metadataServer) completeReclaim(key clientstate.Key, hasReclaimedOpen bool) {
 	if !m.grace.RemoveClient(m.Now(), key) || !m.state.record.IsHeldBy(key) {
 		return
 	}
@@ -214,7 +215,7 @@ func (m *metadataServer) completeReclaim(key recovery.ClientKey, hasReclaimedOpe
 }
 
 // releaseClient handles the expiry of a lease or grace period, and a client's restart.
-func (m *metadataServer) releaseClient(key recovery.ClientKey) {
+func (m *metadataServer) releaseClient(key clientstate.Key) {
 	index := slices.Index(m.state.clientKeys[:], key)
 	if key == 0 || index < 0 {
 		return

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -17,7 +18,7 @@ type metadata struct {
 	record       *recovery.Record
 	size, change uint64
 	servers      [maxStoreCount]serverRecord
-	clientKeys   [clientCount]recovery.ClientKey
+	clientKeys   [clientCount]clientstate.Key
 	// cutEpochs holds the epoch of the latest truncate that removed each block.
 	cutEpochs [blockCount]object.Epoch
 }

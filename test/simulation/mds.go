@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -20,7 +21,7 @@ const (
 type metadataServer struct {
 	*world
 	state metadata
-	grace *recovery.Grace
+	grace *clientstate.Grace
 	// file is nil while the file is not in memory.
 	file          *recovery.File
 	layouts       [clientCount]*layout
@@ -40,8 +41,8 @@ func (w *world) startMetadataServer() {
 	m := &metadataServer{world: w, state: w.log.durable, fleetVersion: 1}
 	w.mds = m
 	w.trace("mds: starts term %d with %v", w.term, describeRecord(m.state.record))
-	recorded := slices.DeleteFunc(slices.Clone(m.state.clientKeys[:]), func(key recovery.ClientKey) bool { return key == 0 })
-	m.grace = recovery.NewGrace(m.Now(), gracePeriod, recorded)
+	recorded := slices.DeleteFunc(slices.Clone(m.state.clientKeys[:]), func(key clientstate.Key) bool { return key == 0 })
+	m.grace = clientstate.NewGrace(m.Now(), gracePeriod, recorded)
 	m.schedule(gracePeriod, func() {
 		for _, key := range m.grace.ListExpiredClients(m.Now()) {
 			m.count("expired grace periods")

@@ -1,4 +1,4 @@
-// Package simulation runs the production recovery.File, recovery.Grace and
+// Package simulation runs the production recovery.File, clientstate.Grace and
 // fencing rules against in-memory models of the metadata log, the data servers
 // and the clients, in virtual time. One schedule has one file, a phase of random
 // faults, and a phase without faults in which everything must converge. A Config

@@ -14,7 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -67,14 +67,14 @@ func newMDSRestart(environment Environment) Fault {
 	config := environment.Cluster.Config()
 	return &mdsRestart{
 		Environment:   environment,
-		gracePeriod:   cmp.Or(config.GracePeriod, mds.DefaultGracePeriod),
+		gracePeriod:   cmp.Or(config.GracePeriod, clientstate.DefaultGracePeriod),
 		recallTimeout: cmp.Or(config.RecallTimeout, recovery.DefaultTiming.RecallTimeout),
 		faults:        history.Faults{Injections: map[object.FileID]history.Injection{}},
 	}
 }
 
 func (f *mdsRestart) Prepare(ctx context.Context, config *workload.Config) (time.Duration, error) {
-	leasePeriod := cmp.Or(f.Cluster.Config().LeasePeriod, min(mds.DefaultLeasePeriod, f.gracePeriod))
+	leasePeriod := cmp.Or(f.Cluster.Config().LeasePeriod, min(clientstate.DefaultLeasePeriod, f.gracePeriod))
 	if leasePeriod <= f.getLeadTime() {
 		return 0, fmt.Errorf("fault %s disconnects live clients for %v, which needs a longer lease period and grace period than %v",
 			NameMDSRestart, f.getLeadTime(), leasePeriod)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -25,7 +26,7 @@ const (
 
 // indexState is the index entries that a file has.
 type indexState struct {
-	holder   recovery.ClientKey
+	holder   clientstate.Key
 	priority Priority
 	// repairBytes is the file's share of the repair backlog, and the value of its pending entry.
 	repairBytes uint64
@@ -160,10 +161,10 @@ func (c *counts) addState(state indexState, sign int64) {
 	}
 }
 
-func (t *Table) loadIntents() (map[recovery.ClientKey][]object.FileID, error) {
-	intents := map[recovery.ClientKey][]object.FileID{}
+func (t *Table) loadIntents() (map[clientstate.Key][]object.FileID, error) {
+	intents := map[clientstate.Key][]object.FileID{}
 	err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixIntent), nil, func(key, _ []byte) bool {
-		client := recovery.ClientKey(records.GetKeyField(key, 1))
+		client := clientstate.Key(records.GetKeyField(key, 1))
 		intents[client] = append(intents[client], object.FileID(records.GetKeyField(key, 0)))
 		t.counts.intents.Add(1)
 		return true

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -23,9 +24,9 @@ const shardCount = 256
 type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
-	Layouts map[recovery.ClientKey]*Layout
+	Layouts map[clientstate.Key]*Layout
 	// BackoffLevels counts the recent turns in which a Linux client saved nothing; package layout maintains it.
-	BackoffLevels map[recovery.ClientKey]int
+	BackoffLevels map[clientstate.Key]int
 	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
 	RefreshedStatus object.Status
 	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
@@ -110,7 +111,7 @@ type Config struct {
 
 // New returns the table and the stored write intents by client. Its running time
 // depends on the number of intents, not on the number of files or of pending repairs.
-func New(config Config) (*Table, map[recovery.ClientKey][]object.FileID, error) {
+func New(config Config) (*Table, map[clientstate.Key][]object.FileID, error) {
 	t := &Table{leader: config.Leader, namespace: config.Namespace, fleet: config.Fleet, timing: config.Timing, fail: config.Fail}
 	for index := range t.shards {
 		t.shards[index].entries = map[object.FileID]*Entry{}

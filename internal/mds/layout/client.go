@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -39,11 +39,11 @@ type mirrorKey struct {
 }
 
 type layoutKey struct {
-	client recovery.ClientKey
+	client clientstate.Key
 	file   object.FileID
 }
 
-func (m *Manager) getClient(client recovery.ClientKey) *clientState {
+func (m *Manager) getClient(client clientstate.Key) *clientState {
 	state, found := m.clients.Load(client)
 	if !found {
 		state, _ = m.clients.LoadOrStore(client, &clientState{
@@ -111,7 +111,7 @@ func parseStateID(stateID nfs4.StateID) uint64 {
 }
 
 // findLayout returns client's layout if stateID names it. Any seqid that has been issued is accepted.
-func findLayout(entry *filestate.Entry, client recovery.ClientKey, stateID nfs4.StateID) *filestate.Layout {
+func findLayout(entry *filestate.Entry, client clientstate.Key, stateID nfs4.StateID) *filestate.Layout {
 	if layout := entry.Layouts[client]; layout != nil && layout.ID == parseStateID(stateID) && stateID.Sequence <= layout.Sequence {
 		return layout
 	}
@@ -119,9 +119,9 @@ func findLayout(entry *filestate.Entry, client recovery.ClientKey, stateID nfs4.
 }
 
 // addLayout creates the layout state of client.
-func (m *Manager) addLayout(entry *filestate.Entry, client recovery.ClientKey, id uint64) *filestate.Layout {
+func (m *Manager) addLayout(entry *filestate.Entry, client clientstate.Key, id uint64) *filestate.Layout {
 	if entry.Layouts == nil {
-		entry.Layouts = map[recovery.ClientKey]*filestate.Layout{}
+		entry.Layouts = map[clientstate.Key]*filestate.Layout{}
 	}
 	layout := &filestate.Layout{ID: id, Sequence: 1}
 	entry.Layouts[client] = layout
@@ -133,7 +133,7 @@ func (m *Manager) addLayout(entry *filestate.Entry, client recovery.ClientKey, i
 }
 
 // removeLayout discards the layout state of client, if it has any. The caller ends its intent.
-func (m *Manager) removeLayout(entry *filestate.Entry, client recovery.ClientKey) {
+func (m *Manager) removeLayout(entry *filestate.Entry, client clientstate.Key) {
 	layout := entry.Layouts[client]
 	if layout == nil {
 		return
@@ -153,7 +153,7 @@ func (m *Manager) removeLayout(entry *filestate.Entry, client recovery.ClientKey
 }
 
 // TestStateID returns nil if stateID names a layout of client.
-func (m *Manager) TestStateID(client recovery.ClientKey, stateID nfs4.StateID) error {
+func (m *Manager) TestStateID(client clientstate.Key, stateID nfs4.StateID) error {
 	state := m.getClient(client)
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -164,7 +164,7 @@ func (m *Manager) TestStateID(client recovery.ClientKey, stateID nfs4.StateID) e
 }
 
 // FreeStateID refuses, because a layout stateid exists only while its layout is held.
-func (m *Manager) FreeStateID(client recovery.ClientKey, stateID nfs4.StateID) error {
+func (m *Manager) FreeStateID(client clientstate.Key, stateID nfs4.StateID) error {
 	if err := m.TestStateID(client, stateID); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -14,7 +15,7 @@ import (
 // CommitLayout records a writer's size and mtime. It is honored for as long as
 // the intent lasts, with a stateid from before a restart too. After that the
 // size has been, or will be, recovered from the mirrors.
-func (m *Manager) CommitLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
 	var end uint64
 	if args.LastWriteOffset != nil {
 		if *args.LastWriteOffset >= object.MaxLength {
@@ -73,7 +74,7 @@ func (m *Manager) recordWrite(file object.FileID, end uint64) (hasGrown bool, er
 
 // SetAttributes truncates a file or sets its mtime. It first recalls the writer,
 // the caller included, so that no earlier write or commit can follow the change.
-func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
+func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (inode namespace.Inode, err error) {
 	if size != nil && *size > object.MaxLength {
 		return inode, nfs4.ErrFBig
 	}
@@ -105,7 +106,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client recovery.ClientKey, 
 
 // awaitRecall waits up to holdTimeout until client has no recalled layout of file,
 // so that its reads after its own truncate use a new layout.
-func (m *Manager) awaitRecall(ctx context.Context, client recovery.ClientKey, file object.FileID) {
+func (m *Manager) awaitRecall(ctx context.Context, client clientstate.Key, file object.FileID) {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return

@@ -3,8 +3,8 @@ package layout
 import (
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
 // holdDurations is how long a flushing Linux client keeps a contended layout, by backoff level.
@@ -19,9 +19,9 @@ var holdDurations = [...]time.Duration{
 }
 
 // beginFlushTurn returns the hold of a new turn of client, and raises its level for the next one.
-func beginFlushTurn(entry *filestate.Entry, client recovery.ClientKey) time.Duration {
+func beginFlushTurn(entry *filestate.Entry, client clientstate.Key) time.Duration {
 	if entry.BackoffLevels == nil {
-		entry.BackoffLevels = map[recovery.ClientKey]int{}
+		entry.BackoffLevels = map[clientstate.Key]int{}
 	}
 	level := min(entry.BackoffLevels[client], len(holdDurations)-1)
 	entry.BackoffLevels[client] = level + 1
@@ -29,7 +29,7 @@ func beginFlushTurn(entry *filestate.Entry, client recovery.ClientKey) time.Dura
 }
 
 // recordFlushProgress makes the next hold of client shorter than the one in which it saved data.
-func recordFlushProgress(entry *filestate.Entry, client recovery.ClientKey) {
+func recordFlushProgress(entry *filestate.Entry, client clientstate.Key) {
 	if level := entry.BackoffLevels[client] - 2; level > 0 {
 		entry.BackoffLevels[client] = level
 	} else {

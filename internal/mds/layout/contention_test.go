@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
 func TestHoldGrowsOnlyWhileAClientSavesNothing(t *testing.T) {
-	const slowClient, fastClient recovery.ClientKey = 100, 101
+	const slowClient, fastClient clientstate.Key = 100, 101
 	entry, lastLevel := &filestate.Entry{}, len(holdDurations)-1
 	for turn := range 2 * lastLevel {
 		require.Equal(t, holdDurations[min(turn, lastLevel)], beginFlushTurn(entry, slowClient))

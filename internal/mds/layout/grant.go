@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -29,7 +30,7 @@ const minimumLayoutBytes = 256
 
 // GetLayout grants a layout of the whole file. Layouts of part of a mirrored
 // file are never granted, because Linux misdirects writes under them.
-func (m *Manager) GetLayout(ctx context.Context, client recovery.ClientKey, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	if err := checkLayoutGetArgs(args); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
@@ -23,7 +24,7 @@ func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Ep
 }
 
 // Read serves a READ that a client sends to the metadata server.
-func (m *Manager) Read(ctx context.Context, _ recovery.ClientKey, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
+func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
 	var locations []recovery.Location
 	var mirrors []mirrorio.Mirror
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
@@ -72,7 +73,7 @@ func (m *Manager) Read(ctx context.Context, _ recovery.ClientKey, file object.Fi
 
 // Write serves a WRITE that a client sends to the metadata server. The server
 // takes the file's intent like any other writer, for this one write.
-func (m *Manager) Write(ctx context.Context, _ recovery.ClientKey, file object.FileID, offset uint64, data []byte) error {
+func (m *Manager) Write(ctx context.Context, _ clientstate.Key, file object.FileID, offset uint64, data []byte) error {
 	if offset > object.MaxLength || offset+uint64(len(data)) > object.MaxLength {
 		return nfs4.ErrFBig
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -14,7 +14,7 @@ const returnAfterCloseTimeout = time.Second
 
 // loadIntents brings the stored intents into memory, where they learn of server
 // failures, and revokes those whose client has no record and so cannot reclaim.
-func (m *Manager) loadIntents(intents map[recovery.ClientKey][]object.FileID) {
+func (m *Manager) loadIntents(intents map[clientstate.Key][]object.FileID) {
 	for client, files := range intents {
 		isLost := !m.Sessions.HasClient(client)
 		for _, file := range files {
@@ -33,12 +33,12 @@ func (m *Manager) loadIntents(intents map[recovery.ClientKey][]object.FileID) {
 }
 
 // ReclaimOpen records that client has reclaimed an open for writing.
-func (m *Manager) ReclaimOpen(client recovery.ClientKey, file object.FileID) {
+func (m *Manager) ReclaimOpen(client clientstate.Key, file object.FileID) {
 	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.ReclaimOpen(client) })
 }
 
 // CompleteReclaim gives the verdict on each intent that client had at the restart.
-func (m *Manager) CompleteReclaim(client recovery.ClientKey) {
+func (m *Manager) CompleteReclaim(client clientstate.Key) {
 	files := m.getClient(client).storedIntents
 	for _, file := range files {
 		m.notifyFile(file, func(entry *filestate.Entry) {
@@ -59,7 +59,7 @@ func (m *Manager) CompleteReclaim(client recovery.ClientKey) {
 }
 
 // markDecided records that every stored intent of client has its verdict.
-func (m *Manager) markDecided(client recovery.ClientKey) {
+func (m *Manager) markDecided(client clientstate.Key) {
 	if m.getClient(client).isUndecided.Swap(false) {
 		m.undecidedClientCount.Add(-1)
 	}
@@ -69,7 +69,7 @@ func (m *Manager) markDecided(client recovery.ClientKey) {
 func (m *Manager) HasUndecidedIntents() bool { return m.undecidedClientCount.Load() > 0 }
 
 // ReleaseClient revokes the layouts and intents of a client that is gone.
-func (m *Manager) ReleaseClient(client recovery.ClientKey) {
+func (m *Manager) ReleaseClient(client clientstate.Key) {
 	state := m.getClient(client)
 	files := slices.Concat(state.storedIntents, state.listLayoutFiles())
 	slices.Sort(files)
@@ -80,7 +80,7 @@ func (m *Manager) ReleaseClient(client recovery.ClientKey) {
 	m.clients.Delete(client)
 }
 
-func (m *Manager) loseClient(entry *filestate.Entry, client recovery.ClientKey) {
+func (m *Manager) loseClient(entry *filestate.Entry, client clientstate.Key) {
 	m.removeLayout(entry, client)
 	delete(entry.BackoffLevels, client)
 	if entry.File.LoseClient(client) {
@@ -89,7 +89,7 @@ func (m *Manager) loseClient(entry *filestate.Entry, client recovery.ClientKey) 
 }
 
 // CloseFile ends what client still holds after its last open of file.
-func (m *Manager) CloseFile(client recovery.ClientKey, file object.FileID) {
+func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return
@@ -107,7 +107,7 @@ func (m *Manager) CloseFile(client recovery.ClientKey, file object.FileID) {
 
 // recallUnlessUsed recalls a layout that is neither returned nor requested again
 // in time. Linux can hold one that it does not know of.
-func (m *Manager) recallUnlessUsed(client recovery.ClientKey, file object.FileID, layout *filestate.Layout) {
+func (m *Manager) recallUnlessUsed(client clientstate.Key, file object.FileID, layout *filestate.Layout) {
 	grantCount := layout.GrantCount
 	time.AfterFunc(returnAfterCloseTimeout, func() {
 		if entry := m.Files.LockIfActive(file); entry != nil {

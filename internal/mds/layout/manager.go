@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -28,11 +29,11 @@ const holdTimeout = 3 * time.Second
 
 // Sessions is what the Manager needs to know about clients.
 type Sessions interface {
-	IsInGrace(recovery.ClientKey) bool
-	HasClient(recovery.ClientKey) bool
-	IsLinuxClient(recovery.ClientKey) bool
+	IsInGrace(clientstate.Key) bool
+	HasClient(clientstate.Key) bool
+	IsLinuxClient(clientstate.Key) bool
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
-	RecallLayout(context.Context, recovery.ClientKey, object.FileID, nfs4.StateID) error
+	RecallLayout(context.Context, clientstate.Key, object.FileID, nfs4.StateID) error
 }
 
 // Scheduler runs the recalls, verifications and repairs of a locked entry.
@@ -63,7 +64,7 @@ type Config struct {
 type Manager struct {
 	Config
 	ctx context.Context
-	// clients maps a recovery.ClientKey to its *clientState.
+	// clients maps a clientstate.Key to its *clientState.
 	clients sync.Map
 	// staleLayouts holds the layoutKey of each stale layout; staleLayoutCount is their number.
 	staleLayouts     sync.Map
@@ -89,7 +90,7 @@ type Counters struct {
 }
 
 // New returns a Manager that knows the stored intents. Its recalls end with ctx.
-func New(ctx context.Context, config Config, intents map[recovery.ClientKey][]object.FileID) (*Manager, error) {
+func New(ctx context.Context, config Config, intents map[clientstate.Key][]object.FileID) (*Manager, error) {
 	m := &Manager{Config: config, ctx: ctx, startTime: time.Now(), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
 	config.Files.SetObserver(m.applyEffects)
 	for client, files := range intents {
@@ -189,7 +190,7 @@ func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entr
 }
 
 // awaitTurn is retryUntilAvailable for a request that takes the file from its writer.
-func (m *Manager) awaitTurn(ctx context.Context, entry *filestate.Entry, waiter recovery.ClientKey, attempt func() error) error {
+func (m *Manager) awaitTurn(ctx context.Context, entry *filestate.Entry, waiter clientstate.Key, attempt func() error) error {
 	isQueued := false
 	err := m.retryUntilAvailable(ctx, entry, attempt, func() {
 		entry.File.AddWaiter(waiter)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -50,7 +51,7 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 	}
 }
 
-func (m *Manager) markStale(entry *filestate.Entry, client recovery.ClientKey, layout *filestate.Layout) {
+func (m *Manager) markStale(entry *filestate.Entry, client clientstate.Key, layout *filestate.Layout) {
 	if !layout.IsStale {
 		layout.IsStale = true
 		m.staleLayouts.Store(layoutKey{client, entry.File.ID}, nil)
@@ -62,7 +63,7 @@ func (m *Manager) markStale(entry *filestate.Entry, client recovery.ClientKey, l
 // CheckAttributeAccess withholds the size and change attribute from a client
 // whose layout may name a mirror without the saved data that they would announce.
 // A writer therefore never waits for a reader, not even a dead one.
-func (m *Manager) CheckAttributeAccess(client recovery.ClientKey, file object.FileID) error {
+func (m *Manager) CheckAttributeAccess(client clientstate.Key, file object.FileID) error {
 	if m.staleLayoutCount.Load() != 0 {
 		if _, isStale := m.staleLayouts.Load(layoutKey{client, file}); isStale {
 			return nfs4.ErrDelay
@@ -72,7 +73,7 @@ func (m *Manager) CheckAttributeAccess(client recovery.ClientKey, file object.Fi
 }
 
 // startRecall recalls the whole layout until the client has returned or forgotten it.
-func (m *Manager) startRecall(entry *filestate.Entry, client recovery.ClientKey, layout *filestate.Layout) {
+func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, layout *filestate.Layout) {
 	if layout.Returned != nil {
 		return
 	}
@@ -87,7 +88,7 @@ func (m *Manager) startRecall(entry *filestate.Entry, client recovery.ClientKey,
 }
 
 // abandonLayout ends a layout that its client will not return.
-func (m *Manager) abandonLayout(entry *filestate.Entry, client recovery.ClientKey) {
+func (m *Manager) abandonLayout(entry *filestate.Entry, client clientstate.Key) {
 	m.removeLayout(entry, client)
 	entry.File.AbandonIntent(client)
 }
@@ -100,7 +101,7 @@ func isRecallStalled(layout *filestate.Layout) bool {
 	return layout != nil && layout.Returned != nil && time.Since(layout.RecallTime) >= holdTimeout
 }
 
-func (m *Manager) repeatRecall(client recovery.ClientKey, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
+func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
 	for delay := minimumRecallDelay; ; delay = min(2*delay, maximumRecallDelay) {
 		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
 		err := m.Sessions.RecallLayout(ctx, client, file, stateID)

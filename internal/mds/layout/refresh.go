@@ -3,6 +3,7 @@ package layout
 import (
 	"context"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -13,7 +14,7 @@ import (
 // attribute, if another host writes file with the Linux client. Linux can return
 // from close and from an unlock before it has sent its LAYOUTCOMMIT. The mtime
 // still waits for that commit, and the writer is not disturbed.
-func (m *Manager) RefreshAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID) error {
+func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return nil

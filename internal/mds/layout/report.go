@@ -3,15 +3,15 @@ package layout
 import (
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // ReturnLayout ends layouts. It records the error reports whatever status it
 // returns, because Linux never sends a report twice.
-func (m *Manager) ReturnLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
+func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
 	if args.IOMode < nfs4.IOModeRead || args.IOMode > nfs4.IOModeAny {
 		return nil, nfs4.ErrBadIOMode
 	}
@@ -57,7 +57,7 @@ func (m *Manager) ReturnLayout(client recovery.ClientKey, file object.FileID, ar
 	})
 }
 
-func (m *Manager) returnModes(entry *filestate.Entry, client recovery.ClientKey, mode nfs4.IOMode) {
+func (m *Manager) returnModes(entry *filestate.Entry, client clientstate.Key, mode nfs4.IOMode) {
 	layout := entry.Layouts[client]
 	if layout == nil {
 		return
@@ -74,7 +74,7 @@ func (m *Manager) returnModes(entry *filestate.Entry, client recovery.ClientKey,
 
 // ReportLayoutError records the errors of a LAYOUTERROR. They count as evidence,
 // because Linux does not repeat them in its LAYOUTRETURN.
-func (m *Manager) ReportLayoutError(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutErrorArgs) error {
+func (m *Manager) ReportLayoutError(client clientstate.Key, file object.FileID, args *nfs4.LayoutErrorArgs) error {
 	return m.UpdateFile(file, func(entry *filestate.Entry) error {
 		m.recordReport(entry, client, args.Errors)
 		return nil
@@ -93,7 +93,7 @@ func (m *Manager) RecordLostReports(file object.FileID, deviceErrors []nfs4.Devi
 }
 
 // recordReport turns a client's errors into evidence.
-func (m *Manager) recordReport(entry *filestate.Entry, client recovery.ClientKey, deviceErrors []nfs4.DeviceError) {
+func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, deviceErrors []nfs4.DeviceError) {
 	if len(deviceErrors) == 0 {
 		return
 	}

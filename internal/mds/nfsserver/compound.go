@@ -8,8 +8,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
@@ -51,7 +51,7 @@ type compound struct {
 	operationBuffer [8]operation
 	// sequence is nil in a compound without SEQUENCE.
 	sequence *nfs4.SequenceArgs
-	client   recovery.ClientKey
+	client   clientstate.Key
 	// request is valid if hasRequest is set. A replay has none.
 	request    session.Request
 	hasRequest bool

@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
-const afterGrace = session.DefaultGracePeriod + time.Second
+const afterGrace = clientstate.DefaultGracePeriod + time.Second
 
 var reclaimedLock = nfs4.LockArgs{Type: nfs4.LockWrite, Length: 10, Reclaim: true}
 
@@ -129,7 +130,7 @@ func TestPerClientGrace(t *testing.T) {
 		server := newTestServer(t)
 		client := server.connect("client")
 		opened := client.createFile("file")
-		server.advanceTime(session.DefaultLeasePeriod + time.Second)
+		server.advanceTime(clientstate.DefaultLeasePeriod + time.Second)
 		require.Equal(t, nfs4.ErrBadSession, client.call())
 		server.restart()
 		client.reconnect()

@@ -3,9 +3,9 @@ package nfsserver
 import (
 	"context"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -24,38 +24,38 @@ type Layouts interface {
 
 	// GetLayout may block for seconds. It is not called before the client's
 	// RECLAIM_COMPLETE. A stateid that is not a layout stateid has been checked.
-	GetLayout(ctx context.Context, client recovery.ClientKey, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
-	CommitLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error)
+	GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
+	CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error)
 	// ReturnLayout applies the stateid rules of RFC 9737. file is 0 unless the
 	// return type is nfs4.ReturnFile.
-	ReturnLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error)
-	ReportLayoutError(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutErrorArgs) error
+	ReturnLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error)
+	ReportLayoutError(client clientstate.Key, file object.FileID, args *nfs4.LayoutErrorArgs) error
 	// RecordLostReports receives the errors, other than those of READ, from a
 	// compound that was rejected with NFS4ERR_BADSESSION.
 	RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError)
 	GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error)
-	TestStateID(client recovery.ClientKey, stateID nfs4.StateID) error
-	FreeStateID(client recovery.ClientKey, stateID nfs4.StateID) error
+	TestStateID(client clientstate.Key, stateID nfs4.StateID) error
+	FreeStateID(client clientstate.Key, stateID nfs4.StateID) error
 
 	// ReclaimOpen reports that a CLAIM_PREVIOUS open with write access succeeded.
-	ReclaimOpen(client recovery.ClientKey, file object.FileID)
+	ReclaimOpen(client clientstate.Key, file object.FileID)
 	// CompleteReclaim reports a RECLAIM_COMPLETE, after the client has left grace.
-	CompleteReclaim(client recovery.ClientKey)
+	CompleteReclaim(client clientstate.Key)
 	// ReleaseClient is the last call for a client. See session.StateKeeper.
-	ReleaseClient(client recovery.ClientKey)
+	ReleaseClient(client clientstate.Key)
 
 	// SetAttributes changes the size or sets an explicit modification time. It
 	// sets Size itself, after change has run. hook adds to the batch of the change.
-	SetAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error)
+	SetAttributes(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error)
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that another client has flushed without a LAYOUTCOMMIT.
-	RefreshAttributes(ctx context.Context, client recovery.ClientKey, file object.FileID) error
+	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error
 	// CheckAttributeAccess returns NFS4ERR_DELAY if client must not learn the
 	// size and change attribute yet.
-	CheckAttributeAccess(client recovery.ClientKey, file object.FileID) error
-	Read(ctx context.Context, client recovery.ClientKey, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error)
+	CheckAttributeAccess(client clientstate.Key, file object.FileID) error
+	Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error)
 	// Write stores data durably on all mirrors and updates the size and the
 	// modification time.
-	Write(ctx context.Context, client recovery.ClientKey, file object.FileID, offset uint64, data []byte) error
+	Write(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error
 	GetSpace() (totalBytes, freeBytes uint64)
 }

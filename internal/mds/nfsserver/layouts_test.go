@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -18,7 +18,7 @@ var fakeLayoutStateID = nfs4.StateID{Sequence: 1, Other: [12]byte{layoutStateIDK
 // lacks are zero.
 type layoutCall struct {
 	method       string
-	client       recovery.ClientKey
+	client       clientstate.Key
 	file         object.FileID
 	stateID      nfs4.StateID
 	deviceErrors []nfs4.DeviceError
@@ -59,7 +59,7 @@ func (f *fakeLayouts) getFiles(method string) (files []object.FileID) {
 	return files
 }
 
-func (f *fakeLayouts) CloseFile(client recovery.ClientKey, file object.FileID) {
+func (f *fakeLayouts) CloseFile(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "CloseFile", client: client, file: file})
 }
 
@@ -67,22 +67,22 @@ func (f *fakeLayouts) DeleteFile(file object.FileID) {
 	f.recordCall(layoutCall{method: "DeleteFile", file: file})
 }
 
-func (f *fakeLayouts) GetLayout(_ context.Context, client recovery.ClientKey, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+func (f *fakeLayouts) GetLayout(_ context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	f.recordCall(layoutCall{method: "GetLayout", client: client, file: file, stateID: args.StateID})
 	return &nfs4.LayoutGetResult{StateID: fakeLayoutStateID}, nil
 }
 
-func (f *fakeLayouts) CommitLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+func (f *fakeLayouts) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
 	f.recordCall(layoutCall{method: "CommitLayout", client: client, file: file, stateID: args.StateID})
 	return new(nfs4.LayoutCommitResult), nil
 }
 
-func (f *fakeLayouts) ReturnLayout(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
+func (f *fakeLayouts) ReturnLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
 	f.recordCall(layoutCall{method: "ReturnLayout", client: client, file: file, stateID: args.StateID})
 	return new(nfs4.LayoutReturnResult), nil
 }
 
-func (f *fakeLayouts) ReportLayoutError(client recovery.ClientKey, file object.FileID, args *nfs4.LayoutErrorArgs) error {
+func (f *fakeLayouts) ReportLayoutError(client clientstate.Key, file object.FileID, args *nfs4.LayoutErrorArgs) error {
 	f.recordCall(layoutCall{method: "ReportLayoutError", client: client, file: file, deviceErrors: args.Errors})
 	return nil
 }
@@ -95,23 +95,23 @@ func (f *fakeLayouts) GetDeviceInfo(*nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInf
 	return nil, nfs4.ErrNoEnt
 }
 
-func (f *fakeLayouts) TestStateID(recovery.ClientKey, nfs4.StateID) error { return nil }
+func (f *fakeLayouts) TestStateID(clientstate.Key, nfs4.StateID) error { return nil }
 
-func (f *fakeLayouts) FreeStateID(recovery.ClientKey, nfs4.StateID) error { return nfs4.ErrLocksHeld }
+func (f *fakeLayouts) FreeStateID(clientstate.Key, nfs4.StateID) error { return nfs4.ErrLocksHeld }
 
-func (f *fakeLayouts) ReclaimOpen(client recovery.ClientKey, file object.FileID) {
+func (f *fakeLayouts) ReclaimOpen(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "ReclaimOpen", client: client, file: file})
 }
 
-func (f *fakeLayouts) CompleteReclaim(client recovery.ClientKey) {
+func (f *fakeLayouts) CompleteReclaim(client clientstate.Key) {
 	f.recordCall(layoutCall{method: "CompleteReclaim", client: client})
 }
 
-func (f *fakeLayouts) ReleaseClient(client recovery.ClientKey) {
+func (f *fakeLayouts) ReleaseClient(client clientstate.Key) {
 	f.recordCall(layoutCall{method: "ReleaseClient", client: client})
 }
 
-func (f *fakeLayouts) SetAttributes(_ context.Context, client recovery.ClientKey, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error) {
+func (f *fakeLayouts) SetAttributes(_ context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error) {
 	f.recordCall(layoutCall{method: "SetAttributes", client: client, file: file})
 	var batch metastore.Batch
 	hook(&batch, file)
@@ -124,19 +124,19 @@ func (f *fakeLayouts) SetAttributes(_ context.Context, client recovery.ClientKey
 	})
 }
 
-func (*fakeLayouts) RefreshAttributes(context.Context, recovery.ClientKey, object.FileID) error {
+func (*fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object.FileID) error {
 	return nil
 }
 
-func (f *fakeLayouts) CheckAttributeAccess(recovery.ClientKey, object.FileID) error {
+func (f *fakeLayouts) CheckAttributeAccess(clientstate.Key, object.FileID) error {
 	return f.attributeError
 }
 
-func (f *fakeLayouts) Read(_ context.Context, _ recovery.ClientKey, _ object.FileID, _ uint64, count uint32) ([]byte, bool, error) {
+func (f *fakeLayouts) Read(_ context.Context, _ clientstate.Key, _ object.FileID, _ uint64, count uint32) ([]byte, bool, error) {
 	return make([]byte, count), false, nil
 }
 
-func (f *fakeLayouts) Write(_ context.Context, client recovery.ClientKey, file object.FileID, _ uint64, _ []byte) error {
+func (f *fakeLayouts) Write(_ context.Context, client clientstate.Key, file object.FileID, _ uint64, _ []byte) error {
 	f.recordCall(layoutCall{method: "Write", client: client, file: file})
 	return nil
 }

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -27,7 +27,7 @@ const (
 type replayRecord struct {
 	sequenceID  uint32
 	fingerprint uint64
-	client      recovery.ClientKey
+	client      clientstate.Key
 	file        object.FileID
 	// identityHash finds the client again after its key has changed.
 	identityHash uint64

@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 )
 
@@ -118,11 +118,11 @@ func (s *Server) logFailure(action string, err error) {
 
 type stateKeeper struct{ server *Server }
 
-func (k stateKeeper) HasState(client recovery.ClientKey) bool { return k.server.opens.HasState(client) }
+func (k stateKeeper) HasState(client clientstate.Key) bool { return k.server.opens.HasState(client) }
 
 // ReleaseClient revokes the layouts first, so that the next holder of a lock
 // finds the previous holder's writes being fenced.
-func (k stateKeeper) ReleaseClient(client recovery.ClientKey) {
+func (k stateKeeper) ReleaseClient(client clientstate.Key) {
 	k.server.layouts.ReleaseClient(client)
 	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -21,7 +21,7 @@ type lockOwner struct {
 // LockRequest describes a LOCK. Locks are advisory, and any open permits both
 // types, as flock(2) does.
 type LockRequest struct {
-	Client recovery.ClientKey
+	Client clientstate.Key
 	File   object.FileID
 	Lock   Lock
 	// StateID is an open stateid if IsNewOwner, and otherwise a lock stateid.
@@ -34,7 +34,7 @@ type LockRequest struct {
 
 // ConflictError describes the lock that denies a request.
 type ConflictError struct {
-	Client recovery.ClientKey
+	Client clientstate.Key
 	Owner  string
 	Lock   Lock
 }
@@ -122,7 +122,7 @@ func (t *Table) updateLockCount(h *holder) {
 }
 
 // TestLock returns the error that a lock by owner would get now.
-func (t *Table) TestLock(client recovery.ClientKey, id object.FileID, owner string, lock Lock) error {
+func (t *Table) TestLock(client clientstate.Key, id object.FileID, owner string, lock Lock) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	return f.checkLock(client, owner, lock)
@@ -130,7 +130,7 @@ func (t *Table) TestLock(client recovery.ClientKey, id object.FileID, owner stri
 
 // checkLock returns a *ConflictError if a held lock conflicts with lock, and
 // otherwise NFS4ERR_GRACE if another client's unreclaimed lock does.
-func (f *file) checkLock(client recovery.ClientKey, ownerName string, lock Lock) error {
+func (f *file) checkLock(client clientstate.Key, ownerName string, lock Lock) error {
 	var err error
 	for _, h := range f.recorded {
 		for _, owner := range h.lockOwners {
@@ -149,7 +149,7 @@ func (f *file) checkLock(client recovery.ClientKey, ownerName string, lock Lock)
 }
 
 // Unlock releases the locks of a lock stateid in byteRange, and returns the new stateid.
-func (t *Table) Unlock(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID, byteRange Range) (nfs4.StateID, error) {
+func (t *Table) Unlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, byteRange Range) (nfs4.StateID, error) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	h, owner, err := f.findLockOwner(client, stateID)

@@ -3,7 +3,7 @@ package openstate
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -29,7 +29,7 @@ type open struct {
 // OpenRequest describes an OPEN of an existing regular file. The caller has
 // checked permissions, and that the client may reclaim or open.
 type OpenRequest struct {
-	Client       recovery.ClientKey
+	Client       clientstate.Key
 	File         object.FileID
 	Owner        string
 	Access, Deny Share
@@ -107,7 +107,7 @@ func (t *Table) checkOpen(f *file, request OpenRequest) error {
 
 // collectDenials returns the modes denied by the opens that match, and those
 // denied by the unreclaimed state of clients other than client.
-func (f *file) collectDenials(client recovery.ClientKey, matches func(*holder, *open) bool) (held, unreclaimed Share) {
+func (f *file) collectDenials(client clientstate.Key, matches func(*holder, *open) bool) (held, unreclaimed Share) {
 	for _, h := range f.recorded {
 		for _, o := range h.opens {
 			if matches(h, o) {
@@ -134,7 +134,7 @@ func (f *file) collectAccess(matches func(*holder, *open) bool) (access Share) {
 }
 
 // Downgrade reduces an open to a subset of its access and deny modes.
-func (t *Table) Downgrade(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID, access, deny Share) (nfs4.StateID, error) {
+func (t *Table) Downgrade(client clientstate.Key, id object.FileID, stateID nfs4.StateID, access, deny Share) (nfs4.StateID, error) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	h, o, err := f.findOpen(client, stateID)
@@ -153,7 +153,7 @@ func (t *Table) Downgrade(client recovery.ClientKey, id object.FileID, stateID n
 }
 
 // Close ends an open and releases the locks that were taken under it.
-func (t *Table) Close(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID) error {
+func (t *Table) Close(client clientstate.Key, id object.FileID, stateID nfs4.StateID) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	h, o, err := f.findOpen(client, stateID)
@@ -176,7 +176,7 @@ func (t *Table) Close(client recovery.ClientKey, id object.FileID, stateID nfs4.
 // CheckAccess checks that an open or lock stateid permits I/O in mode access.
 // An open for writing also permits reading, because clients read to fill
 // partly written pages (RFC 8881 section 9.1.2).
-func (t *Table) CheckAccess(client recovery.ClientKey, id object.FileID, stateID nfs4.StateID, access Share) error {
+func (t *Table) CheckAccess(client clientstate.Key, id object.FileID, stateID nfs4.StateID, access Share) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	own, err := f.resolveOpen(client, stateID)
@@ -193,13 +193,13 @@ func (t *Table) CheckAccess(client recovery.ClientKey, id object.FileID, stateID
 
 // CheckAnonymousAccess checks that no share reservation denies I/O in mode
 // access without an open.
-func (t *Table) CheckAnonymousAccess(client recovery.ClientKey, id object.FileID, access Share) error {
+func (t *Table) CheckAnonymousAccess(client clientstate.Key, id object.FileID, access Share) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	return f.checkDenials(client, nil, access)
 }
 
-func (f *file) checkDenials(client recovery.ClientKey, own *open, access Share) error {
+func (f *file) checkDenials(client clientstate.Key, own *open, access Share) error {
 	held, unreclaimed := f.collectDenials(client, func(_ *holder, o *open) bool { return o != own })
 	switch {
 	case access&held != 0:
@@ -211,7 +211,7 @@ func (f *file) checkDenials(client recovery.ClientKey, own *open, access Share) 
 }
 
 // GetAccess returns the union of the access modes of client's opens of a file.
-func (t *Table) GetAccess(client recovery.ClientKey, id object.FileID) (access Share) {
+func (t *Table) GetAccess(client clientstate.Key, id object.FileID) (access Share) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	if h := f.holderByClient[client]; h != nil {

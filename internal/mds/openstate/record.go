@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
@@ -47,7 +47,7 @@ func (r *record) coverLock(lock Lock) bool {
 	return true
 }
 
-func makeRecordKey(client recovery.ClientKey, id object.FileID) []byte {
+func makeRecordKey(client clientstate.Key, id object.FileID) []byte {
 	key := append(make([]byte, 0, recordKeyLength), recordPrefix)
 	key = binary.BigEndian.AppendUint64(key, uint64(client))
 	return binary.BigEndian.AppendUint64(key, uint64(id))
@@ -90,7 +90,7 @@ func (t *Table) saveRecord(f *file, h *holder) {
 }
 
 func (t *Table) loadRecord(key, value []byte) error {
-	client := recovery.ClientKey(binary.BigEndian.Uint64(key[1:]))
+	client := clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	id := object.FileID(binary.BigEndian.Uint64(key[9:]))
 	if !t.clients.HasClient(client) {
 		// The previous term ended while it was releasing this client.

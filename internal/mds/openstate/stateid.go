@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -29,13 +29,13 @@ type clientIndex struct {
 	lockCount atomic.Int64
 }
 
-func (t *Table) findIndex(client recovery.ClientKey) *clientIndex {
+func (t *Table) findIndex(client clientstate.Key) *clientIndex {
 	value, _ := t.indexByClient.Load(client)
 	index, _ := value.(*clientIndex)
 	return index
 }
 
-func (t *Table) ensureIndex(client recovery.ClientKey) *clientIndex {
+func (t *Table) ensureIndex(client clientstate.Key) *clientIndex {
 	if index := t.findIndex(client); index != nil {
 		return index
 	}
@@ -68,7 +68,7 @@ func (i *clientIndex) takeUnreclaimedFiles() []object.FileID {
 }
 
 // allocateStateID returns a new stateid whose sequence number is still 0.
-func (t *Table) allocateStateID(client recovery.ClientKey, id object.FileID, kind byte) (nfs4.StateID, error) {
+func (t *Table) allocateStateID(client clientstate.Key, id object.FileID, kind byte) (nfs4.StateID, error) {
 	index := t.ensureIndex(client)
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
@@ -81,7 +81,7 @@ func (t *Table) allocateStateID(client recovery.ClientKey, id object.FileID, kin
 	return nfs4.StateID{Other: key}, nil
 }
 
-func (t *Table) releaseStateID(client recovery.ClientKey, stateID nfs4.StateID) {
+func (t *Table) releaseStateID(client clientstate.Key, stateID nfs4.StateID) {
 	index := t.findIndex(client)
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
@@ -89,7 +89,7 @@ func (t *Table) releaseStateID(client recovery.ClientKey, stateID nfs4.StateID) 
 }
 
 // lockFileOfStateID locks the file that stateID belongs to.
-func (t *Table) lockFileOfStateID(client recovery.ClientKey, stateID nfs4.StateID) (*file, error) {
+func (t *Table) lockFileOfStateID(client clientstate.Key, stateID nfs4.StateID) (*file, error) {
 	index := t.findIndex(client)
 	if index == nil {
 		return nil, nfs4.ErrBadStateID
@@ -121,7 +121,7 @@ func checkSequence(presented, current nfs4.StateID) error {
 	}
 }
 
-func (f *file) findOpen(client recovery.ClientKey, stateID nfs4.StateID) (*holder, *open, error) {
+func (f *file) findOpen(client clientstate.Key, stateID nfs4.StateID) (*holder, *open, error) {
 	if h := f.holderByClient[client]; h != nil {
 		for _, o := range h.opens {
 			if o.stateID.Other == stateID.Other {
@@ -132,7 +132,7 @@ func (f *file) findOpen(client recovery.ClientKey, stateID nfs4.StateID) (*holde
 	return nil, nil, nfs4.ErrBadStateID
 }
 
-func (f *file) findLockOwner(client recovery.ClientKey, stateID nfs4.StateID) (*holder, *lockOwner, error) {
+func (f *file) findLockOwner(client clientstate.Key, stateID nfs4.StateID) (*holder, *lockOwner, error) {
 	if h := f.holderByClient[client]; h != nil {
 		for _, owner := range h.lockOwners {
 			if owner.stateID.Other == stateID.Other {
@@ -144,7 +144,7 @@ func (f *file) findLockOwner(client recovery.ClientKey, stateID nfs4.StateID) (*
 }
 
 // resolveOpen returns the open behind an open stateid or a lock stateid.
-func (f *file) resolveOpen(client recovery.ClientKey, stateID nfs4.StateID) (*open, error) {
+func (f *file) resolveOpen(client clientstate.Key, stateID nfs4.StateID) (*open, error) {
 	if stateID.Other[0] != kindLock {
 		_, o, err := f.findOpen(client, stateID)
 		return o, err
@@ -157,7 +157,7 @@ func (f *file) resolveOpen(client recovery.ClientKey, stateID nfs4.StateID) (*op
 }
 
 // TestStateID returns nil if stateID is a valid open or lock stateid of client.
-func (t *Table) TestStateID(client recovery.ClientKey, stateID nfs4.StateID) error {
+func (t *Table) TestStateID(client clientstate.Key, stateID nfs4.StateID) error {
 	f, err := t.lockFileOfStateID(client, stateID)
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func (t *Table) TestStateID(client recovery.ClientKey, stateID nfs4.StateID) err
 }
 
 // FreeStateID frees a lock stateid that holds no lock (RFC 8881 section 18.38).
-func (t *Table) FreeStateID(client recovery.ClientKey, stateID nfs4.StateID) error {
+func (t *Table) FreeStateID(client clientstate.Key, stateID nfs4.StateID) error {
 	f, err := t.lockFileOfStateID(client, stateID)
 	if err != nil {
 		return err

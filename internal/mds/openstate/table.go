@@ -14,10 +14,10 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -36,7 +36,7 @@ const shardCount = 256
 // Clients is the part of the session manager that a Table uses.
 type Clients interface {
 	// HasClient reports whether client is connected or may still reclaim.
-	HasClient(client recovery.ClientKey) bool
+	HasClient(client clientstate.Key) bool
 	// IsGraceActive reports whether any client may still reclaim. Once false, it stays false.
 	IsGraceActive() bool
 }
@@ -51,7 +51,7 @@ type Inodes interface {
 // Table's lock of that file, so no OPEN of the file is concurrent with them.
 type Observer interface {
 	// CloseFile reports that client closed its last open of file.
-	CloseFile(client recovery.ClientKey, file object.FileID)
+	CloseFile(client clientstate.Key, file object.FileID)
 	// DeleteFile reports that file has no link and no open, and never will
 	// again. It may be called more than once for a file.
 	DeleteFile(file object.FileID)
@@ -70,7 +70,7 @@ type Table struct {
 	// firstNewFile is above the ID of every file created in an earlier term.
 	firstNewFile  object.FileID
 	shards        [shardCount]shard
-	indexByClient sync.Map // recovery.ClientKey to *clientIndex
+	indexByClient sync.Map // clientstate.Key to *clientIndex
 }
 
 type shard struct {
@@ -85,7 +85,7 @@ type file struct {
 	referenceCount int // guarded by shard.mutex
 
 	mutex          sync.Mutex
-	holderByClient map[recovery.ClientKey]*holder
+	holderByClient map[clientstate.Key]*holder
 	// recorded lists the holders with a durable record. No other holder has a
 	// lock or a denial, so an open of a popular file does not visit them all.
 	recorded  []*holder
@@ -94,7 +94,7 @@ type file struct {
 
 // holder is the state of one client in one file.
 type holder struct {
-	client     recovery.ClientKey
+	client     clientstate.Key
 	opens      []*open
 	lockOwners []*lockOwner
 	// countedLocks is the holder's part of clientIndex.lockCount.
@@ -148,11 +148,11 @@ func (t *Table) unlockFile(f *file) {
 	}
 }
 
-func (f *file) ensureHolder(client recovery.ClientKey) *holder {
+func (f *file) ensureHolder(client clientstate.Key) *holder {
 	h := f.holderByClient[client]
 	if h == nil {
 		if f.holderByClient == nil {
-			f.holderByClient = make(map[recovery.ClientKey]*holder)
+			f.holderByClient = make(map[clientstate.Key]*holder)
 		}
 		h = &holder{client: client}
 		f.holderByClient[client] = h
@@ -167,13 +167,13 @@ func (f *file) removeHolderIfEmpty(h *holder) {
 }
 
 // HasState reports whether client has an open or lock stateid.
-func (t *Table) HasState(client recovery.ClientKey) bool {
+func (t *Table) HasState(client clientstate.Key) bool {
 	index := t.findIndex(client)
 	return index != nil && index.countStateIDs() > 0
 }
 
 // CompleteReclaim discards the locks and denials that client did not reclaim.
-func (t *Table) CompleteReclaim(client recovery.ClientKey) {
+func (t *Table) CompleteReclaim(client clientstate.Key) {
 	index := t.findIndex(client)
 	if index == nil {
 		return
@@ -190,7 +190,7 @@ func (t *Table) CompleteReclaim(client recovery.ClientKey) {
 
 // ReleaseClient discards all state of client, without calling CloseFile. An
 // error means only that an unlinked file remains until the next SweepOrphans.
-func (t *Table) ReleaseClient(client recovery.ClientKey) error {
+func (t *Table) ReleaseClient(client clientstate.Key) error {
 	t.CompleteReclaim(client)
 	index := t.findIndex(client)
 	if index == nil {

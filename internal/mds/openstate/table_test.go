@@ -5,29 +5,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
 
 const (
-	holderKey, rivalKey recovery.ClientKey = 1, 2
-	testFile            object.FileID      = 7
+	holderKey, rivalKey clientstate.Key = 1, 2
+	testFile            object.FileID   = 7
 )
 
 // fakeEnvironment has linked files, and every client except goneClient.
 type fakeEnvironment struct {
 	Inodes
 	Observer
-	goneClient recovery.ClientKey
+	goneClient clientstate.Key
 }
 
-func (e fakeEnvironment) HasClient(client recovery.ClientKey) bool { return client != e.goneClient }
+func (e fakeEnvironment) HasClient(client clientstate.Key) bool { return client != e.goneClient }
 
 func (fakeEnvironment) IsGraceActive() bool { return false }
 
@@ -41,7 +41,7 @@ func loadTable(t *testing.T, leader *metastore.Leader, environment fakeEnvironme
 	return table
 }
 
-func lockBytes(table *Table, client recovery.ClientKey, first, last uint64, isReclaim bool) (nfs4.StateID, error) {
+func lockBytes(table *Table, client clientstate.Key, first, last uint64, isReclaim bool) (nfs4.StateID, error) {
 	stateID, err := table.Open(OpenRequest{Client: client, File: testFile, Access: ShareBoth, IsReclaim: isReclaim})
 	if err != nil {
 		return stateID, err

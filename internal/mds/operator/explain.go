@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -15,7 +16,7 @@ import (
 
 // ExplainFile implements admin.Backend.
 func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation admin.Explanation, err error) {
-	var holder recovery.ClientKey
+	var holder clientstate.Key
 	err = b.updateFileAt(path, func(entry *filestate.Entry) error {
 		file := entry.File
 		inode, err := b.Namespace.GetInode(file.ID)

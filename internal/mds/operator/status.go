@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
@@ -111,7 +112,7 @@ func describeServer(view *fleet.View) admin.DataServer {
 	}
 }
 
-func (b *Backend) getClientName(client recovery.ClientKey) string {
+func (b *Backend) getClientName(client clientstate.Key) string {
 	if client == recovery.ServerWriter {
 		return "the metadata server"
 	}

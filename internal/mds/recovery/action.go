@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -82,7 +83,7 @@ const (
 // Blocker names what a repair or a verification waits for.
 type Blocker struct {
 	Cause  BlockerCause
-	Client ClientKey
+	Client clientstate.Key
 	Store  object.StoreID
 }
 

@@ -1,6 +1,6 @@
 // Package recovery decides what may happen to the mirrors of a file: who may
-// write, which mirror may be read, and when a fence or a copy may run. It also
-// tracks each client's grace period. It performs no I/O.
+// write, which mirror may be read, and when a fence or a copy may run. It
+// performs no I/O.
 //
 // A file moves through these states:
 //

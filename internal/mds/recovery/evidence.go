@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -57,7 +58,7 @@ func (f *File) addEvidence(reason Evidence, store object.StoreID) {
 // reports whether it accepted them. A report is rejected unless its client holds
 // the intent and it names only mirrors of that intent (RFC 9737 section 2). A
 // rejected report still causes a repair, but never influences the source.
-func (f *File) ReportWriteErrors(client ClientKey, stores []object.StoreID) bool {
+func (f *File) ReportWriteErrors(client clientstate.Key, stores []object.StoreID) bool {
 	if len(f.Mirrors) == 0 {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -25,7 +26,7 @@ type Record struct {
 	Source object.Epoch
 	Intent Intent
 	// InterruptedWriter lost the latest layout to an error or a restart, and has the next turn.
-	InterruptedWriter ClientKey
+	InterruptedWriter clientstate.Key
 	// GrantEpoch is the epoch of the latest read-write layout.
 	GrantEpoch object.Epoch
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
@@ -59,9 +60,9 @@ type Effects struct {
 	// Linux waits for an unresponsive server forever.
 	HasServerFailed bool
 	// RecalledWriter must be sent a recall.
-	RecalledWriter ClientKey
+	RecalledWriter clientstate.Key
 	// RevokedWriter has been fenced and has lost its intent.
-	RevokedWriter    ClientKey
+	RevokedWriter    clientstate.Key
 	IsRepairComplete bool
 }
 
@@ -84,7 +85,7 @@ type File struct {
 	extendedHold time.Duration
 	// hasSeenOutage means that evidence covers an outage during the current intent.
 	hasSeenOutage bool
-	waiters       []ClientKey
+	waiters       []clientstate.Key
 	// turnDeadline ends the wait for InterruptedWriter; reservedSince is the start of its turns in a row.
 	turnDeadline  time.Time
 	reservedSince time.Time

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
 
 const (
-	writer      ClientKey = 100
-	otherWriter ClientKey = 101
+	writer      clientstate.Key = 100
+	otherWriter clientstate.Key = 101
 )
 
 // Placement takes the lowest eligible store, so a new file is on storeA, its source, and storeB.
@@ -85,18 +86,18 @@ func (f *fixture) restartMetadataServer() {
 	f.File = NewFile(f.ID, record, f, &DefaultTiming)
 }
 
-func (f *fixture) requestGrant(client ClientKey) (Grant, error) {
+func (f *fixture) requestGrant(client clientstate.Key) (Grant, error) {
 	return f.GrantWrite(Intent{Client: client}, nil)
 }
 
-func (f *fixture) requireGrant(client ClientKey) Grant {
+func (f *fixture) requireGrant(client clientstate.Key) Grant {
 	f.t.Helper()
 	grant, err := f.requestGrant(client)
 	require.NoError(f.t, err)
 	return grant
 }
 
-func (f *fixture) requireNoGrant(client ClientKey) {
+func (f *fixture) requireNoGrant(client clientstate.Key) {
 	f.t.Helper()
 	_, err := f.requestGrant(client)
 	require.ErrorIs(f.t, err, ErrMustWait)

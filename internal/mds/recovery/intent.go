@@ -1,17 +1,19 @@
 package recovery
 
+import "github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+
 // ServerWriter holds the intents of writes that go through the metadata server.
 // It never reclaims, so a restart repairs the files that it was writing.
-const ServerWriter ClientKey = 1
+const ServerWriter clientstate.Key = 1
 
 // AttributeWaiter is the waiter of a truncate or of an explicit mtime, which
 // needs a file without an intent and no layout.
-const AttributeWaiter ClientKey = 0
+const AttributeWaiter clientstate.Key = 0
 
 // Intent is the durable record of a read-write layout. A file has at most one.
 type Intent struct {
 	// Client is zero if there is no intent.
-	Client ClientKey
+	Client clientstate.Key
 	// LayoutID identifies the first layout stateid of the intent. Commits with it
 	// or a later one are honored, after a restart too.
 	LayoutID uint64
@@ -42,11 +44,13 @@ const (
 func (r *Record) HasIntent() bool { return r.Intent.Client != 0 }
 
 // IsHeldBy reports whether client holds the file's intent.
-func (r *Record) IsHeldBy(client ClientKey) bool { return r.HasIntent() && r.Intent.Client == client }
+func (r *Record) IsHeldBy(client clientstate.Key) bool {
+	return r.HasIntent() && r.Intent.Client == client
+}
 
 // ReclaimOpen records that client reclaimed an open for writing. The verdict
 // waits for CompleteReclaim, because an error report may follow.
-func (f *File) ReclaimOpen(client ClientKey) {
+func (f *File) ReclaimOpen(client clientstate.Key) {
 	if f.IsHeldBy(client) && f.holder == holderUnreclaimed {
 		f.holder = holderReclaiming
 	}
@@ -54,7 +58,7 @@ func (f *File) ReclaimOpen(client ClientKey) {
 
 // CompleteReclaim gives the verdict on client's intent and reports whether the
 // intent was reclaimed. A reclaimed intent continues; any other is evidence.
-func (f *File) CompleteReclaim(client ClientKey) bool {
+func (f *File) CompleteReclaim(client clientstate.Key) bool {
 	if !f.IsHeldBy(client) {
 		return false
 	}
@@ -70,7 +74,7 @@ func (f *File) CompleteReclaim(client ClientKey) bool {
 
 // LoseClient records that client is gone without returning its layout. It
 // reports whether the intent was still waiting for a reclaim.
-func (f *File) LoseClient(client ClientKey) (wasUnreclaimed bool) {
+func (f *File) LoseClient(client clientstate.Key) (wasUnreclaimed bool) {
 	if f.InterruptedWriter == client {
 		f.cancelReservedTurn()
 	}
@@ -87,7 +91,7 @@ func (f *File) LoseClient(client ClientKey) (wasUnreclaimed bool) {
 
 // ReturnIntent ends the intent of a client that returned its layout. The file
 // stays unverified, because a client can lose its error reports.
-func (f *File) ReturnIntent(client ClientKey) {
+func (f *File) ReturnIntent(client clientstate.Key) {
 	if !f.IsHeldBy(client) || f.holder < holderReclaimed || f.holder == holderRevoked {
 		return
 	}
@@ -100,7 +104,7 @@ func (f *File) ReturnIntent(client ClientKey) {
 
 // AbandonIntent ends the intent of a live client that no longer knows its
 // layout. Its writes may be in flight, so the mirrors are fenced and compared first.
-func (f *File) AbandonIntent(client ClientKey) {
+func (f *File) AbandonIntent(client clientstate.Key) {
 	if f.IsHeldBy(client) && f.holder >= holderReclaimed {
 		f.holder = holderRevoked
 	}

@@ -3,13 +3,15 @@ package recovery
 import (
 	"slices"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
 // maxReservedDuration keeps a writer that always fails from starving the others.
 const maxReservedDuration = 20 * time.Second
 
 // AddWaiter queues a request that waits for the intent. Waiters are served in order.
-func (f *File) AddWaiter(client ClientKey) {
+func (f *File) AddWaiter(client clientstate.Key) {
 	f.waiters = append(f.waiters, client)
 	if client == f.InterruptedWriter {
 		f.turnDeadline = time.Time{}
@@ -17,7 +19,7 @@ func (f *File) AddWaiter(client ClientKey) {
 }
 
 // RemoveWaiter undoes one AddWaiter.
-func (f *File) RemoveWaiter(client ClientKey) {
+func (f *File) RemoveWaiter(client clientstate.Key) {
 	index := slices.Index(f.waiters, client)
 	f.waiters = slices.Delete(f.waiters, index, index+1)
 }
@@ -35,22 +37,22 @@ func (f *File) EndExtendedHold() bool {
 // CanSetAttributes reports whether an AttributeWaiter may proceed.
 func (f *File) CanSetAttributes() bool { return !f.HasIntent() && f.isNextWaiter(AttributeWaiter) }
 
-func (f *File) isNextWaiter(client ClientKey) bool {
+func (f *File) isNextWaiter(client clientstate.Key) bool {
 	return len(f.waiters) == 0 || f.waiters[0] == client
 }
 
 func (f *File) hasConflictingWaiter() bool {
-	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != f.Intent.Client })
+	return slices.ContainsFunc(f.waiters, func(client clientstate.Key) bool { return client != f.Intent.Client })
 }
 
 func (f *File) hasWaitingWriter() bool {
-	return slices.ContainsFunc(f.waiters, func(client ClientKey) bool { return client != AttributeWaiter })
+	return slices.ContainsFunc(f.waiters, func(client clientstate.Key) bool { return client != AttributeWaiter })
 }
 
 // reserveNextTurn lets a writer finish the writes that an error or a restart interrupted
 // before any other writer runs. Part of them may be on the source, and a client
 // cannot tell, so repeating an append after another client's would duplicate it.
-func (f *File) reserveNextTurn(client ClientKey) {
+func (f *File) reserveNextTurn(client clientstate.Key) {
 	if client != ServerWriter && (f.reservedSince.IsZero() || f.environment.Now().Sub(f.reservedSince) < maxReservedDuration) {
 		f.InterruptedWriter = client
 		f.markChanged()
@@ -62,11 +64,11 @@ func (f *File) cancelReservedTurn() {
 	f.markChanged()
 }
 
-func (f *File) hasNextTurn(client ClientKey) bool {
+func (f *File) hasNextTurn(client clientstate.Key) bool {
 	return f.InterruptedWriter == client || f.InterruptedWriter == 0 && f.isNextWaiter(client)
 }
 
-func (f *File) beginTurn(client ClientKey) {
+func (f *File) beginTurn(client clientstate.Key) {
 	if f.InterruptedWriter != client {
 		f.reservedSince = time.Time{}
 	} else if f.reservedSince.IsZero() {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 )
 
@@ -32,7 +32,7 @@ type Caller struct {
 type client struct {
 	identity
 	id  nfs4.ClientID
-	key recovery.ClientKey
+	key clientstate.Key
 	// host is the address that obtained id.
 	host netip.Addr
 	// recordedLease is the lease period in the durable record, or 0 without one.
@@ -165,7 +165,7 @@ func (m *Manager) confirmClient(c *client) {
 		if previous != nil {
 			m.revokeClient(previous, "replaced by a client with the same owner ID")
 		}
-		c.key = recovery.ClientKey(m.leader.AllocateID())
+		c.key = clientstate.Key(m.leader.AllocateID())
 	}
 	delete(m.unconfirmedByOwner, c.owner)
 	m.registerClient(c)

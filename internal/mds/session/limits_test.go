@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 )
@@ -20,7 +21,7 @@ func TestOneHostCannotTakeAllClientIDs(t *testing.T) {
 	require.NoError(t, exchange("192.0.2.1", "second"))
 	require.ErrorIs(t, exchange("192.0.2.1", "third"), nfs4.ErrDelay)
 	require.NoError(t, exchange("192.0.2.2", "other"))
-	f.advanceTime(2 * DefaultLeasePeriod)
+	f.advanceTime(2 * clientstate.DefaultLeasePeriod)
 	require.Empty(t, f.clientCountByHost)
 	require.NoError(t, exchange("192.0.2.1", "third"))
 }

@@ -18,16 +18,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-)
-
-// Defaults of Config.
-const (
-	DefaultLeasePeriod = 90 * time.Second
-	DefaultGracePeriod = 90 * time.Second
 )
 
 // Limits of a Manager. A session gets the lower of each channel limit and the
@@ -73,11 +67,11 @@ type Config struct {
 // StateKeeper holds the opens, locks and layouts of clients.
 type StateKeeper interface {
 	// HasState reports whether client holds state. It must not call the Manager.
-	HasState(client recovery.ClientKey) bool
+	HasState(client clientstate.Key) bool
 	// ReleaseClient discards the state of client. It is called once, without a
 	// lock of the Manager, after the removal of the client's record was
 	// submitted and its last request has ended.
-	ReleaseClient(client recovery.ClientKey)
+	ReleaseClient(client clientstate.Key)
 }
 
 // Manager holds the clients and sessions of one leadership term. It is safe for
@@ -92,7 +86,7 @@ type Manager struct {
 
 	// These fields are read without the mutex.
 	sessionByID   sync.Map // nfs4.SessionID to *session
-	clientByKey   sync.Map // recovery.ClientKey to each *client of confirmedByOwner
+	clientByKey   sync.Map // clientstate.Key to each *client of confirmedByOwner
 	isGraceActive atomic.Bool
 	graceEnded    chan struct{}
 
@@ -103,7 +97,7 @@ type Manager struct {
 	unconfirmedByOwner map[string]*client
 	clientByID         map[nfs4.ClientID]*client
 	clientCountByHost  map[netip.Addr]int
-	grace              *recovery.Grace
+	grace              *clientstate.Grace
 	graceClientCount   int
 	lastTickTime       time.Time
 	// pausedTime is how long this process did not run. It counts against no
@@ -117,7 +111,7 @@ type Manager struct {
 func New(leader *metastore.Leader, config Config) (*Manager, error) {
 	m := &Manager{
 		leader:             leader,
-		leasePeriod:        cmp.Or(config.LeasePeriod, DefaultLeasePeriod),
+		leasePeriod:        cmp.Or(config.LeasePeriod, clientstate.DefaultLeasePeriod),
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		maxHostClientCount: cmp.Or(config.MaxHostClientCount, MaxClientCount),
 		clientCountByHost:  make(map[netip.Addr]int),
@@ -132,14 +126,14 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 	if err := records.Scan(leader, recordPrefix, recordKeyLength, m.loadRecord); err != nil {
 		return nil, fmt.Errorf("load client records: %w", err)
 	}
-	gracePeriod := cmp.Or(config.GracePeriod, DefaultGracePeriod)
-	keys := make([]recovery.ClientKey, 0, len(m.confirmedByOwner))
+	gracePeriod := cmp.Or(config.GracePeriod, clientstate.DefaultGracePeriod)
+	keys := make([]clientstate.Key, 0, len(m.confirmedByOwner))
 	for _, c := range m.confirmedByOwner {
 		keys = append(keys, c.key)
 		gracePeriod = max(gracePeriod, c.recordedLease)
 	}
 	m.lastTickTime = time.Now()
-	m.grace = recovery.NewGrace(m.lastTickTime, gracePeriod, keys)
+	m.grace = clientstate.NewGrace(m.lastTickTime, gracePeriod, keys)
 	m.graceClientCount = len(keys)
 	if m.grace.IsActive() {
 		m.isGraceActive.Store(true)
@@ -173,7 +167,7 @@ func (m *Manager) IsGraceActive() bool { return m.isGraceActive.Load() }
 func (m *Manager) GraceEnded() <-chan struct{} { return m.graceEnded }
 
 // IsInGrace reports whether a client may still reclaim its state.
-func (m *Manager) IsInGrace(key recovery.ClientKey) bool {
+func (m *Manager) IsInGrace(key clientstate.Key) bool {
 	if !m.IsGraceActive() {
 		return false
 	}
@@ -182,11 +176,11 @@ func (m *Manager) IsInGrace(key recovery.ClientKey) bool {
 }
 
 // HasClient reports whether a client is confirmed or may still reclaim.
-func (m *Manager) HasClient(key recovery.ClientKey) bool { return m.findClient(key) != nil }
+func (m *Manager) HasClient(key clientstate.Key) bool { return m.findClient(key) != nil }
 
 // GetClientName returns a client's owner ID in printable form, or a
 // description of the key if the client is unknown.
-func (m *Manager) GetClientName(key recovery.ClientKey) string {
+func (m *Manager) GetClientName(key clientstate.Key) string {
 	if c := m.findClient(key); c != nil {
 		return c.formatName()
 	}
@@ -194,20 +188,20 @@ func (m *Manager) GetClientName(key recovery.ClientKey) string {
 }
 
 // IsLinuxClient reports whether the owner ID of a client is that of the Linux kernel's NFS client.
-func (m *Manager) IsLinuxClient(key recovery.ClientKey) bool {
+func (m *Manager) IsLinuxClient(key clientstate.Key) bool {
 	c := m.findClient(key)
 	return c != nil && strings.HasPrefix(c.owner, "Linux NFSv4")
 }
 
 // GetClientID returns a client's current client ID, or 0 if it has none.
-func (m *Manager) GetClientID(key recovery.ClientKey) nfs4.ClientID {
+func (m *Manager) GetClientID(key clientstate.Key) nfs4.ClientID {
 	if c := m.findClient(key); c != nil {
 		return c.id
 	}
 	return 0
 }
 
-func (m *Manager) findClient(key recovery.ClientKey) *client {
+func (m *Manager) findClient(key clientstate.Key) *client {
 	value, _ := m.clientByKey.Load(key)
 	c, _ := value.(*client)
 	return c

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
@@ -69,9 +69,9 @@ func loadFixture(t testing.TB, leader *metastore.Leader, config Config) *fixture
 	return f
 }
 
-func (f *fixture) HasState(recovery.ClientKey) bool { return f.hasState }
+func (f *fixture) HasState(clientstate.Key) bool { return f.hasState }
 
-func (f *fixture) ReleaseClient(recovery.ClientKey) { f.releaseCount.Add(1) }
+func (f *fixture) ReleaseClient(clientstate.Key) { f.releaseCount.Add(1) }
 
 func (f *fixture) advanceTime(duration time.Duration) {
 	for range duration / TickInterval {
@@ -121,7 +121,7 @@ func (f *fixture) mustBegin(id nfs4.SessionID, sequenceID uint32) *Request {
 }
 
 // connectAndComplete leaves slot 0 at sequence ID 1.
-func (f *fixture) connectAndComplete(presented identity) (nfs4.SessionID, recovery.ClientKey) {
+func (f *fixture) connectAndComplete(presented identity) (nfs4.SessionID, clientstate.Key) {
 	_, id := f.connect(presented)
 	request := f.mustBegin(id, 1)
 	require.NoError(f.t, f.CompleteReclaim(request))
@@ -277,9 +277,9 @@ func TestLease(t *testing.T) {
 		f := newFixture(t)
 		id, key := f.connectAndComplete(original)
 		request := f.mustBegin(id, 2)
-		f.advanceTime(3 * DefaultLeasePeriod)
+		f.advanceTime(3 * clientstate.DefaultLeasePeriod)
 		f.EndRequest(request, nil)
-		f.advanceTime(DefaultLeasePeriod)
+		f.advanceTime(clientstate.DefaultLeasePeriod)
 		require.True(t, f.HasClient(key))
 		f.advanceTime(time.Second)
 		require.False(t, f.HasClient(key))
@@ -288,7 +288,7 @@ func TestLease(t *testing.T) {
 	t.Run("an unconfirmed client ID expires too", func(t *testing.T) {
 		f := newFixture(t)
 		id := f.mustExchange(original).ClientID
-		f.advanceTime(DefaultLeasePeriod + time.Second)
+		f.advanceTime(clientstate.DefaultLeasePeriod + time.Second)
 		require.ErrorIs(t, getError(f.create(newCreateArgs(id, 1))), nfs4.ErrStaleClientID)
 	})
 	t.Run("a pause of the server expires no lease and no grace", func(t *testing.T) {
@@ -306,7 +306,7 @@ func TestLease(t *testing.T) {
 		f := newFixture(t)
 		_, key := f.connectAndComplete(original)
 		f = loadFixture(t, f.leader, Config{LeasePeriod: time.Second, GracePeriod: time.Second})
-		f.advanceTime(DefaultLeasePeriod - time.Second)
+		f.advanceTime(clientstate.DefaultLeasePeriod - time.Second)
 		require.True(t, f.IsInGrace(key))
 		f.advanceTime(2 * time.Second)
 		require.False(t, f.HasClient(key))

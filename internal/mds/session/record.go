@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
@@ -43,7 +43,7 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	xdr.Int64(c, &r.leasePeriod)
 }
 
-func makeRecordKey(key recovery.ClientKey) []byte {
+func makeRecordKey(key clientstate.Key) []byte {
 	return binary.BigEndian.AppendUint64([]byte{recordPrefix}, uint64(key))
 }
 
@@ -61,7 +61,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 		return err
 	}
 	c := newClient(loaded.identity, 0)
-	c.key = recovery.ClientKey(binary.BigEndian.Uint64(key[1:]))
+	c.key = clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	c.recordedLease = loaded.leasePeriod
 	c.isInGrace.Store(true)
 	m.registerClient(c)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 )
 
@@ -170,7 +170,7 @@ func (r *Request) GetReplyLimit() (int, nfs4.Status) {
 }
 
 // GetClient returns the key of the client that sent the request.
-func (r *Request) GetClient() recovery.ClientKey { return r.session.client.key }
+func (r *Request) GetClient() clientstate.Key { return r.session.client.key }
 
 // ComputeIdentityHash identifies the client until it restarts. Unlike its key, the hash outlasts a revocation.
 func (r *Request) ComputeIdentityHash() uint64 {

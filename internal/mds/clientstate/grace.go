@@ -1,15 +1,10 @@
-package recovery
+package clientstate
 
 import (
 	"maps"
 	"slices"
 	"time"
 )
-
-// ClientKey identifies one client incarnation, that is, one pair of owner ID
-// and verifier. It is durable: it stays the same across metadata server
-// restarts, and it is never reused. The zero ClientKey identifies no client.
-type ClientKey uint64
 
 // maxReclaimInterval is how long a client's grace outlasts its latest reclaim.
 const maxReclaimInterval = 5 * time.Second
@@ -26,17 +21,17 @@ type Grace struct {
 	endTime   time.Time
 	// missing holds the deadline of each client in grace. It is between one
 	// and two periods after startTime.
-	missing map[ClientKey]time.Time
+	missing map[Key]time.Time
 }
 
 // NewGrace starts a grace period of length period for the recorded clients.
 // Without clients it ends at once.
-func NewGrace(now time.Time, period time.Duration, clients []ClientKey) *Grace {
+func NewGrace(now time.Time, period time.Duration, clients []Key) *Grace {
 	grace := &Grace{
 		startTime: now,
 		period:    period,
 		endTime:   now,
-		missing:   make(map[ClientKey]time.Time, len(clients)),
+		missing:   make(map[Key]time.Time, len(clients)),
 	}
 	for _, client := range clients {
 		grace.missing[client] = now.Add(period)
@@ -48,14 +43,14 @@ func NewGrace(now time.Time, period time.Duration, clients []ClientKey) *Grace {
 func (g *Grace) IsActive() bool { return len(g.missing) > 0 }
 
 // HasClient reports whether client is still in grace.
-func (g *Grace) HasClient(client ClientKey) bool {
+func (g *Grace) HasClient(client Key) bool {
 	_, found := g.missing[client]
 	return found
 }
 
 // RecordReclaim postpones the deadline of a client that started late and is
 // still reclaiming, so that it keeps its remaining opens, locks and reports.
-func (g *Grace) RecordReclaim(now time.Time, client ClientKey) {
+func (g *Grace) RecordReclaim(now time.Time, client Key) {
 	duration := min(now.Sub(g.startTime)+min(maxReclaimInterval, g.period), 2*g.period)
 	if deadline, found := g.missing[client]; found && duration > deadline.Sub(g.startTime) {
 		g.missing[client] = g.startTime.Add(duration)
@@ -64,7 +59,7 @@ func (g *Grace) RecordReclaim(now time.Time, client ClientKey) {
 
 // RemoveClient ends the grace of client, after its RECLAIM_COMPLETE or the
 // release of its state. It reports whether the client was in grace.
-func (g *Grace) RemoveClient(now time.Time, client ClientKey) bool {
+func (g *Grace) RemoveClient(now time.Time, client Key) bool {
 	if !g.HasClient(client) {
 		return false
 	}
@@ -74,15 +69,15 @@ func (g *Grace) RemoveClient(now time.Time, client ClientKey) bool {
 }
 
 // ListMissingClients returns the clients that are still in grace, in key order.
-func (g *Grace) ListMissingClients() []ClientKey {
+func (g *Grace) ListMissingClients() []Key {
 	return slices.Sorted(maps.Keys(g.missing))
 }
 
 // ListExpiredClients returns the clients whose deadline has passed, in key
 // order. They stay in grace until RemoveClient, so that the caller can first
 // record the loss of their state.
-func (g *Grace) ListExpiredClients(now time.Time) []ClientKey {
-	var expired []ClientKey
+func (g *Grace) ListExpiredClients(now time.Time) []Key {
+	var expired []Key
 	for client, deadline := range g.missing {
 		if !now.Before(deadline) {
 			expired = append(expired, client)

@@ -1,4 +1,4 @@
-package recovery
+package clientstate
 
 import (
 	"testing"
@@ -18,15 +18,15 @@ func TestGrace(t *testing.T) {
 	})
 
 	t.Run("ends for each client separately", func(t *testing.T) {
-		grace := NewGrace(start, period, []ClientKey{3, 1, 2})
+		grace := NewGrace(start, period, []Key{3, 1, 2})
 		require.True(t, grace.RemoveClient(start, 2))
 		require.False(t, grace.HasClient(2))
-		require.Equal(t, []ClientKey{1, 3}, grace.ListMissingClients())
+		require.Equal(t, []Key{1, 3}, grace.ListMissingClients())
 		require.Equal(t, period-time.Second, grace.GetRemainingTime(start.Add(time.Second)))
 	})
 
 	t.Run("ends early when every client has completed", func(t *testing.T) {
-		grace := NewGrace(start, period, []ClientKey{1})
+		grace := NewGrace(start, period, []Key{1})
 		require.True(t, grace.RemoveClient(start.Add(time.Second), 1))
 		require.False(t, grace.RemoveClient(start.Add(time.Minute), 1))
 		require.False(t, grace.IsActive())
@@ -35,23 +35,23 @@ func TestGrace(t *testing.T) {
 	})
 
 	t.Run("continues for a client that is reclaiming, up to two periods", func(t *testing.T) {
-		grace := NewGrace(start, period, []ClientKey{1, 2})
+		grace := NewGrace(start, period, []Key{1, 2})
 		grace.RecordReclaim(start, 1)
 		grace.RecordReclaim(start.Add(period-time.Second), 2)
 		grace.RecordReclaim(start, 3)
 		require.False(t, grace.HasClient(3))
 		require.Empty(t, grace.ListExpiredClients(start.Add(period-1)))
-		require.Equal(t, []ClientKey{1}, grace.ListExpiredClients(start.Add(period)))
+		require.Equal(t, []Key{1}, grace.ListExpiredClients(start.Add(period)))
 		require.Equal(t, maxReclaimInterval-time.Second, grace.GetRemainingTime(start.Add(period)))
 
 		grace.RecordReclaim(start.Add(2*period-time.Second), 2)
-		require.Equal(t, []ClientKey{1, 2}, grace.ListExpiredClients(start.Add(2*period)))
+		require.Equal(t, []Key{1, 2}, grace.ListExpiredClients(start.Add(2*period)))
 	})
 
 	t.Run("keeps an expired client in grace until it is removed", func(t *testing.T) {
-		grace := NewGrace(start, period, []ClientKey{1})
+		grace := NewGrace(start, period, []Key{1})
 		require.Empty(t, grace.ListExpiredClients(start.Add(period-1)))
-		require.Equal(t, []ClientKey{1}, grace.ListExpiredClients(start.Add(period)))
+		require.Equal(t, []Key{1}, grace.ListExpiredClients(start.Add(period)))
 		require.True(t, grace.HasClient(1))
 	})
 }
