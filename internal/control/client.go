@@ -67,8 +67,9 @@ func (c *Client) Fence(ctx context.Context, request FenceRequest) (FenceReply, e
 }
 
 // Copy makes the DS copy from the source of request.
-func (c *Client) Copy(ctx context.Context, request CopyRequest) (CopyReply, error) {
-	return callProcedure[CopyReply](ctx, c, procedureCopy, &request, nil)
+func (c *Client) Copy(ctx context.Context, request CopyRequest) (object.CopyResult, error) {
+	reply, err := callProcedure[copyReply](ctx, c, procedureCopy, &request, nil)
+	return object.CopyResult(reply), err
 }
 
 // List returns one page of the objects of the DS.

@@ -30,16 +30,14 @@ func codeStatus(c *xdr.Codec, v *object.Status) {
 	xdr.Int64(c, &v.WriteTime)
 }
 
-// CodeXDR implements xdr.Value.
-func (v *FencePurpose) CodeXDR(c *xdr.Codec) {
-	if xdr.Uint32(c, v); *v > FenceToDelete {
+func codeFencePurpose(c *xdr.Codec, v *object.FencePurpose) {
+	if xdr.Uint32(c, v); *v > object.FenceToDelete {
 		c.FailInvalid("fence purpose", uint32(*v))
 	}
 }
 
-// CodeXDR implements xdr.Value.
-func (v *CopyMode) CodeXDR(c *xdr.Codec) {
-	if xdr.Uint32(c, v); *v > CopyDamagedBlocks {
+func codeCopyMode(c *xdr.Codec, v *object.CopyMode) {
+	if xdr.Uint32(c, v); *v > object.CopyDamagedBlocks {
 		c.FailInvalid("copy mode", uint32(*v))
 	}
 }
@@ -105,18 +103,17 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 	xdr.SliceFunc(c, &v.Damaged, maxDamagedObjectCount, codeID)
 }
 
-// CodeXDR implements xdr.Value.
-func (v *Fence) CodeXDR(c *xdr.Codec) {
+func codeFence(c *xdr.Codec, v *object.Fence) {
 	codeID(c, &v.Object)
 	xdr.Uint64(c, &v.Epoch)
-	v.Purpose.CodeXDR(c)
+	codeFencePurpose(c, &v.Purpose)
 	xdr.Uint64(c, &v.Cut)
 }
 
 // CodeXDR implements xdr.Value.
 func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
-	xdr.Slice(c, &v.Fences, MaxFenceCount)
+	xdr.SliceFunc(c, &v.Fences, MaxFenceCount, codeFence)
 }
 
 // CodeXDR implements xdr.Value.
@@ -128,7 +125,7 @@ func (v *FenceReply) CodeXDR(c *xdr.Codec) {
 // CodeXDR implements xdr.Value.
 func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
-	v.Mode.CodeXDR(c)
+	codeCopyMode(c, &v.Mode)
 	xdr.Uint64(c, &v.Epoch)
 	codeID(c, &v.Target)
 	codeID(c, &v.Source)
@@ -138,8 +135,9 @@ func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
 	xdr.Bool(c, &v.IsUrgent)
 }
 
-// CodeXDR implements xdr.Value.
-func (v *CopyReply) CodeXDR(c *xdr.Codec) {
+type copyReply object.CopyResult
+
+func (v *copyReply) CodeXDR(c *xdr.Codec) {
 	xdr.Bool(c, &v.IsFinished)
 	xdr.Uint64(c, &v.BytesCopied)
 	xdr.Uint64(c, &v.Sequence)
@@ -162,7 +160,7 @@ func (v *ListReply) CodeXDR(c *xdr.Codec) {
 // CodeXDR implements xdr.Value.
 func (v *CopySource) CodeXDR(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
-	v.Mode.CodeXDR(c)
+	codeCopyMode(c, &v.Mode)
 	xdr.Uint64(c, &v.Epoch)
 	codeID(c, &v.Object)
 }

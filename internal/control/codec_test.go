@@ -10,13 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
 
 func newMessages() []xdr.Value {
 	return []xdr.Value{
 		new(Identity), new(AdmitRequest), new(ProbeRequest), new(ProbeReply), new(FenceRequest), new(FenceReply),
-		new(CopyRequest), new(CopyReply), new(ListRequest), new(ListReply),
+		new(CopyRequest), new(copyReply), new(ListRequest), new(ListReply),
 		new(CopyNotice), new(statusReply), new(CompareRequest), new(CompareReply),
 	}
 }
@@ -66,7 +67,7 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 
 func TestLargestMessagesFitTheTransportLimits(t *testing.T) {
 	const headerSize = 512
-	require.Less(t, len(xdr.Marshal(&FenceRequest{Fences: make([]Fence, MaxFenceCount)}))+headerSize, maxRequestSize)
+	require.Less(t, len(xdr.Marshal(&FenceRequest{Fences: make([]object.Fence, MaxFenceCount)}))+headerSize, maxRequestSize)
 	reply := CompareReply{Extents: make([]Extent, maxExtentCount), Data: make([]byte, ChunkSize)}
 	require.Less(t, len(xdr.Marshal(&reply))+headerSize, maxReplySize)
 }

@@ -3,7 +3,6 @@
 package control
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/latency"
@@ -90,36 +89,10 @@ type ProbeReply struct {
 	Damaged []object.ID
 }
 
-// FencePurpose tells the DS's event log why an object is fenced.
-type FencePurpose uint32
-
-const (
-	// FenceToVerify precedes a comparison after a clean close, or applies a truncate.
-	FenceToVerify FencePurpose = iota
-	// FenceToRepair precedes a repair of a file that has failure evidence.
-	FenceToRepair
-	// FenceToDelete also deletes the object's data and leaves a tombstone.
-	FenceToDelete
-)
-
-// NoCut is the Fence.Cut that leaves an object's length unchanged.
-const NoCut = ^uint64(0)
-
-// Fence raises the minimum epoch of one object, which may be absent, to Epoch.
-type Fence struct {
-	Object  object.ID
-	Epoch   object.Epoch
-	Purpose FencePurpose
-	// Cut shortens a longer object to this length, atomically with the fence.
-	// It applies only if Epoch exceeds the object's minimum epoch, so a
-	// replayed fence never cuts newer data.
-	Cut uint64
-}
-
 // FenceRequest is a batch of at most MaxFenceCount fences.
 type FenceRequest struct {
 	Header Header
-	Fences []Fence
+	Fences []object.Fence
 }
 
 // MaxFenceCount limits FenceRequest.Fences.
@@ -133,29 +106,12 @@ type FenceReply struct {
 	Statuses []object.Status
 }
 
-// CopyMode selects the bytes that a copy transfers.
-type CopyMode uint32
-
-const (
-	// CopyDifferences makes the target identical to the source. It compares
-	// range digests, transfers only differing blocks, keeps holes, and sets the
-	// length last. Blocks that are damaged on the source stay as they are.
-	CopyDifferences CopyMode = iota
-	// CopyWrittenRanges writes over the target the byte ranges that clients
-	// wrote to the source while it was a partial mirror. It fails with
-	// ErrDamaged if one of them is damaged on the source.
-	CopyWrittenRanges
-	// CopyDamagedBlocks replaces only the target's damaged blocks, except those
-	// that are damaged on the source too or lie beyond its length.
-	CopyDamagedBlocks
-)
-
 // CopyRequest is sent to the target's DS, which reads from the source's DS.
 // Both objects must have exactly Epoch as their minimum epoch, at the start and
 // for every block. An interrupted copy resumes when it is repeated.
 type CopyRequest struct {
 	Header        Header
-	Mode          CopyMode
+	Mode          object.CopyMode
 	Epoch         object.Epoch
 	Target        object.ID
 	Source        object.ID
@@ -166,18 +122,6 @@ type CopyRequest struct {
 	Budget time.Duration
 	// IsUrgent disables throttling, because a client waits for the file.
 	IsUrgent bool
-}
-
-// CopyReply is sent once the copied bytes are durable and the copy has stopped.
-type CopyReply struct {
-	// IsFinished is false if the budget ran out.
-	IsFinished  bool
-	BytesCopied uint64
-	// Sequence is a durable sequence number of the target's store that covers Target.
-	Sequence uint64
-	// Source and Target are the statuses after the copy.
-	Source object.Status
-	Target object.Status
 }
 
 // ListRequest asks for up to Limit objects with IDs above After, in ID order.
@@ -194,16 +138,3 @@ type ListReply struct {
 
 // MaxListCount limits ListReply.Objects, whatever ListRequest.Limit is.
 const MaxListCount = 65536
-
-// String returns the name that the event log uses for the mode.
-func (m CopyMode) String() string {
-	switch m {
-	case CopyDifferences:
-		return "differences"
-	case CopyWrittenRanges:
-		return "written_ranges"
-	case CopyDamagedBlocks:
-		return "damaged_blocks"
-	}
-	return fmt.Sprintf("mode %d", uint32(m))
-}

@@ -22,7 +22,7 @@ const (
 // source's DS, and Epoch must equal the object's minimum epoch.
 type CopySource struct {
 	Header Header
-	Mode   CopyMode
+	Mode   object.CopyMode
 	Epoch  object.Epoch
 	Object object.ID
 }

@@ -45,7 +45,7 @@ type Service interface {
 	Admit(context.Context, AdmitRequest) error
 	Probe(context.Context, ProbeRequest) (ProbeReply, error)
 	Fence(context.Context, FenceRequest) (FenceReply, error)
-	Copy(context.Context, CopyRequest) (CopyReply, error)
+	Copy(context.Context, CopyRequest) (object.CopyResult, error)
 	List(context.Context, ListRequest) (ListReply, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
@@ -89,7 +89,10 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 	case procedureFence:
 		serveCall(ctx, call, service.Fence)
 	case procedureCopy:
-		serveCall(ctx, call, service.Copy)
+		serveCall(ctx, call, func(ctx context.Context, request CopyRequest) (copyReply, error) {
+			result, err := service.Copy(ctx, request)
+			return copyReply(result), err
+		})
 	case procedureList:
 		serveCall(ctx, call, service.List)
 	case procedureBeginCopy:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -48,7 +47,7 @@ func benchmarkCopy(b *testing.B, length int) {
 	for b.Loop() {
 		b.StopTimer()
 		target.object.Serial++
-		request := prepareCopy(source, target, control.CopyDifferences, 2)
+		request := prepareCopy(source, target, object.CopyDifferences, 2)
 		b.StartTimer()
 		require.EqualValues(b, length, target.runCopy(request).BytesCopied)
 	}

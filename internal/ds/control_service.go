@@ -53,7 +53,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	fences := make([]objectstore.Fence, len(request.Fences))
 	for index, fence := range request.Fences {
 		fences[index] = objectstore.Fence{
-			Object: fence.Object, Epoch: fence.Epoch, Cut: fence.Cut, IsDelete: fence.Purpose == control.FenceToDelete,
+			Object: fence.Object, Epoch: fence.Epoch, Cut: fence.Cut, IsDelete: fence.Purpose == object.FenceToDelete,
 		}
 	}
 	infos, err := s.store.Fence(fences)
@@ -63,17 +63,17 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos))}
 	for index, fence := range request.Fences {
 		reply.Statuses[index] = infos[index].Status
-		if fence.Purpose == control.FenceToRepair {
+		if fence.Purpose == object.FenceToRepair {
 			s.events.recordEvent(eventlog.Event{Kind: eventlog.KindRepairFence, Object: fence.Object, Epoch: fence.Epoch}, infos[index])
 		}
 	}
 	return reply, nil
 }
 
-func (s controlService) Copy(ctx context.Context, request control.CopyRequest) (control.CopyReply, error) {
+func (s controlService) Copy(ctx context.Context, request control.CopyRequest) (object.CopyResult, error) {
 	ctx, endChange, err := s.admission.beginChange(ctx, request.Header)
 	if err != nil {
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
 	defer endChange()
 	reply, err := s.copies.Copy(ctx, request)

@@ -23,7 +23,7 @@ func (s *testServer) requireControlRefusal(header control.Header, expected contr
 	s.t.Helper()
 	ctx, source := s.t.Context(), control.CopySource{Header: header, Object: testObject}
 	_, probeError := s.control.Probe(ctx, control.ProbeRequest{Header: header})
-	_, fenceError := s.control.Fence(ctx, control.FenceRequest{Header: header, Fences: []control.Fence{{Object: testObject, Epoch: 9, Purpose: control.FenceToDelete}}})
+	_, fenceError := s.control.Fence(ctx, control.FenceRequest{Header: header, Fences: []object.Fence{{Object: testObject, Epoch: 9, Purpose: object.FenceToDelete}}})
 	_, copyError := s.control.Copy(ctx, control.CopyRequest{Header: header, SourceAddress: s.identity.ControlAddress})
 	_, listError := s.control.List(ctx, control.ListRequest{Header: header, Limit: 1})
 	_, beginError := s.control.BeginCopy(ctx, control.CopyNotice{Source: source})
@@ -114,7 +114,7 @@ func TestControlPortRequiresTheClusterKey(t *testing.T) {
 func TestReplayedCutKeepsNewerData(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("0123456789"))
-	cut := control.Fence{Object: testObject, Epoch: 2, Cut: 4}
+	cut := object.Fence{Object: testObject, Epoch: 2, Cut: 4}
 	require.EqualValues(t, 4, s.applyFence(cut).Length)
 	s.writeRange(s.signHandle(filehandle.AccessReadWrite, 3), 6, []byte("new"))
 	s.applyFence(cut)
@@ -127,7 +127,7 @@ func TestListPagesThroughPresentObjects(t *testing.T) {
 		handle := filehandle.Handle{Object: object.ID{File: file + 1}, Epoch: 1, Boot: s.identity.Boot, Access: filehandle.AccessReadWrite}
 		s.writeRange(testSigner.Sign(s.identity.Store, handle), 0, []byte("data"))
 	}
-	s.applyFence(control.Fence{Object: object.ID{File: 2}, Epoch: 2, Purpose: control.FenceToDelete})
+	s.applyFence(object.Fence{Object: object.ID{File: 2}, Epoch: 2, Purpose: object.FenceToDelete})
 	for after, expected := range map[object.ID][]object.ID{{}: {{File: 1}, {File: 3}}, {File: 3}: {{File: 4}}, {File: 4}: nil} {
 		reply, err := s.control.List(t.Context(), control.ListRequest{Header: s.getHeader(), After: after, Limit: 2})
 		require.NoError(t, err)

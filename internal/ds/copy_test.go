@@ -19,7 +19,7 @@ import (
 )
 
 // prepareCopy fences the objects of both servers and returns the request that copies between them.
-func prepareCopy(source, target *testServer, mode control.CopyMode, epoch object.Epoch) control.CopyRequest {
+func prepareCopy(source, target *testServer, mode object.CopyMode, epoch object.Epoch) control.CopyRequest {
 	source.fenceObject(epoch)
 	target.fenceObject(epoch)
 	return control.CopyRequest{
@@ -28,7 +28,7 @@ func prepareCopy(source, target *testServer, mode control.CopyMode, epoch object
 	}
 }
 
-func (s *testServer) runCopy(request control.CopyRequest) control.CopyReply {
+func (s *testServer) runCopy(request control.CopyRequest) object.CopyResult {
 	s.t.Helper()
 	reply, err := s.control.Copy(s.t.Context(), request)
 	require.NoError(s.t, err)
@@ -36,7 +36,7 @@ func (s *testServer) runCopy(request control.CopyRequest) control.CopyReply {
 }
 
 // copyInSteps repeats a copy without a budget, under a new epoch each time, until it finishes.
-func copyInSteps(source, target *testServer, mode control.CopyMode) (callCount int, bytesCopied uint64) {
+func copyInSteps(source, target *testServer, mode object.CopyMode) (callCount int, bytesCopied uint64) {
 	for isFinished := false; !isFinished; callCount++ {
 		require.Less(target.t, callCount, 100, "the copy makes no progress")
 		request := prepareCopy(source, target, mode, object.Epoch(10+callCount))
@@ -56,7 +56,7 @@ func TestCopyIsDurableAndLoggedOnBothSides(t *testing.T) {
 	source, target := startServer(t, Config{}), startServer(t, Config{FileSystem: disk})
 	data := generateData(1, 3*mebibyte+5)
 	source.writeObject(0, data)
-	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	request := prepareCopy(source, target, object.CopyDifferences, 2)
 	request.IsUrgent = false
 	reply := target.runCopy(request)
 	crashedDisk := disk.CrashClone(vfs.CrashCloneCfg{})
@@ -82,7 +82,7 @@ func TestDeltaCopyTransfersOnlyDifferingBlocks(t *testing.T) {
 	for _, offset := range []uint64{0, 3*mebibyte - 1, 8*mebibyte - 2} {
 		target.writeObject(offset, []byte("xy"))
 	}
-	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	request := prepareCopy(source, target, object.CopyDifferences, 2)
 	proxy := startStallingProxy(t, request.SourceAddress, math.MaxInt64)
 	request.SourceAddress = proxy.address
 	require.EqualValues(t, 4*blockSize, target.runCopy(request).BytesCopied)
@@ -98,7 +98,7 @@ func TestSparseCopyKeepsHolesAndErasesOldData(t *testing.T) {
 	for _, offset := range []uint64{0, 5 * mebibyte, 1 << 40, farOffset + 3, farOffset + mebibyte} {
 		target.writeObject(offset, []byte("old"))
 	}
-	reply := target.runCopy(prepareCopy(source, target, control.CopyDifferences, 2))
+	reply := target.runCopy(prepareCopy(source, target, object.CopyDifferences, 2))
 	require.True(t, reply.IsFinished && reply.Source.HasSameContent(reply.Target))
 	require.EqualValues(t, blockSize+3, reply.BytesCopied)
 	result, err := target.sendRead(target.signHandle(filehandle.AccessRead, 1), 1<<40, 3)
@@ -132,12 +132,12 @@ func TestRandomCopiesMatchTheModel(t *testing.T) {
 		writeRandomRanges(target, filehandle.AccessReadWrite, random, &overlayModel)
 		if seed%2 == 0 {
 			writeRandomRanges(source, filehandle.AccessReadWrite, random, &sourceModel)
-			copyInSteps(source, target, control.CopyDifferences)
+			copyInSteps(source, target, object.CopyDifferences)
 			target.requireContent(sourceModel)
 		} else {
 			writeRandomRanges(source, filehandle.AccessReadWrite, random) // not recorded as written ranges
 			writeRandomRanges(source, filehandle.AccessPartial, random, &overlayModel)
-			copyInSteps(source, target, control.CopyWrittenRanges)
+			copyInSteps(source, target, object.CopyWrittenRanges)
 			target.requireContent(overlayModel)
 		}
 	}
@@ -147,7 +147,7 @@ func TestCopyResumesAfterItsBudget(t *testing.T) {
 	source, target := startServerPair(t)
 	data := generateData(1, 24*mebibyte+1)
 	source.writeObject(0, data)
-	callCount, bytesCopied := copyInSteps(source, target, control.CopyDifferences)
+	callCount, bytesCopied := copyInSteps(source, target, object.CopyDifferences)
 	require.Greater(t, callCount, 1)
 	require.EqualValues(t, len(data), bytesCopied)
 	target.requireContent(data)
@@ -156,7 +156,7 @@ func TestCopyResumesAfterItsBudget(t *testing.T) {
 func TestThrottledCopyWithoutBudgetTransfersOneChunk(t *testing.T) {
 	source, target := startServerPair(t)
 	source.writeObject(0, generateData(1, 4*control.ChunkSize))
-	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	request := prepareCopy(source, target, object.CopyDifferences, 2)
 	request.Budget, request.IsUrgent = 0, false
 	reply := target.runCopy(request)
 	require.False(t, reply.IsFinished)
@@ -173,7 +173,7 @@ func TestWrittenRangeCopyResumesAfterItsBudget(t *testing.T) {
 		source.writeRange(source.signHandle(filehandle.AccessPartial, 1), uint64(offset), []byte("overlay"))
 		copy(data[offset:], "overlay")
 	}
-	callCount, bytesCopied := copyInSteps(source, target, control.CopyWrittenRanges)
+	callCount, bytesCopied := copyInSteps(source, target, object.CopyWrittenRanges)
 	require.Greater(t, callCount, 1)
 	require.EqualValues(t, chunkCount*len("overlay"), bytesCopied)
 	target.requireContent(data)
@@ -182,7 +182,7 @@ func TestWrittenRangeCopyResumesAfterItsBudget(t *testing.T) {
 func TestCopyWithinOneServer(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("data"))
-	request := prepareCopy(s, s, control.CopyDifferences, 2)
+	request := prepareCopy(s, s, object.CopyDifferences, 2)
 	s.object.Serial++
 	s.fenceObject(2)
 	request.Target = s.object
@@ -193,7 +193,7 @@ func TestCopyWithinOneServer(t *testing.T) {
 func TestCopyRequiresTheExactEpochOnBothSides(t *testing.T) {
 	source, target := startServerPair(t)
 	source.writeObject(0, []byte("data"))
-	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	request := prepareCopy(source, target, object.CopyDifferences, 2)
 	request.Epoch = 3
 	_, err := target.control.Copy(t.Context(), request)
 	require.ErrorIs(t, err, control.ErrFenced)
@@ -207,7 +207,7 @@ func TestCopyRequiresTheExactEpochOnBothSides(t *testing.T) {
 // startStalledCopy returns once the source's data is held back in the network.
 func startStalledCopy(source, target *testServer, client *control.Client) (*stallingProxy, <-chan error) {
 	source.writeObject(0, generateData(1, 2*mebibyte))
-	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	request := prepareCopy(source, target, object.CopyDifferences, 2)
 	proxy := startStallingProxy(source.t, request.SourceAddress, mebibyte/2)
 	request.SourceAddress = proxy.address
 	result := make(chan error, 1)
@@ -256,7 +256,7 @@ func TestCopyFailsIfItsSourceChanges(t *testing.T) {
 func TestDeletionDuringACopyIsLogged(t *testing.T) {
 	source, target := startServerPair(t)
 	proxy, result := startStalledCopy(source, target, target.control)
-	source.applyFence(control.Fence{Object: source.object, Epoch: 3, Purpose: control.FenceToDelete})
+	source.applyFence(object.Fence{Object: source.object, Epoch: 3, Purpose: object.FenceToDelete})
 	proxy.resume()
 	require.ErrorIs(t, <-result, control.ErrSourceFailed)
 	start, end := source.readEvents(eventlog.KindCopyStart)[0], source.readEvents(eventlog.KindCopyEnd)[0]
@@ -268,7 +268,7 @@ func TestWriteDuringTheLastSyncIsNotLoggedAsPartOfTheCopy(t *testing.T) {
 	var beforeSync atomic.Pointer[func() error]
 	source, target := startServer(t, Config{}), startServer(t, Config{FileSystem: newFaultyDisk(&beforeSync)})
 	source.writeObject(0, []byte("data"))
-	request := prepareCopy(source, target, control.CopyDifferences, 2)
+	request := prepareCopy(source, target, object.CopyDifferences, 2)
 	writeResult := make(chan error, 1)
 	beforeSync.Store(new(func() error {
 		if beforeSync.Swap(nil) != nil {
@@ -323,11 +323,11 @@ func TestMirrorsWithDifferentDamageRepairEachOther(t *testing.T) {
 	t.Parallel()
 	data := generateData(1, 4*blockSize+100)
 	first, second := startDamagedServer(t, filehandle.AccessReadWrite, data, 1), startDamagedServer(t, filehandle.AccessReadWrite, data, 4)
-	require.EqualValues(t, 100, second.runCopy(prepareCopy(first, second, control.CopyDifferences, 2)).BytesCopied)
+	require.EqualValues(t, 100, second.runCopy(prepareCopy(first, second, object.CopyDifferences, 2)).BytesCopied)
 	second.requireContent(data)
 
 	second.writeRange(second.signHandle(filehandle.AccessReadWrite, 3), 0, []byte("not in a damaged block"))
-	require.EqualValues(t, blockSize, first.runCopy(prepareCopy(second, first, control.CopyDamagedBlocks, 4)).BytesCopied)
+	require.EqualValues(t, blockSize, first.runCopy(prepareCopy(second, first, object.CopyDamagedBlocks, 4)).BytesCopied)
 	first.requireContent(data)
 }
 
@@ -336,13 +336,13 @@ func TestShortSourceDoesNotReplaceDamageWithZeros(t *testing.T) {
 	data := generateData(1, 2*blockSize)
 	source, target := startServer(t, Config{}), startDamagedServer(t, filehandle.AccessReadWrite, data, 1)
 	source.writeObject(0, data[:blockSize+100])
-	require.EqualValues(t, 1, target.runCopy(prepareCopy(source, target, control.CopyDamagedBlocks, 2)).Target.DamagedBlockCount)
+	require.EqualValues(t, 1, target.runCopy(prepareCopy(source, target, object.CopyDamagedBlocks, 2)).Target.DamagedBlockCount)
 }
 
 func TestDamagedWrittenRangeFailsTheOverlay(t *testing.T) {
 	t.Parallel()
 	source, target := startDamagedServer(t, filehandle.AccessPartial, generateData(1, 3*blockSize), 1), startServer(t, Config{})
-	_, err := target.control.Copy(t.Context(), prepareCopy(source, target, control.CopyWrittenRanges, 2))
+	_, err := target.control.Copy(t.Context(), prepareCopy(source, target, object.CopyWrittenRanges, 2))
 	require.ErrorIs(t, err, control.ErrDamaged)
 }
 
@@ -351,6 +351,6 @@ func TestShorterSourceReplacesTheDamagedLastBlock(t *testing.T) {
 	data := generateData(1, 2*blockSize)
 	source, target := startServer(t, Config{}), startDamagedServer(t, filehandle.AccessReadWrite, data, 1)
 	source.writeObject(0, data[:blockSize+100])
-	target.runCopy(prepareCopy(source, target, control.CopyDifferences, 2))
+	target.runCopy(prepareCopy(source, target, object.CopyDifferences, 2))
 	target.requireContent(data[:blockSize+100])
 }

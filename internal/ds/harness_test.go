@@ -123,15 +123,15 @@ func (s *testServer) sendProbe() control.ProbeReply {
 	return reply
 }
 
-func (s *testServer) applyFence(fence control.Fence) object.Status {
-	reply, err := s.control.Fence(s.t.Context(), control.FenceRequest{Header: s.getHeader(), Fences: []control.Fence{fence}})
+func (s *testServer) applyFence(fence object.Fence) object.Status {
+	reply, err := s.control.Fence(s.t.Context(), control.FenceRequest{Header: s.getHeader(), Fences: []object.Fence{fence}})
 	require.NoError(s.t, err)
 	return reply.Statuses[0]
 }
 
 // fenceObject applies a repair fence to s.object.
 func (s *testServer) fenceObject(epoch object.Epoch) object.Status {
-	return s.applyFence(control.Fence{Object: s.object, Epoch: epoch, Purpose: control.FenceToRepair, Cut: control.NoCut})
+	return s.applyFence(object.Fence{Object: s.object, Epoch: epoch, Purpose: object.FenceToRepair, Cut: object.NoCut})
 }
 
 // signHandle returns a filehandle of s.object.

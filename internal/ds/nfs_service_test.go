@@ -69,7 +69,7 @@ func TestShortObjectReadsAsZerosUpToTheFileSize(t *testing.T) {
 func TestCutBytesAreNeitherZerosNorDamageForAnOlderReader(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("abcdef"))
-	s.applyFence(control.Fence{Object: s.object, Epoch: 3, Cut: 2})
+	s.applyFence(object.Fence{Object: s.object, Epoch: 3, Cut: 2})
 	for _, test := range []struct {
 		epoch         object.Epoch
 		minimumLength uint64
@@ -229,6 +229,6 @@ func TestDeletedObjectAndExpiredHandleAreStale(t *testing.T) {
 	_, err = s.sendRead(s.signHandle(filehandle.AccessRead, 1), 0, 4)
 	require.ErrorIs(t, err, nfs3.ErrStale)
 
-	s.applyFence(control.Fence{Object: testObject, Epoch: 3, Purpose: control.FenceToDelete})
+	s.applyFence(object.Fence{Object: testObject, Epoch: 3, Purpose: object.FenceToDelete})
 	s.requireRefusal(s.signHandle(filehandle.AccessReadWrite, 4), nfs3.ErrStale)
 }

@@ -1,5 +1,6 @@
 // Package object defines the identifiers and summaries of the objects that
-// data servers store. One object is one mirror of one file.
+// data servers store, and the fences and copies that change them.
+// One object is one mirror of one file.
 package object
 
 import "fmt"

@@ -76,7 +76,7 @@ func refuseWrites(t *testing.T, cluster *clustertest.Cluster, status admin.Statu
 	defer connection.Close()
 	_, err = connection.Fence(t.Context(), control.FenceRequest{
 		Header: control.Header{Term: status.Term, Boot: server.Boot},
-		Fences: []control.Fence{{Object: mirror.Object, Epoch: object.Epoch((status.Term+1)<<termShift - 1), Cut: control.NoCut}},
+		Fences: []object.Fence{{Object: mirror.Object, Epoch: object.Epoch((status.Term+1)<<termShift - 1), Cut: object.NoCut}},
 	})
 	require.NoError(t, err)
 }

@@ -3,9 +3,9 @@ package simulation
 import (
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // transfer models one copy on its target. Time passes between the read and the
@@ -18,10 +18,10 @@ type transfer struct {
 	deadline       time.Duration
 	sourceLength   uint64
 	copiedCount    uint64
-	respond        func(control.CopyReply, error)
+	respond        func(object.CopyResult, error)
 }
 
-func (w *world) startTransfer(planned recovery.Copy, term uint64, respond func(control.CopyReply, error)) {
+func (w *world) startTransfer(planned recovery.Copy, term uint64, respond func(object.CopyResult, error)) {
 	t := &transfer{
 		world: w, Copy: planned, source: w.getStore(planned.Source.Store), target: w.getStore(planned.Target.Store),
 		startTerm: term, deadline: w.now + planned.Budget, respond: respond,
@@ -36,7 +36,7 @@ func (t *transfer) admit(s *store, location recovery.Location) (*storedObject, b
 	stored, err := s.admitAccess(location, fencing.Access{Mode: fencing.Copy, Epoch: t.Epoch})
 	if err != nil {
 		t.count("refused copy steps")
-		t.respond(control.CopyReply{}, err)
+		t.respond(object.CopyResult{}, err)
 	}
 	return stored, err == nil
 }
@@ -51,9 +51,9 @@ func (t *transfer) admitBoth() (source, target *storedObject, isAdmitted bool) {
 func (t *transfer) needsBlock(source, target *storedObject, block uint64) bool {
 	differs := source.blocks[block] != target.blocks[block] || (source.damaged | target.damaged).has(block)
 	switch t.Mode {
-	case control.CopyWrittenRanges:
+	case object.CopyWrittenRanges:
 		return source.written.has(block) && (differs || block >= target.Length)
-	case control.CopyDamagedBlocks:
+	case object.CopyDamagedBlocks:
 		return target.damaged.has(block)
 	}
 	return differs
@@ -79,12 +79,12 @@ func (t *transfer) copyFrom(firstBlock uint64) {
 			delay := t.drawLatency() + t.drawDuration(400*time.Millisecond)
 			t.schedule(delay, func() { t.target.runWhenAwake(func() { t.writeBlock(block, id) }) })
 			return
-		} else if t.Mode == control.CopyWrittenRanges {
-			t.respond(control.CopyReply{}, err)
+		} else if t.Mode == object.CopyWrittenRanges {
+			t.respond(object.CopyResult{}, err)
 			return
 		}
 	}
-	if t.Mode == control.CopyDifferences && target.Length != t.sourceLength {
+	if t.Mode == object.CopyDifferences && target.Length != t.sourceLength {
 		target.setState(fencing.State{MinimumEpoch: target.MinimumEpoch, Presence: fencing.Present, Length: t.sourceLength})
 		t.target.current.sequence++
 	}
@@ -100,11 +100,11 @@ func (t *transfer) writeBlock(block uint64, id writeID) {
 		return
 	}
 	if t.target.isFull {
-		t.respond(control.CopyReply{}, errNoSpace)
+		t.respond(object.CopyResult{}, errNoSpace)
 		return
 	}
 	t.checkCopyWrite(t.Copy)
-	if id != 0 || t.Mode == control.CopyWrittenRanges {
+	if id != 0 || t.Mode == object.CopyWrittenRanges {
 		target.State = target.ApplyWrite(t.Epoch, block+1)
 	}
 	target.setBlock(block, id)
@@ -115,7 +115,7 @@ func (t *transfer) writeBlock(block uint64, id writeID) {
 }
 
 func (t *transfer) finish(source, target *storedObject, isFinished bool) {
-	reply := control.CopyReply{
+	reply := object.CopyResult{
 		IsFinished: isFinished, BytesCopied: t.copiedCount, Sequence: t.target.current.sequence,
 		Source: source.getStatus(), Target: target.getStatus(),
 	}

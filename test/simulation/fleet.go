@@ -168,11 +168,11 @@ func (m *metadataServer) sendFence(fence recovery.Fence, onResult func(recovery.
 		func(status object.Status, err error) { onResult(recovery.FenceResult{Status: status, Err: err}) })
 }
 
-func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(control.CopyReply, error)) {
+func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.CopyResult, error)) {
 	term := m.term
 	callStore(m, planned.Target.Store, planned.Target.Boot, copyTimeout,
 		func(deliver func()) { m.world.schedule(m.drawLatency(), deliver) },
-		func(respond func(control.CopyReply, uint64, error)) {
-			m.startTransfer(planned, term, func(reply control.CopyReply, err error) { respond(reply, reply.Sequence, err) })
+		func(respond func(object.CopyResult, uint64, error)) {
+			m.startTransfer(planned, term, func(reply object.CopyResult, err error) { respond(reply, reply.Sequence, err) })
 		}, onResult)
 }

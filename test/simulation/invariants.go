@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 func (w *world) getDurableObject(mirror *recovery.Mirror) *storedObject {
@@ -175,7 +175,7 @@ func (m *metadataServer) checkCopyStart(planned recovery.Copy) {
 			m.fail("repair order", "copy with minimum epoch %d on store %d, writer epoch %d", epoch, s.id, durable.GrantEpoch)
 		}
 	}
-	if planned.Mode == control.CopyWrittenRanges && slices.ContainsFunc(durable.Mirrors, func(mirror recovery.Mirror) bool {
+	if planned.Mode == object.CopyWrittenRanges && slices.ContainsFunc(durable.Mirrors, func(mirror recovery.Mirror) bool {
 		return mirror.Store == planned.Target.Store && mirror.Until != 0
 	}) {
 		m.count("composite sources")
@@ -217,7 +217,7 @@ func (r recordDescription) String() string {
 	for _, mirror := range r.Mirrors {
 		coverage := [...]string{"full", "partial", "empty", "lost"}[mirror.Coverage]
 		fmt.Fprintf(&text, "; store %d %s [%d,%d)", mirror.Store, coverage, mirror.From, mirror.Until)
-		if mirror.Cut != control.NoCut {
+		if mirror.Cut != object.NoCut {
 			fmt.Fprintf(&text, " cut %d", mirror.Cut)
 		}
 		for index, isSet := range []bool{mirror.Serial == r.Source, mirror.IsSuspect, mirror.HasError, mirror.IsLeaving} {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -131,7 +130,7 @@ func (m *metadataServer) flushEffects() {
 // deleteObject makes one attempt. An object that survives it is an orphan that no file lists.
 func (m *metadataServer) deleteObject(mirror recovery.Mirror) {
 	m.sendFence(recovery.Fence{
-		Fence: control.Fence{Object: object.ID{File: fileID, Serial: mirror.Serial}, Epoch: m.AllocateEpoch(), Purpose: control.FenceToDelete},
+		Fence: object.Fence{Object: object.ID{File: fileID, Serial: mirror.Serial}, Epoch: m.AllocateEpoch(), Purpose: object.FenceToDelete},
 		Store: mirror.Store, Boot: m.GetServer(mirror.Store).Boot,
 	}, func(recovery.FenceResult) {})
 }

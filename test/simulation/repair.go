@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // driver performs the actions of the file, one at a time.
@@ -111,7 +111,7 @@ func (d *driver) runCopy(planned recovery.Copy) {
 		d.fail("repair order", "StartCopy refused a planned copy: %v", err)
 	}
 	d.checkCopyStart(planned)
-	d.sendCopy(planned, func(reply control.CopyReply, err error) {
+	d.sendCopy(planned, func(reply object.CopyResult, err error) {
 		d.trace("mds: copy %d ends: finished %t, error %v", planned.Epoch, reply.IsFinished, err)
 		d.isCopyRunning = false
 		d.file.ApplyCopy(planned, reply, err)

@@ -247,9 +247,9 @@ func (s *store) checkHeader(header control.Header) error {
 	return nil
 }
 
-func (s *store) applyFence(fence control.Fence) object.Status {
+func (s *store) applyFence(fence object.Fence) object.Status {
 	stored := s.current.getObject(fence.Object.Serial)
-	if fence.Purpose == control.FenceToDelete {
+	if fence.Purpose == object.FenceToDelete {
 		stored.setState(stored.ApplyDelete(fence.Epoch))
 	} else {
 		stored.setState(stored.ApplyFence(fence.Epoch, fence.Cut))

@@ -12,7 +12,6 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
@@ -146,7 +145,7 @@ func (l *loader) placeFile(batch *metastore.Batch, inode namespace.Inode, size u
 		store := l.stores[rand.IntN(len(l.stores))]
 		if !slices.ContainsFunc(record.Mirrors, func(mirror recovery.Mirror) bool { return mirror.Store == store }) {
 			record.Mirrors = append(record.Mirrors, recovery.Mirror{
-				Store: store, Serial: object.Epoch(l.leader.AllocateID()), Cut: control.NoCut,
+				Store: store, Serial: object.Epoch(l.leader.AllocateID()), Cut: object.NoCut,
 				Boot: l.servers[store].Boot, RollbackEpoch: l.servers[store].RollbackEpoch,
 			})
 		}

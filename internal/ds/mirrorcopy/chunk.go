@@ -90,12 +90,12 @@ func (t *transfer) writeData(offset uint64, data []byte) error {
 	end, targetLength := offset+uint64(len(data)), t.targetStatus.Length
 	paddingLength := uint64(0)
 	switch t.request.Mode {
-	case control.CopyDifferences:
+	case object.CopyDifferences:
 		// The source's last block replaces all of the target's block, which may be longer and damaged.
 		paddingLength = max(end, min(roundUpToBlock(end), targetLength)) - end
-	case control.CopyDamagedBlocks:
+	case object.CopyDamagedBlocks:
 		data = data[:min(end, targetLength)-offset]
-	case control.CopyWrittenRanges:
+	case object.CopyWrittenRanges:
 		if t.hasSameBytes(offset, data) {
 			return nil
 		}

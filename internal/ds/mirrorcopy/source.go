@@ -49,7 +49,7 @@ func newSourceEvent(kind eventlog.Kind, notice control.CopyNotice) eventlog.Even
 func (s *Service) FindDifferences(request control.CompareRequest) (control.CompareReply, error) {
 	source := request.Source
 	extents, err := s.compareDigests(request)
-	if err != nil || source.Mode != control.CopyWrittenRanges {
+	if err != nil || source.Mode != object.CopyWrittenRanges {
 		return control.CompareReply{Extents: extents}, err
 	}
 	var reply control.CompareReply
@@ -80,7 +80,7 @@ func (s *Service) compareDigests(request control.CompareRequest) ([]control.Exte
 		}
 		extent := control.Extent{Range: object.Range{Offset: request.Offset + uint64(index)*request.SubrangeLength, Length: request.SubrangeLength}}
 		isDifferent := digest != targetDigest
-		if source.Mode == control.CopyWrittenRanges {
+		if source.Mode == object.CopyWrittenRanges {
 			// Written zeros change no digest, but they must extend the target.
 			isDifferent = isDifferent || getEnd(extent.Range) > request.TargetLength
 		} else {
@@ -129,7 +129,7 @@ func (s *Service) listChunkDifferences(request control.CompareRequest) ([]contro
 	for _, block := range blocks {
 		runs = appendExtent(runs, block)
 	}
-	if request.Source.Mode != control.CopyWrittenRanges {
+	if request.Source.Mode != object.CopyWrittenRanges {
 		return runs, nil
 	}
 	for _, run := range runs {

@@ -39,24 +39,24 @@ type transfer struct {
 
 // Copy runs one copy to this store. When it returns, with or without an error,
 // the copy no longer changes the target.
-func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (control.CopyReply, error) {
+func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (object.CopyResult, error) {
 	class := s.throttled
 	if request.IsUrgent {
 		class = s.urgent
 	}
 	t := &transfer{service: s, store: s.config.Store, sources: class.sources, request: request, deadline: time.Now().Add(request.Budget)}
 	if err := class.slots.Acquire(ctx, 1); err != nil {
-		return control.CopyReply{}, context.Cause(ctx)
+		return object.CopyResult{}, context.Cause(ctx)
 	}
 	defer class.slots.Release(1)
 
 	info, err := t.checkTarget()
 	if err != nil {
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
 	t.targetStatus = info.Status
 	if t.sourceStatus, err = t.sendNotice(ctx, (*control.Client).BeginCopy, false, nil); err != nil {
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
 	s.config.RecordEvent(t.newEvent(eventlog.KindCopyStart, false, nil), info)
 
@@ -76,26 +76,26 @@ func (t *transfer) checkTarget() (objectstore.Info, error) {
 }
 
 // runToEnd transfers the data, makes it durable, and confirms that both objects still have the copy's epoch.
-func (t *transfer) runToEnd(ctx context.Context) (control.CopyReply, error) {
+func (t *transfer) runToEnd(ctx context.Context) (object.CopyResult, error) {
 	isFinished, err := t.transferData(ctx)
 	if err != nil {
 		noticeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), failureNoticeTimeout)
 		defer cancel()
 		_, _ = t.sendNotice(noticeContext, (*control.Client).EndCopy, false, err) // only the source's event log depends on it
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
 	sourceStatus, err := t.sendNotice(ctx, (*control.Client).EndCopy, isFinished, nil)
 	if err != nil {
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
 	info, err := t.checkTarget()
 	if err != nil {
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
 	if err := t.store.Sync(); err != nil {
-		return control.CopyReply{}, err
+		return object.CopyResult{}, err
 	}
-	return control.CopyReply{
+	return object.CopyResult{
 		IsFinished: isFinished, BytesCopied: t.bytesCopied.Load(), Sequence: t.store.GetSequence(),
 		Source: sourceStatus, Target: info.Status,
 	}, nil
@@ -108,9 +108,9 @@ func (t *transfer) transferData(ctx context.Context) (isFinished bool, err error
 		return false, err
 	}
 	switch skippedCount := t.skippedBlockCount.Load(); {
-	case t.request.Mode == control.CopyWrittenRanges && skippedCount > 0:
+	case t.request.Mode == object.CopyWrittenRanges && skippedCount > 0:
 		err = fmt.Errorf("source %s has %d written ranges in damaged blocks: %w", t.request.Source, skippedCount, control.ErrDamaged)
-	case t.request.Mode == control.CopyDifferences && t.sourceStatus.Length != t.targetStatus.Length:
+	case t.request.Mode == object.CopyDifferences && t.sourceStatus.Length != t.targetStatus.Length:
 		err = t.store.SetLength(t.request.Target, t.request.Epoch, t.sourceStatus.Length)
 	}
 	return err == nil, err

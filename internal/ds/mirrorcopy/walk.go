@@ -41,7 +41,7 @@ func (t *transfer) copyChunks(ctx context.Context) error {
 func (w *walk) visitObject(ctx context.Context) error {
 	source, target := w.sourceStatus, w.targetStatus
 	switch {
-	case w.request.Mode == control.CopyDamagedBlocks:
+	case w.request.Mode == object.CopyDamagedBlocks:
 		// A source that ends inside one of the target's blocks cannot replace that block.
 		bounds := object.Range{Length: roundUpToBlock(target.Length)}
 		if source.Length < target.Length {

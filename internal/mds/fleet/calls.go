@@ -65,7 +65,7 @@ func (s *server) sendFences() {
 func (s *server) sendFenceBatch(batch []*pendingFence) {
 	current := s.view.Load().connection
 	var sent []*pendingFence
-	var fences []control.Fence
+	var fences []object.Fence
 	for _, pending := range batch {
 		pending.result.Err = errUnavailable
 		if current != nil && pending.fence.Boot == current.header.Boot {
@@ -83,7 +83,7 @@ func (s *server) sendFenceBatch(batch []*pendingFence) {
 	}
 }
 
-func (s *server) callFence(current *connection, fences []control.Fence) ([]object.Status, error) {
+func (s *server) callFence(current *connection, fences []object.Fence) ([]object.Status, error) {
 	reply, err := current.Fence(s.fleet.ctx, control.FenceRequest{Header: current.header, Fences: fences})
 	switch {
 	case err != nil:
@@ -97,11 +97,11 @@ func (s *server) callFence(current *connection, fences []control.Fence) ([]objec
 }
 
 // Copy runs a copy on its target's server. It ends when either server is found to be down.
-func (f *Fleet) Copy(planned recovery.Copy) (control.CopyReply, error) {
+func (f *Fleet) Copy(planned recovery.Copy) (object.CopyResult, error) {
 	target := f.findServer(planned.Target.Store)
 	current, source := target.view.Load().connection, f.GetView(planned.Source.Store)
 	if current == nil || current.header.Boot != planned.Target.Boot || source.connection == nil {
-		return control.CopyReply{}, errUnavailable
+		return object.CopyResult{}, errUnavailable
 	}
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()

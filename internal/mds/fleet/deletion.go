@@ -115,9 +115,9 @@ func (s *server) deleteObjects(objects []object.ID) error {
 	}
 	var batch metastore.Batch
 	epoch := s.fleet.AllocateEpoch()
-	fences := make([]control.Fence, len(objects))
+	fences := make([]object.Fence, len(objects))
 	for index, id := range objects {
-		fences[index] = control.Fence{Object: id, Epoch: epoch, Purpose: control.FenceToDelete, Cut: control.NoCut}
+		fences[index] = object.Fence{Object: id, Epoch: epoch, Purpose: object.FenceToDelete, Cut: object.NoCut}
 		batch.Delete(makeDeletionKey(view.Store, id))
 	}
 	if _, err := s.callFence(view.connection, fences); err != nil {

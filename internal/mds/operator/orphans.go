@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -56,7 +55,7 @@ func (b *Backend) describeOrphans(view *fleet.View, ids []object.ID) ([]admin.Or
 	epoch := b.Fleet.AllocateEpoch()
 	fences := make([]recovery.Fence, len(ids))
 	for index, id := range ids {
-		fences[index] = recovery.Fence{Fence: control.Fence{Object: id, Epoch: epoch, Cut: control.NoCut}, Store: view.Store, Boot: view.Boot}
+		fences[index] = recovery.Fence{Fence: object.Fence{Object: id, Epoch: epoch, Cut: object.NoCut}, Store: view.Store, Boot: view.Boot}
 	}
 	results, err := b.Fleet.Fence(fences)
 	if err != nil {

@@ -3,7 +3,6 @@ package recovery
 import (
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -37,7 +36,7 @@ type Action struct {
 
 // Fence is a fence for one run of one server.
 type Fence struct {
-	control.Fence
+	object.Fence
 	Store object.StoreID
 	Boot  object.BootID
 }
@@ -50,7 +49,7 @@ type FenceResult struct {
 
 // Copy is a copy between two fenced mirrors.
 type Copy struct {
-	Mode           control.CopyMode
+	Mode           object.CopyMode
 	Epoch          object.Epoch
 	Source, Target Location
 	// Length is the length of the source.

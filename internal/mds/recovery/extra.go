@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // An extra mirror is a read-only copy of a file that many clients read. Its
@@ -120,7 +120,7 @@ func (f *File) planExtras() Action {
 	if !f.canCopyExtras() || source == nil || target == nil {
 		return Action{}
 	}
-	if fences := f.listFences(control.FenceToRepair, []*Mirror{source, target}); len(fences) > 0 {
+	if fences := f.listFences(object.FenceToRepair, []*Mirror{source, target}); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
 	if source.isDamaged() {
@@ -131,5 +131,5 @@ func (f *File) planExtras() Action {
 		f.publish(target)
 		return f.planExtras()
 	}
-	return f.planCopy(control.CopyDifferences, source, target)
+	return f.planCopy(object.CopyDifferences, source, target)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -13,7 +12,7 @@ import (
 func newFileWithExtra(t *testing.T) *fixture {
 	f := newSettledFile(t, 2)
 	require.True(t, f.AddExtra())
-	planned := f.requireCopy(control.CopyDifferences, storeA, storeC)
+	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.Equal(t, []object.StoreID{storeA, storeB}, f.listReadableStores())
 	f.runCopy(planned, true)
 	require.Equal(t, Action{}, f.runToEnd(true))
@@ -60,11 +59,11 @@ func TestFailedExtraCausesNoRepair(t *testing.T) {
 func TestWaitingWriterStopsCopyToExtra(t *testing.T) {
 	f := newSettledFile(t, 2)
 	require.True(t, f.AddExtra())
-	planned := f.requireCopy(control.CopyDifferences, storeA, storeC)
+	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.NoError(t, f.StartCopy(planned))
 	f.requireNoGrant(writer)
 	f.AddWaiter(writer)
-	f.ApplyCopy(planned, control.CopyReply{Source: f.statuses[storeA]}, nil)
+	f.ApplyCopy(planned, object.CopyResult{Source: f.statuses[storeA]}, nil)
 	require.Equal(t, Action{}, f.Plan())
 	f.requireGrant(writer)
 	require.Error(t, f.StartCopy(planned))
@@ -75,7 +74,7 @@ func TestRepairTakesServerOfExtra(t *testing.T) {
 	f.setState(storeB, ServerDead)
 	require.Equal(t, []object.StoreID{storeA, storeC}, f.listReadableStores())
 	f.statuses[storeC] = object.Status{}
-	f.requireCopy(control.CopyDifferences, storeA, storeC)
+	f.requireCopy(object.CopyDifferences, storeA, storeC)
 	f.requireExtraWithdrawn()
 }
 
@@ -83,6 +82,6 @@ func TestCopyToExtraResumesAfterRepair(t *testing.T) {
 	f := newSettledFile(t, 2)
 	require.True(t, f.AddExtra())
 	f.ReportDamage(storeB)
-	f.requireCopy(control.CopyDifferences, storeA, storeC)
+	f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.True(t, f.IsSettled())
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -282,7 +281,7 @@ func (f *File) makeMirror(store object.StoreID, coverage Coverage) Mirror {
 	server := f.environment.GetServer(store)
 	mirror := Mirror{
 		Store: store, Serial: f.environment.AllocateEpoch(), Coverage: coverage,
-		Cut: control.NoCut, Boot: server.Boot, RollbackEpoch: server.RollbackEpoch,
+		Cut: object.NoCut, Boot: server.Boot, RollbackEpoch: server.RollbackEpoch,
 	}
 	f.effects.Added = append(f.effects.Added, mirror)
 	f.markChanged()

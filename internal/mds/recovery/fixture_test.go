@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -160,7 +159,7 @@ func (f *fixture) planPastFences() Action {
 	}
 }
 
-func (f *fixture) requireCopy(mode control.CopyMode, source, target object.StoreID) Copy {
+func (f *fixture) requireCopy(mode object.CopyMode, source, target object.StoreID) Copy {
 	f.t.Helper()
 	action := f.planPastFences()
 	require.Equal(f.t, ActionCopy, action.Kind, "action %+v", action)
@@ -176,12 +175,12 @@ func (f *fixture) runCopy(planned Copy, isFinished bool) {
 	switch {
 	case !isFinished:
 		f.now = f.now.Add(DefaultTiming.PauseBudget)
-	case planned.Mode == control.CopyDamagedBlocks:
+	case planned.Mode == object.CopyDamagedBlocks:
 		target.DamagedBlockCount = 0
-	case planned.Mode == control.CopyDifferences:
+	case planned.Mode == object.CopyDifferences:
 		target.Length, target.Digest, target.DamagedBlockCount = source.Length, source.Digest, 0
 	}
-	f.ApplyCopy(planned, control.CopyReply{IsFinished: isFinished, Source: source, Target: *target}, nil)
+	f.ApplyCopy(planned, object.CopyResult{IsFinished: isFinished, Source: source, Target: *target}, nil)
 }
 
 // runToEnd performs the whole plan with copies that finish or not, and returns the last action.

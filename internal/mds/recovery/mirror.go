@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -36,7 +35,7 @@ type Mirror struct {
 	From object.Epoch
 	// Until is the epoch of the first grant that omitted the mirror, or zero.
 	Until object.Epoch
-	// Cut is the lowest size truncated to and not yet applied, or control.NoCut.
+	// Cut is the lowest size truncated to and not yet applied, or object.NoCut.
 	Cut uint64
 
 	// Boot and RollbackEpoch are the server's values that the other fields account for.
@@ -85,7 +84,7 @@ func (m *Mirror) isFenced() bool { return m.round.fenceEpoch != 0 }
 
 func (m *Mirror) isDamaged() bool { return m.round.status.DamagedBlockCount > 0 }
 
-func (m *Mirror) hasCut() bool { return m.Cut != control.NoCut }
+func (m *Mirror) hasCut() bool { return m.Cut != object.NoCut }
 
 // compareWrites orders two fenced mirrors by the client writes that they hold.
 func compareWrites(a, b *Mirror) int {

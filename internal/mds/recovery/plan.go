@@ -1,9 +1,6 @@
 package recovery
 
-import (
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-)
+import "github.com/marrick-sequencing/mirrorfs/internal/object"
 
 // Plan advances the file as far as it can without I/O and returns the next
 // step. The caller performs one action of a file at a time.
@@ -70,7 +67,7 @@ func (f *File) planVerification() Action {
 		}
 		return blockOnServer(mirror)
 	}
-	if fences := f.listMissingFences(control.FenceToVerify); len(fences) > 0 {
+	if fences := f.listMissingFences(object.FenceToVerify); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
 	if f.HasIntent() {
@@ -108,12 +105,12 @@ func (f *File) recoverSize(length uint64) {
 }
 
 // listMissingFences returns a fence for each reachable mirror that this round has not fenced.
-func (f *File) listMissingFences(purpose control.FencePurpose) []Fence {
+func (f *File) listMissingFences(purpose object.FencePurpose) []Fence {
 	return f.listFences(purpose, f.selectMirrors(func(*Mirror) bool { return true }))
 }
 
 // listFences is listMissingFences for the given mirrors.
-func (f *File) listFences(purpose control.FencePurpose, mirrors []*Mirror) []Fence {
+func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fence {
 	var fences []Fence
 	for _, mirror := range mirrors {
 		if mirror.isFenced() || f.getServer(mirror).State != ServerUp {
@@ -123,7 +120,7 @@ func (f *File) listFences(purpose control.FencePurpose, mirrors []*Mirror) []Fen
 			f.round.epoch = f.environment.AllocateEpoch()
 		}
 		fences = append(fences, Fence{
-			Fence: control.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, Cut: mirror.Cut},
+			Fence: object.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, Cut: mirror.Cut},
 			Store: mirror.Store, Boot: mirror.Boot,
 		})
 	}
@@ -147,7 +144,7 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		f.round.recordedSize = recordedSize
 		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status}
 		if mirror.hasCut() {
-			mirror.Cut = control.NoCut
+			mirror.Cut = object.NoCut
 			f.markChanged()
 		}
 		if f.Evidence != 0 {

@@ -1,6 +1,6 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/control"
+import "github.com/marrick-sequencing/mirrorfs/internal/object"
 
 // PlanStatusQuery returns a call that reports the durable status of a mirror
 // with all saved data, the source if possible. The file must have an intent. The
@@ -14,7 +14,7 @@ func (f *File) PlanStatusQuery() (query Fence, found bool) {
 	}
 	location := locations[0]
 	return Fence{
-		Fence: control.Fence{Object: location.Object, Epoch: f.GrantEpoch, Purpose: control.FenceToVerify, Cut: control.NoCut},
+		Fence: object.Fence{Object: location.Object, Epoch: f.GrantEpoch, Purpose: object.FenceToVerify, Cut: object.NoCut},
 		Store: location.Store, Boot: location.Boot,
 	}, true
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -32,12 +31,12 @@ func TestEachNewLayoutHasHigherEpoch(t *testing.T) {
 
 func TestStalledCopyIsFencedBeforeNextGrant(t *testing.T) {
 	for name, loseCopy := range map[string]func(*fixture, Copy){
-		"timeout": func(f *fixture, started Copy) { f.ApplyCopy(started, control.CopyReply{}, context.DeadlineExceeded) },
+		"timeout": func(f *fixture, started Copy) { f.ApplyCopy(started, object.CopyResult{}, context.DeadlineExceeded) },
 		"restart": func(f *fixture, _ Copy) { f.restartMetadataServer() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFileWithPartialMirror(t)
-			stalled := f.requireCopy(control.CopyDifferences, storeA, storeC)
+			stalled := f.requireCopy(object.CopyDifferences, storeA, storeC)
 			require.NoError(t, f.StartCopy(stalled))
 			f.requireNoGrant(writer)
 			loseCopy(f, stalled)
@@ -53,12 +52,12 @@ func TestStalledCopyIsFencedBeforeNextGrant(t *testing.T) {
 
 func TestCopyReplyWithOldEpochIsIgnored(t *testing.T) {
 	f := newFileWithPartialMirror(t)
-	started := f.requireCopy(control.CopyDifferences, storeA, storeC)
+	started := f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.NoError(t, f.StartCopy(started))
 	f.restartServer(storeC)
 	expected := slices.Clone(f.Mirrors)
 	status := f.statuses[storeA]
-	f.ApplyCopy(started, control.CopyReply{IsFinished: true, Source: status, Target: status}, nil)
+	f.ApplyCopy(started, object.CopyResult{IsFinished: true, Source: status, Target: status}, nil)
 	require.Equal(t, expected, f.Mirrors, "mirror state after the reply")
 }
 
@@ -87,9 +86,9 @@ func TestHalfPatchedMirrorIsSourceAfterSourceDies(t *testing.T) {
 	f.appendTo(storeA)
 	f.ReportWriteErrors(writer, []object.StoreID{storeB})
 	f.ReturnIntent(writer)
-	f.runCopy(f.requireCopy(control.CopyDifferences, storeA, storeB), false)
+	f.runCopy(f.requireCopy(object.CopyDifferences, storeA, storeB), false)
 	f.setState(storeA, ServerDead)
-	f.requireCopy(control.CopyDifferences, storeB, storeC)
+	f.requireCopy(object.CopyDifferences, storeB, storeC)
 }
 
 func TestTruncateRecallsWriterAndCutsOnceBeforeNextGrant(t *testing.T) {
@@ -117,7 +116,7 @@ func TestTruncateRecallsWriterAndCutsOnceBeforeNextGrant(t *testing.T) {
 	for _, fence := range f.sentFences {
 		cuts = append(cuts, fence.Cut)
 	}
-	require.Equal(t, []uint64{1, 1, control.NoCut, control.NoCut}, cuts)
+	require.Equal(t, []uint64{1, 1, object.NoCut, object.NoCut}, cuts)
 }
 
 func TestVerificationIsDiscardedIfGrantIntervenes(t *testing.T) {
@@ -129,7 +128,7 @@ func TestVerificationIsDiscardedIfGrantIntervenes(t *testing.T) {
 	f.applyFences(overtaken)
 	f.appendTo(storeA)
 	f.ReturnIntent(writer)
-	f.requireCopy(control.CopyDifferences, storeA, storeB)
+	f.requireCopy(object.CopyDifferences, storeA, storeB)
 	require.Equal(t, EvidenceDivergence, f.Evidence)
 }
 
@@ -140,7 +139,7 @@ func TestLayoutsEnforceVerifiedLength(t *testing.T) {
 	}
 	f.ReturnIntent(writer)
 	f.statuses[storeA] = object.Status{}
-	f.requireCopy(control.CopyDifferences, storeB, storeA)
+	f.requireCopy(object.CopyDifferences, storeB, storeA)
 }
 
 func TestUnreclaimedIntentIsHeldWhileRepairWaits(t *testing.T) {
@@ -163,7 +162,7 @@ func TestHungWriterAndWaitersDoNotStarveRepair(t *testing.T) {
 	require.Equal(t, Blocker{Cause: BlockedByRecall, Client: writer}, recall.Blocker)
 	f.now = recall.Until
 
-	planned := f.requireCopy(control.CopyDifferences, storeA, storeC)
+	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.Equal(t, writer, f.TakeEffects().RevokedWriter)
 	require.LessOrEqual(t, planned.Budget, DefaultTiming.PauseBudget)
 	f.requireNoGrant(otherWriter)

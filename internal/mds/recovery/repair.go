@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // planRepair takes a file with evidence through fence, release, source choice,
@@ -14,7 +14,7 @@ func (f *File) planRepair() Action {
 	if f.hasNewDonor() {
 		f.resetRound()
 	}
-	if fences := f.listMissingFences(control.FenceToRepair); len(fences) > 0 {
+	if fences := f.listMissingFences(object.FenceToRepair); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
 	if f.HasIntent() && !f.releaseRevokedIntent() {
@@ -89,7 +89,7 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 	}
 	target := targets[max(0, slices.IndexFunc(targets, isFormerMirror))]
 	if !f.hasWaitingWriter() || !f.canGrantDegraded() {
-		return f.planCopy(control.CopyDifferences, source, target)
+		return f.planCopy(object.CopyDifferences, source, target)
 	}
 	if target.round.copyCount > 0 {
 		target = slices.MinFunc(targets, func(a, b *Mirror) int { return cmp.Compare(a.round.copyCount, b.round.copyCount) })
@@ -104,21 +104,21 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 		}
 		target = joining[0]
 	}
-	action := f.planCopy(control.CopyDifferences, source, target)
+	action := f.planCopy(object.CopyDifferences, source, target)
 	action.Copy.Budget /= time.Duration(len(targets))
 	return action
 }
 
-func (f *File) planCopy(mode control.CopyMode, source, target *Mirror) Action {
+func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
 	return Action{Kind: ActionCopy, Copy: Copy{
 		Mode: mode, Epoch: f.round.epoch, Source: f.Locate(source), Target: f.Locate(target), Length: source.round.status.Length,
-		Budget: f.timing.PauseBudget, IsUrgent: f.hasWaitingWriter() || mode != control.CopyDifferences,
+		Budget: f.timing.PauseBudget, IsUrgent: f.hasWaitingWriter() || mode != object.CopyDifferences,
 	}}
 }
 
 // ApplyCopy records the result of a copy that StartCopy allowed. After an error
 // the copy may still be running, so a new round fences it before any grant.
-func (f *File) ApplyCopy(started Copy, reply control.CopyReply, err error) {
+func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 	f.isCopying = false
 	f.ObserveFleet()
 	source, target := f.findMirrorBySerial(started.Source.Object.Serial), f.findMirrorBySerial(started.Target.Object.Serial)
@@ -141,9 +141,9 @@ func (f *File) ApplyCopy(started Copy, reply control.CopyReply, err error) {
 	target.round.copyCount++
 	switch {
 	case !reply.IsFinished:
-	case started.Mode == control.CopyDifferences && source.isDamaged():
+	case started.Mode == object.CopyDifferences && source.isDamaged():
 		target.round.isExhausted = true
-	case started.Mode == control.CopyDifferences:
+	case started.Mode == object.CopyDifferences:
 		if !reply.Target.HasSameContent(reply.Source) {
 			f.resetRound()
 			f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)

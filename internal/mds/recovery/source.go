@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -84,7 +83,7 @@ func (f *File) compareSources(a, b *Mirror) int {
 func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
 	donors := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
 	if len(donors) > 0 {
-		return f.planCopy(control.CopyDamagedBlocks, slices.MaxFunc(donors, f.compareSources), source)
+		return f.planCopy(object.CopyDamagedBlocks, slices.MaxFunc(donors, f.compareSources), source)
 	}
 	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
 		return Action{}
@@ -104,7 +103,7 @@ func (f *File) planRollbackCheck(source *Mirror) (action Action, isNeeded bool) 
 			}
 		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged():
 		case !other.IsSuspect || compareWrites(other, source) >= 0:
-			return f.planCopy(control.CopyWrittenRanges, other, source), true
+			return f.planCopy(object.CopyWrittenRanges, other, source), true
 		}
 	}
 	return Action{}, false
@@ -138,5 +137,5 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	if isSuspect && awaited != nil {
 		return blockOnServer(awaited)
 	}
-	return f.planCopy(control.CopyWrittenRanges, first, base)
+	return f.planCopy(object.CopyWrittenRanges, first, base)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -24,7 +23,7 @@ func TestMirrorThatRevokedWriterCouldReachIsLastResort(t *testing.T) {
 	f.appendTo(storeA, storeB)
 	f.setState(storeB, ServerDown)
 	f.LoseClient(writer)
-	f.requireCopy(control.CopyDifferences, storeA, storeC)
+	f.requireCopy(object.CopyDifferences, storeA, storeC)
 
 	f.appendTo(storeB)
 	f.setState(storeB, ServerUp)
@@ -38,8 +37,8 @@ func TestCompositeSourceReplacesUnreachableCompleteMirror(t *testing.T) {
 	f := newFileWithPartialMirror(t)
 	f.setState(storeB, ServerUp)
 	f.setState(storeA, ServerDown)
-	f.runCopy(f.requireCopy(control.CopyWrittenRanges, storeC, storeB), true)
-	f.requireCopy(control.CopyDifferences, storeB, storeC)
+	f.runCopy(f.requireCopy(object.CopyWrittenRanges, storeC, storeB), true)
+	f.requireCopy(object.CopyDifferences, storeB, storeC)
 }
 
 func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
@@ -50,7 +49,7 @@ func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
 		f.setState(storeA, ServerDown)
 		require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByServer, Store: storeA}}, f.planPastFences())
 		f.setState(storeA, ServerDead)
-		f.requireCopy(control.CopyWrittenRanges, storeC, storeB)
+		f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
 	}
 }
 
@@ -81,7 +80,7 @@ func TestRestartedMirrorWithMostWritesIsSource(t *testing.T) {
 	f.setState(storeB, ServerDown)
 	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeB}, f.planPastFences().Blocker)
 	f.restartServer(storeB)
-	f.requireCopy(control.CopyDifferences, storeB, storeA)
+	f.requireCopy(object.CopyDifferences, storeB, storeA)
 }
 
 func TestRestartedMirrorJoinsNoLayoutUntilIdentical(t *testing.T) {
@@ -95,14 +94,14 @@ func TestRestartedMirrorJoinsNoLayoutUntilIdentical(t *testing.T) {
 func TestPartialMirrorWinsOverRestartedSource(t *testing.T) {
 	f := newFileWithPartialMirror(t)
 	f.restartServer(storeA)
-	f.requireCopy(control.CopyWrittenRanges, storeC, storeA)
+	f.requireCopy(object.CopyWrittenRanges, storeC, storeA)
 }
 
 func TestDamagedPartialMirrorDoesNotBlockRestartedSource(t *testing.T) {
 	f := newFileWithPartialMirror(t)
 	f.restartServer(storeA)
 	f.statuses[storeC].DamagedBlockCount = 1
-	f.requireCopy(control.CopyDifferences, storeA, storeC)
+	f.requireCopy(object.CopyDifferences, storeA, storeC)
 }
 
 func TestDamagedSourceIsHealedFromRestartedMirror(t *testing.T) {
@@ -110,7 +109,7 @@ func TestDamagedSourceIsHealedFromRestartedMirror(t *testing.T) {
 	f.writeAndReturn()
 	f.restartServer(storeB)
 	f.statuses[storeA].DamagedBlockCount = 1
-	f.runCopy(f.requireCopy(control.CopyDamagedBlocks, storeB, storeA), true)
+	f.runCopy(f.requireCopy(object.CopyDamagedBlocks, storeB, storeA), true)
 	f.planPastFences()
 	require.True(t, f.IsSettled())
 }
@@ -120,7 +119,7 @@ func TestDamagedSourceIsHealedOnceReplacedMirrorReturns(t *testing.T) {
 	f.statuses[storeA].DamagedBlockCount = 1
 	require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
 	f.setState(storeB, ServerUp)
-	f.runCopy(f.requireCopy(control.CopyWrittenRanges, storeC, storeB), true)
+	f.runCopy(f.requireCopy(object.CopyWrittenRanges, storeC, storeB), true)
 	f.runToEnd(true)
 	require.True(t, f.IsSettled())
 }
@@ -142,7 +141,7 @@ func TestEachPauseCopiesToPartialMirror(t *testing.T) {
 	f := newFileWithPartialMirror(t)
 	f.setState(storeB, ServerUp)
 	f.AddWaiter(writer)
-	f.runCopy(f.requireCopy(control.CopyDifferences, storeA, storeB), false)
-	f.runCopy(f.requireCopy(control.CopyDifferences, storeA, storeC), false)
+	f.runCopy(f.requireCopy(object.CopyDifferences, storeA, storeB), false)
+	f.runCopy(f.requireCopy(object.CopyDifferences, storeA, storeC), false)
 	require.Equal(t, ActionNone, f.planPastFences().Kind)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -45,13 +44,13 @@ func TestOnlyAcceptedReportSelectsSource(t *testing.T) {
 	f := newRestartedFile(t)
 	require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeA}))
 	f.CompleteReclaim(writer)
-	f.requireCopy(control.CopyDifferences, storeB, storeA)
+	f.requireCopy(object.CopyDifferences, storeB, storeA)
 
 	f = newRestartedFile(t)
 	require.False(t, f.ReportWriteErrors(writer, []object.StoreID{storeA, storeD}))
 	require.Equal(t, EvidenceStaleReport, f.Evidence)
 	f.CompleteReclaim(writer)
-	f.requireCopy(control.CopyDifferences, storeA, storeB)
+	f.requireCopy(object.CopyDifferences, storeA, storeB)
 }
 
 func TestStartCopyChecksEachPrecondition(t *testing.T) {
@@ -61,7 +60,7 @@ func TestStartCopyChecksEachPrecondition(t *testing.T) {
 		ErrWriteIntentOpen:    func(f *fixture) { f.Intent.Client = writer },
 	} {
 		f := newFileWithPartialMirror(t)
-		planned := f.requireCopy(control.CopyDifferences, storeA, storeC)
+		planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
 		breakPrecondition(f)
 		require.ErrorIs(t, f.StartCopy(planned), expected)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -154,7 +153,7 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 	record := &result.record
 	for _, found := range f.selectIdentical(source) {
 		record.Mirrors = append(record.Mirrors, recovery.Mirror{
-			Store: found.store, Serial: found.id.Serial, Cut: control.NoCut, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
+			Store: found.store, Serial: found.id.Serial, Cut: object.NoCut, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
 		})
 	}
 	record.Source, record.Length, record.Digest = source.id.Serial, source.status.Length, source.status.Digest
@@ -183,7 +182,7 @@ func (f *backupFile) recordMissingData(result *reconciliation) {
 	}); index >= 0 {
 		mirror, result.outcome = f.record.Mirrors[index], OutcomeUnavailable
 	}
-	mirror.Cut = control.NoCut
+	mirror.Cut = object.NoCut
 	record := &result.record
 	record.Mirrors, record.Source, record.Length = []recovery.Mirror{mirror}, mirror.Serial, f.record.Length
 	record.IsUnverified, record.Evidence = true, recovery.EvidenceDataLoss

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -22,7 +21,7 @@ func newBackupFile(objects ...foundObject) *backupFile {
 	return &backupFile{
 		record: recovery.Record{
 			MirrorCount: 2, GrantEpoch: backupEpoch, Length: backupLength, Digest: object.Digest{backupLength},
-			Mirrors: []recovery.Mirror{{Store: 1, Serial: 1, Cut: control.NoCut}, {Store: 2, Serial: 2, Cut: control.NoCut}},
+			Mirrors: []recovery.Mirror{{Store: 1, Serial: 1, Cut: object.NoCut}, {Store: 2, Serial: 2, Cut: object.NoCut}},
 		},
 		inode:   namespace.Inode{LinkCount: 1, MirrorCount: 2, Size: backupLength},
 		objects: objects, epoch: restoreEpoch, isReachable: func(object.StoreID) bool { return true },
@@ -43,7 +42,7 @@ func requireReconciliation(t *testing.T, file *backupFile, expectedOutcome Outco
 	var serials []object.Epoch
 	for _, mirror := range result.record.Mirrors {
 		serials = append(serials, mirror.Serial)
-		require.Equal(t, control.NoCut, mirror.Cut)
+		require.Equal(t, object.NoCut, mirror.Cut)
 	}
 	require.Equal(t, expectedOutcome, result.outcome)
 	require.Equal(t, expectedLength, result.record.Length)

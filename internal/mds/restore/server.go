@@ -145,9 +145,9 @@ func (s *dataServer) fillPage(ctx context.Context) error {
 	if s.isAtEnd = len(listed.Objects) == 0; s.isAtEnd {
 		return nil
 	}
-	fences := make([]control.Fence, len(listed.Objects))
+	fences := make([]object.Fence, len(listed.Objects))
 	for index, id := range listed.Objects {
-		fences[index] = control.Fence{Object: id, Epoch: getRestoreEpoch(s.header.Term), Purpose: control.FenceToVerify, Cut: control.NoCut}
+		fences[index] = object.Fence{Object: id, Epoch: getRestoreEpoch(s.header.Term), Purpose: object.FenceToVerify, Cut: object.NoCut}
 	}
 	fenced, err := s.client.Fence(ctx, control.FenceRequest{Header: s.header, Fences: fences})
 	if err == nil && len(fenced.Statuses) != len(fences) {

@@ -1,0 +1,71 @@
+package object
+
+import "fmt"
+
+// FencePurpose tells the DS's event log why an object is fenced.
+type FencePurpose uint32
+
+const (
+	// FenceToVerify precedes a comparison after a clean close, or applies a truncate.
+	FenceToVerify FencePurpose = iota
+	// FenceToRepair precedes a repair of a file that has failure evidence.
+	FenceToRepair
+	// FenceToDelete also deletes the object's data and leaves a tombstone.
+	FenceToDelete
+)
+
+// NoCut is the Fence.Cut that leaves an object's length unchanged.
+const NoCut = ^uint64(0)
+
+// Fence raises the minimum epoch of one object, which may be absent, to Epoch.
+type Fence struct {
+	Object  ID
+	Epoch   Epoch
+	Purpose FencePurpose
+	// Cut shortens a longer object to this length, atomically with the fence.
+	// It applies only if Epoch exceeds the object's minimum epoch, so a
+	// replayed fence never cuts newer data.
+	Cut uint64
+}
+
+// CopyMode selects the bytes that a copy transfers.
+type CopyMode uint32
+
+const (
+	// CopyDifferences makes the target identical to the source. It compares
+	// range digests, transfers only differing blocks, keeps holes, and sets the
+	// length last. Blocks that are damaged on the source stay as they are.
+	CopyDifferences CopyMode = iota
+	// CopyWrittenRanges writes over the target the byte ranges that clients
+	// wrote to the source while it was a partial mirror. It fails with
+	// control.ErrDamaged if one of them is damaged on the source.
+	CopyWrittenRanges
+	// CopyDamagedBlocks replaces only the target's damaged blocks, except those
+	// that are damaged on the source too or lie beyond its length.
+	CopyDamagedBlocks
+)
+
+// CopyResult describes a copy once the copied bytes are durable and the copy has stopped.
+type CopyResult struct {
+	// IsFinished is false if the budget ran out.
+	IsFinished  bool
+	BytesCopied uint64
+	// Sequence is a durable sequence number of the target's store that covers Target.
+	Sequence uint64
+	// Source and Target are the statuses after the copy.
+	Source Status
+	Target Status
+}
+
+// String returns the name that the event log uses for the mode.
+func (m CopyMode) String() string {
+	switch m {
+	case CopyDifferences:
+		return "differences"
+	case CopyWrittenRanges:
+		return "written_ranges"
+	case CopyDamagedBlocks:
+		return "damaged_blocks"
+	}
+	return fmt.Sprintf("mode %d", uint32(m))
+}
