@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/bench"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/fault"
+	"github.com/marrick-sequencing/mirrorfs/internal/bench/crash"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/worker"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 )
@@ -65,7 +65,7 @@ func (n *nightlyFlags) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&load.Rate, "rate", 0, "saved writes per second, open loop; 0 is the maximum, in a closed loop (default 50 for each client)")
 	flags.DurationVar(&load.Duration, "duration", 20*time.Second, "length of the load")
 	flags.Uint64Var(&load.Seed, "seed", 1, "seed of the schedule, the file sizes and the data")
-	flags.StringVar(&n.config.Faults, "faults", "", strings.Join(append(fault.ListNames(), checkerFaultNames...), ", ")+" (default mds-restart, but none on an existing cluster)")
+	flags.StringVar(&n.config.Faults, "faults", "", strings.Join(append(crash.ListNames(), checkerFaultNames...), ", ")+" (default mds-restart, but none on an existing cluster)")
 	flags.Var((*byteSize)(&load.LiveBytes), "live-data", "approximate limit of the total size of all files, without mirrors")
 	flags.StringVar(&load.Prefix, "name-prefix", "", "name of the top-level directory to create, and prefix of the client names (default unique)")
 	flags.TimeVar(&n.config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 time (default when all files are open)")
@@ -88,14 +88,14 @@ func (n *nightlyFlags) applyDefaults(flags *pflag.FlagSet, isTemporary bool) {
 		load.Prefix = fmt.Sprintf("nightly-%x", time.Now().UnixNano())
 	}
 	if !flags.Changed("faults") {
-		if n.config.Faults = fault.NameNone; isTemporary {
-			n.config.Faults = fault.NameMDSRestart
+		if n.config.Faults = crash.NameNone; isTemporary {
+			n.config.Faults = crash.NameMDSRestart
 		}
 	}
 	if !slices.ContainsFunc([]string{"clients", "open-files", "data-servers", "grace-period", "lease-period"}, flags.Changed) {
 		n.cluster.GracePeriod = demonstrationGracePeriod
 	}
-	n.config.IsExclusive = isTemporary || n.config.Faults != fault.NameNone
+	n.config.IsExclusive = isTemporary || n.config.Faults != crash.NameNone
 }
 
 func newNightlyCommand(global *globalFlags) *cobra.Command {
@@ -169,7 +169,7 @@ func (n *nightlyFlags) runBenchmark(command *cobra.Command, global *globalFlags)
 }
 
 func (n *nightlyFlags) selectRemoteCluster(global *globalFlags) (err error) {
-	if n.config.Faults != fault.NameNone {
+	if n.config.Faults != crash.NameNone {
 		return fmt.Errorf("--faults %s needs a temporary cluster or --cluster DIRECTORY", n.config.Faults)
 	}
 	load := &n.config.Load

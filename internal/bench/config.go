@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/fault"
+	"github.com/marrick-sequencing/mirrorfs/internal/bench/crash"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 )
@@ -26,7 +26,7 @@ type Config struct {
 	// IsExclusive means that nothing else uses Cluster or makes it fail. Only then
 	// can the cause of each repair be known, so only then are repairs checked.
 	IsExclusive bool
-	// Faults is one of fault.ListNames.
+	// Faults is one of crash.ListNames.
 	Faults string
 	// StartTime is when the load starts. If it is zero, that is when all files are open.
 	StartTime time.Time
@@ -54,11 +54,11 @@ func (c Config) CheckParameters() error {
 	case load.Prefix == "" || strings.Contains(load.Prefix, "/") || strings.Trim(load.Prefix, ".") == "":
 		return fmt.Errorf("name prefix %q, expected the name of a directory without a slash", load.Prefix)
 	}
-	return fault.CheckName(c.Faults)
+	return crash.CheckName(c.Faults)
 }
 
 func (c Config) checkCluster() error {
-	if (c.IsExclusive && c.Cluster == nil) || (!c.IsExclusive && c.Faults != fault.NameNone) {
+	if (c.IsExclusive && c.Cluster == nil) || (!c.IsExclusive && c.Faults != crash.NameNone) {
 		return errors.New("faults and repair checks need the exclusive use of a local cluster")
 	}
 	return nil

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/fault"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
+	"github.com/marrick-sequencing/mirrorfs/internal/bench/crash"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 )
 
 // reportVersion is the version of the JSON form of a Report.
@@ -33,7 +33,7 @@ type Report struct {
 	workload.Findings
 	// Result is nil if repairs were not checked, and its JSON fields are then absent.
 	*history.Result
-	fault.Measurements
+	crash.Measurements
 	Timeline []Second `json:"timeline"`
 	// Latencies is the source of Figures and Timeline.
 	Latencies workload.Latencies `json:"histograms"`

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/fault"
+	"github.com/marrick-sequencing/mirrorfs/internal/bench/crash"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/worker"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
@@ -28,8 +28,8 @@ type run struct {
 	Config
 	operator *admin.Client
 	workers  *worker.Pool
-	// fault is nil for fault.NameNone.
-	fault       fault.Fault
+	// fault is nil for crash.NameNone.
+	fault       crash.Fault
 	outputMutex sync.Mutex
 }
 
@@ -51,8 +51,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer r.operator.Close()
-	if r.Faults != fault.NameNone {
-		r.fault = fault.New(r.Faults, fault.Environment{Cluster: r.Cluster, Operator: r.operator, Printf: r.printProgress})
+	if r.Faults != crash.NameNone {
+		r.fault = crash.New(r.Faults, crash.Environment{Cluster: r.Cluster, Operator: r.operator, Printf: r.printProgress})
 		defer r.fault.Close()
 	}
 
@@ -96,7 +96,7 @@ func (r *run) prepareCluster(ctx context.Context) (status admin.Status, leadTime
 }
 
 func (r *run) runLoad(ctx context.Context) error {
-	load := fault.Load{Start: r.StartTime, End: r.StartTime.Add(r.Load.Duration), GetProgress: r.workers.GetProgress}
+	load := crash.Load{Start: r.StartTime, End: r.StartTime.Add(r.Load.Duration), GetProgress: r.workers.GetProgress}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.workers.Run(ctx, load.Start) })
 	tasks.Go(func() error { return r.followProgress(ctx, load) })
@@ -113,7 +113,7 @@ func (r *run) runLoad(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (r *run) followProgress(ctx context.Context, load fault.Load) error {
+func (r *run) followProgress(ctx context.Context, load crash.Load) error {
 	var previous workload.Progress
 	for elapsed := progressInterval; elapsed <= r.Load.Duration; elapsed += progressInterval {
 		if err := workload.SleepUntil(ctx, load.Start.Add(elapsed)); err != nil {

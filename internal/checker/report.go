@@ -7,10 +7,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/faults"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/model"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 )
 
 // Report is the outcome of a run. docs/guarantees.md defines its fields.

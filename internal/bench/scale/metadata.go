@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 )
 
 // maxProblemCount limits the problems that a Result describes.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/model"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 )
 
 // maxViolationCount limits the violations that Totals describes.

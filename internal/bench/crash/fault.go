@@ -1,6 +1,6 @@
-// Package fault injects failures into a local cluster while the benchmark runs.
+// Package crash kills a server of a local cluster while the benchmark runs, and measures the recovery.
 // Each fault has its own file.
-package fault
+package crash
 
 import (
 	"context"

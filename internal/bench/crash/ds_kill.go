@@ -1,4 +1,4 @@
-package fault
+package crash
 
 import (
 	"context"
@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 )
 

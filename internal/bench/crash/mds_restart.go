@@ -1,4 +1,4 @@
-package fault
+package crash
 
 import (
 	"cmp"
@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
+	"github.com/marrick-sequencing/mirrorfs/internal/histogram"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
