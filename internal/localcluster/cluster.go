@@ -26,6 +26,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/mountpoint"
 )
 
 const (
@@ -131,7 +132,7 @@ func (c *Cluster) Reconfigure(config Config) error {
 	}
 	defer unlock()
 	for _, node := range c.NodesOfKind(KindMount) {
-		if node.Index >= config.MountCount && isMounted(node.Directory) {
+		if node.Index >= config.MountCount && mountpoint.IsMounted(node.Directory) {
 			return fmt.Errorf("the mount count cannot decrease to %d while %s is mounted", config.MountCount, node.Directory)
 		}
 	}

@@ -1,35 +1,21 @@
 package localcluster
 
 import (
-	"bytes"
-	"os"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/fusefs"
+	"github.com/marrick-sequencing/mirrorfs/internal/mountpoint"
 )
 
 const mountAbortDelay = time.Second
 
-// mountPathEscaper escapes a path as the kernel does in /proc/self/mounts.
-var mountPathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
-
-// isMounted reports whether a FUSE file system is mounted at path, which must
-// be absolute and contain no symbolic link. It does not access path, so it
-// does not block on a paused or killed mount.
-func isMounted(path string) bool {
-	mounts, err := os.ReadFile("/proc/self/mounts")
-	return err == nil && bytes.Contains(mounts, []byte(" "+mountPathEscaper.Replace(path)+" fuse"))
-}
-
 // detachMount lazily unmounts what a killed mount process left at path.
 func detachMount(path string) error {
-	if !isMounted(path) {
+	if !mountpoint.IsMounted(path) {
 		return nil
 	}
-	if err := fusefs.Detach(path); err != nil && isMounted(path) {
+	if err := mountpoint.Detach(path); err != nil && mountpoint.IsMounted(path) {
 		return err
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/activation"
+	"github.com/marrick-sequencing/mirrorfs/internal/mountpoint"
 )
 
 var (
@@ -197,7 +198,7 @@ func waitUntilStarted(ctx context.Context, node Node, nodeProcess *process) erro
 		switch {
 		case nodeProcess.waitForExit(time.Millisecond + elapsed/16):
 			return ErrNotRunning
-		case node.Kind == KindMount && isMounted(node.Directory), node.Kind == KindDS && isListening(node.NFSAddress),
+		case node.Kind == KindMount && mountpoint.IsMounted(node.Directory), node.Kind == KindDS && isListening(node.NFSAddress),
 			node.Kind == KindMDS && isListening(node.AdminAddress):
 			return nil
 		case ctx.Err() != nil:

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/fusefs"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/mountpoint"
 )
 
 func runProgram(t *testing.T, name string, arguments ...string) string {
@@ -47,7 +47,7 @@ func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 	mount := func(options string) string {
 		mountPoint := t.TempDir()
 		runProgram(t, helper, s.nfsAddresses[0], mountPoint, "-n", "-o", options)
-		t.Cleanup(func() { require.NoError(t, fusefs.Detach(mountPoint)) })
+		t.Cleanup(func() { require.NoError(t, mountpoint.Detach(mountPoint)) })
 		return mountPoint
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(mount("rw,_netdev,nofail,name-cache=1s"), "file"), []byte("content"), 0o644))
