@@ -14,6 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/privilege"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
 
@@ -50,6 +51,10 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		return nil, fmt.Errorf("dial mirrorfs: addresses is empty: %w", fs.ErrInvalid)
 	}
 	options.setDefaults()
+	dialMetadataServer := options.DialContext
+	if dialMetadataServer == nil {
+		dialMetadataServer = privilege.DialContext
+	}
 	c := &Client{
 		dataServers:     mirrorio.NewPool(options.DialContext),
 		credential:      options.Credentials.toWire(),
@@ -63,7 +68,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		Addresses:   addresses,
 		OwnerID:     options.Name,
 		Credential:  c.credential,
-		DialContext: options.DialContext,
+		DialContext: dialMetadataServer,
 		State:       stateHolder{c},
 		Logger:      options.Logger,
 	})

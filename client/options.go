@@ -24,7 +24,9 @@ type Options struct {
 	// Credentials apply to calls without WithCredentials. The default is the
 	// identity of the process.
 	Credentials *Credentials
-	// DialContext opens the connections to metadata and data servers.
+	// DialContext opens the connections to metadata and data servers. The default
+	// reaches a metadata server from a privileged port if the process may bind one.
+	// Another host admits any other port only with the export option insecure.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// MaxUnsavedBytes bounds the memory of writes that are not yet saved. At the
 	// bound, writers wait. Each concurrent writer can exceed it by 1 MiB.
@@ -46,9 +48,6 @@ func (o *Options) setDefaults() {
 		for _, group := range groups {
 			o.Credentials.Groups = append(o.Credentials.Groups, uint32(group))
 		}
-	}
-	if o.DialContext == nil {
-		o.DialContext = new(net.Dialer).DialContext
 	}
 	if o.MaxUnsavedBytes <= 0 {
 		o.MaxUnsavedBytes = DefaultMaxUnsavedBytes

@@ -26,7 +26,8 @@ func (g *globalFlags) dialClient(ctx context.Context, options client.Options) (*
 	defer cancel()
 	files, err := client.Dial(ctx, addresses, options)
 	if errors.Is(err, rpc.ErrAuthTooWeak) {
-		return nil, fmt.Errorf("no export rule of the metadata server at %s admits this host: %w", strings.Join(addresses, ", "), err)
+		return nil, fmt.Errorf("no export rule of the metadata server at %s admits this host and user "+
+			"(a user other than root needs a mount, or the export option insecure): %w", strings.Join(addresses, ", "), err)
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
 		return nil, fmt.Errorf("the metadata server at %s is unreachable after %s: %w", strings.Join(addresses, ", "), g.connectTimeout, err)

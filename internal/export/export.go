@@ -2,6 +2,7 @@
 package export
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -9,8 +10,11 @@ import (
 	"strings"
 )
 
-// firstUnprivilegedPort is the lowest port that a process may bind without root.
-const firstUnprivilegedPort = 1024
+// Errors of FindAccess.
+var (
+	ErrUnlisted     = errors.New("no export rule admits the client")
+	ErrUnprivileged = errors.New("the client has no privileged port, and its export rule lacks the option insecure")
+)
 
 // Access is what a rule grants. The zero value is read-write with root squash.
 type Access struct {
@@ -23,8 +27,9 @@ type Access struct {
 type Rule struct {
 	Network netip.Prefix
 	Access
-	// NeedsPrivilegedPort refuses connections that an ordinary user of the client could have opened.
-	NeedsPrivilegedPort bool
+	// IsInsecure admits connections that an ordinary user of the client may have
+	// opened. Such a user can state any user ID.
+	IsInsecure bool
 }
 
 // Rules holds at most one Rule for each network. A client that matches none is refused.
@@ -66,10 +71,10 @@ func parseRule(text string) (rule Rule, err error) {
 			rule.IsReadOnly = true
 		case "no-root-squash":
 			rule.TrustsRoot = true
-		case "privileged-port":
-			rule.NeedsPrivilegedPort = true
+		case "insecure":
+			rule.IsInsecure = true
 		default:
-			return Rule{}, fmt.Errorf("option %q, expected rw, ro, no-root-squash or privileged-port", option)
+			return Rule{}, fmt.Errorf("option %q, expected rw, ro, no-root-squash or insecure", option)
 		}
 	}
 	if isReadWrite && rule.IsReadOnly {
@@ -93,10 +98,11 @@ func parseNetwork(text string) (netip.Prefix, error) {
 }
 
 // FindAccess applies the rule with the longest prefix that contains client.
-func (r Rules) FindAccess(client net.Addr) (access Access, isAllowed bool) {
+// isPrivileged means that no ordinary user can have opened the connection.
+func (r Rules) FindAccess(client net.Addr, isPrivileged bool) (Access, error) {
 	tcpAddress, isTCP := client.(*net.TCPAddr)
 	if !isTCP {
-		return Access{}, false
+		return Access{}, ErrUnlisted
 	}
 	host := tcpAddress.AddrPort().Addr().Unmap().WithZone("")
 	var best *Rule
@@ -105,8 +111,11 @@ func (r Rules) FindAccess(client net.Addr) (access Access, isAllowed bool) {
 			best = &r[index]
 		}
 	}
-	if best == nil || best.NeedsPrivilegedPort && tcpAddress.Port >= firstUnprivilegedPort {
-		return Access{}, false
+	switch {
+	case best == nil:
+		return Access{}, ErrUnlisted
+	case !isPrivileged && !best.IsInsecure:
+		return Access{}, ErrUnprivileged
 	}
-	return best.Access, true
+	return best.Access, nil
 }

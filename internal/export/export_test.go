@@ -9,14 +9,14 @@ import (
 )
 
 func findAccess(rules Rules, address string) *Access {
-	if access, isAllowed := rules.FindAccess(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address))); isAllowed {
+	if access, err := rules.FindAccess(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)), true); err == nil {
 		return &access
 	}
 	return nil
 }
 
 func TestLongestPrefixDecides(t *testing.T) {
-	rules, err := ParseRules([]string{"10.1.2.3, no_root_squash", "10.0.0.0/8,ro", "10.1.0.0/16,rw", "10.2.0.0/16,privileged-port", "fe80::/10"})
+	rules, err := ParseRules([]string{"10.1.2.3, no_root_squash", "10.0.0.0/8,ro", "10.1.0.0/16,rw", "fe80::/10"})
 	require.NoError(t, err)
 	for address, expected := range map[string]*Access{
 		"10.9.0.1:5000":          {IsReadOnly: true},
@@ -24,12 +24,19 @@ func TestLongestPrefixDecides(t *testing.T) {
 		"10.1.2.3:5000":          {TrustsRoot: true},
 		"[::ffff:10.1.2.3]:5000": {TrustsRoot: true},
 		"[fe80::1%eth0]:5000":    {},
-		"10.2.0.1:1023":          {},
-		"10.2.0.1:1024":          nil,
 		"127.0.0.1:5000":         nil,
 	} {
 		require.Equal(t, expected, findAccess(rules, address), address)
 	}
+}
+
+func TestOnlyInsecureRuleAdmitsUnprivilegedClient(t *testing.T) {
+	rules, err := ParseRules([]string{"10.0.0.0/8,insecure", "10.1.0.0/16"})
+	require.NoError(t, err)
+	_, err = rules.FindAccess(&net.TCPAddr{IP: net.IPv4(10, 1, 0, 1)}, false)
+	require.ErrorIs(t, err, ErrUnprivileged)
+	_, err = rules.FindAccess(&net.TCPAddr{IP: net.IPv4(10, 2, 0, 1)}, false)
+	require.NoError(t, err)
 }
 
 func TestDefaultRulesAdmitOnlyLoopbackAndSquashRoot(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	dataServerPortCount = 4
 )
 
-// All clients of a local cluster are on this host, and its owner may be root.
+// All clients of a local cluster are on this host. The rule admits root and the cluster's owner.
 const (
 	exportRule             = "127.0.0.0/8,no-root-squash"
 	maxHostConnectionCount = 1 << 16

@@ -181,7 +181,7 @@ func (c *Cluster) spawnNode(node Node, nfsSocket *os.File) error {
 	if err := os.MkdirAll(filepath.Dir(node.LogPath), 0o755); err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(node.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	logFile, err := os.OpenFile(node.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}

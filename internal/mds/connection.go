@@ -87,7 +87,7 @@ func (n *node) forwardConnection(
 			}
 		}
 	}()
-	upstream, err := service.dialLeader(ctx, leader, connection.RemoteAddr())
+	upstream, err := service.dialLeader(ctx, leader, connection)
 	if err != nil {
 		return false
 	}

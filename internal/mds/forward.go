@@ -16,16 +16,18 @@ import (
 // it from the socket alone.
 const forwardProtocol = "mirrorfs-nfs-forward/1"
 
-// forwardHeader is the address of the client.
+// forwardHeader describes the client.
 type forwardHeader struct {
-	IP   [16]byte
-	Port uint16
+	IP           [16]byte
+	Port         uint16
+	IsPrivileged bool
 }
 
 // forwardedConnection is the TLS stream between two members. It stands for the client's connection.
 type forwardedConnection struct {
 	*tls.Conn
-	client net.Addr
+	client       net.Addr
+	isPrivileged bool
 }
 
 func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
@@ -34,8 +36,8 @@ func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
 func (c forwardedConnection) Close() error { return c.NetConn().Close() }
 
 // dialNFSForward opens the stream for the NFS connection of client.
-func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Addr) (net.Conn, error) {
-	address, err := netip.ParseAddrPort(client.String())
+func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Conn) (net.Conn, error) {
+	address, err := netip.ParseAddrPort(client.RemoteAddr().String())
 	if err != nil {
 		return nil, err
 	}
@@ -45,8 +47,10 @@ func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Add
 	if err != nil {
 		return nil, err
 	}
-	upstream := forwardedConnection{Conn: stream.(*tls.Conn), client: client}
-	if err := binary.Write(upstream, binary.BigEndian, forwardHeader{IP: address.Addr().As16(), Port: address.Port()}); err != nil {
+	upstream := forwardedConnection{Conn: stream.(*tls.Conn), client: client.RemoteAddr()}
+	header := forwardHeader{IP: address.Addr().As16(), Port: address.Port()}
+	header.IsPrivileged, _ = isClientPrivileged(client) // After a failure, only an insecure rule admits the client.
+	if err := binary.Write(upstream, binary.BigEndian, header); err != nil {
 		upstream.Close()
 		return nil, err
 	}
@@ -54,7 +58,7 @@ func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Add
 }
 
 // dialOperatorForward opens a plain stream, because the operator's TLS session ends at the leader.
-func dialOperatorForward(ctx context.Context, leader Member, _ net.Addr) (net.Conn, error) {
+func dialOperatorForward(ctx context.Context, leader Member, _ net.Conn) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", leader.AdminAddress)
 }
 
@@ -82,7 +86,7 @@ func (n *node) serveNFSForward(s *service, stream *tls.Conn) {
 		return
 	}
 	client := netip.AddrPortFrom(netip.AddrFrom16(header.IP).Unmap(), header.Port)
-	connection := forwardedConnection{Conn: stream, client: net.TCPAddrFromAddrPort(client)}
+	connection := forwardedConnection{Conn: stream, client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged}
 	if permit := n.nfsPort.admitConnection(connection); permit != nil {
 		defer permit.Release()
 		n.nfsPort.serve(s, connection, permit)

@@ -9,7 +9,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
+	"github.com/marrick-sequencing/mirrorfs/internal/privilege"
 )
 
 // refusalLogInterval keeps a flood of connections from flooding the log.
@@ -21,7 +23,7 @@ type port struct {
 	// route handles an admitted connection on any member, and serve on the leader.
 	route      func(context.Context, net.Conn, *connlimit.Permit)
 	serve      func(*service, net.Conn, *connlimit.Permit)
-	dialLeader func(ctx context.Context, leader Member, client net.Addr) (net.Conn, error)
+	dialLeader func(ctx context.Context, leader Member, client net.Conn) (net.Conn, error)
 	// refuse, if not nil, tells a caller why this member has not joined the others.
 	refuse func(connection net.Conn, reason string)
 
@@ -52,28 +54,45 @@ func (p *port) logRefusal(connection net.Conn, reason string) {
 // client connects to must admit it, and the leader's rule decides its access.
 func (n *node) newNFSPort() *port {
 	p := n.newPort(connlimit.NewNFSConfig(n.config.MaxHostConnectionCount))
-	refuse := func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-		p.logRefusal(connection, "no export rule admits the client")
-		nfsserver.RefuseConnection(ctx, connection, permit)
+	// findAccess returns false once it has refused connection.
+	findAccess := func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
+		isPrivileged, err := isClientPrivileged(connection)
+		access, refusal := n.config.Exports.FindAccess(connection.RemoteAddr(), isPrivileged)
+		switch {
+		case refusal == nil:
+			return access, true
+		case err != nil:
+			// The cause may be transient, and a client retries a closed connection.
+			p.logRefusal(connection, err.Error())
+			connection.Close()
+		default:
+			nfsserver.RefuseConnection(ctx, connection, permit, func() { p.logRefusal(connection, refusal.Error()) })
+		}
+		return export.Access{}, false
 	}
 	p.dialLeader = n.dialNFSForward
 	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-		if _, isAllowed := n.config.Exports.FindAccess(connection.RemoteAddr()); isAllowed {
+		if _, isAllowed := findAccess(ctx, connection, permit); isAllowed {
 			n.routeConnection(ctx, connection, permit, p)
-		} else {
-			refuse(ctx, connection, permit)
 		}
 	}
 	p.serve = func(s *service, connection net.Conn, permit *connlimit.Permit) {
 		if !s.awaitConfirmation() {
 			connection.Close()
-		} else if access, isAllowed := n.config.Exports.FindAccess(connection.RemoteAddr()); isAllowed {
+		} else if access, isAllowed := findAccess(s.ctx, connection, permit); isAllowed {
 			s.nfs.ServeConnection(s.ctx, connection, access, permit)
-		} else {
-			refuse(s.ctx, connection, permit)
 		}
 	}
 	return p
+}
+
+// isClientPrivileged reports whether no ordinary user can have opened connection.
+// Only the member that has accepted a connection can find that out.
+func isClientPrivileged(connection net.Conn) (bool, error) {
+	if forwarded, isForwarded := connection.(forwardedConnection); isForwarded {
+		return forwarded.isPrivileged, nil
+	}
+	return privilege.IsPeerPrivileged(connection)
 }
 
 // newOperatorPort returns the port that requires the cluster key.

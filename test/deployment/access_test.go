@@ -18,6 +18,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/privilege/privilegetest"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
 
@@ -35,13 +36,14 @@ func (s *site) exchangeClientID(transport net.Conn) error {
 
 // forwardClient does what a follower does for a client at clientHost.
 func (s *site) forwardClient(config *tls.Config, adminAddress, clientHost string) error {
+	const isPrivileged = 1
 	config.NextProtos = []string{"mirrorfs-nfs-forward/1"}
 	stream, err := tls.Dial("tcp", adminAddress, config)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	if _, err := stream.Write(binary.BigEndian.AppendUint16(net.ParseIP(clientHost).To16(), 700)); err != nil {
+	if _, err := stream.Write(append(binary.BigEndian.AppendUint16(net.ParseIP(clientHost).To16(), 700), isPrivileged)); err != nil {
 		return err
 	}
 	return s.exchangeClientID(stream)
@@ -86,6 +88,13 @@ func TestEveryMemberEnforcesAccessRules(t *testing.T) {
 			transport, err := newDialer(unlistedHost).Dial("tcp", address)
 			require.NoError(t, err)
 			require.ErrorIs(t, s.exchangeClientID(transport), rpc.ErrAuthTooWeak)
+		})
+		t.Run("ordinary user needs the option insecure", func(t *testing.T) {
+			for host, expected := range map[string]error{trustedHost: rpc.ErrAuthTooWeak, insecureHost: nil} {
+				transport, err := privilegetest.WrapAsOrdinaryUser(t, newDialer(host).DialContext)(ctx, "tcp", address)
+				require.NoError(t, err)
+				require.ErrorIs(t, s.exchangeClientID(transport), expected, host)
+			}
 		})
 		t.Run("forwarded address needs the key and meets the rules", func(t *testing.T) {
 			require.NoError(t, s.forwardClient(key.ClientTLSConfig(), adminAddress, trustedHost))

@@ -35,6 +35,7 @@ const (
 	squashedHost = "127.0.2.1"
 	readOnlyHost = "127.0.3.1"
 	unlistedHost = "127.0.4.1"
+	insecureHost = "127.0.5.1"
 )
 
 // site is a cluster that mirrorfs init has configured.
@@ -76,6 +77,7 @@ func startSite(t *testing.T, memberCount int, initArguments ...string) *site {
 	arguments := append([]string{
 		"init", s.directory, "--state-directory", s.directory, "--nfs-port", nfsPort, "--admin-port", adminPort, "--raft-port", reservePort(t),
 		"--export", trustedHost + ",no-root-squash", "--export", "127.0.2.0/24", "--export", "127.0.3.0/24,ro",
+		"--export", insecureHost + ",insecure",
 	}, initArguments...)
 	for index := range memberCount {
 		host := fmt.Sprint("127.0.1.", index+1)

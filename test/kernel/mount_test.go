@@ -24,7 +24,7 @@ const (
 	mebibyte = 1 << 20
 
 	// mountOptions are the options that docs/linux-client.md recommends.
-	mountOptions = "hard,noresvport,lookupcache=positive"
+	mountOptions = "hard,lookupcache=positive"
 
 	waitTimeout           = 2 * time.Minute
 	pollInterval          = 50 * time.Millisecond

@@ -46,9 +46,13 @@ func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access
 }
 
 // RefuseConnection denies every call on transport until it or ctx ends. Unlike a
-// closed connection, that makes a mount fail with "access denied".
-func RefuseConnection(ctx context.Context, transport net.Conn, limiter rpc.Limiter) {
-	handler := func(_ context.Context, request *rpc.Request) { request.Deny(rpc.ErrAuthTooWeak) }
+// closed connection, that makes a mount fail with "access denied". It calls
+// reportDenial for each call, so a probe of the port goes unreported.
+func RefuseConnection(ctx context.Context, transport net.Conn, limiter rpc.Limiter, reportDenial func()) {
+	handler := func(_ context.Context, request *rpc.Request) {
+		reportDenial()
+		request.Deny(rpc.ErrAuthTooWeak)
+	}
 	_ = rpc.NewConn(transport, rpc.Config{
 		Programs:       []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}},
 		MaxMessageSize: maxRefusedMessageSize,
