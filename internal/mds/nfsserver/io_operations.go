@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -48,15 +49,20 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	return &nfs4.ReadResult{EOF: eof, Data: data}, err
 }
 
-// writeData is always FILE_SYNC. No restart loses data, so the write verifier
-// is constant.
+// getWriteVerifier differs between server instances (RFC 8881 section 18.32.3).
+func (s *Server) getWriteVerifier() (verifier nfs4.Verifier) {
+	binary.BigEndian.PutUint64(verifier[:], s.leader.Term())
+	return verifier
+}
+
+// writeData is always FILE_SYNC.
 func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	file, err := c.authorizeIO(args.StateID, openstate.ShareWrite)
 	if err != nil {
 		return nil, err
 	}
 	data := args.Data[:min(len(args.Data), maxIOSize)]
-	result := &nfs4.WriteResult{Count: uint32(len(data)), Stability: nfs4.FileSync}
+	result := &nfs4.WriteResult{Count: uint32(len(data)), Stability: nfs4.FileSync, Verifier: c.getWriteVerifier()}
 	if len(data) == 0 {
 		return result, nil
 	}
@@ -77,5 +83,5 @@ func (c *compound) commitData(args *nfs4.CommitArgs) (*nfs4.CommitResult, error)
 	if args.Offset > math.MaxUint64-uint64(args.Count) {
 		return nil, nfs4.ErrInval
 	}
-	return new(nfs4.CommitResult), nil
+	return &nfs4.CommitResult{Verifier: c.getWriteVerifier()}, nil
 }

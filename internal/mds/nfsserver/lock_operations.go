@@ -68,6 +68,9 @@ func (c *compound) testLock(args *nfs4.LockTestArgs) (*nfs4.LockTestResult, erro
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkGrace(false); err != nil {
+		return nil, err
+	}
 	denied, err := c.describeConflict(c.opens.TestLock(c.client, file, args.Owner.Owner, lock))
 	return &nfs4.LockTestResult{Denied: denied}, err
 }

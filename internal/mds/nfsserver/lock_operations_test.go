@@ -86,3 +86,12 @@ func TestByteRangeLocks(t *testing.T) {
 		require.Equal(t, nfs4.OK, rival.getLockStatus(requested, nfs4.LockWrite, 0, 1))
 	})
 }
+
+func TestLockTestWaitsForTheReclaimOfItsOwnClient(t *testing.T) {
+	_, holder, _, opened := restartWithLock(t)
+	holder.reconnect()
+	test := newOperation(&nfs4.LockTestArgs{Type: nfs4.LockWrite, Length: nfs4.LengthToEOF}, new(nfs4.LockTestResult))
+	require.Equal(t, nfs4.ErrGrace, holder.call(putFile(opened.file), test))
+	holder.completeReclaim()
+	holder.mustCall(putFile(opened.file), test)
+}

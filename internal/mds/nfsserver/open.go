@@ -142,7 +142,10 @@ func (o *opening) openExisting(directory object.FileID) error {
 
 func (o *opening) createOrOpen(directory object.FileID) error {
 	var verifier *[8]byte
-	if o.args.CreateMode == nfs4.CreateExclusive || o.args.CreateMode == nfs4.CreateExclusive41 {
+	switch o.args.CreateMode {
+	case nfs4.CreateExclusive:
+		return nfs4.ErrInval // A pNFS server must refuse it (RFC 8881 section 18.16.3).
+	case nfs4.CreateExclusive41:
 		verifier = (*[8]byte)(&o.args.Verifier)
 	}
 	var size *uint64
@@ -171,8 +174,9 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 	case err != nil:
 		return err
 	case verifier == nil:
-	case inode.HasVerifier && inode.Verifier == *verifier:
-		// This is a retry of the exclusive creation, possibly after a restart.
+	case inode.HasVerifier && inode.Verifier == *verifier && (o.credentials.UID == inode.UID || o.credentials.UID == 0):
+		// This is a retry of the exclusive creation, possibly after a restart. It skips
+		// the permission check, and the verifiers of two users can be equal.
 		o.result.AttributesSet = o.args.Attributes.Mask
 		return o.registerCreator(&inode, size)
 	default:

@@ -88,6 +88,16 @@ func TestOpenCreateModes(t *testing.T) {
 			require.Equal(t, expected, getStatus(&nfs4.OpenArgs{ShareAccess: nfs4.ShareAccessRead, Name: name}), name)
 		}
 	})
+	t.Run("EXCLUSIVE4 is refused and creates nothing", func(t *testing.T) {
+		require.Equal(t, nfs4.ErrInval, getStatus(newCreateArgs("deprecated", nfs4.CreateExclusive, 0o644)))
+		require.Equal(t, nfs4.ErrNoEnt, getStatus(&nfs4.OpenArgs{ShareAccess: nfs4.ShareAccessRead, Name: "deprecated"}))
+	})
+	t.Run("an equal verifier does not open another user's file", func(t *testing.T) {
+		args := newCreateArgs("private", nfs4.CreateExclusive41, 0o600)
+		client.mustOpen(namespace.RootID, args)
+		_, status := server.connectUser("other", 1001).tryOpen(namespace.RootID, args)
+		require.Equal(t, nfs4.ErrExist, status)
+	})
 	t.Run("an exclusive creation recognizes its verifier after a restart", func(t *testing.T) {
 		args := newCreateArgs("exclusive", nfs4.CreateExclusive41, 0o444)
 		args.Verifier = nfs4.Verifier{1}
@@ -202,4 +212,23 @@ func TestUnlinkedFile(t *testing.T) {
 			require.False(t, isDeleted(opened))
 		}
 	})
+}
+
+func TestWriteVerifierChangesOnlyWithARestart(t *testing.T) {
+	server := newTestServer(t)
+	client := server.connect("client")
+	file := client.createFile("file").file
+	getVerifier := func() nfs4.Verifier {
+		var written nfs4.WriteResult
+		var committed nfs4.CommitResult
+		client.mustCall(putFile(file), newOperation(&nfs4.WriteArgs{Data: []byte("data")}, &written), newOperation(&nfs4.CommitArgs{}, &committed))
+		require.Equal(t, written.Verifier, committed.Verifier)
+		return written.Verifier
+	}
+	previous := getVerifier()
+	require.Equal(t, previous, getVerifier())
+	server.restart()
+	client.reconnect()
+	client.completeReclaim()
+	require.NotEqual(t, previous, getVerifier())
 }
