@@ -110,9 +110,11 @@ func parseStateID(stateID nfs4.StateID) uint64 {
 	return binary.BigEndian.Uint64(stateID.Other[4:])
 }
 
-// findLayout returns client's layout if stateID names it. Any seqid that has been issued is accepted.
+// findLayout returns client's layout if stateID names it. Any seqid that has been issued
+// is accepted, but not zero (RFC 8881 section 12.5.5.2.1.4).
 func findLayout(entry *filestate.Entry, client clientstate.Key, stateID nfs4.StateID) *filestate.Layout {
-	if layout := entry.Layouts[client]; layout != nil && layout.ID == parseStateID(stateID) && stateID.Sequence <= layout.Sequence {
+	layout := entry.Layouts[client]
+	if layout != nil && layout.ID == parseStateID(stateID) && stateID.Sequence != 0 && stateID.Sequence <= layout.Sequence {
 		return layout
 	}
 	return nil

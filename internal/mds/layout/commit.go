@@ -36,6 +36,9 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	}
 	defer m.Files.Unlock(entry)
 	if !entry.File.IsHeldBy(client) || layoutID < entry.File.Intent.LayoutID {
+		if args.Reclaim {
+			return nil, nfs4.ErrReclaimBad
+		}
 		return nil, nfs4.ErrBadLayout
 	}
 	hasGrown, err := m.recordWrite(file, end)

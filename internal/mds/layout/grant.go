@@ -25,8 +25,15 @@ const (
 	topEfficiency = 255
 )
 
-// minimumLayoutBytes is the encoded size of a layout with two mirrors, rounded down.
-const minimumLayoutBytes = 256
+const (
+	// minimumLayoutBytes is the encoded size of a layout with two mirrors, rounded down.
+	minimumLayoutBytes = 256
+	// maxBytesPerMirror is above the encoded size of a layout with one mirror.
+	maxBytesPerMirror = 256
+)
+
+// deviceNotifications are the notifications that RFC 8881 section 20.12 defines.
+var deviceNotifications = nfs4.NewBitmap(nfs4.NotifyDeviceChange, nfs4.NotifyDeviceDelete)
 
 // GetLayout grants a layout of the whole file. Layouts of part of a mirrored
 // file are never granted, because Linux misdirects writes under them.
@@ -119,12 +126,15 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, toStatus(err, retryStatus)
 	}
 
+	// A layout that does not fit stays on record, like one that its client has forgotten.
+	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: args.IOMode, FlexFiles: body}}
+	isTooLarge := exceedsMaxCount(&layouts[0], args.MaxCount)
 	// Linux discards the reply to a LAYOUTGET inside an OPEN if it already has a
 	// layout. A new seqid there would make it defer every later recall.
 	layout := entry.Layouts[client]
 	if layout == nil {
 		layout = m.addLayout(entry, client, layoutID)
-	} else if hasLayoutStateID {
+	} else if hasLayoutStateID && !isTooLarge {
 		layout.Sequence++
 	}
 	layout.GrantCount++
@@ -134,11 +144,16 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	if countNeededExtras(entry) > 0 {
 		m.hotFiles.addFile(entry.File)
 	}
-	return &nfs4.LayoutGetResult{
-		ReturnOnClose: true,
-		StateID:       makeStateID(layout),
-		Layouts:       []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: args.IOMode, FlexFiles: body}},
-	}, nil
+	if isTooLarge {
+		return nil, nfs4.ErrTooSmall
+	}
+	return &nfs4.LayoutGetResult{ReturnOnClose: true, StateID: makeStateID(layout), Layouts: layouts}, nil
+}
+
+// exceedsMaxCount reports whether an array of layout alone needs more than maxCount bytes.
+func exceedsMaxCount(layout *nfs4.Layout, maxCount uint32) bool {
+	const arrayLengthBytes = 4
+	return int(maxCount) < len(layout.FlexFiles.Mirrors)*maxBytesPerMirror && int(maxCount) < arrayLengthBytes+len(xdr.Marshal(layout))
 }
 
 func checkLayoutGetArgs(args *nfs4.LayoutGetArgs) error {
@@ -232,7 +247,7 @@ func (m *Manager) GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceIn
 			Addresses: []nfs4.NetworkAddress{nfs4.NewNetworkAddress(endpoint)},
 			Versions:  []nfs4.DeviceVersion{{Version: 3, ReadSize: maxDeviceIO, WriteSize: maxDeviceIO}},
 		},
-		Notifications: args.Notifications,
+		Notifications: args.Notifications.Intersect(deviceNotifications),
 	}
 	// The layout type and the length of the body precede the address.
 	if size := uint32(len(xdr.Marshal(&result.Address))) + 8; args.MaxCount != 0 && args.MaxCount < size {

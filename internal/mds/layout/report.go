@@ -43,7 +43,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nfs4.ErrBadStateID
 		}
 		// The client may still use a grant that it had not seen when it sent this return.
-		if args.StateID.Sequence != 0 && args.StateID.Sequence < layout.GrantSequence {
+		if args.StateID.Sequence < layout.GrantSequence {
 			return nfs4.ErrOldStateID
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {

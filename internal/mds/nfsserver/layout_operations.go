@@ -29,9 +29,6 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	if args.IOMode != nfs4.IOModeRead && args.IOMode != nfs4.IOModeReadWrite {
 		return nil, nfs4.ErrBadIOMode
 	}
-	if _, err := openstate.NewRange(args.Offset, args.Length); err != nil || args.MinimumLength > args.Length {
-		return nil, nfs4.ErrInval
-	}
 	args.StateID = c.resolveStateID(args.StateID)
 	if err := c.authorizeLayout(&inode, args); err != nil {
 		return nil, err
@@ -93,6 +90,8 @@ func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturn
 		err = nfs4.ErrBadIOMode
 	case args.ReturnType == nfs4.ReturnFile:
 		inode, err = c.getLayoutFile(args.LayoutType)
+	case args.Reclaim:
+		err = nfs4.ErrInval
 	case args.ReturnType == nfs4.ReturnFSID:
 		_, err = c.getCurrentFile()
 	case args.ReturnType != nfs4.ReturnAll:
@@ -105,6 +104,8 @@ func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturn
 	result, err := c.layouts.ReturnLayout(c.client, inode.ID, args)
 	if err == nil && result.StateID != nil {
 		c.current.stateID = *result.StateID
+	} else if err == nil && args.ReturnType == nfs4.ReturnFile {
+		c.current.stateID = nfs4.AnonymousStateID // RFC 8881 section 18.44.3
 	}
 	return result, err
 }

@@ -35,6 +35,14 @@ func TestLayoutOperations(t *testing.T) {
 		require.Equal(t, fakeLayoutStateID, server.fake.getCalls("CommitLayout")[0].stateID)
 	})
 
+	t.Run("the last LAYOUTRETURN clears the current stateid", func(t *testing.T) {
+		server := newTestServer(t)
+		server.connect("client").mustCall(putFile(namespace.RootID),
+			newOperation(newCreateArgs("file", nfs4.CreateGuarded, 0o644), new(nfs4.OpenResult)),
+			newLayoutReturnOperation(fakeLayoutStateID), newLayoutReturnOperation(nfs4.CurrentStateID))
+		require.Equal(t, nfs4.InvalidStateID, server.fake.getCalls("ReturnLayout")[1].stateID)
+	})
+
 	t.Run("a read-write layout needs an open for writing", func(t *testing.T) {
 		server := newTestServer(t)
 		file, reader := server.connect("writer").createFile("file").file, server.connect("reader")
