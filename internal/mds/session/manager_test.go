@@ -344,6 +344,15 @@ func TestCallbacks(t *testing.T) {
 		}
 		require.Equal(t, rpc.Credential{Flavor: rpc.AuthSys, UID: 7}, f.connection.lastCredential)
 	})
+	t.Run("the backchannel keeps the client's operation and slot counts", func(t *testing.T) {
+		f := newFixture(t)
+		args := newCreateArgs(f.mustExchange(original).ClientID, 1)
+		args.BackChannel.MaxOperations, args.BackChannel.MaxRequests = 1<<30, 1<<30
+		created, err := f.create(args)
+		require.NoError(t, err)
+		require.Equal(t, args.BackChannel, created.BackChannel)
+		require.Len(t, f.findSession(created.SessionID).backchannel.freeSlots, MaxCallbackSlotCount)
+	})
 	t.Run("a callback above the client's limits is not sent", func(t *testing.T) {
 		f := newFixture(t)
 		args := newCreateArgs(f.mustExchange(original).ClientID, 1)

@@ -99,6 +99,8 @@ func newSession(caller Caller, args *nfs4.CreateSessionArgs) (*session, *nfs4.Cr
 		BackChannel: limitChannel(back, MaxCallbackSlotCount),
 	}
 	s.backchannel.initialize(caller.MinorVersion, result.BackChannel)
+	// The server may use fewer, but must not change these two (RFC 8881 section 18.36.3).
+	result.BackChannel.MaxOperations, result.BackChannel.MaxRequests = back.MaxOperations, back.MaxRequests
 	s.backchannel.setTarget(args.CallbackProgram, args.CallbackCredentials)
 	s.bindConnection(caller.Connection, result.Flags != 0)
 	return s, result, nil
