@@ -129,7 +129,7 @@ func (f *File) Lock(ctx context.Context, lock Lock) error {
 
 func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) error {
 	for attempt := 0; ; attempt++ {
-		err := f.changeLocks(ctx, lock, f.requestLock)
+		err := f.changeLocks(ctx, lock, f.requestLock, f.undoLock)
 		// GRACE means that a conflicting lock may still be reclaimed.
 		isConflict := errors.Is(err, nfs4.ErrDenied) || errors.Is(err, nfs4.ErrGrace)
 		if !errors.Is(err, nfs4.ErrDelay) && (!isConflict || !isBlocking) {
@@ -144,12 +144,13 @@ func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) erro
 // Unlock saves the unsaved writes, and releases the owner's locks in the range.
 // It ignores lock.Type.
 func (f *File) Unlock(ctx context.Context, lock Lock) error {
-	return f.wrapError("unlock", translateError(f.changeLocks(ctx, lock, f.requestUnlock)))
+	return f.wrapError("unlock", translateError(f.changeLocks(ctx, lock, f.requestUnlock, nil)))
 }
 
 // changeLocks runs request exclusively. Once begun, request completes even if ctx
-// ends, so that the client's record of its locks stays equal to the server's.
-func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) error) error {
+// ends, so that the client's record of its locks stays equal to the server's. If it
+// then succeeds, undo, which may be nil, receives the owner's earlier ranges.
+func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) error, undo func(Lock, lockRanges) error) error {
 	if lock.Offset == math.MaxUint64 {
 		return syscall.EINVAL
 	}
@@ -166,17 +167,20 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 		return err
 	}
 	s.locks.isBusy = true
-	wasLocked := s.isLocked(lock)
+	var earlier lockRanges
+	if owner := s.locks.ownerByID[lock.Owner]; owner != nil {
+		earlier = owner.ranges
+	}
 	var isFinished, isAbandoned bool
 	var requestErr error
 	go func() {
 		err := request(lock)
 		s.mutex.Lock()
 		defer s.advanceAndUnlock()
-		if isAbandoned && !wasLocked {
+		if isAbandoned && err == nil && undo != nil {
 			// Nobody knows of this lock, so nobody would release it.
 			s.mutex.Unlock()
-			err = f.requestUnlock(lock)
+			err = undo(lock, earlier)
 			s.mutex.Lock()
 		}
 		requestErr, isFinished, s.locks.isBusy = err, true, false
@@ -186,6 +190,23 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 		return err
 	}
 	return requestErr
+}
+
+// undoLock gives up what lock has added to the earlier ranges of its owner. A
+// downgrade stays, because another owner may already share the range.
+func (f *File) undoLock(lock Lock, earlier lockRanges) (err error) {
+	locked := newLockRange(lock)
+	added := lockRanges{locked}
+	for _, held := range earlier {
+		added = added.remove(held)
+		if held.overlaps(locked) && held.lockType == ReadLock && lock.Type == WriteLock {
+			err = errors.Join(err, f.requestLock(held.toLock(lock.Owner)))
+		}
+	}
+	for _, part := range added {
+		err = errors.Join(err, f.requestUnlock(part.toLock(lock.Owner)))
+	}
+	return err
 }
 
 // isLocked reports whether the owner of lock holds any byte of its range.

@@ -87,3 +87,29 @@ func TestLocks(t *testing.T) {
 		requireContents(t, first, "counter", []byte{2 * incrementCount})
 	})
 }
+
+func TestInterruptedLockLeavesTheEarlierLocks(t *testing.T) {
+	f := newLostReplyFixture(t)
+	holder, rival := createFile(t, f.files, "file"), createFile(t, f.peer, "file")
+	earlier := []client.Lock{{Type: client.ReadLock, Offset: 10, Length: 10}, {Type: client.WriteLock, Offset: 30, Length: 10}}
+	for _, lock := range earlier {
+		require.NoError(t, holder.TryLock(t.Context(), lock))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	hasReturned := make(chan struct{})
+	f.network.getConnection(f.cluster.MDSAddresses()[0]).loseReplyTo("", func() {
+		cancel()
+		<-hasReturned
+	})
+	err := holder.Lock(ctx, client.Lock{Type: client.WriteLock})
+	close(hasReturned)
+	require.ErrorIs(t, err, context.Canceled)
+	// The next request for the file follows the end of the interrupted one.
+	require.NoError(t, holder.Unlock(t.Context(), client.Lock{Owner: 1}))
+
+	for offset, expected := range map[uint64]client.Lock{0: {}, 10: earlier[0], 20: {}, 30: earlier[1], 40: {}} {
+		conflict, _, err := rival.TestLock(t.Context(), client.Lock{Type: client.WriteLock, Offset: offset, Length: 10})
+		require.NoError(t, err)
+		require.Equal(t, expected, conflict, "offset %d", offset)
+	}
+}

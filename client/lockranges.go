@@ -19,6 +19,10 @@ func newLockRange(lock Lock) lockRange {
 	return lockRange{lock.Offset, lock.Offset + lock.Length, lock.Type}
 }
 
+func (r lockRange) toLock(ownerID uint64) Lock {
+	return Lock{Owner: ownerID, Type: r.lockType, Offset: r.offset, Length: r.end - r.offset}
+}
+
 // getWireLength returns the length as NFSv4 encodes it (RFC 8881 section 18.10.3).
 func (r lockRange) getWireLength() uint64 {
 	if r.end == math.MaxUint64 {
