@@ -35,6 +35,8 @@ type rebalancer struct {
 	mutex  sync.Mutex
 	status RebalanceStatus
 	cancel context.CancelFunc
+	// isRequested is the argument of the latest SetRebalancing.
+	isRequested bool
 }
 
 // GetRebalanceStatus returns the progress of the rebalance.
@@ -50,20 +52,31 @@ func (s *Scheduler) SetRebalancing(isActive bool) {
 	r := &s.rebalancer
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isRequested = isActive
 	switch {
 	case r.status.IsActive && !isActive:
 		r.cancel()
 	case !r.status.IsActive && isActive:
-		ctx, cancel := context.WithCancel(s.ctx)
-		r.status, r.cancel = RebalanceStatus{IsActive: true}, cancel
-		go func() {
-			defer cancel()
-			s.logFailure("rebalance failed", s.rebalanceServers(ctx))
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.status.IsActive = false
-		}()
+		s.startRebalance()
 	}
+}
+
+// startRebalance requires rebalancer.mutex.
+func (s *Scheduler) startRebalance() {
+	r := &s.rebalancer
+	ctx, cancel := context.WithCancel(s.ctx)
+	r.status, r.cancel = RebalanceStatus{IsActive: true}, cancel
+	go func() {
+		defer cancel()
+		s.logFailure("rebalance failed", s.rebalanceServers(ctx))
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.status.IsActive = false
+		if r.isRequested && ctx.Err() != nil && s.ctx.Err() == nil {
+			// A start arrived while this rebalance was stopping.
+			s.startRebalance()
+		}
+	}()
 }
 
 // serverLoad is the projected usage of a server during one pass.
