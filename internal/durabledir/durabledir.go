@@ -28,6 +28,11 @@ func Create(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
+	return SyncAncestors(fileSystem, path)
+}
+
+// SyncAncestors makes every name in path durable.
+func SyncAncestors(fileSystem vfs.FS, path string) error {
 	path = fileSystem.PathDir(path)
 	if err := Sync(fileSystem, path); err != nil {
 		return err

@@ -16,7 +16,10 @@ import (
 	"strings"
 	"text/template"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
 )
 
@@ -67,7 +70,20 @@ func (c Cluster) Create(directory string) error {
 	if err := clusterkey.Generate().Save(keyPath); err != nil {
 		return err
 	}
-	return os.WriteFile(configPath, content, 0o644)
+	return writeDurably(configPath, content)
+}
+
+// writeDurably also syncs the directories above path, on which the key depends too.
+func writeDurably(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return durabledir.SyncAncestors(vfs.Default, path)
 }
 
 func (c Cluster) renderConfig(keyPath string) ([]byte, error) {
