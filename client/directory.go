@@ -93,6 +93,27 @@ func (c *Client) RemoveAt(ctx context.Context, parent Handle, name string) error
 	return c.remove(ctx, location{base: parent}, name)
 }
 
+// RmdirAt removes an empty directory. It fails with ENOTDIR for any other node.
+func (c *Client) RmdirAt(ctx context.Context, parent Handle, name string) error {
+	if isDotName(name) {
+		return syscall.EINVAL
+	}
+	err := c.session.Call(ctx, nfs4client.Request{
+		Credential: c.getCredential(ctx),
+		Build: func(compound *nfs4client.Compound) {
+			// REMOVE takes any type of node (RFC 8881 section 18.25.4).
+			location{parent, []string{name}}.appendTo(compound)
+			compound.Add(&nfs4.VerifyArgs{Attributes: nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}}, nil)
+			location{base: parent}.appendTo(compound)
+			compound.Add(&nfs4.RemoveArgs{Name: name}, &nfs4.RemoveResult{})
+		},
+	})
+	if errors.Is(err, nfs4.ErrNotSame) {
+		return syscall.ENOTDIR
+	}
+	return translateError(err)
+}
+
 func (c *Client) remove(ctx context.Context, parent location, name string) error {
 	return c.callAt(ctx, parent, nfs4.Operation{Args: &nfs4.RemoveArgs{Name: name}, Result: &nfs4.RemoveResult{}})
 }

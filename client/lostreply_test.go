@@ -95,6 +95,15 @@ func TestInterruptedCreationOpensAReadOnlyFileForWriting(t *testing.T) {
 	requireContents(t, f.peer, "marker", []byte("data"))
 }
 
+func TestInterruptedRmdirIsNotRepeated(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	require.NoError(t, f.files.Mkdir(ctx, "marker", 0o755))
+	f.loseReply("marker", func() error { return f.peer.WriteFile(ctx, "marker", []byte("saved"), 0o644) })
+	require.NoError(t, f.files.RmdirAt(ctx, f.files.Root(), "marker"))
+	require.ErrorIs(t, f.files.RmdirAt(ctx, f.files.Root(), "marker"), syscall.ENOTDIR)
+	requireContents(t, f.peer, "marker", []byte("saved"))
+}
+
 func TestInterruptedTruncateSparesLaterWrites(t *testing.T) {
 	f, ctx := newLostReplyFixture(t), t.Context()
 	file := createFile(t, f.files, "file")

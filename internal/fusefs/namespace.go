@@ -73,9 +73,11 @@ func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader,
 	return fs.toStatus(fs.client.RemoveAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
-// Rmdir equals Unlink: NFS has one operation for both, and the kernel has checked the type.
+// Rmdir does not rely on the kernel's check of the type: another host may have replaced the name since.
 func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.Unlink(interrupted, header, name)
+	ctx, end := fs.beginRequest(interrupted, header)
+	defer end()
+	return fs.toStatus(fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {

@@ -175,6 +175,14 @@ func TestNameCacheShowsNewNamesAndClosedWrites(t *testing.T) {
 		writeFile(t, cluster.getPath(0, name), "content")
 		require.Equal(t, "content", readFile(t, mountPoint+"/"+name))
 	}
+
+	t.Run("RmdirSparesAFileThatReplacedTheDirectory", func(t *testing.T) {
+		require.NoError(t, os.Mkdir(mountPoint+"/replaced", 0o755))
+		require.NoError(t, syscall.Rmdir(cluster.getPath(0, "replaced")))
+		writeFile(t, cluster.getPath(0, "replaced"), "content")
+		require.ErrorIs(t, syscall.Rmdir(mountPoint+"/replaced"), syscall.ENOTDIR)
+		require.Equal(t, "content", readFile(t, cluster.getPath(0, "replaced")))
+	})
 }
 
 // repeatDuring repeats check in the background for as long as work runs.

@@ -143,6 +143,9 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 
 // compareAttributes implements VERIFY and NVERIFY, which differ only in the two results.
 func (c *compound) compareAttributes(expected *nfs4.Attributes, resultIfEqual, resultIfDifferent error) error {
+	if c.replayed != nil {
+		return nil
+	}
 	actual, err := c.executeGetAttr(&nfs4.GetAttrArgs{Mask: expected.Mask})
 	switch {
 	case err != nil:
