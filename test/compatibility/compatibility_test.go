@@ -25,7 +25,7 @@ const lockAttemptTimeout = 500 * time.Millisecond
 
 var outputPath = flag.String("write-fixture", "", "write an archive to this path before the test")
 
-func TestDisksOfEarlierVersionsOpenWhole(t *testing.T) {
+func TestEarlierVersionsOpenWhole(t *testing.T) {
 	if *outputPath != "" {
 		writeFixture(t, *outputPath)
 	}
@@ -33,24 +33,47 @@ func TestDisksOfEarlierVersionsOpenWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, archivePaths)
 	for _, archivePath := range archivePaths {
-		t.Run(filepath.Base(archivePath), func(t *testing.T) {
-			directory := createCluster(t)
-			extractArchive(t, archivePath, directory)
-			cluster := harness.Resume(t, directory)
-			files := newRootClient(cluster, "reader")
-
-			requireOpenState(t, cluster)
-			requireLockUntilEviction(t, cluster, files)
-			require.NoError(t, cluster.Admin().EvictClient(harness.NewContext(t), writerName))
-			require.Positive(t, cluster.WaitUntilSettled().RepairBytesCopied)
-			requireContent(t, files)
-			requireAttributes(t, files)
-			requireQuota(t, cluster)
-			output, err := cluster.RunCommand("verify", "/")
-			require.NoError(t, err, output)
-			requireWritable(t, files)
-		})
+		t.Run(filepath.Base(archivePath)+"/disks", func(t *testing.T) { checkDisks(t, resumeArchive(t, archivePath)) })
+		t.Run(filepath.Base(archivePath)+"/backup", func(t *testing.T) { checkBackup(t, resumeArchive(t, archivePath)) })
 	}
+}
+
+func resumeArchive(t *testing.T, archivePath string) *harness.Cluster {
+	t.Helper()
+	directory := createCluster(t)
+	extractArchive(t, archivePath, directory)
+	return harness.Resume(t, directory)
+}
+
+func checkDisks(t *testing.T, cluster *harness.Cluster) {
+	files := newRootClient(cluster, "reader")
+	requireOpenState(t, cluster)
+	requireLockUntilEviction(t, cluster, files)
+	require.NoError(t, cluster.Admin().EvictClient(harness.NewContext(t), writerName))
+	require.Positive(t, cluster.WaitUntilSettled().RepairBytesCopied)
+	requireWholeTree(t, cluster, files)
+}
+
+func checkBackup(t *testing.T, cluster *harness.Cluster) {
+	member := getMetadataServer(cluster)
+	require.NoError(t, cluster.KillNode(member.Name))
+	require.NoError(t, os.RemoveAll(member.Directory))
+	output, err := cluster.RunCommand("restore", filepath.Join(cluster.Directory(), backupName))
+	require.NoError(t, err, output)
+	require.NoError(t, cluster.StartNode(member.Name))
+	require.NoError(t, cluster.WaitUntilReady(harness.NewContext(t)))
+	cluster.WaitUntilSettled()
+	requireWholeTree(t, cluster, newRootClient(cluster, "reader"))
+}
+
+func requireWholeTree(t *testing.T, cluster *harness.Cluster, files *client.Client) {
+	t.Helper()
+	requireContent(t, files)
+	requireAttributes(t, files)
+	requireQuota(t, cluster)
+	output, err := cluster.RunCommand("verify", "/")
+	require.NoError(t, err, output)
+	requireWritable(t, files)
 }
 
 func requireOpenState(t *testing.T, cluster *harness.Cluster) {

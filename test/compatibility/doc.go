@@ -1,7 +1,7 @@
 // Package compatibility tests that this version opens, and reads whole, the
 // disks of a cluster that an earlier version wrote. Each archive in testdata
-// holds the key and the server directories of one killed cluster. The key
-// protects nothing else.
+// holds the key, the server directories and a metadata backup of one killed
+// cluster. The key protects nothing else.
 //
 // To write an archive with this version:
 //

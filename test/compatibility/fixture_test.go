@@ -39,6 +39,14 @@ const (
 	unsavedWrite = "an unsaved write"
 
 	lockHolderName, writerName = "lock-holder", "writer"
+
+	backupName = "metadata.backup"
+)
+
+// Patterns of files in the directory of a metadata server.
+const (
+	segmentPattern = "log/segment-*"
+	tablePattern   = "state-*/*.sst"
 )
 
 // fixturePortBlock is below the blocks that localcluster allocates, so the data
@@ -77,20 +85,23 @@ func newRootClient(cluster *harness.Cluster, name string) *client.Client {
 	return cluster.NewClient(client.Options{Name: name, Credentials: &client.Credentials{}})
 }
 
-// writeFixture archives a cluster with state from before a clean stop, and
-// with state that only the logs of the killed servers hold.
+// writeFixture archives a cluster with state that only Pebble tables hold, state
+// that only the logs of the killed servers hold, and a backup of both.
 func writeFixture(t *testing.T, archivePath string) {
 	t.Helper()
 	directory := createCluster(t)
 	setPortBlock(t, directory, fixturePortBlock)
 	cluster := harness.Resume(t, directory)
 	writeSettledFiles(t, cluster)
+	compactMetadataLog(t, cluster)
 	require.NoError(t, cluster.Stop())
 	require.NoError(t, cluster.Start(harness.NewContext(t)))
 	writeOpenFiles(t, cluster)
+	stagingDirectory := t.TempDir()
+	output, err := cluster.RunCommand("backup", filepath.Join(stagingDirectory, backupName))
+	require.NoError(t, err, output)
 	require.NoError(t, cluster.Kill())
 
-	stagingDirectory := t.TempDir()
 	paths := []string{cluster.KeyPath()}
 	for _, node := range cluster.Nodes() {
 		paths = append(paths, node.Directory)
@@ -136,6 +147,35 @@ func writeSettledFiles(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, sparse.Close())
 	require.NoError(t, files.Close())
 	cluster.WaitUntilSettled()
+}
+
+// compactMetadataLog rewrites an xattr until a checkpoint has replaced the current
+// segments of the Raft log. Its value is zeros, which add little to the archive.
+func compactMetadataLog(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	const paddingName, paddingBytes = "user.padding", 60 << 10
+	ctx, files := harness.NewContext(t), newRootClient(cluster, "padder")
+	root, err := files.Resolve(ctx, "/")
+	require.NoError(t, err)
+	initialSegments := listMetadataFiles(t, cluster, segmentPattern)
+	require.NotEmpty(t, initialSegments)
+	for slices.Contains(listMetadataFiles(t, cluster, segmentPattern), initialSegments[len(initialSegments)-1]) {
+		require.NoError(t, files.SetXattr(ctx, root.Handle, paddingName, make([]byte, paddingBytes), 0))
+	}
+	require.NoError(t, files.RemoveXattr(ctx, root.Handle, paddingName))
+	require.NoError(t, files.Close())
+	require.NotEmpty(t, listMetadataFiles(t, cluster, tablePattern))
+}
+
+func getMetadataServer(cluster *harness.Cluster) localcluster.Node {
+	return cluster.NodesOfKind(localcluster.KindMDS)[0]
+}
+
+func listMetadataFiles(t *testing.T, cluster *harness.Cluster, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(getMetadataServer(cluster).Directory, pattern))
+	require.NoError(t, err)
+	return paths
 }
 
 // writeOpenFiles leaves a lock, a write intent, and a reported error on a mirror that differs.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 )
 
 func takeBackup(t testing.TB, store *Store) []byte {
@@ -92,7 +94,7 @@ func TestRestoreRefusesANewerVersionAndAUsedDirectory(t *testing.T) {
 	_, err := Restore(t.Context(), path, bytes.NewReader(backup), 0)
 	require.ErrorContains(t, err, "not empty")
 
-	binary.BigEndian.PutUint32(backup[len(dumpMagic):], dumpFormatVersion+1)
+	binary.BigEndian.PutUint32(backup[len(dumpMagic):], formatversion.Store+1)
 	_, err = Restore(t.Context(), t.TempDir(), bytes.NewReader(backup), 0)
 	require.ErrorIs(t, err, ErrUnsupportedVersion)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 )
 
 // A dump is a database as a stream, for backups and Raft snapshots. It is a dumpHeader followed
@@ -20,10 +22,9 @@ import (
 // checksum is seeded with the previous one, starting at that of the header, so the last checksum
 // covers the whole stream.
 const (
-	dumpFormatVersion = 1
-	targetChunkBytes  = 256 << 10
-	maxChunkBytes     = targetChunkBytes + MaxBatchBytes
-	maxTableBytes     = 16 << 20
+	targetChunkBytes = 256 << 10
+	maxChunkBytes    = targetChunkBytes + MaxBatchBytes
+	maxTableBytes    = 16 << 20
 )
 
 var dumpMagic = [8]byte([]byte("MFSMETAD"))
@@ -45,7 +46,7 @@ func (h dumpHeader) computeChecksum() uint64 {
 
 // writeDump writes the contents of iterator, which hold all entries up to applied.
 func writeDump(ctx context.Context, output io.Writer, applied entryID, iterator *pebble.Iterator) error {
-	header := dumpHeader{dumpMagic, dumpFormatVersion, applied}
+	header := dumpHeader{dumpMagic, formatversion.Store, applied}
 	if err := binary.Write(output, binary.BigEndian, header); err != nil {
 		return err
 	}
@@ -94,8 +95,8 @@ func newDumpReader(input io.Reader) (*dumpReader, error) {
 		return nil, fmt.Errorf("read dump header: %w", err)
 	case header.Magic != dumpMagic:
 		return nil, fmt.Errorf("%w: dump starts with %q, expected %q", ErrCorrupt, header.Magic[:], dumpMagic[:])
-	case header.Version != dumpFormatVersion:
-		return nil, fmt.Errorf("%w: dump version %d, expected %d", ErrUnsupportedVersion, header.Version, dumpFormatVersion)
+	case header.Version != formatversion.Store:
+		return nil, fmt.Errorf("%w: dump has store version %d, expected %d", ErrUnsupportedVersion, header.Version, formatversion.Store)
 	}
 	return &dumpReader{input: input, applied: header.Applied, checksum: header.computeChecksum()}, nil
 }

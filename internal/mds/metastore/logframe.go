@@ -8,6 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 )
 
 // A frame is what one sync makes durable. All integers are big-endian:
@@ -19,8 +21,10 @@ import (
 // The header checksum is seeded with the segment number and the offset, so the previous contents
 // of a reused file are not valid frames. Because of the alignment, a write never touches a disk
 // sector of an earlier frame.
+//
+// The version is formatversion.Store. The header and its checksum must be the same in every
+// version, because an earlier program would discard any other header as a torn write.
 const (
-	logFormatVersion = 1
 	frameAlignment   = 4096
 	frameHeaderBytes = 32
 	entryHeaderBytes = 20
@@ -92,7 +96,7 @@ func encodeFrame(buffer []byte, number uint64, state memberState, entries []*raf
 		return nil, nil, fmt.Errorf("log frame of %d bytes exceeds the limit of %d", len(buffer), maxFrameBytes)
 	}
 	payload := buffer[frameHeaderBytes:]
-	binary.BigEndian.PutUint32(buffer[8:], logFormatVersion)
+	binary.BigEndian.PutUint32(buffer[8:], formatversion.Store)
 	binary.BigEndian.PutUint32(buffer[12:], uint32(len(payload)))
 	binary.BigEndian.PutUint64(buffer[16:], number)
 	binary.BigEndian.PutUint64(buffer[24:], xxh3.Hash(payload))
@@ -122,8 +126,8 @@ func decodeSegment(segment []byte, segmentNumber uint64) ([]frame, error) {
 	offset := 0
 	for hasFrameHeader(segment, segmentNumber, offset) {
 		header := segment[offset:]
-		if version := binary.BigEndian.Uint32(header[8:]); version != logFormatVersion {
-			return nil, fmt.Errorf("%w: log version %d, expected %d", ErrUnsupportedVersion, version, logFormatVersion)
+		if version := binary.BigEndian.Uint32(header[8:]); version != formatversion.Store {
+			return nil, fmt.Errorf("%w: store version %d, expected %d", ErrUnsupportedVersion, version, formatversion.Store)
 		}
 		size := frameHeaderBytes + int(binary.BigEndian.Uint32(header[12:]))
 		if alignFrameSize(size) > len(header) || xxh3.Hash(header[frameHeaderBytes:size]) != binary.BigEndian.Uint64(header[24:]) {

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 )
 
 const (
@@ -82,7 +84,7 @@ func TestDamageBeforeTheLastFrameIsCorruption(t *testing.T) {
 func TestNewerLogVersionIsRefused(t *testing.T) {
 	logDirectory := writeSixFrames(t)
 	editSegment(t, logDirectory, 2, func(contents []byte) {
-		binary.BigEndian.PutUint32(contents[testFrameBytes+8:], logFormatVersion+1)
+		binary.BigEndian.PutUint32(contents[testFrameBytes+8:], formatversion.Store+1)
 		sealFrame(contents[testFrameBytes:], 2, testFrameBytes)
 	})
 	_, err := openRaftLog(logDirectory, testSegmentBytes)

@@ -50,6 +50,7 @@ type Store struct {
 }
 
 // Open recovers or creates the member's files and starts it. It does not wait for other members.
+// It refuses another formatversion.Store before it changes any file.
 func Open(config Config) (*Store, error) {
 	config.applyDefaults()
 	s := &Store{config: config, supervisor: newSupervisor()}

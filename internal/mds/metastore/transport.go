@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 )
 
 const (
@@ -137,7 +139,7 @@ func (t *transport) dialPeer(ctx context.Context, peerID uint64, isSnapshot bool
 		return nil, err
 	}
 	connection := newWireConnection(secured)
-	return connection, connection.sendValue(hello{wireVersion, t.config.getIdentity(), peerID, t.handler.getReport().Incarnation, isSnapshot})
+	return connection, connection.sendValue(hello{wireVersion, formatversion.Store, t.config.getIdentity(), peerID, t.handler.getReport().Incarnation, isSnapshot})
 }
 
 // sendSnapshot sends message and the output of writeBody on a connection of their own, and waits
@@ -240,6 +242,8 @@ func (t *transport) checkHello(greeting hello) error {
 	switch {
 	case greeting.Version != wireVersion:
 		return fmt.Errorf("%w: protocol version %d, expected %d", ErrUnsupportedVersion, greeting.Version, wireVersion)
+	case greeting.StoreVersion != formatversion.Store:
+		return fmt.Errorf("%w: %v has store version %d, expected %d", ErrUnsupportedVersion, greeting.Sender, greeting.StoreVersion, formatversion.Store)
 	case greeting.ReceiverID != own.MemberID || greeting.Sender.MemberIDs != own.MemberIDs || t.linksByID[greeting.Sender.MemberID] == nil:
 		return fmt.Errorf("%v dialed member %d, but this is %v", greeting.Sender, greeting.ReceiverID, own)
 	}

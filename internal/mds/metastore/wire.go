@@ -19,7 +19,7 @@ import (
 // snapshot connection, the dialer sends one message and a dump, and the acceptor one byte when it
 // has imported the dump.
 const (
-	wireVersion     = 1
+	wireVersion     = 2
 	maxMessageBytes = maxBacklogCost + MaxBatchBytes + maxAppendBytes
 	reportInterval  = 100 * time.Millisecond
 	// linkTimeout limits connection setup and the wait for a report.
@@ -29,11 +29,13 @@ const (
 )
 
 type hello struct {
-	Version     uint32
-	Sender      identity
-	ReceiverID  uint64
-	Incarnation uint64
-	IsSnapshot  bool
+	Version uint32
+	// StoreVersion must match, because entries and snapshots are stored as they arrive.
+	StoreVersion uint32
+	Sender       identity
+	ReceiverID   uint64
+	Incarnation  uint64
+	IsSnapshot   bool
 }
 
 // wireConnection is a buffered connection on which every read and write has a timeout.

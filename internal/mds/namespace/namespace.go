@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -29,7 +30,6 @@ const (
 	// RootID is the ID of the root directory.
 	RootID object.FileID = 1
 
-	formatVersion        = 2
 	defaultMirrorCount   = 2
 	defaultCacheCapacity = 1 << 19
 	// rootMode lets every user of a new cluster create files, but not remove those of others.
@@ -81,8 +81,8 @@ type superblock struct {
 
 func (s *superblock) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &s.version)
-	if s.version != formatVersion {
-		c.Fail(fmt.Errorf("namespace format version %d is not the supported version %d", s.version, formatVersion))
+	if s.version != formatversion.Namespace {
+		c.Fail(fmt.Errorf("namespace format version %d is not the supported version %d", s.version, formatversion.Namespace))
 	}
 	xdr.Uint64(c, &s.hashSeed)
 }
@@ -108,7 +108,7 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 		return nil, err
 	}
 	if !isFormatted {
-		stored = superblock{version: formatVersion, hashSeed: rand.Uint64()}
+		stored = superblock{version: formatversion.Namespace, hashSeed: rand.Uint64()}
 		if err := n.createRoot(&stored); err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -139,10 +140,10 @@ func TestTimestampsIncreaseAcrossRestartWithEarlierClock(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	leader := metastoretest.NewLeader(t)
 	var batch metastore.Batch
-	batch.Set([]byte(superblockKey), xdr.Marshal(xdr.Func(func(c *xdr.Codec) { xdr.Uint32(c, new(uint32(formatVersion+1))) })))
+	batch.Set([]byte(superblockKey), xdr.Marshal(xdr.Func(func(c *xdr.Codec) { xdr.Uint32(c, new(uint32(formatversion.Namespace+1))) })))
 	leader.Submit(&batch)
 	_, err := New(leader, Config{})
-	require.ErrorContains(t, err, fmt.Sprint("format version ", formatVersion+1))
+	require.ErrorContains(t, err, fmt.Sprint("format version ", formatversion.Namespace+1))
 }
 
 func TestMirrorCountIsInherited(t *testing.T) {

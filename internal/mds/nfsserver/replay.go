@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -16,7 +17,6 @@ import (
 const (
 	replayPrefix    = byte(records.PrefixReplay)
 	replayKeyLength = 1 + len(nfs4.SessionID{}) + 4
-	replayVersion   = 1
 	// replayRetention is the least time for which a record outlives its session.
 	replayRetention = time.Hour
 )
@@ -34,7 +34,7 @@ type replayRecord struct {
 }
 
 func (r *replayRecord) CodeXDR(c *xdr.Codec) {
-	records.CodeVersion(c, replayVersion)
+	records.CodeVersion(c, formatversion.Replay)
 	xdr.Uint32(c, &r.sequenceID)
 	xdr.Uint64(c, &r.fingerprint)
 	xdr.Uint64(c, &r.client)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -14,7 +15,6 @@ import (
 const (
 	recordPrefix    = byte(records.PrefixReclaimable)
 	recordKeyLength = 1 + 8 + 8
-	recordVersion   = 1
 )
 
 // record is the durable state of one client in one file: all that could
@@ -25,7 +25,7 @@ type record struct {
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
-	records.CodeVersion(c, recordVersion)
+	records.CodeVersion(c, formatversion.Reclaimable)
 	xdr.Uint32(c, &r.deny)
 	xdr.SliceFunc(c, &r.locks, MaxLockCount, func(c *xdr.Codec, lock *Lock) {
 		xdr.Uint64(c, &lock.First)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -101,7 +102,7 @@ func TestDurableRecords(t *testing.T) {
 
 	t.Run("a newer version is refused", func(t *testing.T) {
 		leader, environment := metastoretest.NewLeader(t), fakeEnvironment{}
-		records.Set(leader, makeRecordKey(holderKey, testFile), xdr.Func(func(c *xdr.Codec) { records.CodeVersion(c, recordVersion+1) }))
+		records.Set(leader, makeRecordKey(holderKey, testFile), xdr.Func(func(c *xdr.Codec) { records.CodeVersion(c, formatversion.Reclaimable+1) }))
 		_, err := New(leader, environment, environment, environment)
 		require.ErrorIs(t, err, metastore.ErrUnsupportedVersion)
 	})

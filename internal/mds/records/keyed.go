@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
@@ -35,9 +36,6 @@ const (
 	PrefixReplay      Prefix = 's' // the latest namespace change of a session slot
 )
 
-// keyedVersion is the format version of the values under a Prefix.
-const keyedVersion = 1
-
 const fieldSize = 8
 
 // MakeKey returns the key, or the start of the keys, with the given fields.
@@ -56,7 +54,7 @@ func GetKeyField(key []byte, index int) uint64 {
 
 func withVersion(value xdr.Value) xdr.Value {
 	return xdr.Func(func(c *xdr.Codec) {
-		CodeVersion(c, keyedVersion)
+		CodeVersion(c, formatversion.Keyed)
 		value.CodeXDR(c)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
@@ -16,8 +17,8 @@ func TestNewerRecordVersionIsRefused(t *testing.T) {
 	encoded := xdr.Marshal(withVersion(value))
 	require.NoError(t, decodeValue(key, encoded, value))
 
-	binary.BigEndian.PutUint32(encoded, keyedVersion+1)
+	binary.BigEndian.PutUint32(encoded, formatversion.Keyed+1)
 	err := decodeValue(key, encoded, value)
 	require.ErrorIs(t, err, metastore.ErrUnsupportedVersion)
-	require.ErrorContains(t, err, fmt.Sprintf("record version %d, supported version %d", keyedVersion+1, keyedVersion))
+	require.ErrorContains(t, err, fmt.Sprintf("record version %d, supported version %d", formatversion.Keyed+1, formatversion.Keyed))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -14,7 +15,6 @@ import (
 const (
 	recordPrefix    = byte(records.PrefixClient)
 	recordKeyLength = 1 + 8
-	recordVersion   = 1
 )
 
 // identity is what EXCHANGE_ID tells about a client.
@@ -36,7 +36,7 @@ type record struct {
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
-	records.CodeVersion(c, recordVersion)
+	records.CodeVersion(c, formatversion.Client)
 	xdr.String(c, &r.owner, nfs4.MaxOpaqueLength)
 	r.verifier.CodeXDR(c)
 	xdr.Uint32(c, &r.principal)

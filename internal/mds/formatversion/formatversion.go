@@ -1,0 +1,30 @@
+// Package formatversion lists the versions of everything that a metadata server stores.
+//
+// Invariant: no constant ever decreases or leaves the sum Store. Store therefore
+// increases with every change of a format, and one comparison with it refuses
+// newer metadata before any record is read or written.
+package formatversion
+
+// The version of each part. It covers the part's keys, values and indexes.
+const (
+	// Log covers the payload of Raft log frames and the encoding of batches.
+	Log = 1
+	// Database covers the applied position, and Pebble's format major version and options.
+	Database = 1
+	// Dump covers the stream of a backup or a snapshot.
+	Dump = 1
+	// Namespace covers inodes, directories, xattrs and quotas.
+	Namespace = 2
+	// Keyed covers the records and indexes of mirrors, repairs and data servers.
+	Keyed = 1
+	// Client covers the records of clients that may reclaim.
+	Client = 1
+	// Reclaimable covers the records of locks and share denials.
+	Reclaimable = 1
+	// Replay covers the stored replies of session slots.
+	Replay = 1
+)
+
+// Store is the version of the metadata as a whole. Every log frame, backup,
+// snapshot and connection between members states it.
+const Store = Log + Database + Dump + Namespace + Keyed + Client + Reclaimable + Replay
