@@ -29,6 +29,7 @@ func newCopyCommand(global *globalFlags) *cobra.Command {
 
 If DESTINATION is a directory, each SOURCE is copied into it; SOURCE/. copies a directory's contents.
 Modes, modification times and holes are kept, and with -r so are symbolic links and FIFOs.
+With -a, so are owners, user xattrs and hard links; an owner that root cannot keep is an error, as is an ACL.
 When the command succeeds, every file that it wrote to the cluster is saved on all its mirrors.`,
 		Example: `  mirrorfs cp --cluster demo -r results mirrorfs:/
   mirrorfs cp --cluster demo mirrorfs:/results/sample.bam .`,
@@ -37,6 +38,7 @@ When the command succeeds, every file that it wrote to the cluster is saved on a
 			if options.ParallelFileCount < 1 || options.ParallelFileCount > transfer.MaxParallelFileCount {
 				return fmt.Errorf("--parallel %d, expected 1 to %d", options.ParallelFileCount, transfer.MaxParallelFileCount)
 			}
+			options.IsRecursive = options.IsRecursive || options.IsArchive
 			locations := parseLocations(files, arguments)
 			sources, destination := locations[:len(locations)-1], locations[len(locations)-1]
 			startTime := time.Now()
@@ -58,6 +60,7 @@ When the command succeeds, every file that it wrote to the cluster is saved on a
 		}),
 	}
 	command.Flags().BoolVarP(&options.IsRecursive, "recursive", "r", false, "copy directories and their contents")
+	command.Flags().BoolVarP(&options.IsArchive, "archive", "a", false, "as -r, and keep owners, user xattrs and hard links")
 	command.Flags().IntVarP(&options.ParallelFileCount, "parallel", "j", transfer.DefaultParallelFileCount, "number of files to copy at once")
 	command.Flags().BoolVarP(&isQuiet, "quiet", "q", false, "print no progress bar and no summary")
 	return command

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -22,7 +23,9 @@ const (
 // Options configures Copy.
 type Options struct {
 	// IsRecursive copies directories, and copies symbolic links and FIFOs instead of reading through them.
-	IsRecursive       bool
+	IsRecursive bool
+	// IsArchive also keeps owners, user xattrs and hard links. It needs IsRecursive.
+	IsArchive         bool
 	ParallelFileCount int
 	// ReportProgress, if not nil, is called concurrently for each chunk that was copied.
 	ReportProgress func(byteCount int)
@@ -40,10 +43,11 @@ type Summary struct {
 
 // copier is the state of one Copy. One goroutine walks the sources and creates
 // directories, and a bounded number of workers copies everything else, so
-// memory use depends on the depth of a tree but not on its size.
+// memory use depends on the depth of a tree and on its hard links, but not on its size.
 type copier struct {
 	options Options
 	workers errgroup.Group
+	links   linkTable
 
 	summaryMutex sync.Mutex
 	summary      Summary
@@ -71,7 +75,7 @@ func Copy(ctx context.Context, sources []Location, destination Location, options
 	if err != nil {
 		return Summary{}, err
 	}
-	c := &copier{options: options}
+	c := &copier{options: options, links: linkTable{copyByInode: make(map[inodeKey]*firstCopy)}}
 	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
 	isTargetUsed := make(map[string]bool)
 	for _, source := range sources {
@@ -121,7 +125,7 @@ func (c *copier) copyEntry(ctx context.Context, source entry, target Location, p
 		defer c.release(ctx, parent)
 		existing, err := inspectTarget(ctx, source, target, parent)
 		if err == nil {
-			err = c.copyFile(ctx, source, existing)
+			err = c.copyOrLinkFile(ctx, source, existing)
 		}
 		c.recordError(ctx, err)
 		return nil
@@ -199,19 +203,26 @@ func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 	for ; directory != nil && directory.referenceCount.Add(-1) == 0; directory = directory.parent {
 		// A destination that only receives a source's contents keeps its attributes.
 		if path.Base(directory.target.Path) != "." {
-			c.recordError(ctx, copyAttributes(ctx, directory.source, directory.target))
+			c.recordError(ctx, c.copyAttributes(ctx, directory.source, directory.target))
 		}
 		c.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })
 	}
 }
 
 // copyAttributes drops the set-ID bits of a file whose copy gets another owner.
-func copyAttributes(ctx context.Context, source entry, target Location) error {
+func (c *copier) copyAttributes(ctx context.Context, source entry, target Location) error {
 	mode, owner := source.info.Mode(), source.getIdentity()
-	if mode.IsRegular() && (int(owner.UID) != os.Geteuid() || int(owner.GID) != os.Getegid()) {
+	isOwnerKept := int(owner.UID) == os.Geteuid() && int(owner.GID) == os.Getegid()
+	var xattrErr, ownerErr error
+	if c.options.IsArchive {
+		// The mode may forbid the xattrs, and a change of owner clears set-ID bits.
+		xattrErr = copyXattrs(ctx, source, target)
+		isOwnerKept, ownerErr = copyOwner(ctx, source, target)
+	}
+	if mode.IsRegular() && !isOwnerKept {
 		mode &^= fs.ModeSetuid | fs.ModeSetgid
 	}
-	return target.FileSystem.SetAttributes(ctx, target.Path, mode, source.info.ModTime())
+	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, mode, source.info.ModTime()))
 }
 
 // recordError ignores nil, and the errors that follow from the end of ctx.

@@ -41,7 +41,7 @@ func (c *copier) copyFile(ctx context.Context, source, target entry) error {
 	case fileType.IsRegular() || !c.options.IsRecursive:
 		byteCount, err = c.copyContent(ctx, source, target)
 	case fileType == fs.ModeSymlink || fileType == fs.ModeNamedPipe:
-		err = copySpecialFile(ctx, source, target)
+		err = c.copySpecialFile(ctx, source, target)
 	default:
 		err = fmt.Errorf("cannot copy %s: it is a device or a socket", source.Path)
 	}
@@ -55,7 +55,7 @@ func (c *copier) copyFile(ctx context.Context, source, target entry) error {
 }
 
 // copySpecialFile recreates a symbolic link or a FIFO.
-func copySpecialFile(ctx context.Context, source, target entry) error {
+func (c *copier) copySpecialFile(ctx context.Context, source, target entry) error {
 	create := func() error { return target.FileSystem.Mkfifo(ctx, target.Path, source.info.Mode()) }
 	if source.info.Mode().Type() == fs.ModeSymlink {
 		linkTarget, err := source.FileSystem.Readlink(ctx, source.Path)
@@ -76,7 +76,7 @@ func copySpecialFile(ctx context.Context, source, target entry) error {
 	if err := create(); err != nil {
 		return err
 	}
-	return copyAttributes(ctx, source, target.Location)
+	return c.copyAttributes(ctx, source, target.Location)
 }
 
 func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, error) {
@@ -97,7 +97,7 @@ func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, 
 		return byteCount, nil
 	}
 	// The mtime is set after the close, so that no write changes it and no layout is recalled.
-	return byteCount, copyAttributes(ctx, source, target.Location)
+	return byteCount, c.copyAttributes(ctx, source, target.Location)
 }
 
 func openTarget(ctx context.Context, source, target entry) (File, writeMode, error) {

@@ -26,6 +26,12 @@ type FileSystem interface {
 	// SetAttributes sets the mode and mtime. If mode has fs.ModeSymlink, it
 	// sets only the mtime, of the link itself.
 	SetAttributes(ctx context.Context, path string, mode fs.FileMode, modifyTime time.Time) error
+	Link(ctx context.Context, oldPath, newPath string) error
+	// SetOwner follows a symbolic link unless isLink is set.
+	SetOwner(ctx context.Context, path string, uid, gid uint32, isLink bool) error
+	// ReadXattrs returns the user attributes and the ACLs, by their full names.
+	ReadXattrs(ctx context.Context, path string) (map[string][]byte, error)
+	SetXattr(ctx context.Context, path, name string, value []byte) error
 	// GetIdentity extracts the identity from one of this file system's results.
 	GetIdentity(info fs.FileInfo) Identity
 }
@@ -42,4 +48,5 @@ type Identity struct {
 	// Device is zero in a cluster.
 	Device, Inode uint64
 	UID, GID      uint32
+	LinkCount     uint64
 }

@@ -7,13 +7,20 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const directoryPageSize = 1024
+const (
+	directoryPageSize = 1024
+	// maxXattrSize is the Linux limit of a value, and of a list of names, in bytes.
+	maxXattrSize   = 64 << 10
+	aclXattrPrefix = "system.posix_acl_"
+)
 
 // Local is the file system of this host.
 type Local struct{}
@@ -93,10 +100,48 @@ func (Local) SetAttributes(_ context.Context, path string, mode fs.FileMode, mod
 	return wrapPathError("set the mtime of", path, err)
 }
 
+// Link implements FileSystem.
+func (Local) Link(_ context.Context, oldPath, newPath string) error { return os.Link(oldPath, newPath) }
+
+// SetOwner implements FileSystem.
+func (Local) SetOwner(_ context.Context, path string, uid, gid uint32, isLink bool) error {
+	if isLink {
+		return os.Lchown(path, int(uid), int(gid))
+	}
+	return os.Chown(path, int(uid), int(gid))
+}
+
+// ReadXattrs implements FileSystem.
+func (Local) ReadXattrs(_ context.Context, path string) (map[string][]byte, error) {
+	if size, err := unix.Listxattr(path, nil); err == nil && size == 0 || errors.Is(err, unix.ENOTSUP) {
+		return nil, nil
+	}
+	buffer := make([]byte, maxXattrSize)
+	size, err := unix.Listxattr(path, buffer)
+	if err != nil {
+		return nil, wrapPathError("list the attributes of", path, err)
+	}
+	valueByName := make(map[string][]byte)
+	for name := range strings.SplitSeq(string(buffer[:size]), "\x00") {
+		if strings.HasPrefix(name, userXattrPrefix) || strings.HasPrefix(name, aclXattrPrefix) {
+			if size, err = unix.Getxattr(path, name, buffer); err != nil {
+				return nil, wrapPathError("read attribute "+name+" of", path, err)
+			}
+			valueByName[name] = slices.Clone(buffer[:size])
+		}
+	}
+	return valueByName, nil
+}
+
+// SetXattr implements FileSystem.
+func (Local) SetXattr(_ context.Context, path, name string, value []byte) error {
+	return wrapPathError("setxattr", path, unix.Setxattr(path, name, value, 0))
+}
+
 // GetIdentity implements FileSystem.
 func (Local) GetIdentity(info fs.FileInfo) Identity {
 	status := info.Sys().(*syscall.Stat_t)
-	return Identity{Device: status.Dev, Inode: status.Ino, UID: status.Uid, GID: status.Gid}
+	return Identity{Device: status.Dev, Inode: status.Ino, UID: status.Uid, GID: status.Gid, LinkCount: uint64(status.Nlink)} //nolint:unconvert // Nlink has 32 bits on arm64.
 }
 
 func wrapPathError(operation, path string, err error) error {

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
@@ -50,16 +51,58 @@ func (r remote) Mkfifo(ctx context.Context, name string, mode fs.FileMode) error
 
 func (r remote) SetAttributes(ctx context.Context, name string, mode fs.FileMode, modifyTime time.Time) error {
 	update := client.AttributeUpdate{ModifyTime: &modifyTime}
-	getInfo := r.Lstat
-	if mode.Type() != fs.ModeSymlink {
-		getInfo, update.Mode = r.Stat, new(toPermissionBits(mode))
+	isLink := mode.Type() == fs.ModeSymlink
+	if !isLink {
+		update.Mode = new(toPermissionBits(mode))
+	}
+	return r.applyUpdate(ctx, "set the mode and mtime of", name, update, isLink)
+}
+
+func (r remote) SetOwner(ctx context.Context, name string, uid, gid uint32, isLink bool) error {
+	return r.applyUpdate(ctx, "set the owner of", name, client.AttributeUpdate{UID: &uid, GID: &gid}, isLink)
+}
+
+func (r remote) applyUpdate(ctx context.Context, operation, name string, update client.AttributeUpdate, isLink bool) error {
+	getInfo := r.Stat
+	if isLink {
+		getInfo = r.Lstat
 	}
 	info, err := getInfo(ctx, name)
 	if err != nil {
 		return err
 	}
 	_, err = r.Client.SetAttributes(ctx, info.Sys().(*client.Attributes).Handle, update)
-	return wrapPathError("set the mode and mtime of", name, err)
+	return wrapPathError(operation, name, err)
+}
+
+func (r remote) ReadXattrs(ctx context.Context, name string) (map[string][]byte, error) {
+	file, err := r.Resolve(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	xattrNames, err := r.ListXattrs(ctx, file.Handle)
+	if err != nil {
+		return nil, wrapPathError("list the attributes of", name, err)
+	}
+	valueByName := make(map[string][]byte)
+	for _, xattrName := range xattrNames {
+		if valueByName[userXattrPrefix+xattrName], err = r.GetXattr(ctx, file.Handle, xattrName); err != nil {
+			return nil, wrapPathError("read attribute "+userXattrPrefix+xattrName+" of", name, err)
+		}
+	}
+	return valueByName, nil
+}
+
+func (r remote) SetXattr(ctx context.Context, name, xattrName string, value []byte) error {
+	xattrName, isUserXattr := strings.CutPrefix(xattrName, userXattrPrefix)
+	if !isUserXattr {
+		return wrapPathError("setxattr", name, syscall.ENOTSUP)
+	}
+	file, err := r.Resolve(ctx, name)
+	if err != nil {
+		return err
+	}
+	return wrapPathError("setxattr", name, r.Client.SetXattr(ctx, file.Handle, xattrName, value, 0))
 }
 
 func toPermissionBits(mode fs.FileMode) uint32 {
@@ -78,7 +121,7 @@ func toPermissionBits(mode fs.FileMode) uint32 {
 
 func (r remote) GetIdentity(info fs.FileInfo) Identity {
 	attributes := info.Sys().(*client.Attributes)
-	return Identity{Inode: attributes.FileID, UID: attributes.UID, GID: attributes.GID}
+	return Identity{Inode: attributes.FileID, UID: attributes.UID, GID: attributes.GID, LinkCount: uint64(attributes.LinkCount)}
 }
 
 // remoteFile binds the blocking calls of a file to one context.

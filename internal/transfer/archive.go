@@ -1,0 +1,105 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// userXattrPrefix starts the names of the only extended attributes that a cluster stores.
+const userXattrPrefix = "user."
+
+// inodeKey identifies a source file.
+type inodeKey struct {
+	fileSystem    FileSystem
+	device, inode uint64
+}
+
+// firstCopy is the target to which the other names of a source file are linked.
+type firstCopy struct {
+	path string
+	// remainingLinkCount counts the names that the walk has not reached. linkTable.mutex guards it.
+	remainingLinkCount uint64
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+// linkTable holds the source files of which only some names have been reached.
+type linkTable struct {
+	mutex       sync.Mutex
+	copyByInode map[inodeKey]*firstCopy
+}
+
+// claimCopy returns the first copy of source. If isFirst is set, the caller must make it at path.
+func (t *linkTable) claimCopy(source entry, path string) (first *firstCopy, isFirst bool) {
+	identity := source.getIdentity()
+	key := inodeKey{source.FileSystem, identity.Device, identity.Inode}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if first = t.copyByInode[key]; first == nil {
+		first, isFirst = &firstCopy{path: path, remainingLinkCount: identity.LinkCount, done: make(chan struct{})}, true
+		t.copyByInode[key] = first
+	}
+	if first.remainingLinkCount--; first.remainingLinkCount == 0 {
+		delete(t.copyByInode, key)
+	}
+	return first, isFirst
+}
+
+// copyOrLinkFile is copyFile, but an archive copy writes a file with several names only once.
+func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error {
+	if !c.options.IsArchive || source.getIdentity().LinkCount < 2 {
+		return c.copyFile(ctx, source, target)
+	}
+	first, isFirst := c.links.claimCopy(source, target.Path)
+	if isFirst {
+		defer close(first.done)
+		first.err = c.copyFile(ctx, source, target)
+		return first.err
+	}
+	// Removing a target that may be the source itself could destroy it.
+	if <-first.done; first.err != nil || target.info != nil && source.mayBeSameFile(target) {
+		return c.copyFile(ctx, source, target)
+	}
+	if target.info != nil {
+		if err := target.FileSystem.Remove(ctx, target.Path); err != nil {
+			return err
+		}
+	}
+	if err := target.FileSystem.Link(ctx, first.path, target.Path); err != nil {
+		return err
+	}
+	c.updateSummary(func(summary *Summary) { summary.FileCount++ })
+	return nil
+}
+
+// copyXattrs skips the file types that cannot have user attributes.
+func copyXattrs(ctx context.Context, source entry, target Location) error {
+	if !source.info.Mode().IsRegular() && !source.info.IsDir() {
+		return nil
+	}
+	valueByName, err := source.FileSystem.ReadXattrs(ctx, source.Path)
+	for name, value := range valueByName {
+		if setErr := target.FileSystem.SetXattr(ctx, target.Path, name, value); setErr != nil {
+			err = errors.Join(err, fmt.Errorf("attribute %s: %w", name, setErr))
+		}
+	}
+	return err
+}
+
+// copyOwner reports whether target has the user and the group of source. As in
+// cp(1), a refusal is an error only for root, and others keep at least the group if they can.
+func copyOwner(ctx context.Context, source entry, target Location) (isKept bool, err error) {
+	owner, isLink := source.getIdentity(), source.info.Mode().Type() == fs.ModeSymlink
+	err = target.FileSystem.SetOwner(ctx, target.Path, owner.UID, owner.GID, isLink)
+	if errors.Is(err, syscall.EPERM) && os.Geteuid() != 0 {
+		_ = target.FileSystem.SetOwner(ctx, target.Path, uint32(os.Geteuid()), owner.GID, isLink) // It needs membership.
+		return false, nil
+	}
+	return err == nil, err
+}
