@@ -45,5 +45,12 @@ have followed them forever. It stops at the first short page.
 ## Enforcement
 
 Refusing a commit would lose the size of data that the mirrors already hold, and ending the intent would recover that
-size anyway. The commit stands, and the writer is recalled and gets `EDQUOT` from its next LAYOUTGET. A hard limit
-would need a maximum length in the signed filehandle, and a new layout whenever a file reached it.
+size anyway. The commit stands, and the writer is recalled and gets `EDQUOT` from its next LAYOUTGET.
+
+Linux may commit only at `close` or at its periodic writeback, so the MDS also polls one mirror of each file that Linux
+writes under a byte limit. `dd` into a quota of 1 MiB stored 29 and 34 MiB without the poll, and 3 and 4 MiB with it
+(Linux 6.12 and 6.1 under emulation, one run each). `mirrorfs cp` of 400 MiB stored 16 MiB. The cost of polling many files
+has not been measured.
+
+A hard limit would need a maximum length in the DS filehandle, which has no byte left. Each concurrent writer would still
+get the whole headroom, and Linux reports a refused write as a failed mirror, which costs a repair.

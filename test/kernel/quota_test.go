@@ -25,3 +25,14 @@ func TestQuotaErrorsReachApplications(t *testing.T) {
 		m.verifyAllFiles()
 	})
 }
+
+func TestQuotaStopsWriterThatNeverSyncs(t *testing.T) {
+	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+		m := g.mountNewCluster(t, clustertest.Options{})
+		_, err := m.cluster.RunCommand("quota", "set", "/", "--bytes", "1MiB")
+		require.NoError(t, err)
+		require.Contains(t, m.runScript("dd if=/dev/zero of=reads bs=1M count=200 2>&1 || true"), "Disk quota exceeded")
+		t.Log("size of the file:", m.runScript("stat -c %s reads"))
+		m.verifyAllFiles()
+	})
+}

@@ -65,3 +65,21 @@ func TestQuotaStopsWriterAndKeepsSavedData(t *testing.T) {
 	runCommand(t, cluster, "quota", "remove", "/project")
 	require.JSONEq(t, "[]", runCommand(t, cluster, "quota", "--json"))
 }
+
+func TestQuotaCountsWhatLinuxHasNotCommitted(t *testing.T) {
+	t.Parallel()
+	const limit = 64 << 10
+	cluster := harness.Start(t, clustertest.Options{})
+	runCommand(t, cluster, "quota", "set", "/", "--bytes", "64KiB")
+	file := cluster.NewScriptedClient("Linux NFSv4.2 writer").OpenFile("output")
+	file.GetLayout()
+	cluster.WriteMirrors(file.Mirrors, 0, harness.GenerateData(1, limit))
+	// A GETATTR of the file would refresh its size, so only the quota is read.
+	harness.WaitUntil(t, "the quota is full", func() bool {
+		var quotas []struct{ Usage admin.QuotaAmount }
+		require.NoError(t, json.Unmarshal([]byte(runCommand(t, cluster, "quota", "--json")), &quotas))
+		return quotas[0].Usage.Bytes == limit
+	})
+	err := cluster.NewClient(client.Options{}).WriteFile(harness.NewContext(t), "/more", []byte("content"), 0o644)
+	require.ErrorIs(t, err, syscall.EDQUOT)
+}

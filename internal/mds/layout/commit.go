@@ -55,10 +55,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {
 		result.NewSize = &end
-		// The data is stored, so the commit stands. The quota refuses the writer's next layout.
-		if m.Namespace.CheckWriteQuota(file) != nil && entry.Layouts[client] != nil {
-			m.startRecall(entry, client, entry.Layouts[client])
-		}
+		m.enforceQuota(entry)
 	}
 	return result, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -24,28 +25,48 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 		return nil
 	}
 	defer m.unlock(entry)
+	status, found, err := m.queryWriterStatus(ctx, entry)
+	if !found || status == entry.RefreshedStatus {
+		return err
+	}
+	return m.recordWriterStatus(entry, status)
+}
+
+// queryWriterStatus returns the status of a mirror that the holder of the intent
+// may have written. It unlocks entry meanwhile.
+func (m *Manager) queryWriterStatus(ctx context.Context, entry *filestate.Entry) (status object.Status, found bool, err error) {
+	if !entry.File.Intent.SavesWithoutCommit {
+		return status, false, nil
+	}
 	entry.File.ObserveFleet()
 	query, found := entry.File.PlanStatusQuery()
 	if !found {
-		return nil // Without a reachable mirror, nobody can read the newer data either.
+		return status, false, nil // Without a reachable mirror, nobody can read the newer data either.
 	}
 	m.Files.Suspend(entry)
-	status, err := m.queryStatus(ctx, query)
+	status, err = m.queryStatus(ctx, query)
 	m.Files.Resume(entry)
 	switch {
 	case err != nil:
-		return nfs4.ErrDelay
+		return status, false, nfs4.ErrDelay
 	case entry.IsDeleted() || !entry.File.HasIntent() || entry.File.GrantEpoch != query.Epoch:
 		// The end of the intent has recorded the size, and a truncate may have followed.
-		return nil
-	case status.WriteEpoch == 0 || status == entry.RefreshedStatus:
-		return nil
+		return status, false, nil
 	}
+	return status, status.WriteEpoch != 0, nil
+}
+
+func (m *Manager) recordWriterStatus(entry *filestate.Entry, status object.Status) error {
 	entry.RefreshedStatus = status
-	_, err = m.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
+	hasGrown := false
+	_, err := m.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
+		hasGrown = status.Length > inode.Size
 		inode.Size = max(inode.Size, status.Length)
 		return nil
 	})
+	if hasGrown {
+		m.enforceQuota(entry)
+	}
 	return err
 }
 

@@ -44,6 +44,28 @@ func (n *Namespace) CheckWriteQuota(id object.FileID) error {
 	return n.CheckQuotaGrowth(&inode, inode.Size+1)
 }
 
+// HasByteLimit reports whether any quota limits bytes.
+func (n *Namespace) HasByteLimit() bool {
+	for _, q := range n.quotas.getAll() {
+		if q.record.Load().limit.Bytes != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// GetQuotaHeadroom returns the bytes that the quota of file id has left. A file that cannot be read
+// has no limit.
+func (n *Namespace) GetQuotaHeadroom(id object.FileID) (byteCount uint64, isLimited bool) {
+	inode, err := n.GetInode(id)
+	q := n.quotas.find(inode.quota.id)
+	if err != nil || q == nil {
+		return 0, false
+	}
+	limit := q.record.Load().limit.Bytes
+	return limit - min(q.usedBytes.Load(), limit), limit != 0
+}
+
 // checkLinkQuota refuses a hard link in another quota than that of file.
 func (n *Namespace) checkLinkQuota(file, directory *Inode) error {
 	fileQuota, directoryQuota := n.quotas.find(file.quota.id), n.quotas.find(directory.quota.id)
