@@ -33,7 +33,7 @@ type Sessions interface {
 	HasClient(clientstate.Key) bool
 	IsLinuxClient(clientstate.Key) bool
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
-	RecallLayout(context.Context, clientstate.Key, object.FileID, nfs4.StateID) error
+	RecallLayout(context.Context, clientstate.Key, object.FileID, nfs4.FileHandle, nfs4.StateID) error
 }
 
 // Scheduler runs the recalls, verifications and repairs of a locked entry.

@@ -104,7 +104,7 @@ func isRecallStalled(layout *filestate.Layout) bool {
 func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
 	for delay := minimumRecallDelay; ; delay = min(2*delay, maximumRecallDelay) {
 		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
-		err := m.Sessions.RecallLayout(ctx, client, file, stateID)
+		err := m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID)
 		cancel()
 		// Linux answers NFS4ERR_BAD_STATEID if it knows only another layout of the file.
 		if errors.Is(err, nfs4.ErrNoMatchingLayout) || errors.Is(err, nfs4.ErrBadStateID) {

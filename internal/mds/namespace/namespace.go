@@ -14,6 +14,7 @@ package namespace
 
 import (
 	"cmp"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -44,6 +45,8 @@ type Config struct {
 	CacheCapacity int
 	// ReadClock returns the wall time. Default: time.Now.
 	ReadClock func() time.Time
+	// HandleKey applies only to a new namespace. Default: random.
+	HandleKey HandleKey
 }
 
 // ChangeInfo holds an inode's change attribute immediately before and after an operation.
@@ -58,6 +61,9 @@ type BatchHook func(batch *metastore.Batch, file object.FileID)
 
 // Namespace is the file tree for one leadership term. It is safe for concurrent use.
 type Namespace struct {
+	// Handles never changes.
+	Handles HandleCodec
+
 	leader             *metastore.Leader
 	defaultMirrorCount uint32
 	hashSeed           uint64
@@ -75,8 +81,9 @@ type Namespace struct {
 
 // superblock is the record that describes all other records of the package.
 type superblock struct {
-	version  uint32
-	hashSeed uint64
+	version   uint32
+	hashSeed  uint64
+	handleKey HandleKey
 }
 
 func (s *superblock) CodeXDR(c *xdr.Codec) {
@@ -85,6 +92,7 @@ func (s *superblock) CodeXDR(c *xdr.Codec) {
 		c.Fail(fmt.Errorf("namespace format version %d is not the supported version %d", s.version, formatversion.Namespace))
 	}
 	xdr.Uint64(c, &s.hashSeed)
+	xdr.FixedOpaque(c, s.handleKey[:])
 }
 
 // New opens the namespace in leader, and creates the root directory in an empty store. It reads
@@ -108,12 +116,15 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 		return nil, err
 	}
 	if !isFormatted {
-		stored = superblock{version: formatversion.Namespace, hashSeed: rand.Uint64()}
+		stored = superblock{version: formatversion.Namespace, hashSeed: rand.Uint64(), handleKey: config.HandleKey}
+		if stored.handleKey == (HandleKey{}) {
+			cryptorand.Read(stored.handleKey[:])
+		}
 		if err := n.createRoot(&stored); err != nil {
 			return nil, err
 		}
 	}
-	n.hashSeed = stored.hashSeed
+	n.hashSeed, n.Handles = stored.hashSeed, NewHandleCodec(stored.handleKey)
 	return n, nil
 }
 

@@ -31,7 +31,7 @@ func TestEveryAdvertisedAttributeIsReadable(t *testing.T) {
 		require.EqualValues(t, 90, actual.LeaseTime)
 		require.EqualValues(t, 1<<39, actual.SpaceAvailable)
 		require.EqualValues(t, 1, actual.FilesTotal-actual.FilesFree)
-		require.EqualValues(t, namespace.EncodeHandle(namespace.RootID), actual.FileHandle)
+		require.EqualValues(t, testHandles.Encode(namespace.RootID), actual.FileHandle)
 	}
 }
 

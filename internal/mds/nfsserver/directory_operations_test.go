@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 
@@ -52,7 +53,7 @@ func TestNamespaceOperationsReturnSpecifiedErrors(t *testing.T) {
 		expected nfs4.Status
 	}{
 		"PUTFH malformed":             {root, &nfs4.PutFHArgs{FileHandle: []byte("abc")}, nfs4.ErrBadHandle},
-		"PUTFH absent":                {root, &nfs4.PutFHArgs{FileHandle: namespace.EncodeHandle(2)}, nfs4.ErrStale},
+		"PUTFH absent":                {root, &nfs4.PutFHArgs{FileHandle: testHandles.Encode(2)}, nfs4.ErrStale},
 		"LOOKUP absent":               {root, &nfs4.LookupArgs{Name: "\xff"}, nfs4.ErrNoEnt},
 		"LOOKUP empty name":           {root, &nfs4.LookupArgs{}, nfs4.ErrInval},
 		"LOOKUP dot dot":              {public, &nfs4.LookupArgs{Name: ".."}, nfs4.ErrBadName},
@@ -167,4 +168,13 @@ func TestXattrsAreStoredAndListedInPages(t *testing.T) {
 	require.Len(t, xdr.Marshal(&page), 36)
 	client.mustCallOnFile(file, &nfs4.ListXattrsArgs{Cookie: page.Cookie, MaxCount: 36}, &page)
 	require.Equal(t, nfs4.ListXattrsResult{Cookie: 3, Names: []string{"c"}, EOF: true}, page)
+}
+
+func TestFileInPrivateDirectoryCannotBeReachedByItsNumber(t *testing.T) {
+	server := newTestServer(t)
+	private := server.createInode(namespace.RootID, "private", namespace.TypeDirectory, 0o700)
+	file := server.createInode(private, "file", namespace.TypeRegular, 0o644)
+	guessed := testHandles.Encode(private)
+	binary.BigEndian.PutUint64(guessed[1:], uint64(file))
+	require.Equal(t, nfs4.ErrStale, server.connectUser("client", 1000).call(newOperation(&nfs4.PutFHArgs{FileHandle: guessed}, nil)))
 }

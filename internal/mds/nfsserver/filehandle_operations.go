@@ -11,14 +11,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
 
-func decodeFileHandle(handle nfs4.FileHandle) (object.FileID, error) {
-	file, isValid := namespace.DecodeHandle(handle)
-	if !isValid {
-		return 0, nfs4.ErrBadHandle
-	}
-	return file, nil
-}
-
 // checkName is namespace.CheckName with the statuses of RFC 8881 section 15.1.7. A name need not be
 // UTF-8.
 func checkName(name string) error {
@@ -67,8 +59,10 @@ func (c *compound) getCurrentInode() (namespace.Inode, error) {
 }
 
 func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
-	file, err := decodeFileHandle(args.FileHandle)
-	if err != nil {
+	file, err := c.namespace.Handles.Decode(args.FileHandle)
+	if errors.Is(err, namespace.ErrMalformedHandle) {
+		return nfs4.ErrBadHandle
+	} else if err != nil {
 		return err
 	}
 	c.setCurrentFile(file)
@@ -83,7 +77,7 @@ func (c *compound) executeGetFH() (*nfs4.GetFHResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &nfs4.GetFHResult{FileHandle: namespace.EncodeHandle(file)}, nil
+	return &nfs4.GetFHResult{FileHandle: c.namespace.Handles.Encode(file)}, nil
 }
 
 func (c *compound) executeLookup(name string) error {

@@ -107,7 +107,7 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 	attributes.TimeMetadata = nfs4.NewTime(inode.ChangeTime)
 	attributes.TimeModify = nfs4.NewTime(inode.ModifyTime)
 	if attributes.Mask.Has(nfs4.AttrFileHandle) {
-		attributes.FileHandle = namespace.EncodeHandle(inode.ID)
+		attributes.FileHandle = c.namespace.Handles.Encode(inode.ID)
 	}
 	if attributes.Mask.Has(nfs4.AttrOwner) {
 		attributes.Owner = strconv.FormatUint(uint64(inode.UID), 10)

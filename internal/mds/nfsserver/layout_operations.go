@@ -134,7 +134,7 @@ func (c *compound) recordLostReports() {
 		switch args := op.args.(type) {
 		case *nfs4.PutFHArgs:
 			c.clearCurrentFile()
-			if file, isValid := namespace.DecodeHandle(args.FileHandle); isValid {
+			if file, err := c.namespace.Handles.Decode(args.FileHandle); err == nil {
 				c.setCurrentFile(file)
 			}
 		case *nfs4.LayoutErrorArgs:

@@ -89,12 +89,12 @@ func TestRecallUsesTheReboundConnection(t *testing.T) {
 	for client.statusFlags&nfs4.SequenceCallbackPathDown == 0 {
 		client.mustCall() // The server notices the end of the old connection asynchronously.
 	}
-	require.ErrorIs(t, server.sessions.RecallLayout(t.Context(), key, 2, fakeLayoutStateID), session.ErrNoBackchannel)
+	require.ErrorIs(t, server.sessions.RecallLayout(t.Context(), key, 2, testHandles.Encode(2), fakeLayoutStateID), session.ErrNoBackchannel)
 
 	bind := &nfs4.BindConnToSessionArgs{SessionID: client.sessionID, Direction: nfs4.ChannelBoth}
 	require.Equal(t, nfs4.OK, client.send(newOperation(bind, new(nfs4.BindConnToSessionResult))))
 	client.mustCall()
 	require.Zero(t, client.statusFlags)
-	require.ErrorIs(t, server.sessions.RecallLayout(t.Context(), key, 2, fakeLayoutStateID), nfs4.ErrNoMatchingLayout)
+	require.ErrorIs(t, server.sessions.RecallLayout(t.Context(), key, 2, testHandles.Encode(2), fakeLayoutStateID), nfs4.ErrNoMatchingLayout)
 	require.Equal(t, fakeLayoutStateID, <-client.recalls)
 }

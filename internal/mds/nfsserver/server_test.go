@@ -38,6 +38,11 @@ type testServer struct {
 	connections sync.WaitGroup
 }
 
+var (
+	testHandleKey = namespace.HandleKey{1}
+	testHandles   = namespace.NewHandleCodec(testHandleKey)
+)
+
 func newTestServer(t testing.TB) *testServer {
 	s := &testServer{t: t, directory: t.TempDir(), access: export.Access{TrustsRoot: true}}
 	s.start()
@@ -49,7 +54,7 @@ func (s *testServer) start() {
 	s.store, leader = metastoretest.OpenLeader(s.t, s.directory)
 	sessions, err := session.New(leader, s.config)
 	require.NoError(s.t, err)
-	names, err := namespace.New(leader, namespace.Config{DefaultMirrorCount: 2})
+	names, err := namespace.New(leader, namespace.Config{DefaultMirrorCount: 2, HandleKey: testHandleKey})
 	require.NoError(s.t, err)
 	s.fake = &fakeLayouts{namespace: names}
 	s.Server, err = New(Config{Leader: leader, Sessions: sessions, Namespace: names, Layouts: s.fake, ServerScope: "test"})
@@ -187,7 +192,7 @@ func newOperation(args nfs4.Args, result xdr.Value) nfs4.Operation {
 }
 
 func putFile(file object.FileID) nfs4.Operation {
-	return newOperation(&nfs4.PutFHArgs{FileHandle: namespace.EncodeHandle(file)}, nil)
+	return newOperation(&nfs4.PutFHArgs{FileHandle: testHandles.Encode(file)}, nil)
 }
 
 // trySend sends exactly the given operations.
@@ -245,7 +250,7 @@ func (c *testClient) tryOpen(file object.FileID, args *nfs4.OpenArgs) (testOpen,
 	var result nfs4.OpenResult
 	var handle nfs4.GetFHResult
 	status := c.call(putFile(file), newOperation(args, &result), newOperation(&nfs4.GetFHArgs{}, &handle))
-	opened, _ := namespace.DecodeHandle(handle.FileHandle)
+	opened, _ := testHandles.Decode(handle.FileHandle)
 	return testOpen{file: opened, stateID: result.StateID}, status
 }
 

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
@@ -107,7 +106,7 @@ func (s *session) getStatusFlags() uint32 {
 // RecallLayout sends one CB_LAYOUTRECALL for all of a client's layouts of file,
 // and waits for the reply. The error is the callback's nfs4.Status, or else the
 // recall may not have arrived.
-func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file object.FileID, stateID nfs4.StateID) error {
+func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file object.FileID, handle nfs4.FileHandle, stateID nfs4.StateID) error {
 	c := m.findClient(key)
 	if c == nil {
 		return fmt.Errorf("client key %x: %w", uint64(key), ErrUnknownClient)
@@ -117,7 +116,7 @@ func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file ob
 		IOMode:     nfs4.IOModeAny,
 		Changed:    true,
 		RecallType: nfs4.ReturnFile,
-		FileHandle: namespace.EncodeHandle(file),
+		FileHandle: handle,
 		Length:     nfs4.LengthToEOF,
 		StateID:    stateID,
 	}

@@ -33,13 +33,14 @@ type client struct {
 	identity
 	id  nfs4.ClientID
 	key clientstate.Key
-	// host is the address that obtained id.
+	// host is the address that obtained id, or the recorded one.
 	host netip.Addr
 	// recordedLease is the lease period in the durable record, or 0 without one.
 	recordedLease time.Duration
 	// lastCreation is the reply to the last CREATE_SESSION.
 	lastCreation nfs4.CreateSessionResult
 	idleTime     time.Duration
+	conflict     nameConflict
 
 	// sessions is replaced, never modified.
 	sessions            atomic.Pointer[[]*session]
@@ -130,6 +131,8 @@ func (m *Manager) findOrAddClient(presented identity, host netip.Addr) (*client,
 		m.removeClient(c)
 	case c.verifier == presented.verifier && c.id != 0:
 		return c, nil
+	case c.verifier != presented.verifier && c.host.As16() != host.As16():
+		return nil, m.refuseTakeover(c, host)
 	}
 	if previous := m.unconfirmedByOwner[presented.owner]; previous != nil {
 		m.removeUnconfirmedClient(previous)
@@ -149,6 +152,30 @@ func (m *Manager) findOrAddClient(presented identity, host netip.Addr) (*client,
 	return c, nil
 }
 
+// nameConflict is what is known about a client whose owner ID another address has presented.
+type nameConflict int
+
+const (
+	conflictNone nameConflict = iota
+	// conflictOpen means that the client has not renewed its lease since.
+	conflictOpen
+	// conflictDecided means that it has, so the other address is not its restart.
+	conflictDecided
+)
+
+// refuseTakeover answers another address that presents the owner ID of c with a new
+// verifier, which would release the state of c. A host that has restarted with a new
+// address cannot be told from another host, so it waits until c renews or expires.
+func (m *Manager) refuseTakeover(c *client, host netip.Addr) error {
+	if c.conflict != conflictDecided {
+		c.conflict = conflictOpen
+		return nfs4.ErrDelay
+	}
+	c.conflict = conflictNone
+	m.logger.Warn("client refused, because its name is in use", "client", c.formatName(), "host", host, "holder", c.host)
+	return nfs4.ErrClidInUse
+}
+
 func (m *Manager) isBusy(c *client) bool {
 	return len(c.getSessions()) > 0 || m.keeper.HasState(c.key)
 }
@@ -160,6 +187,9 @@ func (m *Manager) confirmClient(c *client) {
 	if previous != nil && previous.id == 0 && previous.identity == c.identity {
 		c.key, c.recordedLease = previous.key, previous.recordedLease
 		c.isInGrace.Store(true)
+		if c.host.As16() != previous.host.As16() {
+			c.recordedLease = 0 // The record is out of date.
+		}
 		m.saveRecord(c)
 	} else {
 		if previous != nil {

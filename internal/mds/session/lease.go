@@ -47,6 +47,9 @@ func (m *Manager) Tick(now time.Time) {
 		// this order of the two checks cannot miss it.
 		if isExecuting := slices.ContainsFunc(c.getSessions(), (*session).isExecuting); c.isRenewed.Swap(false) || isExecuting {
 			c.idleTime = 0
+			if c.conflict == conflictOpen {
+				c.conflict = conflictDecided
+			}
 			continue
 		}
 		switch c.idleTime += step; {

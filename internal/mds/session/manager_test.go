@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,6 +56,7 @@ type fixture struct {
 	t            testing.TB
 	connection   *fakeConnection
 	now          time.Time
+	host         netip.Addr
 	hasState     bool
 	releaseCount atomic.Int32
 }
@@ -81,7 +83,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 }
 
 func (f *fixture) exchange(presented identity, flags uint32) (*nfs4.ExchangeIDResult, error) {
-	return f.ExchangeID(Caller{Principal: presented.principal}, &nfs4.ExchangeIDArgs{OwnerID: presented.owner, Verifier: presented.verifier, Flags: flags})
+	return f.ExchangeID(Caller{Host: f.host, Principal: presented.principal}, &nfs4.ExchangeIDArgs{OwnerID: presented.owner, Verifier: presented.verifier, Flags: flags})
 }
 
 func (f *fixture) mustExchange(presented identity) *nfs4.ExchangeIDResult {
@@ -321,12 +323,12 @@ func TestCallbacks(t *testing.T) {
 		request := f.mustBegin(id, 2)
 		request.NoteLayoutGet(5)
 		f.EndRequest(request, nil)
-		require.NoError(t, f.RecallLayout(t.Context(), key, 5, nfs4.StateID{}))
+		require.NoError(t, f.RecallLayout(t.Context(), key, 5, nil, nfs4.StateID{}))
 		require.Equal(t, []nfs4.ReferringCallList{{SessionID: id, Calls: []nfs4.ReferringCall{{SequenceID: 2}}}}, f.connection.lastReferrals)
-		require.NoError(t, f.RecallLayout(t.Context(), key, 6, nfs4.StateID{}))
+		require.NoError(t, f.RecallLayout(t.Context(), key, 6, nil, nfs4.StateID{}))
 		require.Empty(t, f.connection.lastReferrals)
 		f.EndRequest(f.mustBegin(id, 3), nil)
-		require.NoError(t, f.RecallLayout(t.Context(), key, 5, nfs4.StateID{}))
+		require.NoError(t, f.RecallLayout(t.Context(), key, 5, nil, nfs4.StateID{}))
 		require.Empty(t, f.connection.lastReferrals)
 	})
 	t.Run("a recall executes after any mix of lost calls and lost replies", func(t *testing.T) {
@@ -336,10 +338,10 @@ func TestCallbacks(t *testing.T) {
 		for losses := range 1 << lossCount {
 			for index := range lossCount {
 				f.connection.dropsCalls, f.connection.dropsReplies = losses>>index&1 == 1, true
-				require.ErrorIs(t, f.RecallLayout(t.Context(), key, 2, nfs4.StateID{}), rpc.ErrClosed)
+				require.ErrorIs(t, f.RecallLayout(t.Context(), key, 2, nil, nfs4.StateID{}), rpc.ErrClosed)
 			}
 			f.connection.dropsCalls, f.connection.dropsReplies, f.connection.executedCount = false, false, 0
-			require.NoError(t, f.RecallLayout(t.Context(), key, 2, nfs4.StateID{}))
+			require.NoError(t, f.RecallLayout(t.Context(), key, 2, nil, nfs4.StateID{}))
 			require.Equal(t, 1, f.connection.executedCount)
 		}
 		require.Equal(t, rpc.Credential{Flavor: rpc.AuthSys, UID: 7}, f.connection.lastCredential)
@@ -360,7 +362,7 @@ func TestCallbacks(t *testing.T) {
 		created, err := f.create(args)
 		require.NoError(t, err)
 		key := f.mustBegin(created.SessionID, 1).GetClient()
-		require.ErrorIs(t, f.RecallLayout(t.Context(), key, 2, nfs4.StateID{}), ErrNoBackchannel)
+		require.ErrorIs(t, f.RecallLayout(t.Context(), key, 2, nil, nfs4.StateID{}), ErrNoBackchannel)
 	})
 }
 

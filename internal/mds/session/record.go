@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -33,6 +34,8 @@ type identity struct {
 type record struct {
 	identity
 	leasePeriod time.Duration
+	// host is the client's address in IPv6 form.
+	host [16]byte
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -41,6 +44,7 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	r.verifier.CodeXDR(c)
 	xdr.Uint32(c, &r.principal)
 	xdr.Int64(c, &r.leasePeriod)
+	xdr.FixedOpaque(c, r.host[:])
 }
 
 func makeRecordKey(key clientstate.Key) []byte {
@@ -51,7 +55,7 @@ func makeRecordKey(key clientstate.Key) []byte {
 func (m *Manager) saveRecord(c *client) {
 	if c.recordedLease != m.leasePeriod {
 		c.recordedLease = m.leasePeriod
-		records.Set(m.leader, makeRecordKey(c.key), &record{identity: c.identity, leasePeriod: m.leasePeriod})
+		records.Set(m.leader, makeRecordKey(c.key), &record{identity: c.identity, leasePeriod: m.leasePeriod, host: c.host.As16()})
 	}
 }
 
@@ -62,7 +66,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	}
 	c := newClient(loaded.identity, 0)
 	c.key = clientstate.Key(binary.BigEndian.Uint64(key[1:]))
-	c.recordedLease = loaded.leasePeriod
+	c.recordedLease, c.host = loaded.leasePeriod, netip.AddrFrom16(loaded.host).Unmap()
 	c.isInGrace.Store(true)
 	m.registerClient(c)
 	return nil
