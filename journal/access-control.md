@@ -17,6 +17,39 @@ connections. It has not been measured. File data does not pass there.
 
 An unlisted client gets AUTH_TOOWEAK instead of a closed socket, because clients retry a closed socket forever.
 
+## Who may state a user ID
+
+Any user who could open a socket on an exported host could state any ID, and so could every user of a local cluster's host.
+
+| Option | Verdict |
+|---|---|
+| Squash unprivileged connections to `nobody` | A user's files would silently get the wrong owner, and a mount with `noresvport` would seem to work. |
+| Let a client prove a key | Linux cannot, and whoever reads the key can state any ID again. |
+| A privileged port alone, as knfsd's `secure` | It ends `mirrorfs up` without root, and a host has only 359 such ports for thousands of clients of one server. |
+| A privileged port, or a local socket of root or the MDS's user | Chosen. Local clusters, benchmarks and QEMU guests need no option and no secret. |
+
+`sock_diag` finds a socket by its addresses in constant time; `/proc/net/tcp` would make a reconnection of all clients
+quadratic. One lookup took 19 µs on a loaded machine (`BenchmarkIsPeerPrivileged`), and a connection needs two. The kernel
+reports user 0 for a closed socket, and a listener if no connection matches, so the state and the inode are checked too.
+
+The documents recommended `noresvport`, on the belief that 359 ports limit a Linux host to 359 servers. That was wrong:
+with `min_resvport` raised to leave 3 ports, Linux 6.12 held 7 connections on them. QEMU replaces the guest's source port,
+so no test has a Linux client that reconnects from a privileged port as the server sees it.
+
+## MDS filehandles
+
+The key is in the namespace's superblock. One derived from the cluster key would make every handle stale at a rotation.
+The MAC is 88 bits of one AES block, which fills the handle to 20 bytes without XDR padding. A check took
+58 ns on a loaded machine and allocates nothing (`BenchmarkDecodeHandle`). A wrong MAC gives
+NFS4ERR_STALE, the same as an absent file, so it reveals nothing, and a mount that outlives its cluster sees `ESTALE`.
+
+## Takeover of a client's name
+
+RFC 8881 lets a new verifier replace a client of the same principal, and under AUTH_SYS every Linux host is user 0. The
+address is the only other evidence. A plain NFS4ERR_CLID_INUSE would fail the mount of a host that has crashed and returned
+with a new address, so the answer is NFS4ERR_DELAY until the holder proves to be alive. The client record has the address,
+or a restart would open the names to everyone during grace. The same verifier is accepted from any address.
+
 ## Root squash and reclaims
 
 A reclaim checks no permission, because the mode may have changed since the open. That let a squashed client open

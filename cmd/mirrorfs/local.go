@@ -128,7 +128,7 @@ func printCluster(global *globalFlags, command *cobra.Command, cluster *localclu
 		summary.addRow("Cluster:", cluster.Directory())
 		summary.addRow("Metadata server:", strings.Join(cluster.MDSAddresses(), ", "))
 		summary.addRow("Data servers:", cluster.Config().DataServerCount)
-		summary.addRow("Export:", "loopback only, without root squash: every user of this host has full access")
+		summary.addRow("Export:", "loopback only, for you and root")
 		for _, mount := range cluster.NodesOfKind(localcluster.KindMount) {
 			summary.addRow("Mount:", mount.Directory)
 		}

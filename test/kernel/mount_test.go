@@ -23,7 +23,8 @@ const (
 	kibibyte = 1 << 10
 	mebibyte = 1 << 20
 
-	// mountOptions are the options that docs/linux-client.md recommends.
+	// mountOptions are the options that docs/linux-client.md recommends, without actimeo,
+	// which would hide a missing revalidation.
 	mountOptions = "hard,lookupcache=positive"
 
 	waitTimeout           = 2 * time.Minute
