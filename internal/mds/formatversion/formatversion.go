@@ -14,11 +14,11 @@ const (
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs and quotas.
-	Namespace = 2
+	Namespace = 3
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 1
 	// Client covers the records of clients that may reclaim.
-	Client = 1
+	Client = 2
 	// Reclaimable covers the records of locks and share denials.
 	Reclaimable = 1
 	// Replay covers the stored replies of session slots.
