@@ -8,7 +8,7 @@ const (
 )
 
 var (
-	replyWithoutSync = patch{"internal/mds/nfsserver/compound.go", "s.leader.RunAfterDurable(c.finishRequest)", "c.finishRequest(nil)"}
+	replyWithoutSync = patch{"internal/mds/nfsserver/durability.go", "c.leader.RunAfterDurable(c.finishRequest)", "c.finishRequest(nil)"}
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
 	repairCleanFile  = patch{recoveryDirectory + "intent.go", "f.holder = holderReclaimed", "f.revokeIntent(EvidenceMissingReclaim)"}
 	// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.

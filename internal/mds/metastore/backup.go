@@ -61,7 +61,7 @@ func restoreBackup(ctx context.Context, config Config, input io.Reader, minimumT
 	if seed.Term >= MaxTerm {
 		return info, fmt.Errorf("term %d is not below the limit of %d", seed.Term, MaxTerm)
 	}
-	root := directory{config.tuning.fileSystem, config.Directory}
+	root := directory{config.FileSystem, config.Directory}
 	lock, err := root.acquireLock()
 	if err != nil {
 		return info, err

@@ -1,9 +1,56 @@
 package metastore
 
-import "sync/atomic"
+import (
+	"context"
+	"sync/atomic"
+)
 
 // callbacksPerGoroutine balances the cost of a goroutine against the delay of its last callback.
 const callbacksPerGoroutine = 16
+
+// completion is a result that goroutines and callbacks wait for.
+type completion struct {
+	// finished is closed, and callbacks run, after err is set.
+	finished  chan struct{}
+	err       error
+	callbacks callbackStack
+}
+
+func newCompletion() completion { return completion{finished: make(chan struct{})} }
+
+// finish must be called once.
+func (c *completion) finish(err error) {
+	c.err = err
+	close(c.finished)
+	c.callbacks.runAll(err)
+}
+
+// runAfterFinish passes the result to run. A nil completion has succeeded.
+func (c *completion) runAfterFinish(run func(error)) {
+	if c == nil {
+		run(nil)
+	} else if !c.callbacks.tryPush(run) {
+		run(c.err)
+	}
+}
+
+// waitForResult returns the result or the error of ctx. A nil completion has succeeded.
+func (c *completion) waitForResult(ctx context.Context) error {
+	if c == nil {
+		return nil
+	}
+	if ctx.Done() == nil {
+		// A select would lock the channel again after the wake-up.
+		<-c.finished
+		return c.err
+	}
+	select {
+	case <-c.finished:
+		return c.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 type callback struct {
 	run  func(error)

@@ -13,6 +13,7 @@ func TestCallbacksRunOnceWithTheResultOfTheirGroup(t *testing.T) {
 	const callbackCount = 3*callbacksPerGoroutine + 1
 	for _, expected := range []error{nil, ErrNotLeader} {
 		queue := newCommitQueue(true, make(chan struct{}, 1))
+		queue.enqueueBatch([]byte("batch"), nil, 0)
 		var pending sync.WaitGroup
 		var isFinished atomic.Bool
 		register := func() {
@@ -26,7 +27,7 @@ func TestCallbacksRunOnceWithTheResultOfTheirGroup(t *testing.T) {
 		for range callbackCount {
 			register()
 		}
-		sealed := queue.sealGroup(true, true, 1)
+		sealed := queue.sealGroup(1)
 		isFinished.Store(true)
 		if expected == nil {
 			queue.finishOldest()

@@ -14,19 +14,13 @@ const (
 	writeOverheadCost = 64
 )
 
-// group is the unit of commit. A group with data becomes one log entry. A group without data
-// stands for one round of leadership confirmation.
+// group is the unit of commit, and becomes one log entry.
 type group struct {
-	sequence uint64
-	data     []byte
-	cost     int64
+	completion
+	data []byte
+	cost int64
 	// lastBatchSequence is the overlay sequence of the last batch in data.
 	lastBatchSequence uint64
-	// finished is closed after err is set.
-	finished chan struct{}
-	err      error
-	// callbacks run after err is set.
-	callbacks callbackStack
 }
 
 // unappliedGroup is a proposed group that still occupies the overlay and the backlog.
@@ -37,18 +31,17 @@ type unappliedGroup struct {
 
 // commitQueue collects submitted batches and WaitDurable callers into groups.
 //
-// Invariants: groups finish in sequence order. A caller joins only the open group, whose entry or
-// confirmation round starts after the call, unless needsConfirmation is false.
+// Invariant: groups finish in the order in which they were opened.
 type commitQueue struct {
-	// needsConfirmation is false in a one-member cluster, where no successor can exist.
-	needsConfirmation bool
-	// ready receives a signal when a group opens or gets its first batch.
+	// confirmations is nil in a one-member cluster, where no successor can exist.
+	confirmations *confirmationQueue
+	// ready receives a signal when a group opens.
 	ready     chan<- struct{}
 	done      chan struct{}
 	isStopped atomic.Bool
 	_         [64]byte // Separates the read-mostly fields from those that every Submit writes.
 
-	// newest is the unfinished group with the highest sequence, or nil.
+	// newest is the latest unfinished group, or nil.
 	newest      atomic.Pointer[group]
 	backlogCost atomic.Int64
 	// overlay is modified under mutex.
@@ -64,12 +57,14 @@ type commitQueue struct {
 	mutex          sync.Mutex
 	sealed         []*group
 	unapplied      []unappliedGroup
-	lastSequence   uint64
 	lastDataLength int
 }
 
 func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
-	q := &commitQueue{needsConfirmation: needsConfirmation, ready: ready, done: make(chan struct{})}
+	q := &commitQueue{ready: ready, done: make(chan struct{})}
+	if needsConfirmation {
+		q.confirmations = newConfirmationQueue(ready)
+	}
 	q.capacityFreed.Store(new(make(chan struct{})))
 	q.overlay.initialize()
 	return q
@@ -142,10 +137,6 @@ func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64)
 
 func (q *commitQueue) enqueueLocked(data []byte, nodes []overlayNode, cost int64) {
 	open := q.getOpenGroupLocked()
-	if open.data == nil {
-		open.data = make([]byte, 0, q.lastDataLength+q.lastDataLength/4)
-		sendSignal(q.ready)
-	}
 	open.data = append(open.data, data...)
 	open.cost += cost
 	open.lastBatchSequence = q.overlay.insertBatch(nodes, cost)
@@ -154,8 +145,7 @@ func (q *commitQueue) enqueueLocked(data []byte, nodes []overlayNode, cost int64
 func (q *commitQueue) getOpenGroupLocked() *group {
 	open := q.open.Load()
 	if open == nil {
-		q.lastSequence++
-		open = &group{sequence: q.lastSequence, finished: make(chan struct{})}
+		open = &group{completion: newCompletion(), data: make([]byte, 0, q.lastDataLength+q.lastDataLength/4)}
 		q.newest.Store(open)
 		q.open.Store(open)
 		if q.isStopped.Load() {
@@ -166,67 +156,76 @@ func (q *commitQueue) getOpenGroupLocked() *group {
 	return open
 }
 
-func (g *group) finish(err error) {
-	g.err = err
-	close(g.finished)
-	g.callbacks.runAll(err)
-}
-
-// joinGroup returns the group whose result a caller needs, or nil if the result is already known.
-func (q *commitQueue) joinGroup() (*group, error) {
-	target := q.newest.Load()
-	if q.needsConfirmation {
-		if target = q.open.Load(); target == nil {
-			q.mutex.Lock()
-			target = q.getOpenGroupLocked()
-			q.mutex.Unlock()
-		}
+// joinCommit returns the two results that WaitDurable needs, either of which may be nil.
+func (q *commitQueue) joinCommit() (confirmation, commit *completion, err error) {
+	// The entry of the open group is proposed after this call began, so its commit also confirms the term.
+	target := q.open.Load()
+	if target == nil {
+		target, confirmation = q.newest.Load(), q.joinConfirmation()
 	}
 	if q.isStopped.Load() {
-		return nil, ErrNotLeader
+		return nil, nil, ErrNotLeader
 	}
-	return target, nil
+	if target != nil {
+		commit = &target.completion
+	}
+	return confirmation, commit, nil
+}
+
+func (q *commitQueue) joinConfirmation() *completion {
+	if q.confirmations == nil {
+		return nil
+	}
+	return q.confirmations.joinRound()
+}
+
+func (q *commitQueue) runAfterConfirmed(run func(error)) {
+	if q.isStopped.Load() {
+		run(ErrNotLeader)
+	} else {
+		q.joinConfirmation().runAfterFinish(run)
+	}
 }
 
 func (q *commitQueue) runAfterDurable(run func(error)) {
-	if target, err := q.joinGroup(); target == nil {
+	switch confirmation, commit, err := q.joinCommit(); {
+	case err != nil:
 		run(err)
-	} else if !target.callbacks.tryPush(run) {
-		run(target.err)
+	case confirmation == nil:
+		commit.runAfterFinish(run)
+	default:
+		confirmation.runAfterFinish(func(err error) {
+			if err != nil {
+				run(err)
+			} else {
+				commit.runAfterFinish(run)
+			}
+		})
 	}
 }
 
 func (q *commitQueue) waitDurable(ctx context.Context) error {
-	target, err := q.joinGroup()
-	if target == nil {
+	confirmation, commit, err := q.joinCommit()
+	if err == nil {
+		err = confirmation.waitForResult(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	if ctx.Done() == nil {
-		// A select would lock the group's channel again after the wake-up.
-		<-target.finished
-		return target.err
-	}
-	select {
-	case <-target.finished:
-		return target.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return commit.waitForResult(ctx)
 }
 
-// sealGroup closes the open group to new batches and returns it. It returns nil if there is none, or
-// if the caller does not accept a group of its kind now. A group with data gets entry index.
-func (q *commitQueue) sealGroup(acceptsData, acceptsEmpty bool, index uint64) *group {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+// sealGroup closes the open group to new batches and returns it as entry index. It returns nil if
+// there is none.
+func (q *commitQueue) sealGroup(index uint64) *group {
 	open := q.open.Load()
-	if open == nil || len(open.data) > 0 && !acceptsData || len(open.data) == 0 && !acceptsEmpty {
+	if open == nil {
 		return nil
 	}
-	if len(open.data) > 0 {
-		q.lastDataLength = min(len(open.data), maxBacklogCost)
-		q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
-	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.lastDataLength = min(len(open.data), maxBacklogCost)
+	q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
 	q.open.Store(nil)
 	q.sealed = append(q.sealed, open)
 	return open
@@ -238,6 +237,8 @@ func (q *commitQueue) finishOldest() {
 	oldest := q.sealed[0]
 	q.sealed[0] = nil
 	q.sealed = q.sealed[1:]
+	// Every way of learning that the group is durable follows this store.
+	q.overlay.durableSequence.Store(oldest.lastBatchSequence)
 	q.newest.CompareAndSwap(oldest, nil)
 	q.mutex.Unlock()
 	oldest.finish(nil)
@@ -260,6 +261,9 @@ func (q *commitQueue) stop() {
 	defer q.mutex.Unlock()
 	q.isStopped.Store(true)
 	close(q.done)
+	if q.confirmations != nil {
+		q.confirmations.stop()
+	}
 	for _, sealed := range q.sealed {
 		sealed.finish(ErrNotLeader)
 	}

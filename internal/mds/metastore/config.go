@@ -33,6 +33,8 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	// CacheBytes is the size of the block cache; 0 means 768 MiB.
 	CacheBytes int64
+	// FileSystem holds Directory; nil means that of the operating system.
+	FileSystem vfs.FS
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -41,8 +43,7 @@ type Config struct {
 
 // tuning holds the dependencies and limits that only tests change. A zero field is the default.
 type tuning struct {
-	fileSystem vfs.FS
-	dial       func(ctx context.Context, network, address string) (net.Conn, error)
+	dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// segmentBytes is the size of a log segment.
 	segmentBytes int
 	// retainedSegmentCount is how many segments a three-member log keeps for absent followers.
@@ -60,8 +61,8 @@ func (c *Config) applyDefaults() {
 	}
 	c.CacheBytes = cmp.Or(c.CacheBytes, 768<<20)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	if c.tuning.fileSystem == nil {
-		c.tuning.fileSystem = vfs.Default
+	if c.FileSystem == nil {
+		c.FileSystem = vfs.Default
 	}
 	if c.tuning.dial == nil {
 		c.tuning.dial = new(net.Dialer).DialContext

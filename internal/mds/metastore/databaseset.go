@@ -27,7 +27,7 @@ type databaseSet struct {
 
 func newDatabaseSet(config *Config, onFailure func(error)) *databaseSet {
 	return &databaseSet{
-		directory: directory{config.tuning.fileSystem, config.Directory},
+		directory: directory{config.FileSystem, config.Directory},
 		cache:     pebble.NewCache(config.CacheBytes), logger: libraryLogger{config.Logger},
 		onFailure: onFailure, openByGeneration: map[uint64]*database{},
 	}

@@ -81,9 +81,27 @@ func (l *Leader) WaitDurable(ctx context.Context) error {
 // parks no goroutine. Several callbacks share a goroutine, so run must not wait for another one.
 func (l *Leader) RunAfterDurable(run func(error)) { l.queue.runAfterDurable(run) }
 
+// RunAfterConfirmed is RunAfterDurable for a caller that has read only durable values. It waits for
+// the confirmation that no later term exists, but for no commit.
+func (l *Leader) RunAfterConfirmed(run func(error)) { l.queue.runAfterConfirmed(run) }
+
+// HasPendingWrite reports whether a submitted batch that writes key is not committed yet. If it
+// returns false, every value of key that was read before the call is durable.
+func (l *Leader) HasPendingWrite(key []byte) bool { return l.queue.overlay.hasPendingWrite(key) }
+
 // Get returns the value of key after all submitted batches. The caller owns the result.
 func (l *Leader) Get(key []byte) (value []byte, found bool, err error) {
-	if pending := l.queue.overlay.findWrite(key); pending != nil {
+	return l.getValue(key, l.queue.overlay.visibleSequence.Load())
+}
+
+// GetDurable is Get without the batches that are not committed yet.
+func (l *Leader) GetDurable(key []byte) (value []byte, found bool, err error) {
+	return l.getValue(key, l.queue.overlay.durableSequence.Load())
+}
+
+// getValue returns the value of key after batch maxSequence, or after a later committed batch.
+func (l *Leader) getValue(key []byte, maxSequence uint64) (value []byte, found bool, err error) {
+	if pending := l.queue.overlay.findWrite(key, maxSequence); pending != nil {
 		value, found = bytes.Clone(pending.value), !pending.isDelete
 	} else if string(key) >= minimumKey {
 		value, found, err = l.database.getValue(key)

@@ -15,12 +15,17 @@ type leadership struct {
 	proposedIndex uint64
 	// leader is nil until that empty entry, and thus every earlier one, is applied.
 	leader *Leader
-	// groupIndexes has the entry index of each sealed, unfinished group, or 0 for an empty group.
-	groupIndexes []uint64
-	// confirmation is the context of the outstanding ReadIndex request, or nil. That request
-	// belongs to the only empty group in groupIndexes.
-	confirmation []byte
-	isConfirmed  bool
+	// finishedIndex is the entry of the last finished group. Each later one up to proposedIndex is a sealed group.
+	finishedIndex uint64
+	// confirmation is the round of the outstanding ReadIndex request, or nil.
+	confirmation *completion
+	// confirmationCount numbers those requests.
+	confirmationCount uint64
+}
+
+// getConfirmationContext identifies the latest ReadIndex request.
+func (l *leadership) getConfirmationContext() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.confirmationCount)
 }
 
 // updateLeadership follows raft's role and finishes the groups that have become durable. It must
@@ -35,24 +40,20 @@ func (n *node) updateLeadership(readStates []raft.ReadState) {
 		return
 	}
 	if n.leadership == nil {
-		n.leadership = &leadership{term: n.state.Term, proposedIndex: n.lastID.Index}
+		n.leadership = &leadership{term: n.state.Term, proposedIndex: n.lastID.Index, finishedIndex: n.lastID.Index}
 	}
 	current := n.leadership
 	if current.leader == nil {
 		return
 	}
 	for _, readState := range readStates {
-		current.isConfirmed = current.isConfirmed || bytes.Equal(readState.RequestCtx, current.confirmation)
+		if current.confirmation != nil && bytes.Equal(readState.RequestCtx, current.getConfirmationContext()) {
+			current.confirmation.finish(nil)
+			current.confirmation = nil
+		}
 	}
 	current.leader.committedIndex.Store(n.state.Commit)
-	for len(current.groupIndexes) > 0 && current.groupIndexes[0] <= n.state.Commit {
-		if current.groupIndexes[0] == 0 {
-			if !current.isConfirmed {
-				return
-			}
-			current.confirmation, current.isConfirmed = nil, false
-		}
-		current.groupIndexes = current.groupIndexes[1:]
+	for ; current.finishedIndex < min(current.proposedIndex, n.state.Commit); current.finishedIndex++ {
 		current.leader.queue.finishOldest()
 	}
 }
@@ -61,11 +62,15 @@ func (n *node) endLeadership() {
 	if n.leadership != nil && n.leadership.leader != nil {
 		n.leader.setValue(nil)
 		n.leadership.leader.queue.stop()
+		if n.leadership.confirmation != nil {
+			n.leadership.confirmation.finish(ErrNotLeader)
+		}
 	}
 	n.leadership = nil
 }
 
-// advanceLeadership publishes the Leader when it is due and passes the open group to raft.
+// advanceLeadership publishes the Leader when it is due and passes the open group and the next
+// confirmation round to raft.
 func (n *node) advanceLeadership() {
 	current := n.leadership
 	// Raft may have left the term in a step whose Ready is still unhandled.
@@ -76,18 +81,19 @@ func (n *node) advanceLeadership() {
 		n.publishLeader()
 		return
 	}
+	queue := current.leader.queue
+	if queue.confirmations != nil && current.confirmation == nil {
+		if current.confirmation = queue.confirmations.startRound(); current.confirmation != nil {
+			current.confirmationCount++
+			n.raft.ReadIndex(current.getConfirmationContext())
+		}
+	}
 	// The next group grows for as long as the previous one is being synced.
-	acceptsData := current.proposedIndex <= n.state.Commit || n.pendingRequestCount == 0
-	sealed := current.leader.queue.sealGroup(acceptsData, current.confirmation == nil, current.proposedIndex+1)
-	switch {
-	case sealed == nil:
-	case len(sealed.data) == 0:
-		current.confirmation = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, current.term), sealed.sequence)
-		current.groupIndexes = append(current.groupIndexes, 0)
-		n.raft.ReadIndex(current.confirmation)
-	default:
+	if current.proposedIndex > n.state.Commit && n.pendingRequestCount > 0 {
+		return
+	}
+	if sealed := queue.sealGroup(current.proposedIndex + 1); sealed != nil {
 		current.proposedIndex++
-		current.groupIndexes = append(current.groupIndexes, current.proposedIndex)
 		if err := n.raft.Propose(sealed.data); err != nil {
 			panic(fmt.Sprintf("metastore: leader of term %d cannot propose entry %d: %v", current.term, current.proposedIndex, err))
 		}

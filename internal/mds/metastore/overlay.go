@@ -27,8 +27,10 @@ const (
 // that is absent from the overlay has its latest value in the database.
 type overlay struct {
 	// tables is ordered from oldest to newest, and is replaced rather than modified.
-	tables          atomic.Pointer[[]*overlayTable]
+	tables atomic.Pointer[[]*overlayTable]
+	// appliedSequence <= durableSequence <= visibleSequence.
 	appliedSequence atomic.Uint64
+	durableSequence atomic.Uint64
 	visibleSequence atomic.Uint64
 }
 
@@ -36,6 +38,8 @@ type overlayTable struct {
 	// Each chain is ordered from newest to oldest.
 	keyChains    [keyBucketCount]atomic.Pointer[overlayNode]
 	prefixChains [prefixBucketCount]atomic.Pointer[overlayNode]
+	// previousSequence is the last batch of the older tables.
+	previousSequence uint64
 	// cost and lastSequence belong to the writer.
 	cost         int64
 	lastSequence uint64
@@ -87,7 +91,7 @@ func (o *overlay) insertBatch(nodes []overlayNode, cost int64) uint64 {
 	o.visibleSequence.Store(sequence)
 	table.lastSequence = sequence
 	if table.cost += cost; table.cost >= overlayTableCost {
-		o.tables.Store(new(append(slices.Clip(tables), new(overlayTable))))
+		o.tables.Store(new(append(slices.Clip(tables), &overlayTable{previousSequence: sequence})))
 	}
 	return sequence
 }
@@ -101,16 +105,35 @@ func (o *overlay) evictBatches(sequence uint64) {
 	}
 }
 
-// findWrite returns the latest write of key, or nil.
-func (o *overlay) findWrite(key []byte) *write {
-	visibleSequence := o.visibleSequence.Load()
+// hasPendingWrite reports whether a batch that is not durable writes key.
+func (o *overlay) hasPendingWrite(key []byte) bool {
+	durableSequence := o.durableSequence.Load()
+	if durableSequence == o.visibleSequence.Load() {
+		return false
+	}
+	bucket := xxh3.Hash(key) % keyBucketCount
+	for _, table := range slices.Backward(*o.tables.Load()) {
+		for node := table.keyChains[bucket].Load(); node != nil && node.sequence > durableSequence; node = node.nextOtherKey {
+			if bytes.Equal(node.key, key) {
+				return true
+			}
+		}
+		if table.previousSequence <= durableSequence {
+			break
+		}
+	}
+	return false
+}
+
+// findWrite returns the latest write of key in the batches up to maxSequence, or nil.
+func (o *overlay) findWrite(key []byte, maxSequence uint64) *write {
 	bucket := xxh3.Hash(key) % keyBucketCount
 	for _, table := range slices.Backward(*o.tables.Load()) {
 		for node := table.keyChains[bucket].Load(); node != nil; {
 			switch {
 			case !bytes.Equal(node.key, key):
 				node = node.nextOtherKey
-			case node.sequence > visibleSequence:
+			case node.sequence > maxSequence:
 				node = node.nextByKey
 			default:
 				return &node.write

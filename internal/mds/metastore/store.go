@@ -75,7 +75,7 @@ func (s *Store) recoverState() (state memberState, err error) {
 	if err := s.config.validate(); err != nil {
 		return state, err
 	}
-	root := directory{s.config.tuning.fileSystem, s.config.Directory}
+	root := directory{s.config.FileSystem, s.config.Directory}
 	if s.lock, err = root.acquireLock(); err != nil {
 		return state, err
 	}

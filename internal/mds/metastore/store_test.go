@@ -192,7 +192,7 @@ func TestSubmitIsVisibleDuringASyncAndBlocksOnlyWhenTheBacklogIsFull(t *testing.
 	require.NoError(t, leader.WaitDurable(newTestContext(t)))
 	requireValue(t, leader, "c", "1")
 	waitUntil(t, "backlog is released", func() bool { return leader.queue.backlogCost.Load() == 0 })
-	require.Nil(t, leader.queue.overlay.findWrite([]byte("b")))
+	require.Nil(t, leader.queue.overlay.findWrite([]byte("b"), leader.queue.overlay.visibleSequence.Load()))
 }
 
 func TestReadersNeverSeePartOfABatch(t *testing.T) {

@@ -23,8 +23,8 @@ const (
 
 // buildTestConfig has small limits, so that a short test reuses segments and takes checkpoints.
 func buildTestConfig(fileSystem vfs.FS) Config {
-	return Config{Directory: "/member", MemberID: 1, CacheBytes: 1 << 20, tuning: tuning{
-		fileSystem: fileSystem, segmentBytes: 64 << 10, retainedSegmentCount: 2, checkpointCost: 64 << 10,
+	return Config{Directory: "/member", MemberID: 1, CacheBytes: 1 << 20, FileSystem: fileSystem, tuning: tuning{
+		segmentBytes: 64 << 10, retainedSegmentCount: 2, checkpointCost: 64 << 10,
 	}}
 }
 

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -54,11 +53,8 @@ func (n *Namespace) resolveLocation(r *resolution) (err error) {
 }
 
 func (n *Namespace) getDirectory(caller Credentials, id object.FileID, required Permission) (Inode, error) {
-	directory, err := n.GetInode(id)
-	if err != nil {
-		return Inode{}, err
-	}
-	return directory, caller.checkDirectory(&directory, required)
+	view := n.BeginView()
+	return view.getDirectory(caller, id, required)
 }
 
 // lockLocations begins a transaction on newID, otherID (either may be 0), and the directory and the
@@ -122,38 +118,8 @@ func newDanglingEntryError(r *resolution) error {
 	return fmt.Errorf("entry %q of directory %d refers to absent inode %d", r.Name, r.Directory, r.fileID)
 }
 
-// Lookup returns the inode that name refers to in directory. It returns ELOOP if directory is a
-// symbolic link.
+// Lookup is View.Lookup with all submitted changes.
 func (n *Namespace) Lookup(caller Credentials, directory object.FileID, name string) (Inode, error) {
-	r := resolution{Location: Location{directory, name}}
-	for {
-		previousID := r.fileID
-		if _, err := n.getDirectory(caller, directory, PermissionExecute); err != nil {
-			return Inode{}, err
-		}
-		if err := n.resolveLocation(&r); err != nil {
-			return Inode{}, err
-		}
-		if r.fileID == 0 {
-			return Inode{}, syscall.ENOENT
-		}
-		inode, err := n.GetInode(r.fileID)
-		isUnlinked := errors.Is(err, syscall.ESTALE) || err == nil && inode.LinkCount == 0
-		if !isUnlinked {
-			return inode, err
-		}
-		// The name was removed or replaced after its entry was read.
-		if r.fileID == previousID {
-			return Inode{}, newDanglingEntryError(&r)
-		}
-	}
-}
-
-// LookupParent returns the parent of directory. The root is its own parent.
-func (n *Namespace) LookupParent(caller Credentials, directory object.FileID) (object.FileID, error) {
-	inode, err := n.getDirectory(caller, directory, PermissionExecute)
-	if err != nil {
-		return 0, err
-	}
-	return inode.Parent, nil
+	view := n.BeginView()
+	return view.Lookup(caller, directory, name)
 }

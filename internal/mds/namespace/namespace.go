@@ -3,7 +3,7 @@
 //
 // Each change is one atomic metastore batch, submitted under the locks of the inodes that it
 // touches. No method waits for a commit, so the caller must call Leader.WaitDurable before it
-// reveals any result, errors and reads included.
+// reveals any result, errors and reads included. A View tells when reads need no such wait.
 //
 // A refused operation returns a syscall.Errno, and ESTALE means that no inode has the given ID.
 // Any other error comes from the metastore or reports a corrupt record.

@@ -58,6 +58,7 @@ type compound struct {
 	// replayed is the record of the change that this compound made earlier.
 	replayed *replayRecord
 
+	view            namespace.View
 	current, saved  fileCursor
 	attributeResult nfs4.GetAttrResult
 
@@ -82,6 +83,7 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		connection:     connection{request.Conn()},
 		minorVersion:   decoder.MinorVersion,
 		peer:           client,
+		view:           s.namespace.BeginView(),
 		reply:          nfs4.BeginReply(output, decoder.Tag),
 		replyLimit:     session.MaxMessageSize,
 		overflowStatus: nfs4.ErrRepTooBig,
@@ -101,7 +103,7 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		xdr.Raw(output, c.request.CachedReply)
 	}
 	client.pendingReplies.Add(1)
-	s.leader.RunAfterDurable(c.finishRequest)
+	c.scheduleReply()
 }
 
 // finishRequest sends the reply, unless durabilityErr says that what it reveals
@@ -185,6 +187,7 @@ func (c *compound) executeSequence(operationCount uint32, requestSize int) {
 	c.hasRequest, c.client = true, c.request.GetClient()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()
 	if !c.request.IsRetry {
+		c.selectView()
 		c.executeFrom(1)
 	} else if len(c.operations) > 1 {
 		// A cached reply, if there is one, replaces this reply.

@@ -18,6 +18,7 @@ func (s *testServer) createInode(directory object.FileID, name string, fileType 
 	request := namespace.CreateRequest{Type: fileType, Attributes: namespace.Attributes{Mode: &mode}, SymlinkTarget: "target"}
 	inode, _, err := s.namespace.Create(namespace.Credentials{}, directory, name, request, nil)
 	require.NoError(s.t, err)
+	require.NoError(s.t, s.leader.WaitDurable(s.t.Context()))
 	return inode.ID
 }
 

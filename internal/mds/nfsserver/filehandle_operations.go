@@ -50,7 +50,7 @@ func (c *compound) getCurrentInode() (namespace.Inode, error) {
 	if err != nil {
 		return namespace.Inode{}, err
 	}
-	inode, err := c.namespace.GetInode(file)
+	inode, err := c.view.GetInode(file)
 	if errors.Is(err, syscall.ESTALE) && c.current.named != nil {
 		// The whole compound takes effect before the removal.
 		return *c.current.named, nil
@@ -66,7 +66,7 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 		return err
 	}
 	c.setCurrentFile(file)
-	if _, err := c.namespace.GetInode(file); err != nil && c.replayed == nil {
+	if _, err := c.view.GetInode(file); err != nil && c.replayed == nil {
 		return err
 	}
 	return nil
@@ -85,7 +85,7 @@ func (c *compound) executeLookup(name string) error {
 	if err != nil {
 		return err
 	}
-	inode, err := c.namespace.Lookup(c.credentials, directory, name)
+	inode, err := c.view.Lookup(c.credentials, directory, name)
 	// A replayed change has succeeded, whatever has happened to its path since.
 	if err != nil && c.replayed == nil {
 		return err
@@ -102,7 +102,7 @@ func (c *compound) executeLookupParent() error {
 	if directory == namespace.RootID {
 		return nfs4.ErrNoEnt
 	}
-	parent, err := c.namespace.LookupParent(c.credentials, directory)
+	parent, err := c.view.LookupParent(c.credentials, directory)
 	if err != nil {
 		return err
 	}

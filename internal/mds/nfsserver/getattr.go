@@ -69,10 +69,12 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 		attributes.LeaseTime = uint32(max(c.sessions.GetLeasePeriod()/time.Second, 1))
 	}
 	if !requested.Intersect(spaceAttributes).IsEmpty() {
+		c.view.IncludePendingChanges()
 		attributes.SpaceTotal, attributes.SpaceFree = c.layouts.GetSpace()
 		attributes.SpaceAvailable = attributes.SpaceFree
 	}
 	if !requested.Intersect(fileCountAttributes).IsEmpty() {
+		c.view.IncludePendingChanges()
 		attributes.FilesFree = fileCapacity - c.namespace.GetFileCount()
 		attributes.FilesAvailable = attributes.FilesFree
 	}

@@ -55,15 +55,15 @@ func (c *compound) isReplayable() bool {
 		switch op.opcode {
 		case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
 			changeCount++
-		case nfs4.OpPutFH, nfs4.OpPutRootFH, nfs4.OpPutPubFH, nfs4.OpSaveFH, nfs4.OpRestoreFH, nfs4.OpGetFH,
-			nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr:
 		case nfs4.OpVerify, nfs4.OpNVerify:
 			// The record proves only that the comparisons before the change succeeded.
 			if changeCount > 0 {
 				return false
 			}
 		default:
-			return false
+			if !isViewOperation(op.opcode) {
+				return false
+			}
 		}
 	}
 	return changeCount == 1

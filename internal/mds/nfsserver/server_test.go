@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
@@ -26,8 +27,10 @@ type testServer struct {
 	*Server
 	t         testing.TB
 	directory string
-	store     *metastore.Store
-	fake      *fakeLayouts
+	// fileSystem may be nil.
+	fileSystem vfs.FS
+	store      *metastore.Store
+	fake       *fakeLayouts
 	// access applies to new connections.
 	access export.Access
 	// config applies from the next restart.
@@ -51,7 +54,7 @@ func newTestServer(t testing.TB) *testServer {
 
 func (s *testServer) start() {
 	var leader *metastore.Leader
-	s.store, leader = metastoretest.OpenLeader(s.t, s.directory)
+	s.store, leader = metastoretest.OpenLeaderWithConfig(s.t, metastore.Config{Directory: s.directory, FileSystem: s.fileSystem})
 	sessions, err := session.New(leader, s.config)
 	require.NoError(s.t, err)
 	names, err := namespace.New(leader, namespace.Config{DefaultMirrorCount: 2, HandleKey: testHandleKey})

@@ -20,7 +20,13 @@ func NewLeader(t testing.TB) *metastore.Leader {
 // restart, close the Store and call OpenLeader with the same directory.
 func OpenLeader(t testing.TB, directory string) (*metastore.Store, *metastore.Leader) {
 	t.Helper()
-	store, err := metastore.Open(metastore.Config{Directory: directory, MemberID: 1})
+	return OpenLeaderWithConfig(t, metastore.Config{Directory: directory})
+}
+
+// OpenLeaderWithConfig is OpenLeader with the given settings.
+func OpenLeaderWithConfig(t testing.TB, config metastore.Config) (*metastore.Store, *metastore.Leader) {
+	t.Helper()
+	store, err := metastore.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	leader, err := store.AwaitLeadership(t.Context())
