@@ -147,7 +147,8 @@ func (fs *fileSystem) reconcilePageCache(open *openFile, in *fuse.WriteIn, offse
 	case !open.isDirect && offset != in.Offset:
 		// O_APPEND was set after the open, and the kernel cached the data at the end
 		// that it knew. It keeps a page locked until the reply.
-		go func() { fs.toStatus(fs.invalidate(open.node, min(offset, in.Offset), 0)) }()
+		start := min(offset, in.Offset) // in is invalid after the reply.
+		go func() { fs.toStatus(fs.invalidate(open.node, start, 0)) }()
 	}
 	return nil
 }

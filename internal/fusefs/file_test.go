@@ -1,0 +1,28 @@
+package fusefs
+
+import (
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+)
+
+// fakeServer reports the offset of each invalidation.
+type fakeServer struct {
+	fuseServer
+	offsets chan int64
+}
+
+func (s fakeServer) InodeNotify(_ uint64, offset, _ int64) fuse.Status {
+	s.offsets <- offset
+	return fuse.OK
+}
+
+// go-fuse reuses the memory of a request once its handler has returned.
+func TestInvalidationAfterAnAppendDoesNotReadTheRequest(t *testing.T) {
+	server := fakeServer{offsets: make(chan int64, 1)}
+	fs, in := &fileSystem{server: server}, &fuse.WriteIn{Offset: 100}
+	require.NoError(t, fs.reconcilePageCache(&openFile{node: new(node)}, in, 1<<20, 1))
+	in.Offset = 1 << 30
+	require.EqualValues(t, 100, <-server.offsets)
+}
