@@ -6,38 +6,15 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/restore"
 )
-
-// createFileAtomically creates or replaces path, with mode 0600, once write has succeeded and its output is durable.
-func createFileAtomically(path string, write func(*os.File) error) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+".")
-	if err != nil {
-		return err
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return directory.Sync()
-}
 
 func newBackupCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
@@ -49,7 +26,7 @@ and mirror locations, not file contents or the cluster key. FILE is replaced onl
 		Args:    cobra.ExactArgs(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			var size int64
-			err := createFileAtomically(arguments[0], func(file *os.File) (err error) {
+			err := durabledir.ReplaceFile(arguments[0], 0o600, func(file *os.File) (err error) {
 				if err = operator.WriteBackup(command.Context(), file); err == nil {
 					size, err = file.Seek(0, io.SeekCurrent)
 				}

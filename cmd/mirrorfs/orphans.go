@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
@@ -120,7 +121,7 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			count, err := visitOrphans(ctx, operator, arguments[1:], func(_ object.StoreID, page []admin.Orphan) error {
 				for _, orphan := range page {
 					path := filepath.Join(directory, orphan.Object.String())
-					if err := createFileAtomically(path, func(file *os.File) error { return copyOrphan(ctx, pool, orphan, file) }); ctx.Err() != nil {
+					if err := durabledir.ReplaceFile(path, 0o600, func(file *os.File) error { return copyOrphan(ctx, pool, orphan, file) }); ctx.Err() != nil {
 						return context.Cause(ctx)
 					} else if err != nil {
 						printError(fmt.Errorf("object %s on %s: %w", orphan.Object, orphan.ServerName, err))

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 )
 
 // The first line of a key file holds the active secret: formatName, formatVersion,
@@ -19,6 +20,7 @@ const (
 	formatVersion  = "1"
 	nextPrefix     = "next:"
 	previousPrefix = "previous:"
+	fileMode       = 0o600
 	maxFileSize    = 4096
 	byteOrderMark  = "\ufeff"
 )
@@ -111,43 +113,25 @@ func (r *Ring) encode() string {
 
 // Save creates a durable key file with mode 0600. If path exists, Save leaves
 // it unchanged and returns an error that matches fs.ErrExist.
-func (k Key) Save(path string) error { return k.GetRing().writeFile(path, os.Link) }
-
-// writeFile writes a temporary file with mode 0600, and lets publish give it the name path.
-func (r *Ring) writeFile(path string, publish func(temporaryPath, path string) error) (err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("save cluster key %s: %w", path, err)
-		}
-	}()
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
+func (k Key) Save(path string) error {
+	if err := durabledir.CreateFile(path, fileMode, durabledir.WriteContent([]byte(k.GetRing().encode()))); err != nil {
+		return fmt.Errorf("save cluster key %s: %w", path, err)
 	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), ".cluster-key-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.WriteString(r.encode())
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := publish(file.Name(), path); err != nil {
-		return err
-	}
-	return directory.Sync()
+	return nil
 }
 
-// replaceKeepingOwner keeps a key that root rotates readable by the servers' user.
-func replaceKeepingOwner(temporaryPath, path string) error {
-	info, err := os.Stat(path)
+// replaceFile keeps the owner of path, so that a key that root rotates stays readable by the servers' user.
+func (r *Ring) replaceFile(path string) error {
+	err := durabledir.ReplaceFile(path, fileMode, func(file *os.File) error {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteString(r.encode())
+		return errors.Join(err, file.Chown(int(info.Sys().(*syscall.Stat_t).Uid), -1))
+	})
 	if err != nil {
-		return err
+		return fmt.Errorf("replace cluster key %s: %w", path, err)
 	}
-	if err := os.Chown(temporaryPath, int(info.Sys().(*syscall.Stat_t).Uid), -1); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, path)
+	return nil
 }

@@ -40,7 +40,7 @@ func Rotate(path string, step RotationStep) (*Ring, error) {
 	if step != expectedStep {
 		return nil, fmt.Errorf("cluster key %s (%v): step %q, expected %q", path, ring, step, expectedStep)
 	}
-	return rotated, rotated.writeFile(path, replaceKeepingOwner)
+	return rotated, rotated.replaceFile(path)
 }
 
 // Reload replaces the Ring with that of the key file at path. It refuses a file

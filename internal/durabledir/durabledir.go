@@ -1,5 +1,5 @@
-// Package durabledir creates directories that survive a power loss. A sync of a
-// file or a directory does not cover its own name, which is in its parent (fsync(2)).
+// Package durabledir creates directories and files that survive a power loss. A sync of
+// a file or a directory does not cover its own name, which is in its parent (fsync(2)).
 package durabledir
 
 import (

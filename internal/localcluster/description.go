@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
 )
 
 // ErrNoCluster means that a directory holds no cluster description.
@@ -74,24 +76,5 @@ func (d description) save(directory string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, descriptionFileName)
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, append(content, '\n'), 0o644); err != nil {
-		return err
-	}
-	if err := syncPath(temporaryPath); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return syncPath(directory)
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durabledir.ReplaceFile(filepath.Join(directory, descriptionFileName), 0o644, durabledir.WriteContent(append(content, '\n')))
 }

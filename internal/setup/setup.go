@@ -70,20 +70,10 @@ func (c Cluster) Create(directory string) error {
 	if err := clusterkey.Generate().Save(keyPath); err != nil {
 		return err
 	}
-	return writeDurably(configPath, content)
-}
-
-// writeDurably also syncs the directories above path, on which the key depends too.
-func writeDurably(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if err != nil {
+	if err := durabledir.CreateFile(configPath, 0o644, durabledir.WriteContent(content)); err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return durabledir.SyncAncestors(vfs.Default, path)
+	return durabledir.SyncAncestors(vfs.Default, directory)
 }
 
 func (c Cluster) renderConfig(keyPath string) ([]byte, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 
@@ -78,17 +77,5 @@ func readSuperblock(fileSystem vfs.FS, directory string) (superblock, error) {
 }
 
 func writeSuperblock(fileSystem vfs.FS, directory string, block superblock) error {
-	path := fileSystem.PathJoin(directory, superblockName)
-	file, err := fileSystem.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(block.encode())
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return durabledir.Sync(fileSystem, directory)
+	return durabledir.ReplaceLockedFile(fileSystem, fileSystem.PathJoin(directory, superblockName), block.encode())
 }
