@@ -188,6 +188,21 @@ func TestSuperblockRefusesDamageAndNewerVersion(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprintf("format version is %d", formatVersion+1))
 }
 
+func TestNewerSuperblockWithAnotherChecksumIsNotCorruption(t *testing.T) {
+	content := append(appendIntegers([]byte(superblockMagic), formatVersion+1), "other fields and another checksum"...)
+	_, err := decodeSuperblock(content)
+	require.ErrorContains(t, err, fmt.Sprintf("format version is %d", formatVersion+1))
+	require.NotErrorIs(t, err, ErrCorrupt)
+}
+
+func TestTruncatedSuperblockIsCorruption(t *testing.T) {
+	content := newSuperblock().encode()
+	for length := range content {
+		_, err := decodeSuperblock(content[:length])
+		require.ErrorIs(t, err, ErrCorrupt, "length %d", length)
+	}
+}
+
 func FuzzDecodeFrameHeader(f *testing.F) {
 	f.Add((&record{isServiceState: true, serviceState: []byte("state")}).appendEncoding(nil))
 	f.Add((&record{object: objectA, firstBlock: 7, checksums: []uint64{1, 2}, clearedBlocks: span{9, 20}, writtenBytes: span{3, 4}}).appendEncoding(nil))

@@ -47,20 +47,25 @@ func (b superblock) encode() []byte {
 	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
 }
 
+// decodeSuperblock checks the version before the checksum, which another version may compute differently.
 func decodeSuperblock(content []byte) (superblock, error) {
-	end := len(content) - 8
-	if end <= len(superblockMagic) || !bytes.HasPrefix(content, []byte(superblockMagic)) {
+	fields, hasMagic := bytes.CutPrefix(content, []byte(superblockMagic))
+	if !hasMagic {
 		return superblock{}, fmt.Errorf("superblock of %d bytes has no magic string: %w", len(content), ErrCorrupt)
 	}
-	if xxh3.Hash(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
-		return superblock{}, fmt.Errorf("superblock fails its checksum: %w", ErrCorrupt)
-	}
-	d := decoder{remaining: content[len(superblockMagic):end]}
-	if version := d.readInteger(); version != formatVersion {
+	d := decoder{remaining: fields}
+	version := d.readInteger()
+	hasVersion := d.err == nil
+	decoded := superblock{id: object.StoreID(d.readInteger()), salt: d.readInteger(), checkpoint: location(d.readInteger())}
+	expected := decoded.encode()
+	// If the checksum is that of the supported version, the version field is damaged.
+	if hasVersion && version != formatVersion && !bytes.HasSuffix(content, expected[len(expected)-8:]) {
 		return superblock{}, fmt.Errorf("format version is %d, but this program supports only version %d", version, formatVersion)
 	}
-	decoded := superblock{id: object.StoreID(d.readInteger()), salt: d.readInteger(), checkpoint: location(d.readInteger())}
-	return decoded, d.err
+	if !bytes.Equal(content, expected) {
+		return superblock{}, fmt.Errorf("superblock of %d bytes fails its checksum: %w", len(content), ErrCorrupt)
+	}
+	return decoded, nil
 }
 
 func readSuperblock(fileSystem vfs.FS, directory string) (superblock, error) {
