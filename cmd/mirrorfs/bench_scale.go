@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/scale"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 )
 
 const defaultPopulatedFileCount = 1_000_000
@@ -24,12 +25,7 @@ The cluster is stopped during the load and started afterwards. Existing files ar
 so the command can grow the tree or continue an interrupted load.`,
 		Example: "  mirrorfs bench populate --cluster demo --files 40000000",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := global.openLocalCluster()
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
+		RunE: runWithCluster(global.openLocalCluster, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
 			start, bar := time.Now(), global.newProgressBar(int64(config.FileCount+config.DataFileCount))
 			config.ReportProgress = func(fileCount int) { _ = bar.Add(fileCount) }
 			if err := scale.Populate(command.Context(), cluster, config); err != nil {
@@ -37,7 +33,7 @@ so the command can grow the tree or continue an interrupted load.`,
 			}
 			return global.printLine(command, map[string]int{"file_count": config.FileCount, "data_file_count": config.DataFileCount},
 				"Loaded %s in %v, and wrote data to %d.", formatCount(config.FileCount, "file"), time.Since(start).Round(time.Second), config.DataFileCount)
-		},
+		}),
 	}
 	command.Flags().IntVar(&config.FileCount, "files", defaultPopulatedFileCount, fmt.Sprintf("number of files, a multiple of %d", scale.FilesPerRun))
 	command.Flags().IntVar(&config.DataFileCount, "data-files", 0, "number of those files that receive 4KiB of data through clients")
@@ -51,12 +47,7 @@ func newMetadataCommand(global *globalFlags) *cobra.Command {
 		Short:   "Measure lookups, creates and commits after bench populate, then kill and restart the metadata server",
 		Example: "  mirrorfs bench metadata --cluster demo --files 40000000",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := global.openRunningCluster()
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
+		RunE: runWithCluster(global.openRunningCluster, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
 			report, err := scale.RunMetadata(command.Context(), cluster, config)
 			if err != nil {
 				return err
@@ -71,7 +62,7 @@ func newMetadataCommand(global *globalFlags) *cobra.Command {
 				rows.addRow("Metadata on disk:", humanize.IBytes(report.DiskBytes))
 				rows.print(output)
 			})
-		},
+		}),
 	}
 	flags := command.Flags()
 	flags.IntVar(&config.FileCount, "files", defaultPopulatedFileCount, "number of populated files that the load uses")

@@ -48,18 +48,27 @@ func newNodeCommand(global *globalFlags) *cobra.Command {
 	return command
 }
 
+// runWithCluster returns a RunE function that passes the result of open to run, and closes it afterwards.
+func runWithCluster(
+	open func() (*localcluster.Cluster, error), run func(*cobra.Command, *localcluster.Cluster, []string) error,
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		cluster, err := open()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		return run(command, cluster, arguments)
+	}
+}
+
 func newNodeActionCommand(global *globalFlags, verb, summary string, apply func(*localcluster.Cluster, string) error) *cobra.Command {
 	return &cobra.Command{
 		Use:     verb + " NAME",
 		Short:   summary,
 		Example: fmt.Sprintf("  mirrorfs node %s --cluster demo ds0", verb),
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := global.openLocalCluster()
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
+		RunE: runWithCluster(global.openLocalCluster, func(command *cobra.Command, cluster *localcluster.Cluster, arguments []string) error {
 			node, err := cluster.GetNode(arguments[0])
 			if err != nil {
 				return err
@@ -72,7 +81,7 @@ func newNodeActionCommand(global *globalFlags, verb, summary string, apply func(
 				return err
 			}
 			return global.printLine(command, nodeReport{node, status}, "%s is %s", node.Name, status.State)
-		},
+		}),
 	}
 }
 
@@ -82,12 +91,7 @@ func newNodeListCommand(global *globalFlags) *cobra.Command {
 		Short:   "List the nodes with their states and addresses",
 		Example: "  mirrorfs node list --cluster demo",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := global.openLocalCluster()
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
+		RunE: runWithCluster(global.openLocalCluster, func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
 			reports, err := listNodeReports(cluster)
 			if err != nil {
 				return err
@@ -105,6 +109,6 @@ func newNodeListCommand(global *globalFlags) *cobra.Command {
 				}
 				nodes.print(output)
 			})
-		},
+		}),
 	}
 }
