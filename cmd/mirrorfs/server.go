@@ -157,6 +157,9 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 			ID: config.MemberID, NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
 		}}
 	}
+	if err := gctuning.RequestHugePages(2 * mdsHeapHeadroom); err != nil {
+		config.Logger.Info("the heap uses no huge pages", "error", err)
+	}
 	gctuning.SetMinimumHeadroom(mdsHeapHeadroom)
 	return ignoreShutdown(ctx, mds.Run(ctx, config))
 }

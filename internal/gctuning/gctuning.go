@@ -11,8 +11,8 @@ import (
 
 const (
 	defaultPercent = 100
-	// maxPercent bounds the heap goal if the live heap grows sharply in one cycle.
-	maxPercent = 3200
+	// minLiveBytes is the heap size that the runtime assumes for a smaller heap.
+	minLiveBytes = 4 << 20
 )
 
 // SetMinimumHeadroom lets the heap grow by headroomBytes between collections, or
@@ -34,5 +34,5 @@ func updatePercent(headroomBytes uint64) {
 }
 
 func computePercent(liveBytes, headroomBytes uint64) int {
-	return int(min(max(100*headroomBytes/max(liveBytes, 1), defaultPercent), maxPercent))
+	return int(max(100*headroomBytes/max(liveBytes, minLiveBytes), defaultPercent))
 }

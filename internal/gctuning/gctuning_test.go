@@ -24,5 +24,5 @@ func TestPercentFollowsLiveHeap(t *testing.T) {
 	live := make([]byte, 2*headroomBytes)
 	waitForPercent(defaultPercent, defaultPercent)
 	runtime.KeepAlive(live)
-	waitForPercent(4*defaultPercent, maxPercent)
+	waitForPercent(4*defaultPercent, defaultPercent*headroomBytes/minLiveBytes)
 }
