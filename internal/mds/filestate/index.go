@@ -161,17 +161,6 @@ func (c *counts) addState(state indexState, sign int64) {
 	}
 }
 
-func (t *Table) loadIntents() (map[clientstate.Key][]object.FileID, error) {
-	intents := map[clientstate.Key][]object.FileID{}
-	err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixIntent), nil, func(key, _ []byte) bool {
-		client := clientstate.Key(records.GetKeyField(key, 1))
-		intents[client] = append(intents[client], object.FileID(records.GetKeyField(key, 0)))
-		t.counts.intents.Add(1)
-		return true
-	})
-	return intents, err
-}
-
 // startPendingCount counts the stored queue in the background. It returns once
 // the scan has its snapshot, so that no later change is counted twice.
 func (t *Table) startPendingCount() {

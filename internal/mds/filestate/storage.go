@@ -44,6 +44,10 @@ func (t *Table) load(entry *Entry) error {
 		}
 		stored.record.MirrorCount = inode.MirrorCount
 	}
+	return t.initializeEntry(entry, stored)
+}
+
+func (t *Table) initializeEntry(entry *Entry, stored storedRecord) (err error) {
 	if entry.stored, err = t.loadIndexState(entry.id, stored); err != nil {
 		return err
 	}

@@ -109,8 +109,8 @@ type Config struct {
 	Fail func(error)
 }
 
-// New returns the table and the stored write intents by client. Its running time
-// depends on the number of intents, not on the number of files or of pending repairs.
+// New returns the table and the stored write intents by client, whose files it loads.
+// Its running time depends on the number of intents, not on the number of files or of pending repairs.
 func New(config Config) (*Table, map[clientstate.Key][]object.FileID, error) {
 	t := &Table{leader: config.Leader, namespace: config.Namespace, fleet: config.Fleet, timing: config.Timing, fail: config.Fail}
 	for index := range t.shards {

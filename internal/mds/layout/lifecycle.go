@@ -12,8 +12,8 @@ import (
 // returnAfterCloseTimeout is how long a layout may outlive its last open before it is recalled.
 const returnAfterCloseTimeout = time.Second
 
-// loadIntents brings the stored intents into memory, where they learn of server
-// failures, and revokes those whose client has no record and so cannot reclaim.
+// loadIntents tells the files with stored intents of server failures, and
+// revokes the intents whose client has no record and so cannot reclaim.
 func (m *Manager) loadIntents(intents map[clientstate.Key][]object.FileID) {
 	for client, files := range intents {
 		isLost := !m.Sessions.HasClient(client)

@@ -54,6 +54,7 @@ func TestGetAndScanMatchAMapAcrossRestarts(t *testing.T) {
 				return true
 			}))
 			require.Equal(t, expectedPairs, actualPairs)
+			requireSortedValues(t, leader, expected, lower, upper, generateKey(), generateKey())
 		}
 		require.NoError(t, leader.WaitDurable(t.Context()))
 		lastID = leader.AllocateID()
@@ -62,4 +63,24 @@ func TestGetAndScanMatchAMapAcrossRestarts(t *testing.T) {
 		_, _, err := leader.Get([]byte("d"))
 		require.ErrorIs(t, err, metastore.ErrNotLeader)
 	}
+}
+
+// requireSortedValues compares GetSorted of names with expected.
+func requireSortedValues(t *testing.T, leader *metastore.Leader, expected map[string]string, names ...string) {
+	slices.Sort(names)
+	keys, expectedValues, actualValues := make([][]byte, len(names)), make([]string, len(names)), make([]string, len(names))
+	for index, name := range names {
+		keys[index], expectedValues[index] = []byte(name), expected[name]
+	}
+	require.NoError(t, leader.GetSorted(keys, func(index int, value []byte) error {
+		require.NotEmpty(t, value)
+		actualValues[index] = string(value)
+		return nil
+	}))
+	require.Equal(t, expectedValues, actualValues)
+}
+
+func TestGetSortedRefusesDescendingKeys(t *testing.T) {
+	err := metastoretest.NewLeader(t).GetSorted([][]byte{[]byte("b"), []byte("a")}, nil)
+	require.ErrorContains(t, err, "do not ascend")
 }

@@ -70,10 +70,11 @@ func GetValue(leader *metastore.Leader, key []byte, value xdr.Value) (found bool
 	if !found || err != nil {
 		return false, err
 	}
-	return true, decodeValue(key, encoded, value)
+	return true, DecodeValue(key, encoded, value)
 }
 
-func decodeValue(key, encoded []byte, value xdr.Value) error {
+// DecodeValue decodes encoded, which SetValue stored under key, into value.
+func DecodeValue(key, encoded []byte, value xdr.Value) error {
 	if err := xdr.Unmarshal(encoded, withVersion(value)); err != nil {
 		return fmt.Errorf("record %x: %w", key, err)
 	}
@@ -96,7 +97,7 @@ func ScanValues[T any, P xdr.Pointer[T]](leader *metastore.Leader, prefix []byte
 	var decodeErr error
 	scanErr := ScanKeys(leader, prefix, nil, func(key, encoded []byte) bool {
 		var value T
-		if decodeErr = decodeValue(key, encoded, P(&value)); decodeErr == nil {
+		if decodeErr = DecodeValue(key, encoded, P(&value)); decodeErr == nil {
 			visit(key, &value)
 		}
 		return decodeErr == nil

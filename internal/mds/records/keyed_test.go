@@ -15,10 +15,10 @@ import (
 func TestNewerRecordVersionIsRefused(t *testing.T) {
 	key, value := MakeKey(PrefixFile, 1), xdr.Func(func(c *xdr.Codec) { xdr.Uint32(c, new(uint32(7))) })
 	encoded := xdr.Marshal(withVersion(value))
-	require.NoError(t, decodeValue(key, encoded, value))
+	require.NoError(t, DecodeValue(key, encoded, value))
 
 	binary.BigEndian.PutUint32(encoded, formatversion.Keyed+1)
-	err := decodeValue(key, encoded, value)
+	err := DecodeValue(key, encoded, value)
 	require.ErrorIs(t, err, metastore.ErrUnsupportedVersion)
 	require.ErrorContains(t, err, fmt.Sprintf("record version %d, supported version %d", formatversion.Keyed+1, formatversion.Keyed))
 }
