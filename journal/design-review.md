@@ -31,6 +31,9 @@ The most serious is first. Each caveat is stated as it was found.
 | 12 | Wrong result | A writer that commits only at `close` can exceed a byte quota by a whole file. ([quotas](../docs/quotas.md#limits)) | Bounded. The MDS polls the mirrors of Linux writers, so the excess is what is in flight ([quotas](directory-quotas.md#enforcement)). |
 | 13 | Loss | `mirrorfs cp` drops owners, xattrs and hard links, as `cp` does without `-a`. | Fixed. `cp -a` keeps them, and fails on an ACL. |
 
+`orphans extract` only warned of an offline data server, so a following `orphans delete --all` could remove objects that
+were never extracted. It now fails.
+
 The `/etc/fstab` example in `docs/deployment.md` has `lookupcache=positive`, because without it a host that polls for
 a name gets a stale `ENOENT`.
 

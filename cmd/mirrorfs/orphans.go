@@ -41,26 +41,27 @@ that was written since the backup. An object is named FILE.SERIAL; all objects o
 
 // visitOrphans visits the orphans of every online server page by page. If names is
 // not empty, it selects objects by name. It warns of each server that is offline.
-func visitOrphans(ctx context.Context, operator *admin.Client, names []string, visit func(object.StoreID, []admin.Orphan) error) (count int, err error) {
+func visitOrphans(ctx context.Context, operator *admin.Client, names []string, visit func(object.StoreID, []admin.Orphan) error) (count, offlineCount int, err error) {
 	status, err := operator.GetStatus(ctx)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	for _, server := range status.DataServers {
 		if !server.IsOnline {
 			printError(fmt.Errorf("data server %q is offline, so its objects are skipped", server.Name))
+			offlineCount++
 			continue
 		}
 		for after := (object.ID{}); ; {
 			page, err := operator.ListOrphans(ctx, server.Store, after)
 			if err != nil {
-				return count, err
+				return count, offlineCount, err
 			}
 			selected := slices.DeleteFunc(page.Orphans, func(orphan admin.Orphan) bool {
 				return len(names) > 0 && !slices.Contains(names, orphan.Object.String())
 			})
 			if err := visit(server.Store, selected); err != nil {
-				return count, err
+				return count, offlineCount, err
 			}
 			count += len(selected)
 			if after = page.Last; after == (object.ID{}) {
@@ -71,7 +72,7 @@ func visitOrphans(ctx context.Context, operator *admin.Client, names []string, v
 	if count < len(names) {
 		err = fmt.Errorf("only %d of the %d named objects are orphans on an online server", count, len(names))
 	}
-	return count, err
+	return count, offlineCount, err
 }
 
 func newListOrphansCommand(global *globalFlags) *cobra.Command {
@@ -82,7 +83,7 @@ func newListOrphansCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {
 			orphans := []admin.Orphan{}
-			_, err := visitOrphans(command.Context(), operator, nil, func(_ object.StoreID, page []admin.Orphan) error {
+			_, _, err := visitOrphans(command.Context(), operator, nil, func(_ object.StoreID, page []admin.Orphan) error {
 				for _, orphan := range page {
 					orphan.Handle = nil // A handle grants access, so it is not printed.
 					orphans = append(orphans, orphan)
@@ -118,7 +119,7 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			pool := mirrorio.NewPool(nil)
 			defer pool.Close()
 			failureCount := 0
-			count, err := visitOrphans(ctx, operator, arguments[1:], func(_ object.StoreID, page []admin.Orphan) error {
+			count, offlineCount, err := visitOrphans(ctx, operator, arguments[1:], func(_ object.StoreID, page []admin.Orphan) error {
 				for _, orphan := range page {
 					path := filepath.Join(directory, orphan.Object.String())
 					if err := durabledir.ReplaceFile(path, 0o600, func(file *os.File) error { return copyOrphan(ctx, pool, orphan, file) }); ctx.Err() != nil {
@@ -132,6 +133,10 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			})
 			if err == nil && failureCount > 0 {
 				err = fmt.Errorf("%d of %s could not be extracted", failureCount, formatCount(count, "object"))
+			}
+			// A later delete --all would remove what was skipped.
+			if err == nil && offlineCount > 0 && len(arguments) == 1 {
+				err = fmt.Errorf("extracted %s, but none from %s", formatCount(count, "object"), formatCount(offlineCount, "offline data server"))
 			}
 			if err != nil {
 				return err
@@ -172,7 +177,7 @@ func newDeleteOrphansCommand(global *globalFlags) *cobra.Command {
 			if isAll == (len(arguments) > 0) {
 				return errors.New("pass either --all or the names of objects")
 			}
-			count, err := visitOrphans(command.Context(), operator, arguments, func(store object.StoreID, page []admin.Orphan) error {
+			count, _, err := visitOrphans(command.Context(), operator, arguments, func(store object.StoreID, page []admin.Orphan) error {
 				objects := make([]object.ID, len(page))
 				for index, orphan := range page {
 					objects[index] = orphan.Object
