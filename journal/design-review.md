@@ -37,31 +37,38 @@ were never extracted. It now fails.
 The `/etc/fstab` example in `docs/deployment.md` has `lookupcache=positive`, because without it a host that polls for
 a name gets a stale `ENOENT`.
 
-## Open items: formats
+## Formats
 
-1. **No format has a migration.** Each reader accepts exactly one version, so the first change must add a reader for
-   the old version, or `test/compatibility` fails.
-2. **The records of `records/keyed.go` share one version, which is checked when a record is read.** The cluster record
-   is among them, so a newer program must rewrite that one first; otherwise an older program starts and fails later.
-3. **The MDS's index keys, the value of a pending repair and the applied position have no version of their own.**
-4. **The DS superblock's checksum is verified before its version.** A newer version with another checksum would be
-   reported as corruption.
-5. **The fixture's MDS state is all in the Raft log,** because it is too small for a checkpoint. It has no Pebble table
-   of the MDS, no backup, no extra or partial mirror, and one member.
+| Finding | Outcome |
+|---|---|
+| No format has a migration. | **Open.** No release exists. Each reader accepts one version, so the first change after a release must add a reader for the old one, or `test/compatibility` fails. |
+| The MDS's record versions were checked only when a record was read, so an older program could start on newer data and fail later. Index keys, pending repairs and the applied position had no version. | All versions are in `mds/formatversion`, and cover keys and indexes too. Their sum is in each log frame, backup, snapshot and member greeting. A test compares every file before and after a refused open. |
+| The DS verified the superblock's checksum before its version. | The version comes first. A damaged version field is still reported as corruption, because the stored checksum then matches the supported version. |
+| The fixture had no Pebble table of the MDS and no backup. | It has both, and the test also restores the backup. It grew from 54 to 95 kB. **Open:** it has one member, and no extra or partial mirror. |
 
-## Open items: structure
+The store's version is a sum because a separate number can be forgotten when a part changes. A version record in
+Pebble was rejected: reading it needs Pebble opened and the log replayed, which both write. A version file was
+rejected: it would not travel with backups, snapshots or replicated entries. The cost is that the header of a log
+frame can never change, and that members cannot be upgraded one at a time across a format change.
 
-1. **An atomic file replacement is written four times:** `cmd/mirrorfs/backup.go`, `clusterkey/file.go`,
-   `localcluster/description.go` and `objectstore/superblock.go`. `durabledir` could hold it. `setup` writes the
-   configuration file without a sync.
-2. **Two fault injectors, two load generators and two history checks** exist, in `bench/{fault,workload,history}` and
-   `checker/{faults,load,model}`. The names `fault` and `faults` differ by one letter.
-3. **Two histograms** exist, `latency` and `bench/histogram`. `checker` imports the second from under `bench`.
-4. **`recovery` has no I/O but imports `control`,** an RPC and TLS client, for its message types. Those types belong in
-   a package without a transport.
-5. **`session`, `openstate` and `nfsserver` import `recovery`,** so the NFS state depends on the package of the repair
-   rules. They use only `ClientKey` and `Grace`, which could be a package of their own.
-6. **`localcluster` imports `fusefs`** for one unmount function, and **`bench/fault` imports `mds`** for two defaults.
-7. **`nfs3/status.go` and `nfs4/status.go`** repeat about 20 lines of error handling, and `control.ProbeReply` repeats the
-   fields and comments of `objectstore.Statistics`. Both keep wire formats independent, and can stay.
-8. **`docs/compatibility.md` is about protocol suites, and `test/compatibility` about disks.** One should be renamed.
+The fixture gets its table without a test switch in the server: it rewrites an xattr of zeros until a checkpoint has
+retired the log segments that hold the first files.
+
+## Structure
+
+| Finding | Outcome |
+|---|---|
+| Atomic file replacement was written four times, and `init` did not sync the configuration. | All five use `durabledir`. `google/renameio` v2.0.2 was read and rejected: it does not sync the directory, cannot refuse an existing file, and cannot run on the in-memory file system of the DS's crash tests. |
+| `bench` and `checker` each have a load, a history check and a fault injector. | **Kept.** The checker is an independent test of the promises, and shared code would share mistakes. It now imports nothing from `bench`. `bench/fault` is renamed `bench/crash`. |
+| Two histograms exist. | **Kept**, because they have different jobs. `latency` is on the request path: 21 fixed buckets, sharded atomic counters, part of the control protocol. `histogram` is for reports: 1.6% precision, up to 4,096 buckets, one goroutine. The second moved out of `bench`. |
+| `recovery` imported `control`, an RPC and TLS client. | The fence and copy types are in `object`. |
+| `session`, `openstate` and `nfsserver` imported `recovery`. | The client key and the grace period are in `clientstate`. |
+| `localcluster` imported `fusefs`, and the benchmark's faults imported `mds`. | `mountpoint` has the unmount. `clientstate` has the default periods, which `mds` and `session` had each defined. |
+| `docs/compatibility.md` and `test/compatibility` had different subjects. | The page is `docs/conformance.md`. |
+| The NFSv3 and NFSv4 status types repeat about 20 lines, and `control.ProbeReply` repeats `objectstore.Statistics`. | **Kept**, so that each wire format can change alone. |
+| Four commands repeated the opening and closing of a local cluster. | They use `runWithCluster`. |
+| `mv` and `move-mirror` look alike to the duplicate finder, and `control/server.go` dispatches with similar cases. | **Kept.** The first two share only the shape of a cobra declaration. The cases already share `serveCall`, and differ in their types. |
+
+Of 35 re-saved variants of a configuration file and a key file (line endings, encodings, stray characters), 28 gave
+the same result, 2 lacked a setting and got its default, and 5 were refused. None was misread. The TOML parser names
+the line of a no-break space, but only the first byte of the character.
