@@ -1,17 +1,67 @@
 # Review against the specifications
 
-An independent reading against the invariants, the contracts of Pebble, raft, go-fuse and fsync, and
-the layout, recovery, session and data server rules of RFC 8435, RFC 9737, RFC 8881 and RFC 1813. It
-looked for lost data, wrong answers, deadlocks and unbounded growth. The rules were applied from the
-reviewer's knowledge and the citations in the code, not by a clause-by-clause comparison with the texts.
+Two model reviews, each by a reader who had not written the code. The first applied the rules from memory. The
+second compared the code with the texts. Deliberate deviations are in
+[docs/protocol-deviations.md](../docs/protocol-deviations.md).
 
-It covered `mds/{layout,filestate,fleet}`, and the main paths of `mds/{repair,metastore}`, `ds`,
-`objectstore`, `client`, `nfs4client`, `mirrorio` and `fusefs`. It did not cover `ds/mirrorcopy`, the
-raft transport, rebalancing, restore, the client's locks or the mount's name operations.
+## Coverage of the second review
 
-## Faults fixed
+The code was read at commit `8f77b5c`. Later changes are not covered.
 
-Each test failed without its fix.
+| Text | Part read | Compared with |
+|---|---|---|
+| RFC 9737 | All of the final draft. The published text was not available. | `mds/layout`, `recovery/{intent,grant}.go`, `client/{recovery,report}.go` |
+| RFC 8435 | Sections 2 to 15 | The same, `ds/fencing`, `client/{layout,layoutfetch,update}.go` |
+| RFC 8881 | Each paragraph with MUST, SHOULD, REQUIRED or an error code in 2.10.6, 8.2 to 8.4, 9, 12.5, 12.7, 16.2.3, 20.3, 20.9 and the implemented operations of 18 | `mds/{nfsserver,session,openstate,layout}`, `nfs4client`, the client's opens and locks |
+| RFC 1813 | READ, WRITE and COMMIT | `ds/{nfs_service,write_filter}.go` |
+| raft 3.7.0 | `AsyncStorageWrites`, `Storage`, `ReportSnapshot`, `ForgetLeader`, `ApplyConfChange` | The Ready loop, transport, snapshots, admission and log of `metastore` |
+| Pebble 2.1.7 | `DisableWAL`, `AsyncFlush`, `Close`, and the errors of each iterator | The databases of `metastore`, the scan of the object index |
+| go-fuse 2.12.1 | `RawFileSystem` | All of `fusefs`, and the client's name operations |
+| fsync(2) | From memory | The Raft log, the key file and `mirrorfs init` |
+| The design's invariants | | `ds/mirrorcopy`, `mds/repair` with rebalancing, `mds/restore` |
+
+It did not cover the XDR codecs, the attribute definitions and error tables of RFC 8881 (5 and 15.2), RFC 7862,
+RFC 8276, the inside of `mds/namespace`, or the choice of a source in `mds/recovery`. It found no fault in
+`ds/mirrorcopy`, the Raft transport, the Ready loop or the three NFSv3 procedures.
+
+## Faults fixed after the second review
+
+Each test failed without its fix. The one exception is marked.
+
+| Fault | Rule | Test |
+|---|---|---|
+| **`rmdir` deleted a saved file** that another host had put in place of the directory. With `--name-cache`, the window was the cache's duration. The compound now verifies the type. | rmdir(2); 8881 §18.25.4 | `TestNameCacheShowsNewNamesAndClosedWrites/Rmdir*` |
+| **Wrong pages could stay cached** after an append whose `O_APPEND` was set after the open. A goroutine read the offset from a request that go-fuse had reused. No other goroutine holds a request. | go-fuse | `TestInvalidationAfterAnAppendDoesNotReadTheRequest` |
+| **An exclusive creation opened another user's file** without a permission check, if the verifiers were equal. | 8881 §18.16.4 | `TestOpenCreateModes` |
+| An interrupted lock call kept its lock if the range overlapped one that its owner held. | fcntl(2) | `TestInterruptedLockLeavesTheEarlierLocks` |
+| LOCKT before RECLAIM_COMPLETE reported the client's unreclaimed locks as free. | 8881 §8.4.2.1 | `TestLockTestWaitsForTheReclaimOfItsOwnClient` |
+| EXCLUSIVE4 was accepted. | 8881 §18.16.3 | `TestOpenCreateModes` |
+| The write verifier of the MDS did not change with a restart. | 8881 §18.32.3 | `TestWriteVerifierChangesOnlyWithARestart` |
+| CREATE_SESSION lowered the backchannel's slot and operation counts. | 8881 §18.36.3 | `TestCallbacks` |
+| LAYOUTGET refused a length of 0, and could exceed `loga_maxcount`. | 8881 §18.43.3 | `TestLayoutArguments` |
+| A layout seqid of 0 and a reclaiming bulk return were accepted. | 8881 §18.44.3 | `TestLayoutArguments` |
+| A refused reclaiming commit got BADLAYOUT, and undefined device notifications were granted. | 8881 §18.42.3, §18.40.3 | `TestLayoutArguments` |
+| The last LAYOUTRETURN kept the current stateid. | 8881 §18.44.3 | `TestLayoutOperations` |
+| A rebalance that was requested while the last one stopped never ran, and the command reported success. | | `TestRebalanceFollowsTheLatestRequest` |
+| A restore kept the records of interrupted creations, which are client state. | 8881 §8.4.3 | `TestRestoreKeepsNoRecordOfAClient` |
+| `mirrorfs init` synced neither the configuration nor the directories above the key. | fsync(2) | None. The syncs were checked with strace. |
+
+With the protocol fixes, pynfs at minor version 2 passes 183 of 197 tests of `all` and 27 of 27 of `flex`, with the same
+failures as before. The kernel tests of POSIX semantics, small files and the RFC 9737 exchange pass.
+
+## Deliberate deviations from the libraries' contracts
+
+| Contract | What the store does | Why it is safe |
+|---|---|---|
+| raft: an append is durable before its responses. | A change of only the commit index is not synced. | A restart learns the index again, and starts from at least the applied one. |
+| raft: an apply precedes its responses. | They are delivered when the entries are queued. | A leader serves only after its first entry is in the database. |
+| raft: `ApplyConfChange` follows a committed entry. | The leader removes and adds a restarted peer locally, to reset its progress. | The quorum in between is also a quorum of all three members. |
+| Pebble: `DisableWAL` prohibits crash recovery. | It is set. | The Raft log is replayed from the flushed position. |
+
+## Faults fixed after the first review
+
+It covered `mds/{layout,filestate,fleet}`, and the main paths of `mds/{repair,metastore}`, `ds`, `objectstore`,
+`client`, `nfs4client`, `mirrorio` and `fusefs`. Each test failed without its fix.
 
 | Fault | Cause | Fix | Test |
 |---|---|---|---|
@@ -22,9 +72,7 @@ Each test failed without its fix.
 | A root Go client kept set-ID bits when it wrote for another user. | Batched commits carried root's credential. | Such files' commits go in a second batch, as the user nobody. | `TestNamespace/OnlyAnUnprivilegedWriteClearsSetIDBits` |
 | A client whose packets to one data server were dropped waited for two 10 s timeouts. | The second connection had the full timeout again. | After a timeout, a connection must answer NULL within 2 s. One run stalled for 13.1 s. | `TestSilentServerFailsSoonerTheSecondTimeAndCanReturn` |
 
-`mirrorio.WriteUnstable` and `Commit` had no caller and are removed.
-
-## Reported gaps
+## Gaps examined in the first review
 
 - **An MDS image from the last 200 ms is not recognized as old**, or from the last 1.2 s if every
   data server also crashes. A rename or a layout commit involves no data server, so closing the window
@@ -45,11 +93,17 @@ Each test failed without its fix.
 These come from reading. None was reproduced.
 
 - Deletion records for a server that never returns are never removed: one key for each object that it held.
-- A rolled-back data server can advance its sequence number by cleaning while it waits for admission.
-  If it restarts again first, a rollback of a few frames is hidden. Since fixed: the server keeps its
-  first sequence number until it is admitted.
 - On a file system without `O_DIRECT`, a data server that restarts after a failed sync can replay
   blocks that are only in the page cache. Their checksums fail once they are evicted.
 - If a restart loses the reply to a commit that also returned the layout, the Go client writes the same
   bytes again. That is before its Sync returns, but it can overwrite another client's concurrent write
   to the same range. Locks and appends are not affected.
+- The type check of `rmdir` and its REMOVE are two operations of one compound, so a replacement between them is still
+  removed. `unlink` has no such check, and can remove an empty directory that has replaced the file.
+- When a lease expires, the client's locks are free before its fence is complete. In that interval, the next holder
+  can read bytes that a late, unsaved write of the old holder then changes.
+- A restore gives a changed or unverified file the length of its objects. A hole at its end is lost, and a truncate
+  that reached no mirror is undone. The file is reported as updated.
+- The seqid of a layout does not wrap: 2^32 operations on one layout without a return would make it invalid.
+  TEST_STATEID ignores that seqid.
+- Linux keeps the device of each earlier run of a data server until the unmount, because no deletion is announced.

@@ -32,7 +32,8 @@ Each change was judged from its commit.
 
 The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 
-## Not yet reviewed
+## Third review
 
-`test/kernel` also repeats a boot when QEMU itself crashes (exit status 139) before the guest has connected, and so
-before any mount. That happened once in CI.
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| Every test in `test/kernel` (commit `8f77b5c`) | A boot is repeated if QEMU exits with status 139 before the guest connects. That happened once in CI. | Yes. It blamed the product for a segmentation fault of the emulator. | Yes. The error arises only if the guest's first connection is never accepted, and that guest mounts nothing before it. A crash of the test program in the guest gives its own exit status, without the QEMU message; one with status 127 was seen to fail at once. A later crash of QEMU still fails the test. The limit of three boots is unchanged, and each failure is logged. | None. |
