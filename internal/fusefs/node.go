@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -69,8 +70,8 @@ func (fs *fileSystem) revalidate(n *node, change uint64) error {
 // each page, so a request that holds page locks (READ, a cached WRITE) must not call it.
 func (fs *fileSystem) invalidate(n *node, offset, length uint64) error {
 	// ENOENT means that the kernel has no such inode, and so no cache.
-	if status := fs.server.InodeNotify(n.id, int64(offset), int64(length)); !status.Ok() && status != fuse.ENOENT {
-		return fmt.Errorf("invalidate the kernel cache of file %d: %s: %w", n.id, status, syscall.EIO)
+	if err := fs.connection.InvalidateInode(n.id, int64(offset), int64(length)); err != nil && !errors.Is(err, syscall.ENOENT) {
+		return fmt.Errorf("invalidate the kernel cache of file %d: %s: %w", n.id, err.Error(), syscall.EIO)
 	}
 	return nil
 }

@@ -37,17 +37,64 @@ func (fs *fileSystem) beginRequest(interrupted <-chan struct{}, header *fuse.InH
 
 // beginUncountedRequest is beginRequest for a request that keeps fs.statAhead valid.
 func (fs *fileSystem) beginUncountedRequest(interrupted <-chan struct{}, header *fuse.InHeader) (ctx context.Context, end func()) {
-	ctx, cancel := context.WithCancel(fs.credentials.getContext(header.Caller))
-	threadID := header.Pid
-	timer := time.AfterFunc(killPollInterval, func() {
-		for ctx.Err() == nil && !isBeingKilled(threadID, interrupted) {
+	request := &requestContext{
+		Context: fs.credentials.getContext(header.Caller), connection: fs.connection,
+		requestID: header.Unique, threadID: header.Pid, interrupted: interrupted,
+	}
+	return request, request.end
+}
+
+// requestContext prepares for a wait at the first call of Done, which precedes
+// every wait of the client. A request that needs none costs no timer and no
+// change of goroutine.
+type requestContext struct {
+	context.Context
+	connection  kernelConnection
+	requestID   uint64
+	threadID    uint32
+	interrupted <-chan struct{}
+
+	prepareOnce sync.Once
+	wait        atomic.Pointer[requestWait]
+}
+
+type requestWait struct {
+	ctx       context.Context
+	cancel    context.CancelFunc
+	killTimer *time.Timer
+}
+
+func (r *requestContext) Done() <-chan struct{} {
+	r.prepareOnce.Do(r.prepareToWait)
+	return r.getCurrent().Done()
+}
+
+func (r *requestContext) Err() error        { return r.getCurrent().Err() }
+func (r *requestContext) Value(key any) any { return r.getCurrent().Value(key) }
+
+func (r *requestContext) getCurrent() context.Context {
+	if wait := r.wait.Load(); wait != nil {
+		return wait.ctx
+	}
+	return r.Context
+}
+
+func (r *requestContext) prepareToWait() {
+	r.connection.PrepareToWait(r.requestID)
+	ctx, cancel := context.WithCancel(r.Context)
+	r.wait.Store(&requestWait{ctx, cancel, time.AfterFunc(killPollInterval, func() {
+		for ctx.Err() == nil && !isBeingKilled(r.threadID, r.interrupted) {
 			time.Sleep(killPollInterval)
 		}
 		cancel()
-	})
-	return ctx, func() {
-		timer.Stop()
-		cancel()
+	})})
+}
+
+func (r *requestContext) end() {
+	r.prepareOnce.Do(func() {})
+	if wait := r.wait.Load(); wait != nil {
+		wait.killTimer.Stop()
+		wait.cancel()
 	}
 }
 

@@ -1,0 +1,96 @@
+package fusedevice
+
+import (
+	"encoding/binary"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// Opcodes of linux/fuse.h, which go-fuse does not export.
+const (
+	opLookup      = 1
+	opForget      = 2
+	opRead        = 15
+	opWrite       = 16
+	opGetXattr    = 22
+	opListXattr   = 23
+	opFlush       = 25
+	opOpenDir     = 27
+	opReadDir     = 28
+	opReleaseDir  = 29
+	opIoctl       = 39
+	opBatchForget = 42
+	opReadDirPlus = 44
+)
+
+// Sizes in bytes.
+const (
+	replyHeaderSize = int(unsafe.Sizeof(fuse.OutHeader{}))
+	// maxPlainReplySize covers every fixed-size reply, and the target of a symbolic link.
+	maxPlainReplySize = 4096
+	maxXattrReplySize = 64 << 10
+	// maxInlineWriteSize is the largest WRITE whose copy takes less time than a change of reader.
+	maxInlineWriteSize = 64 << 10
+)
+
+// request is one message from the kernel. The kernel is trusted to send the
+// whole structure of its opcode.
+type request []byte
+
+func (r request) getUint32(offset uintptr) uint32 { return binary.NativeEndian.Uint32(r[offset:]) }
+
+func (r request) getOpcode() uint32 { return r.getUint32(unsafe.Offsetof(fuse.InHeader{}.Opcode)) }
+
+func (r request) getID() uint64 {
+	return binary.NativeEndian.Uint64(r[unsafe.Offsetof(fuse.InHeader{}.Unique):])
+}
+
+// getMaxReplySize excludes the header.
+func (r request) getMaxReplySize() int {
+	switch r.getOpcode() {
+	case opRead, opReadDir, opReadDirPlus:
+		return max(int(r.getUint32(unsafe.Offsetof(fuse.ReadIn{}.Size))), maxPlainReplySize)
+	case opGetXattr, opListXattr, opIoctl:
+		return maxXattrReplySize
+	default:
+		return maxPlainReplySize
+	}
+}
+
+// startsInline reports whether the request usually needs no wait; see Connection.
+func (r request) startsInline() bool {
+	switch r.getOpcode() {
+	case opLookup, opForget, opBatchForget, opFlush, opOpenDir, opReleaseDir:
+		return true
+	case opWrite:
+		return r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.Size)) <= maxInlineWriteSize &&
+			r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.WriteFlags))&fuse.WRITE_CACHE == 0
+	default:
+		return false
+	}
+}
+
+// invalidateInodeMessage is FUSE_NOTIFY_INVAL_INODE.
+type invalidateInodeMessage struct {
+	fuse.OutHeader
+	fuse.NotifyInvalInodeOut
+}
+
+// The kernel supports single-threaded servers, so neither a non-blocking read nor
+// a reply waits for another request. These calls therefore bypass the Go
+// scheduler, which would wake its monitor thread for each.
+
+func readDevice(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	return int(count), errno
+}
+
+func writeReply(descriptor uintptr, header *[replyHeaderSize]byte, body []byte) syscall.Errno {
+	vectors := [2]syscall.Iovec{{Base: &header[0]}, {Base: unsafe.SliceData(body)}}
+	vectors[0].SetLen(len(header))
+	vectors[1].SetLen(len(body))
+	_, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+	return errno
+}
