@@ -37,6 +37,8 @@ type Client struct {
 	trace       Trace
 	logger      *slog.Logger
 
+	// directories is nil without Options.CachesDirectories.
+	directories     *directoryCache
 	files           fileTable
 	devices         deviceCache
 	unsavedMemory   memoryBudget
@@ -64,14 +66,19 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		readAheadMemory: semaphore.NewWeighted(maxReadAheadPerClient),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.session = nfs4client.NewSession(nfs4client.Config{
+	config := nfs4client.Config{
 		Addresses:   addresses,
 		OwnerID:     options.Name,
 		Credential:  c.credential,
 		DialContext: dialMetadataServer,
 		State:       stateHolder{c},
 		Logger:      options.Logger,
-	})
+	}
+	if options.CachesDirectories {
+		c.directories = new(directoryCache)
+		config.RecallDirectory = c.directories.recall
+	}
+	c.session = nfs4client.NewSession(config)
 	root, err := c.session.Start(ctx)
 	if err != nil {
 		c.Abort()
@@ -122,7 +129,7 @@ func (c *Client) Abort() {
 
 // call runs one request with the credentials of ctx. build may run several times.
 func (c *Client) call(ctx context.Context, build func(*nfs4client.Compound)) error {
-	return translateError(c.session.Call(ctx, nfs4client.Request{Credential: c.getCredential(ctx), Build: build}))
+	return translateError(c.callSession(ctx, nfs4client.Request{Credential: c.getCredential(ctx), Build: build}))
 }
 
 // callAt runs one operation on the file at target.

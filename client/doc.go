@@ -14,7 +14,7 @@
 //
 // # Consistency
 //
-// Names and attributes are never cached. Opening a file, and taking a lock on
+// Names and attributes are always current. Opening a file, and taking a lock on
 // it, reveals every write that any client saved before. A client always reads
 // its own writes.
 //

@@ -13,6 +13,9 @@ func (c *Client) Root() Handle { return c.root }
 
 // Lookup returns the attributes of the entry name in parent. name may be "." or "..".
 func (c *Client) Lookup(ctx context.Context, parent Handle, name string) (Attributes, error) {
+	if c.directories != nil && isCacheableName(name) {
+		return c.lookupWithCache(ctx, subject{parent, name})
+	}
 	return c.lookup(ctx, location{base: parent}, name)
 }
 
@@ -41,7 +44,7 @@ func (c *Client) callForAttributes(ctx context.Context, build func(*nfs4client.C
 			isComplete bool
 		}
 		releaseClock := c.files.getReleaseClock()
-		err := c.session.Call(ctx, nfs4client.Request{
+		err := c.callSession(ctx, nfs4client.Request{
 			Credential: c.getCredential(ctx),
 			Build: func(compound *nfs4client.Compound) {
 				build(compound)

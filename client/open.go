@@ -56,6 +56,8 @@ type openCall struct {
 	layoutArgs   nfs4.LayoutGetArgs
 	layout       nfs4.LayoutGetResult
 	releaseClock uint64
+	// parent is nil unless the directory cache needs a refresh.
+	parent *parentRefresh
 
 	hasAttributes bool
 }
@@ -74,7 +76,7 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 	}
 	call := &openCall{client: c, request: request, file: file}
 	call.setArguments()
-	err := c.session.Call(ctx, nfs4client.Request{Credential: file.credential, Build: call.build, Apply: call.apply, Undo: call.undo})
+	err := c.callSession(ctx, nfs4client.Request{Credential: file.credential, Build: call.build, Apply: call.apply, Undo: call.undo})
 	if nfs4client.IsAbandoned(err) || file.state == nil {
 		return nil, translateError(err)
 	}
@@ -127,12 +129,19 @@ func (o *openCall) build(compound *nfs4client.Compound) {
 		o.layoutArgs = newLayoutGetArgs(mode, nfs4.CurrentStateID)
 		compound.Add(&o.layoutArgs, &o.layout)
 	}
+	if cache, target := o.client.directories, o.request.target; cache != nil && o.args.Create && len(target.components) == 0 {
+		o.parent = new(parentRefresh)
+		o.parent.appendTo(compound, cache, target.base)
+	}
 }
 
 // apply registers the open even if a later operation failed, so that it is reclaimed and closed.
 func (o *openCall) apply(compound *nfs4client.Compound) {
 	if !compound.HasSucceeded(nfs4.OpGetFH) {
 		return
+	}
+	if o.parent != nil {
+		o.parent.apply(compound, o.client.directories, o.file.credential)
 	}
 	s := o.client.files.lockState(o.client, Handle(o.handle.FileHandle))
 	defer s.advanceAndUnlock()

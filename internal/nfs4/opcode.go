@@ -160,5 +160,8 @@ func (o Opcode) String() string {
 	if o <= lastOpcode42 && operationTypeByOpcode[o].name != "" {
 		return operationTypeByOpcode[o].name
 	}
+	if private, found := privateOperationTypeByOpcode[o]; found {
+		return private.name
+	}
 	return fmt.Sprintf("operation %d", uint32(o))
 }

@@ -28,28 +28,29 @@ func (v *RequestHeader) code(c *xdr.Codec, isCallback bool) {
 type RequestDecoder struct {
 	RequestHeader
 
-	codec          xdr.Codec
-	operationTypes []operationType // indexed by every opcode of the minor version
+	codec               xdr.Codec
+	operationTypes      []operationType // indexed by every opcode of the minor version
+	privateTypeByOpcode map[Opcode]operationType
 }
 
 // DecodeRequest decodes the header of a COMPOUND.
 func DecodeRequest(input []byte) (*RequestDecoder, error) {
-	return decodeRequest(input, false, operationTypeByOpcode[:], lastOpcode41)
+	return decodeRequest(input, false, operationTypeByOpcode[:], privateOperationTypeByOpcode, lastOpcode41)
 }
 
 // DecodeCallbackRequest decodes the header of a CB_COMPOUND.
 func DecodeCallbackRequest(input []byte) (*RequestDecoder, error) {
-	return decodeRequest(input, true, callbackTypeByOpcode[:], lastCallbackOpcode41)
+	return decodeRequest(input, true, callbackTypeByOpcode[:], privateCallbackTypeByOpcode, lastCallbackOpcode41)
 }
 
-func decodeRequest(input []byte, isCallback bool, types []operationType, last41 Opcode) (*RequestDecoder, error) {
-	d := &RequestDecoder{operationTypes: types}
+func decodeRequest(input []byte, isCallback bool, types []operationType, privateTypes map[Opcode]operationType, last41 Opcode) (*RequestDecoder, error) {
+	d := &RequestDecoder{operationTypes: types, privateTypeByOpcode: privateTypes}
 	d.codec.ResetDecoder(input)
 	if d.code(&d.codec, isCallback); d.codec.Err() != nil {
 		return nil, fmt.Errorf("compound header: %w", d.codec.Err())
 	}
 	if d.MinorVersion < 2 {
-		d.operationTypes = types[:last41+1]
+		d.operationTypes, d.privateTypeByOpcode = types[:last41+1], nil
 	}
 	return d, nil
 }
@@ -61,15 +62,22 @@ func decodeRequest(input []byte, isCallback bool, types []operationType, last41 
 func (d *RequestDecoder) DecodeOperation() (Opcode, Args, Status) {
 	var opcode Opcode
 	xdr.Uint32(&d.codec, &opcode)
+	var decodedType operationType
+	isLegal := opcode >= firstOpcode && int(opcode) < len(d.operationTypes)
+	if isLegal {
+		decodedType = d.operationTypes[opcode]
+	} else {
+		decodedType, isLegal = d.privateTypeByOpcode[opcode]
+	}
 	switch {
 	case d.codec.Err() != nil:
 		return OpIllegal, nil, ErrBadXDR
-	case opcode < firstOpcode || int(opcode) >= len(d.operationTypes):
+	case !isLegal:
 		return OpIllegal, nil, ErrOpIllegal
-	case d.operationTypes[opcode].newArgs == nil:
+	case decodedType.newArgs == nil:
 		return opcode, nil, ErrNotSupp
 	}
-	args := d.operationTypes[opcode].newArgs()
+	args := decodedType.newArgs()
 	if args.CodeXDR(&d.codec); d.codec.Err() != nil {
 		return opcode, nil, ErrBadXDR
 	}

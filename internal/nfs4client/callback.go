@@ -31,6 +31,10 @@ func (s *Session) serveCallback(_ context.Context, request *rpc.Request) {
 				SessionID: args.SessionID, SequenceID: args.SequenceID, SlotID: args.SlotID,
 				HighestSlotID: callbackSlotCount - 1, TargetHighestSlotID: callbackSlotCount - 1,
 			}
+		case *nfs4.CallbackRecallDirectoryArgs:
+			if s.config.RecallDirectory != nil {
+				s.config.RecallDirectory(args.FileHandle, args.Name)
+			}
 		case *nfs4.CallbackLayoutRecallArgs:
 			if status = nfs4.ErrNotSupp; args.RecallType == nfs4.ReturnFile {
 				status = s.config.State.RecallLayout(args.FileHandle, args.StateID)

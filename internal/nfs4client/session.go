@@ -24,7 +24,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Every field is required.
+// Config configures a Session. Only RecallDirectory is optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -33,6 +33,8 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	State       StateHolder
 	Logger      *slog.Logger
+	// RecallDirectory ends the use of a directory delegation.
+	RecallDirectory func(directory nfs4.FileHandle, name string)
 }
 
 // StateHolder owns the opens, locks and layouts of a session.

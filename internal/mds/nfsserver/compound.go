@@ -214,7 +214,7 @@ func (c *compound) executeFrom(firstIndex int) {
 		status := op.status
 		if status == nfs4.OK {
 			var err error
-			result, err = c.dispatchOperation(op.args)
+			result, err = c.executeOperation(op.args)
 			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
 		}
 		c.reply.AppendResult(op.opcode, status, result)

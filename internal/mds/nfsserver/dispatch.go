@@ -8,9 +8,6 @@ import (
 // dispatchOperation executes one operation. The result is nil if the operation
 // has none, and may be a nil pointer after a failure.
 func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
-	if err := c.checkReadOnly(arguments); err != nil {
-		return nil, err
-	}
 	switch args := arguments.(type) {
 	case *nfs4.SequenceArgs:
 		return nil, nfs4.ErrSequencePos
@@ -45,6 +42,9 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 		return c.testStateIDs(args), nil
 	case *nfs4.FreeStateIDArgs:
 		return nil, c.freeStateID(args)
+
+	case *nfs4.DelegateDirectoryArgs:
+		return c.delegateDirectory(args)
 
 	case *nfs4.ReadArgs:
 		return c.readData(args)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/delegation"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
@@ -42,6 +43,7 @@ type Server struct {
 	namespace          *namespace.Namespace
 	layouts            Layouts
 	opens              *openstate.Table
+	delegations        *delegation.Table
 	interruptedCreates *interruptedCreates
 	scope              string
 	logger             *slog.Logger
@@ -65,6 +67,7 @@ func New(config Config) (*Server, error) {
 		namespace:          config.Namespace,
 		layouts:            config.Layouts,
 		opens:              opens,
+		delegations:        newDelegationTable(config),
 		scope:              config.ServerScope,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
@@ -89,6 +92,7 @@ func (s *Server) Run(ctx context.Context) {
 		runPeriodically(ctx, replayRetention, func() { s.logFailure("sweep replay records", sweeper.sweepRecords(s)) })
 	})
 	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.interruptedCreates.removeExpired) })
+	tasks.Go(func() { runPeriodically(ctx, delegation.SweepInterval, s.delegations.RemoveExpired) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }
 

@@ -107,10 +107,6 @@ func (s *session) getStatusFlags() uint32 {
 // and waits for the reply. The error is the callback's nfs4.Status, or else the
 // recall may not have arrived.
 func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file object.FileID, handle nfs4.FileHandle, stateID nfs4.StateID) error {
-	c := m.findClient(key)
-	if c == nil {
-		return fmt.Errorf("client key %x: %w", uint64(key), ErrUnknownClient)
-	}
 	recall := &nfs4.CallbackLayoutRecallArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles,
 		IOMode:     nfs4.IOModeAny,
@@ -119,6 +115,19 @@ func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file ob
 		FileHandle: handle,
 		Length:     nfs4.LengthToEOF,
 		StateID:    stateID,
+	}
+	return m.sendRecall(ctx, key, file, recall)
+}
+
+// RecallDirectory is like RecallLayout, for a directory delegation.
+func (m *Manager) RecallDirectory(ctx context.Context, key clientstate.Key, directory object.FileID, handle nfs4.FileHandle, name string) error {
+	return m.sendRecall(ctx, key, directory, &nfs4.CallbackRecallDirectoryArgs{FileHandle: handle, Name: name})
+}
+
+func (m *Manager) sendRecall(ctx context.Context, key clientstate.Key, file object.FileID, recall nfs4.Args) error {
+	c := m.findClient(key)
+	if c == nil {
+		return fmt.Errorf("client key %x: %w", uint64(key), ErrUnknownClient)
 	}
 	referringCalls := c.listReferringCalls(file)
 	for _, s := range slices.Backward(c.getSessions()) {

@@ -1,0 +1,137 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+)
+
+func createAt(t *testing.T, files *client.Client, parent client.Handle, name string) error {
+	file, err := files.OpenAt(t.Context(), parent, name, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// warmCache looks a subdirectory up until the client has asked for its delegations.
+func warmCache(t *testing.T, files *client.Client, name string) (attributes client.Attributes) {
+	t.Helper()
+	for range 2 {
+		var err error
+		attributes, err = files.Lookup(t.Context(), files.Root(), name)
+		require.NoError(t, err)
+	}
+	return attributes
+}
+
+func TestCachedLookupsEqualUncachedOnesAfterEachChange(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	ctx, plain := t.Context(), cluster.NewClient(client.Options{})
+	writers := []*client.Client{cluster.NewClient(client.Options{CachesDirectories: true}), plain}
+	cached, names := writers[0], []string{"a", "b", "c"}
+	// Each seed has new directories, because the server grants nothing for a while after a recall.
+	runSeed := func(seed uint64) error {
+		random, top := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint(seed)
+		directory, err := cached.MkdirAt(ctx, cached.Root(), top, 0o755)
+		if err != nil {
+			return err
+		}
+		parent := directory.Handle
+		for step := range 16 {
+			writer, name, otherName := writers[random.IntN(5)/4], names[random.IntN(len(names))], names[random.IntN(len(names))]
+			// A change may fail, as for a missing name.
+			switch random.IntN(8) {
+			case 0, 1:
+				_ = createAt(t, writer, parent, name)
+			case 2:
+				_, _ = writer.MkdirAt(ctx, parent, name, 0o755)
+			case 3:
+				_ = writer.RemoveAt(ctx, parent, name)
+			case 4:
+				_ = writer.RenameAt(ctx, parent, name, parent, otherName)
+			case 5:
+				_ = writer.Chmod(ctx, top+"/"+name, fs.FileMode(0o700+step))
+			case 6:
+				_ = writer.Mkdir(ctx, top+"/"+name, 0o755)
+			case 7:
+				_ = writer.Symlink(ctx, "target", top+"/"+name+"/"+otherName)
+			}
+			for index := range 3 * (len(names) + 1) {
+				lookupParent, lookupName := cached.Root(), top
+				if index/3 < len(names) {
+					lookupParent, lookupName = parent, names[index/3]
+				}
+				actual, actualErr := cached.Lookup(ctx, lookupParent, lookupName)
+				expected, expectedErr := plain.Lookup(ctx, lookupParent, lookupName)
+				if !errors.Is(actualErr, expectedErr) || actual.Handle != expected.Handle || (actual.IsDir() && actual != expected) {
+					return fmt.Errorf("seed %d, step %d, name %s: %+v, %w; expected %+v, %w", seed, step, lookupName, actual, actualErr, expected, expectedErr)
+				}
+			}
+		}
+		return nil
+	}
+	var seeds errgroup.Group
+	seeds.SetLimit(2)
+	for seed := range uint64(48) {
+		seeds.Go(func() error { return runSeed(seed) })
+	}
+	require.NoError(t, seeds.Wait())
+}
+
+func TestDelegationsSaveLookups(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	network := newFaultyNetwork()
+	ctx, files := t.Context(), cluster.NewClient(client.Options{CachesDirectories: true, DialContext: network.dial})
+	require.NoError(t, files.Mkdir(ctx, "directory", 0o755))
+	// A slow machine lets a delegation expire before its use, so one round suffices.
+	round := 0
+	require.Eventually(t, func() bool {
+		round++
+		directory := warmCache(t, files, "directory")
+		require.NoError(t, createAt(t, files, directory.Handle, fmt.Sprint(round)))
+		requestCount := network.countRequests(cluster.MDSAddresses()...)
+		warmCache(t, files, "directory")
+		_, err := files.Lookup(ctx, directory.Handle, "missing")
+		require.ErrorIs(t, err, syscall.ENOENT)
+		return network.countRequests(cluster.MDSAddresses()...) == requestCount
+	}, waitTimeout, pollInterval)
+}
+
+func TestCutOffClientStopsUsingDelegationBeforeChange(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	network := newFaultyNetwork()
+	ctx, writer := t.Context(), cluster.NewClient(client.Options{})
+	cached := cluster.NewClient(client.Options{CachesDirectories: true, DialContext: network.dial})
+	require.NoError(t, writer.Mkdir(ctx, "directory", 0o755))
+	warmCache(t, cached, "directory")
+	network.setBlocked(true, cluster.MDSAddresses()...)
+	require.NoError(t, writer.Remove(ctx, "directory"))
+	network.setBlocked(false, cluster.MDSAddresses()...)
+	_, err := cached.Lookup(ctx, cached.Root(), "directory")
+	require.ErrorIs(t, err, syscall.ENOENT)
+}
+
+func TestCachedEntryIsNotServedToAnotherUser(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	ctx, files := t.Context(), cluster.NewClient(client.Options{CachesDirectories: true})
+	require.NoError(t, files.MkdirAll(ctx, "private/nested", 0o700))
+	private := warmCache(t, files, "private").Handle
+	require.NoError(t, createAt(t, files, private, "file"))
+	otherUser := client.WithCredentials(ctx, client.Credentials{UID: 54321, GID: 54321})
+	for _, name := range []string{"nested", "nested", "nested", "missing"} {
+		_, _ = files.Lookup(ctx, private, name)
+		_, err := files.Lookup(otherUser, private, name)
+		require.ErrorIs(t, err, syscall.EACCES, name)
+	}
+}
