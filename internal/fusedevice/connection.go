@@ -35,6 +35,7 @@ const (
 type Connection struct {
 	device   *os.File
 	raw      syscall.RawConn
+	reader   deviceReader
 	protocol *fuse.ProtocolServer
 	logger   *log.Logger
 	// readBuffers holds *[]byte. The kernel requires room for the largest request in each read.
@@ -57,21 +58,19 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 	if err != nil {
 		return nil, err
 	}
-	// NewFile registers a non-blocking descriptor with the runtime's poller.
-	err = syscall.SetNonblock(descriptor, true)
 	c := &Connection{
 		device: os.NewFile(uintptr(descriptor), "/dev/fuse"), protocol: fuse.NewProtocolServer(fileSystem, options),
 		logger: options.Logger, ended: make(chan error, 1),
 	}
 	c.readBuffers.New = func() any { return new(make([]byte, options.MaxWrite+requestOverhead)) }
-	if err == nil {
-		c.raw, err = c.device.SyscallConn()
+	if c.raw, err = c.device.SyscallConn(); err == nil {
+		err = c.reader.initialize(descriptor)
 	}
 	if err == nil {
 		err = c.newWorker().serveInit()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("initialize the FUSE connection: %w", err), c.device.Close())
+		return nil, errors.Join(fmt.Errorf("initialize the FUSE connection: %w", err), c.closeFiles())
 	}
 	return c, nil
 }
@@ -90,7 +89,11 @@ func (c *Connection) Serve() error {
 	if errors.Is(err, syscall.ENODEV) {
 		err = nil
 	}
-	return errors.Join(err, c.device.Close())
+	return errors.Join(err, c.closeFiles())
+}
+
+func (c *Connection) closeFiles() error {
+	return errors.Join(c.reader.poller.Close(), c.device.Close())
 }
 
 // PrepareToWait lets other requests be read while the one with this ID waits.
@@ -143,7 +146,7 @@ func (c *Connection) newWorker() *worker {
 }
 
 func (w *worker) serveInit() error {
-	current, err := w.readRequest()
+	current, err := w.readRequest(false)
 	if err == nil {
 		w.serveRequest(current)
 	}
@@ -151,8 +154,8 @@ func (w *worker) serveInit() error {
 }
 
 func (w *worker) run() {
-	for {
-		current, err := w.readRequest()
+	for hasRepliedInline := false; ; {
+		current, err := w.readRequest(hasRepliedInline)
 		if err != nil {
 			w.ended <- err
 			return
@@ -165,7 +168,7 @@ func (w *worker) run() {
 			w.startReader()
 		}
 		w.serveRequest(current)
-		if isReader := isInline && w.inlineID.CompareAndSwap(id, 0); !isReader && !w.awaitReaderRole() {
+		if hasRepliedInline = isInline && w.inlineID.CompareAndSwap(id, 0); !hasRepliedInline && !w.awaitReaderRole() {
 			return
 		}
 	}
@@ -185,26 +188,11 @@ func (w *worker) awaitReaderRole() bool {
 	return isNeeded
 }
 
-func (w *worker) readRequest() (request, error) {
+func (w *worker) readRequest(isExpectedSoon bool) (request, error) {
 	w.readBuffer = w.readBuffers.Get().(*[]byte)
-	var size int
-	var errno syscall.Errno
-	err := w.raw.Read(func(descriptor uintptr) bool {
-		// ENOENT means that the caller withdrew the request during the read.
-		for errno = syscall.EINTR; errno == syscall.EINTR || errno == syscall.ENOENT; {
-			size, errno = readDevice(descriptor, *w.readBuffer)
-		}
-		return errno != syscall.EAGAIN
-	})
-	if err != nil {
-		// The poller reports the end of the connection as an error of its own.
-		_ = w.raw.Control(func(descriptor uintptr) { size, errno = readDevice(descriptor, *w.readBuffer) })
-	}
-	switch {
-	case errno != 0:
-		return nil, errors.Join(os.NewSyscallError("read /dev/fuse", errno), err)
-	case size > len(w.copiedRequest):
-		return (*w.readBuffer)[:size], nil
+	size, err := w.reader.read(*w.readBuffer, isExpectedSoon)
+	if err != nil || size > len(w.copiedRequest) {
+		return (*w.readBuffer)[:size], err
 	}
 	copy(w.copiedRequest[:], (*w.readBuffer)[:size])
 	w.releaseReadBuffer()

@@ -83,8 +83,13 @@ type invalidateInodeMessage struct {
 // scheduler, which would wake its monitor thread for each.
 
 func readDevice(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
-	count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
-	return int(count), errno
+	for {
+		count, _, errno := syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		// ENOENT means that the caller withdrew the request during the read.
+		if errno != syscall.EINTR && errno != syscall.ENOENT {
+			return int(count), errno
+		}
+	}
 }
 
 func writeReply(descriptor uintptr, header *[replyHeaderSize]byte, body []byte) syscall.Errno {
