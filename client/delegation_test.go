@@ -51,7 +51,7 @@ func TestCachedLookupsEqualUncachedOnesAfterEachChange(t *testing.T) {
 		for step := range 16 {
 			writer, name, otherName := writers[random.IntN(5)/4], names[random.IntN(len(names))], names[random.IntN(len(names))]
 			// A change may fail, as for a missing name.
-			switch random.IntN(8) {
+			switch random.IntN(9) {
 			case 0, 1:
 				_ = createAt(t, writer, parent, name)
 			case 2:
@@ -65,6 +65,8 @@ func TestCachedLookupsEqualUncachedOnesAfterEachChange(t *testing.T) {
 			case 6:
 				_ = writer.Mkdir(ctx, top+"/"+name, 0o755)
 			case 7:
+				_ = writer.RmdirAt(ctx, parent, name)
+			case 8:
 				_ = writer.Symlink(ctx, "target", top+"/"+name+"/"+otherName)
 			}
 			for index := range 3 * (len(names) + 1) {

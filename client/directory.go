@@ -98,7 +98,7 @@ func (c *Client) RmdirAt(ctx context.Context, parent Handle, name string) error 
 	if isDotName(name) {
 		return syscall.EINVAL
 	}
-	err := c.session.Call(ctx, nfs4client.Request{
+	err := c.callSession(ctx, nfs4client.Request{
 		Credential: c.getCredential(ctx),
 		Build: func(compound *nfs4client.Compound) {
 			// REMOVE takes any type of node (RFC 8881 section 18.25.4).

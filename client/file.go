@@ -238,6 +238,9 @@ func (f *File) CloseContext(ctx context.Context) error {
 	return f.wrapError("close", f.awaitClose(ctx))
 }
 
+// CloseInBackground is Close without the wait. A failure to save is only logged.
+func (f *File) CloseInBackground() { f.beginClose() }
+
 // beginClose returns false if the file was already closing.
 func (f *File) beginClose() bool {
 	defer f.readAhead.close()

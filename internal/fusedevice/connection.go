@@ -29,9 +29,9 @@ const (
 // Connection serves one mount.
 //
 // Invariant: exactly one worker is the reader. It serves the request that it has
-// read, after it passes that role on. LOOKUP, FORGET, FLUSH, OPENDIR, RELEASEDIR
-// and a small WRITE from write(2) start inline instead: the worker stays the
-// reader, so the file system must call PrepareToWait before it waits.
+// read, after it passes that role on. LOOKUP, FORGET, FLUSH, RELEASE, OPENDIR,
+// RELEASEDIR and a small WRITE from write(2) start inline instead: the worker
+// stays the reader, so the file system must call PrepareToWait before it waits.
 type Connection struct {
 	device   *os.File
 	raw      syscall.RawConn

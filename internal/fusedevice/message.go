@@ -14,6 +14,7 @@ const (
 	opForget      = 2
 	opRead        = 15
 	opWrite       = 16
+	opRelease     = 18
 	opGetXattr    = 22
 	opListXattr   = 23
 	opFlush       = 25
@@ -62,7 +63,7 @@ func (r request) getMaxReplySize() int {
 // startsInline reports whether the request usually needs no wait; see Connection.
 func (r request) startsInline() bool {
 	switch r.getOpcode() {
-	case opLookup, opForget, opBatchForget, opFlush, opOpenDir, opReleaseDir:
+	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir:
 		return true
 	case opWrite:
 		return r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.Size)) <= maxInlineWriteSize &&

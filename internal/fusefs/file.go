@@ -84,6 +84,9 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	if err := fs.revalidate(open.node, open.file.AttributesAtOpen().Change); err != nil {
 		return errors.Join(err, open.file.CloseContext(ctx))
 	}
+	if !open.isWritable && !open.node.mayHavePages.Load() {
+		open.file.PrefetchSmallFile()
+	}
 	open.adjustOpenCounts(1)
 	out.Fh, out.OpenFlags = fs.registerOpen(open), fuse.FOPEN_KEEP_CACHE
 	if open.isDirect {
@@ -95,7 +98,9 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	count, err := getOpen[openFile](fs, in.Fh).file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
+	open := getOpen[openFile](fs, in.Fh)
+	open.node.mayHavePages.Store(true)
+	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fs.toStatus(err)
 	}
@@ -176,7 +181,11 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	open := getOpen[openFile](fs, in.Fh)
 	fs.openByID.Delete(in.Fh)
 	open.adjustOpenCounts(-1)
-	open.node.locks.recordClose(open, true)
+	if hasLockOwners := open.node.locks.recordClose(open, true); !hasLockOwners {
+		fs.releasedFiles.addFile(open.file)
+		return
+	}
+	fs.connection.PrepareToWait(in.Unique)
 	if err := open.file.Close(); err != nil && !errors.Is(err, client.ErrClientClosed) {
 		fs.logger.Error("closing a file failed", "file", open.node.id, "error", err)
 	}

@@ -68,15 +68,17 @@ func (l *lockOwners) removeOwnersOf(open *openFile) {
 	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner lockOwner) bool { return owner.open == open })
 }
 
-func (l *lockOwners) recordClose(open *openFile, isRelease bool) {
+// recordClose reports whether an owner last locked through open.
+func (l *lockOwners) recordClose(open *openFile, isRelease bool) (hasOwners bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for ownerID, owner := range l.ownerByID {
 		if owner.open == open {
 			owner.closedAt, owner.isInRelease = time.Now(), isRelease
-			l.ownerByID[ownerID] = owner
+			l.ownerByID[ownerID], hasOwners = owner, true
 		}
 	}
+	return hasOwners
 }
 
 // isReleaseExpected reports whether a close before requestedAt may still free locks.

@@ -34,6 +34,8 @@ type node struct {
 	cacheMutex   sync.Mutex
 	cachedChange atomic.Uint64
 	isStale      atomic.Bool
+	// mayHavePages is a hint that the kernel has read the file since the last revalidation that dropped its pages.
+	mayHavePages atomic.Bool
 	// readerCount counts the opens that can fill the page cache, and
 	// readWriterCount those of them that can dirty it through a mapping.
 	readerCount, readWriterCount atomic.Int32
@@ -58,6 +60,7 @@ func (fs *fileSystem) revalidate(n *node, change uint64) error {
 	if !n.isStale.Swap(false) {
 		return nil
 	}
+	n.mayHavePages.Store(false)
 	err := fs.invalidate(n, 0, 0)
 	if err != nil {
 		n.isStale.Store(true)
