@@ -58,34 +58,26 @@ func (s *server) monitor() {
 
 // admitAndProbe serves one period of reachability and returns what ended it.
 func (s *server) admitAndProbe(ctx context.Context) error {
-	var probeClient, callClient *control.Client
-	defer func() {
-		for _, client := range []*control.Client{probeClient, callClient} {
-			if client != nil {
-				client.Close()
-			}
-		}
-	}()
+	var client *control.Client
 	var identity control.Identity
 	address := s.view.Load().ControlAddress
 	err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
-		if probeClient, err = control.Dial(ctx, address, s.fleet.config.TLS); err != nil {
-			return err
+		if client, err = control.Dial(ctx, address, s.fleet.config.TLS); err == nil {
+			identity, err = client.Identify(ctx)
 		}
-		if callClient, err = control.Dial(ctx, address, s.fleet.config.TLS); err != nil {
-			return err
-		}
-		identity, err = probeClient.Identify(ctx)
 		return err
 	})
+	if client != nil {
+		defer client.Close()
+	}
 	if err != nil {
 		return err
 	}
-	if err := s.admit(ctx, callClient, identity); err != nil {
+	if err := s.admit(ctx, client, identity); err != nil {
 		return err
 	}
 	header := control.Header{Term: s.fleet.config.Leader.Term(), Boot: identity.Boot}
-	return s.probeUntilFailure(ctx, probeClient, &connection{Client: callClient, header: header})
+	return s.probeUntilFailure(ctx, address, &connection{Client: client, header: header})
 }
 
 // admit checks the server's identity and history, records its run, and lets it serve.
@@ -129,13 +121,25 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 }
 
 // probeUntilFailure publishes admitted as the server's connection for as long as it is healthy.
-func (s *server) probeUntilFailure(ctx context.Context, probeClient *control.Client, admitted *connection) error {
+//
+// The first probe uses admitted, so that a new term waits for one TLS handshake. The
+// others use their own connection to address, on which no other call delays them.
+func (s *server) probeUntilFailure(ctx context.Context, address string, admitted *connection) error {
+	probeClient := admitted.Client
+	defer func() { probeClient.Close() }()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	var slowUntil time.Time
-	for outlierCount := 0; ; {
+	for outlierCount, isPublished := 0, false; ; isPublished = true {
 		var health control.ProbeReply
 		err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+			if isPublished && probeClient == admitted.Client {
+				dialed, err := control.Dial(ctx, address, s.fleet.config.TLS)
+				if err != nil {
+					return err
+				}
+				probeClient = dialed
+			}
 			health, err = probeClient.Probe(ctx, s.fleet.makeProbe(admitted.header))
 			return err
 		})
