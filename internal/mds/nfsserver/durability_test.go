@@ -25,7 +25,10 @@ type stalledTree struct {
 	resumeSyncs               func()
 }
 
-func newStalledTree(t *testing.T) *stalledTree {
+func newStalledTree(t *testing.T) *stalledTree { return newStalledTreeAfter(t, func(*stalledTree) {}) }
+
+// newStalledTreeAfter runs prepare before the syncs block.
+func newStalledTreeAfter(t *testing.T, prepare func(*stalledTree)) *stalledTree {
 	var syncMutex sync.RWMutex
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "segment") {
@@ -41,6 +44,7 @@ func newStalledTree(t *testing.T) *stalledTree {
 	s.changed = s.createInode(s.directory, "changed", namespace.TypeRegular, 0o644)
 	s.empty = s.createInode(s.directory, "empty", namespace.TypeDirectory, 0o777)
 	s.createInode(s.directory, "unchanged", namespace.TypeRegular, 0o644)
+	prepare(s)
 	syncMutex.Lock()
 	s.resumeSyncs = sync.OnceFunc(syncMutex.Unlock)
 	t.Cleanup(s.resumeSyncs)
@@ -103,17 +107,21 @@ func TestReplyThatRevealsPendingChangeWaitsForItsSync(t *testing.T) {
 			s := newStalledTree(t)
 			operations, err := test.prepare(s)
 			require.NoError(t, err)
-			replies := make(chan nfs4.Status, 1)
-			go func() { replies <- s.client.call(operations...) }()
-			select {
-			case status := <-replies:
-				t.Fatalf("reply with status %v precedes the sync", status)
-			case <-time.After(200 * time.Millisecond):
-			}
-			s.resumeSyncs()
-			require.Equal(t, test.expected, <-replies)
+			s.requireReplyAfterSync(test.expected, func() nfs4.Status { return s.client.call(operations...) })
 		})
 	}
+}
+
+func (s *stalledTree) requireReplyAfterSync(expected nfs4.Status, call func() nfs4.Status) {
+	replies := make(chan nfs4.Status, 1)
+	go func() { replies <- call() }()
+	select {
+	case status := <-replies:
+		s.t.Fatalf("reply with status %v precedes the sync", status)
+	case <-time.After(200 * time.Millisecond):
+	}
+	s.resumeSyncs()
+	require.Equal(s.t, expected, <-replies)
 }
 
 func TestLookupDoesNotWaitForChangesOfOtherNames(t *testing.T) {

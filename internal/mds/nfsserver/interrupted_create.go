@@ -109,17 +109,17 @@ func (c *compound) computeCreateHash() (hash uint64, found bool) {
 	return 0, false
 }
 
-// noteInterruptedCreate runs for a compound on a lost session.
-func (c *compound) noteInterruptedCreate() error {
+// noteInterruptedCreate runs for a compound on a lost session, and reports whether it has created a file.
+func (c *compound) noteInterruptedCreate() (isNoted bool, err error) {
 	hash, isCreate := c.computeCreateHash()
 	if !isCreate {
-		return nil
+		return false, nil
 	}
 	record, err := c.readReplayRecord()
 	if record != nil {
 		c.interruptedCreates.addFile(createKey{record.identityHash, hash}, record.file)
 	}
-	return err
+	return record != nil, err
 }
 
 // resumeInterruptedCreate opens the file that an earlier attempt of this OPEN

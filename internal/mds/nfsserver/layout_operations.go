@@ -128,7 +128,7 @@ func (c *compound) getDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceI
 
 // recordLostReports passes on the error reports of a compound that is rejected
 // with NFS4ERR_BADSESSION. Linux discards them instead of sending them again.
-func (c *compound) recordLostReports() {
+func (c *compound) recordLostReports() (hasReports bool) {
 	for _, op := range c.operations {
 		var deviceErrors []nfs4.DeviceError
 		switch args := op.args.(type) {
@@ -148,8 +148,10 @@ func (c *compound) recordLostReports() {
 		if len(deviceErrors) == 0 {
 			continue
 		}
+		hasReports = true
 		if inode, err := c.getCurrentRegularFile(); err == nil {
 			c.layouts.RecordLostReports(inode.ID, deviceErrors)
 		}
 	}
+	return hasReports
 }

@@ -49,6 +49,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 		return nil, err
 	}
 	if err := c.checkGrace(o.request.IsReclaim); err != nil {
+		c.view.IncludePendingChanges()
 		return nil, err
 	}
 	switch args.Claim {
@@ -62,6 +63,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 		err = nfs4.ErrNotSupp
 	}
 	if err != nil {
+		c.view.IncludePendingChanges()
 		return nil, err
 	}
 	c.setCurrentFile(o.request.File)
@@ -95,7 +97,7 @@ func (o *opening) openByHandle(file object.FileID) error {
 	if o.args.Create {
 		return nfs4.ErrInval
 	}
-	inode, err := o.namespace.GetInode(file)
+	inode, err := o.view.GetInode(file)
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func (c *compound) readReplayRecord() (*replayRecord, error) {
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
 	var record *replayRecord
-	err := c.noteInterruptedCreate()
+	isCreateNoted, err := c.noteInterruptedCreate()
 	if err == nil && c.isReplayable() {
 		record, err = c.readReplayRecord()
 	}
@@ -117,7 +117,9 @@ func (c *compound) handleLostSession() {
 		if err == nil {
 			err = nfs4.ErrBadSession
 		}
-		c.recordLostReports()
+		if hasReports := c.recordLostReports(); !hasReports && !isCreateNoted {
+			c.skipCommitWait()
+		}
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)
 		return
 	}

@@ -13,22 +13,28 @@ func (c *compound) exchangeID(args *nfs4.ExchangeIDArgs) (*nfs4.ExchangeIDResult
 	result, err := c.sessions.ExchangeID(c.describeCaller(), args)
 	if err == nil {
 		result.ServerMajorID, result.ServerScope = c.scope, c.scope
+		c.skipCommitWait() // A client ID is not durable, and gives no right before CREATE_SESSION.
 	}
 	return result, err
 }
 
 func (c *compound) createSession(args *nfs4.CreateSessionArgs) (*nfs4.CreateSessionResult, error) {
 	result, err := c.sessions.CreateSession(c.describeCaller(), args)
-	if err == nil {
-		c.connection.conn.MarkAuthenticated()
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	c.connection.conn.MarkAuthenticated()
+	if c.sessions.HasUnchangedRecord(result.SessionID) {
+		c.skipCommitWait()
+	}
+	return result, nil
 }
 
 func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindConnToSessionResult, error) {
 	if c.sequence != nil {
 		return nil, nfs4.ErrNotOnlyOp
 	}
+	c.skipCommitWait()
 	result, err := c.sessions.BindConnection(c.connection, args)
 	if err == nil {
 		c.connection.conn.MarkAuthenticated()

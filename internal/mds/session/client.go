@@ -37,6 +37,9 @@ type client struct {
 	host netip.Addr
 	// recordedLease is the lease period in the durable record, or 0 without one.
 	recordedLease time.Duration
+	// hasUnchangedRecord means that the client was confirmed with its record from an
+	// earlier term. It is set together with key.
+	hasUnchangedRecord bool
 	// lastCreation is the reply to the last CREATE_SESSION.
 	lastCreation nfs4.CreateSessionResult
 	idleTime     time.Duration
@@ -190,6 +193,7 @@ func (m *Manager) confirmClient(c *client) {
 		if c.host.As16() != previous.host.As16() {
 			c.recordedLease = 0 // The record is out of date.
 		}
+		c.hasUnchangedRecord = c.recordedLease == m.leasePeriod
 		m.saveRecord(c)
 	} else {
 		if previous != nil {

@@ -125,6 +125,13 @@ func (m *Manager) findSession(id nfs4.SessionID) *session {
 // HasSession reports whether a session exists or still executes a request.
 func (m *Manager) HasSession(id nfs4.SessionID) bool { return m.findSession(id) != nil }
 
+// HasUnchangedRecord reports whether a session's client has returned after a restart,
+// and needed no change of its record.
+func (m *Manager) HasUnchangedRecord(id nfs4.SessionID) bool {
+	s := m.findSession(id)
+	return s != nil && s.client.hasUnchangedRecord
+}
+
 // DestroySession implements RFC 8881 section 18.37.
 func (m *Manager) DestroySession(connection Connection, id nfs4.SessionID) error {
 	m.mutex.Lock()
