@@ -15,9 +15,9 @@ const (
 	leaderTimeout = 10 * time.Second
 	// refusalDelay is how long an operator waits for this member to join before it learns the reason.
 	refusalDelay = time.Second
-	// leaderPollInterval is how soon a change of leader closes the forwarded connections.
-	leaderPollInterval = 50 * time.Millisecond
-	acceptRetryDelay   = 20 * time.Millisecond
+	// forwardRetryDelay follows a failure to reach the leader.
+	forwardRetryDelay = 50 * time.Millisecond
+	acceptRetryDelay  = 20 * time.Millisecond
 )
 
 func (n *node) acceptConnections(ctx context.Context, listener net.Listener, service *port) {
@@ -45,17 +45,15 @@ func (n *node) acceptConnections(ctx context.Context, listener net.Listener, ser
 // routeConnection serves connection here if this member leads, and otherwise
 // forwards it to the leader, so that a client needs only one address.
 func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit, service *port) {
-	ticker := time.NewTicker(leaderPollInterval)
-	defer ticker.Stop()
 	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
 		started := *n.serviceStarted.Load()
 		if current := n.service.Load(); current != nil && current.ctx.Err() == nil {
-			ticker.Stop()
 			service.serve(current, connection, permit)
 			return
 		}
-		if leader, found := n.config.findMember(n.store.GetLeaderID()); found && leader.ID != n.config.MemberID &&
-			n.forwardConnection(ctx, connection, permit, leader, service, ticker) {
+		leaderID, leaderChanged := n.store.WatchLeaderID()
+		if leader, found := n.config.findMember(leaderID); found && leader.ID != n.config.MemberID &&
+			forwardConnection(ctx, connection, permit, leader, service, leaderChanged) {
 			break
 		}
 		if reason := n.store.GetStatus().WaitReason; reason != "" && service.refuse != nil && time.Until(deadline) < leaderTimeout-refusalDelay {
@@ -64,27 +62,26 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 		}
 		select {
 		case <-started:
-		case <-ticker.C:
+		case <-leaderChanged:
+		case <-time.After(forwardRetryDelay):
 		case <-ctx.Done():
 		}
 	}
 	connection.Close()
 }
 
-// forwardConnection relays connection for as long as the member leader leads.
+// forwardConnection relays connection to leader until leaderChanged is closed.
 // It returns false, having relayed nothing, if it cannot reach that member.
-func (n *node) forwardConnection(
-	ctx context.Context, connection net.Conn, permit *connlimit.Permit, leader Member, service *port, ticker *time.Ticker,
+func forwardConnection(
+	ctx context.Context, connection net.Conn, permit *connlimit.Permit, leader Member, service *port, leaderChanged <-chan struct{},
 ) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for ctx.Err() == nil && n.store.GetLeaderID() == leader.ID {
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
-			}
+		select {
+		case <-leaderChanged:
+		case <-ctx.Done():
 		}
 	}()
 	upstream, err := service.dialLeader(ctx, leader, connection)

@@ -4,17 +4,28 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 )
 
-// forwardProtocol is the ALPN name with which a member forwards an NFS connection
-// to the leader's operator port. The stream starts with a forwardHeader. Only a
-// holder of the cluster key can thus state a client's address; the NFS port takes
-// it from the socket alone.
-const forwardProtocol = "mirrorfs-nfs-forward/1"
+// forwardProtocol is the ALPN name with which a member forwards NFS connections to
+// the leader's operator port. Each is one multiplexed stream, which starts with a
+// forwardHeader. Only a holder of the cluster key can thus state a client's
+// address; the NFS port takes it from the socket alone.
+const forwardProtocol = "mirrorfs-nfs-forward/2"
+
+// forwardTimeout ends the shared connection to the leader if its data stays
+// unacknowledged, so that new streams do not wait for TCP's retransmission backoff.
+const forwardTimeout = 5 * time.Second
 
 // forwardHeader describes the client.
 type forwardHeader struct {
@@ -23,17 +34,14 @@ type forwardHeader struct {
 	IsPrivileged bool
 }
 
-// forwardedConnection is the TLS stream between two members. It stands for the client's connection.
+// forwardedConnection is a stream between two members. It stands for the client's connection.
 type forwardedConnection struct {
-	*tls.Conn
+	net.Conn
 	client       net.Addr
 	isPrivileged bool
 }
 
 func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
-
-// Close omits the TLS alert, which could wait for a paused member.
-func (c forwardedConnection) Close() error { return c.NetConn().Close() }
 
 // dialNFSForward opens the stream for the NFS connection of client.
 func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Conn) (net.Conn, error) {
@@ -41,13 +49,14 @@ func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Con
 	if err != nil {
 		return nil, err
 	}
-	dialer := tls.Dialer{Config: n.config.Key.ClientTLSConfig()}
-	dialer.Config.NextProtos = []string{forwardProtocol}
-	stream, err := dialer.DialContext(ctx, "tcp", leader.AdminAddress)
+	upstream, err := n.forwardDialer.OpenStream(ctx, leader.AdminAddress, func(ctx context.Context) (net.Conn, error) {
+		dialer := tls.Dialer{Config: n.config.Key.ClientTLSConfig(), NetDialer: &net.Dialer{Control: setForwardTimeout}}
+		dialer.Config.NextProtos = []string{forwardProtocol}
+		return dialer.DialContext(ctx, "tcp", leader.AdminAddress)
+	})
 	if err != nil {
 		return nil, err
 	}
-	upstream := forwardedConnection{Conn: stream.(*tls.Conn), client: client.RemoteAddr()}
 	header := forwardHeader{IP: address.Addr().As16(), Port: address.Port()}
 	header.IsPrivileged, _ = isClientPrivileged(client) // After a failure, only an insecure rule admits the client.
 	if err := binary.Write(upstream, binary.BigEndian, header); err != nil {
@@ -55,6 +64,13 @@ func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Con
 		return nil, err
 	}
 	return upstream, nil
+}
+
+func setForwardTimeout(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(forwardTimeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
 }
 
 // dialOperatorForward opens a plain stream, because the operator's TLS session ends at the leader.
@@ -77,10 +93,13 @@ func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, e
 	return stream, stream.HandshakeContext(ctx)
 }
 
-// serveNFSForward serves a stream that has negotiated forwardProtocol as a connection from its client.
-func (n *node) serveNFSForward(s *service, stream *tls.Conn) {
-	defer stream.NetConn().Close()
-	defer context.AfterFunc(s.ctx, func() { stream.NetConn().Close() })()
+// serveNFSForward serves a connection that has negotiated forwardProtocol.
+func (n *node) serveNFSForward(s *service, connection *tls.Conn) {
+	multiplex.Serve(s.ctx, connection, func(stream net.Conn) { n.serveForwardedStream(s, stream) })
+}
+
+// serveForwardedStream serves stream as a connection from its client.
+func (n *node) serveForwardedStream(s *service, stream net.Conn) {
 	var header forwardHeader
 	if binary.Read(stream, binary.BigEndian, &header) != nil {
 		return

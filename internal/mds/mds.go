@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
 )
@@ -107,6 +108,8 @@ type node struct {
 	store  *metastore.Store
 	// nfsPort also admits the connections that other members forward.
 	nfsPort *port
+	// forwardDialer carries the NFS connections that this member forwards.
+	forwardDialer multiplex.Dialer
 	// service is nil unless this member leads.
 	service atomic.Pointer[service]
 	// serviceStarted holds a channel that is closed when service is next set.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,11 @@ const (
 	// So does the delay between attempts.
 	minReconnectDelay = 8 * time.Millisecond
 	maxReconnectDelay = 250 * time.Millisecond
+
+	// A client tries the members that it prefers to its current one at about this interval.
+	returnInterval = 2 * time.Second
+	// After such a move, the old connection stays open for the replies that are due on it.
+	drainTimeout = time.Second
 )
 
 var nullCall = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureNull}
@@ -33,7 +39,8 @@ var nullCall = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure:
 // connection is an RPC connection that counts its progress.
 type connection struct {
 	*rpc.Conn
-	addressIndex int
+	// rank is the index of the member in connector.addresses.
+	rank         int
 	pendingCount atomic.Int64
 	replyCount   atomic.Uint64
 }
@@ -52,9 +59,15 @@ func (c *connection) call(ctx context.Context, call rpc.Call) error {
 //
 // It gives up a silent connection only after another one has answered. A busy
 // server answers neither, so load alone causes no reconnection.
+//
+// Each client prefers the members in its own random order, and returns to a preferred
+// one that answers again. The clients are thus spread evenly over the live members,
+// whichever have failed before (journal/scale-run.md).
 type connector struct {
 	session *Session
-	current atomic.Pointer[connection]
+	// addresses starts with the preferred member.
+	addresses []string
+	current   atomic.Pointer[connection]
 
 	mutex sync.Mutex
 	// connected is closed and replaced whenever current is set.
@@ -80,34 +93,50 @@ func (c *connector) await(ctx context.Context) (*connection, error) {
 }
 
 func (c *connector) maintain(ctx context.Context) {
-	var current *connection
+	c.addresses = slices.Clone(c.session.config.Addresses)
+	rand.Shuffle(len(c.addresses), func(i, j int) { c.addresses[i], c.addresses[j] = c.addresses[j], c.addresses[i] })
 	for ctx.Err() == nil {
-		if replacement := c.connect(ctx, current); replacement != nil {
-			c.mutex.Lock()
-			c.current.Store(replacement)
-			close(c.connected)
-			c.connected = make(chan struct{})
-			c.mutex.Unlock()
-			if current != nil {
-				current.Close()
-				c.session.requestBinding()
-			}
-			current = replacement
+		if replacement := c.connect(ctx, c.current.Load()); replacement != nil {
+			c.replaceConnection(replacement, 0)
 		}
-		if current != nil {
-			c.watch(ctx, current)
+		for ctx.Err() == nil {
+			preferred := c.watch(ctx, c.current.Load())
+			if preferred == nil {
+				break
+			}
+			c.replaceConnection(preferred, drainTimeout)
 		}
 	}
-	if current != nil {
+	if current := c.current.Load(); current != nil {
 		current.Close()
 	}
 }
 
-// watch returns when the connection has ended or stays silent. The server may
-// hold a request for seconds, so silence means that a NULL call is unanswered too.
-func (c *connector) watch(ctx context.Context, watched *connection) {
+// replaceConnection makes replacement current, and closes its predecessor after closeDelay.
+func (c *connector) replaceConnection(replacement *connection, closeDelay time.Duration) {
+	c.mutex.Lock()
+	old := c.current.Swap(replacement)
+	close(c.connected)
+	c.connected = make(chan struct{})
+	c.mutex.Unlock()
+	if old != nil {
+		time.AfterFunc(closeDelay, func() { old.Close() })
+		c.session.requestBinding()
+	}
+}
+
+// watch returns a connection to a preferred member, or nil when the watched one has
+// ended or stays silent. The server may hold a request for seconds, so silence means
+// that a NULL call is unanswered too.
+func (c *connector) watch(ctx context.Context, watched *connection) *connection {
+	preferred := make(chan *connection)
+	if watched.rank > 0 {
+		searchCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.findPreferredMember(searchCtx, watched.rank, preferred)
+	}
 	tickLimit := failoverTickCount
-	if len(c.session.config.Addresses) == 1 {
+	if len(c.addresses) == 1 {
 		tickLimit = reconnectTickCount
 	}
 	ticker := time.NewTicker(silenceTick)
@@ -116,10 +145,12 @@ func (c *connector) watch(ctx context.Context, watched *connection) {
 	for silentTickCount := 0; silentTickCount < tickLimit; {
 		select {
 		case <-ticker.C:
+		case found := <-preferred:
+			return found
 		case <-watched.Done():
-			return
+			return nil
 		case <-ctx.Done():
-			return
+			return nil
 		}
 		previousCount := replyCount
 		if replyCount = watched.replyCount.Load(); replyCount != previousCount || watched.pendingCount.Load() == 0 {
@@ -128,28 +159,45 @@ func (c *connector) watch(ctx context.Context, watched *connection) {
 			go func() { _ = watched.call(ctx, nullCall) }() // Its reply counts as progress.
 		}
 	}
+	return nil
+}
+
+// findPreferredMember sends one connection with a rank below currentRank, unless ctx ends first.
+func (c *connector) findPreferredMember(ctx context.Context, currentRank int, found chan<- *connection) {
+	for sleepWithJitter(ctx, returnInterval) == nil {
+		for rank := range currentRank {
+			candidate, err := c.dial(ctx, rank, minConnectTimeout)
+			if err != nil {
+				continue
+			}
+			select {
+			case found <- candidate:
+			case <-ctx.Done():
+				candidate.Close()
+			}
+			return
+		}
+	}
 }
 
 // connect returns a connection that has answered a call. It returns nil if ctx
 // ends, or if old, which may be nil, answers first.
 func (c *connector) connect(ctx context.Context, old *connection) *connection {
-	addresses := c.session.config.Addresses
-	index, oldReplyCount := rand.N(len(addresses)), uint64(0)
+	var oldReplyCount uint64
 	if old != nil {
-		index, oldReplyCount = old.addressIndex, old.replyCount.Load()
+		oldReplyCount = old.replyCount.Load()
 	}
 	isOldOpen := func() bool { return old != nil && old.Err() == nil }
-	for startedAt := time.Now(); ; {
-		index = (index + 1) % len(addresses)
+	for startedAt, rank := time.Now(), 0; ; rank = (rank + 1) % len(c.addresses) {
 		elapsed := time.Since(startedAt)
 		timeout := min(max(elapsed/4, minConnectTimeout), maxConnectTimeout)
 		switch {
-		case len(addresses) == 1:
+		case len(c.addresses) == 1:
 			timeout = maxConnectTimeout
-		case isOldOpen() && index == old.addressIndex && elapsed < maxConnectTimeout:
+		case isOldOpen() && rank == old.rank && elapsed < maxConnectTimeout:
 			continue
 		}
-		candidate, err := c.dial(ctx, index, timeout)
+		candidate, err := c.dial(ctx, rank, timeout)
 		if isOldOpen() && old.replyCount.Load() != oldReplyCount {
 			if err == nil {
 				candidate.Close()
@@ -166,16 +214,16 @@ func (c *connector) connect(ctx context.Context, old *connection) *connection {
 	}
 }
 
-func (c *connector) dial(ctx context.Context, addressIndex int, timeout time.Duration) (*connection, error) {
+func (c *connector) dial(ctx context.Context, rank int, timeout time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	address := c.session.config.Addresses[addressIndex]
+	address := c.addresses[rank]
 	transport, err := c.session.config.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
-	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), addressIndex: addressIndex}
+	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), rank: rank}
 	if err := dialed.call(ctx, nullCall); err != nil {
 		dialed.Close()
 		return nil, fmt.Errorf("NULL call to %s: %w", address, err)

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/privilege/privilegetest"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
@@ -37,8 +39,10 @@ func (s *site) exchangeClientID(transport net.Conn) error {
 // forwardClient does what a follower does for a client at clientHost.
 func (s *site) forwardClient(config *tls.Config, adminAddress, clientHost string) error {
 	const isPrivileged = 1
-	config.NextProtos = []string{"mirrorfs-nfs-forward/1"}
-	stream, err := tls.Dial("tcp", adminAddress, config)
+	config.NextProtos = []string{"mirrorfs-nfs-forward/2"}
+	stream, err := new(multiplex.Dialer).OpenStream(s.newContext(), adminAddress, func(ctx context.Context) (net.Conn, error) {
+		return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", adminAddress)
+	})
 	if err != nil {
 		return err
 	}

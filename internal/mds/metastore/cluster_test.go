@@ -21,7 +21,7 @@ func TestNewClusterFormsOnlyWithAllMembers(t *testing.T) {
 	c.startMembers(3)
 	id, leader := c.awaitNewLeader()
 	c.waitUntilCaughtUp(leader, testMemberIDs...)
-	require.Equal(t, id, c.members[3].store.GetLeaderID())
+	require.Equal(t, id, c.members[3].store.GetStatus().LeaderID)
 }
 
 func TestMemberWithAnotherKeyIsNotAdmitted(t *testing.T) {

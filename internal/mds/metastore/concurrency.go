@@ -72,15 +72,20 @@ func (o *observable[T]) setValue(value T) {
 	}
 }
 
+// watchValue returns the value, and a channel that the next setValue closes.
+func (o *observable[T]) watchValue() (T, <-chan struct{}) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.changed == nil {
+		o.changed = make(chan struct{})
+	}
+	return o.value, o.changed
+}
+
 // waitUntil returns the first value that satisfies condition, or the cause of ctx.
 func (o *observable[T]) waitUntil(ctx context.Context, condition func(T) bool) (T, error) {
 	for {
-		o.mutex.Lock()
-		if o.changed == nil {
-			o.changed = make(chan struct{})
-		}
-		value, changed := o.value, o.changed
-		o.mutex.Unlock()
+		value, changed := o.watchValue()
 		if condition(value) {
 			return value, nil
 		}

@@ -47,6 +47,8 @@ type node struct {
 	report         observable[memberReport]
 	status         observable[Status]
 	committedIndex atomic.Uint64
+	// leaderID repeats status.LeaderID, but is set only when it changes.
+	leaderID observable[uint64]
 
 	// raft is nil until admission lets the member join.
 	raft        *raft.RawNode
@@ -292,4 +294,7 @@ func (n *node) publishState() {
 		n.logger.Info("metadata member changed role", "role", status.Role, "leader", status.LeaderID, "term", status.Term)
 	}
 	n.status.setValue(status)
+	if n.leaderID.getValue() != status.LeaderID {
+		n.leaderID.setValue(status.LeaderID)
+	}
 }

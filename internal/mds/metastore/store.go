@@ -160,8 +160,9 @@ func (s *Store) bindContext(ctx context.Context) (context.Context, context.Cance
 	}
 }
 
-// GetLeaderID returns the member that this one believes to be the leader, or 0.
-func (s *Store) GetLeaderID() uint64 { return s.GetStatus().LeaderID }
+// WatchLeaderID returns the member that this one believes to be the leader, or 0, and a channel
+// that is closed when that changes.
+func (s *Store) WatchLeaderID() (uint64, <-chan struct{}) { return s.node.leaderID.watchValue() }
 
 // GetStatus returns this member's view of the cluster.
 func (s *Store) GetStatus() Status {
