@@ -88,3 +88,19 @@ A lease would depend on clocks. A `WaitDurable` caller instead joins the open gr
 proposed after the call, so its commit proves leadership. A group without data becomes one ReadIndex
 round. With 1,200 callers and nothing pending, that gave 827,000 calls/s at a median of 1.4 ms. With
 one member the call is two atomic loads.
+
+## A caught-up member that lost its vote
+
+`TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` failed once under load, and the message was lost. Repeating it in
+processes that were stopped at random for up to 1.6 s gave two failures, and never a wrong leader:
+
+| Version of the test | Subtests | The holder's report was late | No leader within 30 s |
+|---|---|---|---|
+| With a fixed wait for the report | 276 | 10 | 8 |
+| Waiting for the report | 308 | 0 | 5 |
+
+The first is the test's own assumption. The second is a fault. A member that started empty gains its vote when it has
+caught up, and reported itself as a follower at once, but stored that right only with its next frame, up to 100 ms
+later. A crash in between left it without a vote. With a second member empty, nobody could be elected, although two
+members had a log. It now stores the right at once, and is a follower only when that is durable
+(`TestReplacedMemberThatReportsCaughtUpVotesAfterACrash`).

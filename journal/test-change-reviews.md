@@ -28,7 +28,7 @@ Each change was judged from its commit.
 | `TestPlantedClientBugsAreCaught/lost-write` | The planted bug keeps the last byte of the write. | Yes. It planted two faults and expected the report of one. | Yes. The assertion is unchanged, and the fault is harder to see. | None. |
 | Every test in `test/kernel` | A guest that panics or hangs before it connects is booted again. | Yes. No product code has run by then. | Yes. Nothing after the connection is repeated, and each failed boot is logged. | None. |
 | `TestUnreadableDiskCausesNoReadError` | The kill accepts a stopped server. | Yes. It allowed the stop and then failed on it. | Yes. Only `ErrNotRunning` is accepted, and the stop must be for EIO. | None. |
-| `TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` | It waits until the damaged member is catching up. | It assumed a delivery time, which nothing promises. The message of the one failure was lost, so a wrongly elected leader is not excluded as its cause. | Yes. The whole period without a leader now follows the report, and the assertions are unchanged. | None. |
+| `TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember` | It waits until the damaged member is catching up. | It assumed a delivery time, which nothing promises. The message of the one failure was lost. Repetition found that cause and [a fault of the product](metadata-log.md#a-caught-up-member-that-lost-its-vote), but never a wrong leader. | Yes. The whole period without a leader now follows the report, and the assertions are unchanged. | None. |
 
 The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 

@@ -184,6 +184,24 @@ func TestEmptyOrOldDiskFormsNoQuorumWithALaggingMember(t *testing.T) {
 	}
 }
 
+func TestReplacedMemberThatReportsCaughtUpVotesAfterACrash(t *testing.T) {
+	c := newTestCluster(t, 1)
+	holderID, leader := c.startAll()
+	firstID, secondID := getOtherIDs(holderID)
+	c.crashMembers(firstID)
+	c.members[firstID].disk = vfs.NewCrashableMem()
+	c.startMembers(firstID)
+	c.waitUntilCaughtUp(leader, firstID)
+	c.crashMembers(firstID)
+
+	commitValue(t, leader, "a", "1")
+	c.crashMembers(holderID, secondID)
+	c.members[secondID].disk = vfs.NewCrashableMem()
+	c.startMembers(testMemberIDs...)
+	_, leader = c.awaitNewLeader()
+	requireValue(t, leader, "a", "1")
+}
+
 func TestTwoEmptyMembersElectNobody(t *testing.T) {
 	c := newTestCluster(t, 1)
 	holderID, _, laggingID := loseOneOfTwoCopies(c, true)

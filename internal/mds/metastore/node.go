@@ -60,7 +60,9 @@ type node struct {
 	state  memberState
 	lastID entryID
 	// requestedState is the state in the latest request that syncs.
-	requestedState      memberState
+	requestedState memberState
+	// isVoterDurable means that the member keeps its right to vote through a crash.
+	isVoterDurable      bool
 	pendingRequestCount int
 	// logAgeTicks is the time since the log writer last became busy or finished a request.
 	logAgeTicks int
@@ -77,7 +79,7 @@ func newNode(config *Config, supervisor *supervisor, writer *logWriter, state me
 		index: &writer.log.index, writer: writer, applier: writer.applier,
 		events: make(chan func(), eventQueueLength), wakeup: make(chan struct{}, 1),
 		admission: admission{floorsByPeer: map[uint64]memberReport{}}, incarnation: rand.Uint64() | 1,
-		peersByID: map[uint64]*peer{}, state: state, requestedState: state, lastID: writer.log.index.getLastID(),
+		peersByID: map[uint64]*peer{}, state: state, requestedState: state, isVoterDurable: state.IsVoter, lastID: writer.log.index.getLastID(),
 	}
 	for _, id := range config.getMemberIDs() {
 		if id != config.MemberID {
@@ -151,8 +153,9 @@ func (n *node) tryJoin() {
 }
 
 func (n *node) updateCaughtUp() {
-	if n.admission.updateCaughtUp(n.index.getLastID()) {
+	if n.admission.updateCaughtUp(n.index.getLastID()) && !n.isVoterDurable {
 		n.state.IsVoter = true
+		n.requestLogWrite(logRequest{mustSync: true})
 	}
 }
 
@@ -241,6 +244,7 @@ func (n *node) onLogDurable(requests []logRequest) {
 		n.pendingRequestCount, n.logAgeTicks = n.pendingRequestCount-len(requests), 0
 		n.updateCaughtUp()
 		for _, request := range requests {
+			n.isVoterDurable = n.isVoterDurable || request.mustSync && request.state.IsVoter
 			n.deliverResponses(request.responses)
 		}
 	})
@@ -284,7 +288,7 @@ func (n *node) publishState() {
 		switch {
 		case status.LeaderID == status.MemberID:
 			status.Role = RoleLeader
-		case n.admission.isCaughtUp:
+		case n.admission.isCaughtUp && n.isVoterDurable:
 			status.Role = RoleFollower
 		default:
 			status.Role = RoleCatchingUp
