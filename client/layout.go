@@ -133,7 +133,8 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 	switch {
 	case err != nil || l.isReleasing:
 		return err
-	case granted.isWritable && l.write == nil && (isSizeKnown || !s.hasMovableWrites()):
+	case granted.isWritable && l.write == nil && (isSizeKnown || !s.hasMovableWrites() && !s.hasStoredWrites()):
+		s.skipStoredWrites()
 		s.relocateAppends()
 		// An older read layout may list a mirror that this one does not write.
 		s.dropReadLayout()

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"sync"
@@ -111,6 +112,23 @@ func TestInterruptedTruncateSparesLaterWrites(t *testing.T) {
 	f.loseReply("", func() error { return f.peer.WriteFile(ctx, "file", []byte("saved"), 0o644) })
 	require.NoError(t, file.Truncate(0))
 	requireContents(t, f.peer, "file", []byte("saved"))
+}
+
+func TestInterruptedCommitSparesLaterWrites(t *testing.T) {
+	for name, flag := range map[string]int{"write": 0, "append": os.O_APPEND} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := newLostReplyFixture(t), t.Context()
+			file := openFile(t, f.files, "file", os.O_CREATE|os.O_WRONLY|flag)
+			_, err := file.Write([]byte("the first "))
+			require.NoError(t, errors.Join(err, file.Sync()))
+			_, err = file.Write([]byte("content"))
+			require.NoError(t, err)
+			f.loseReply("", func() error { return f.peer.WriteFile(ctx, "file", []byte("saved"), 0o644) })
+			require.NoError(t, file.Close())
+			requireContents(t, f.peer, "file", []byte("saved"))
+			requireContents(t, f.files, "file", []byte("saved"))
+		})
+	}
 }
 
 func TestInterruptedReleaseDoesNotReclaimTheLock(t *testing.T) {

@@ -26,6 +26,7 @@ type fileUpdate struct {
 	// isUnprivileged means that the update is not sent as root.
 	isUnprivileged bool
 
+	// committed is zero once the results are applied.
 	committed writelog.Prefix
 	closed    []*File
 	// Storage for the operations of the common case.
@@ -130,6 +131,7 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	s := u.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.writes.unansweredThrough = max(s.writes.unansweredThrough, u.committed.Last)
 	if !u.isUnprivileged && s.needsUnprivilegedCommit() {
 		// That user's open is newer than this update, so the next update does the work.
 		u.closed = u.closed[:0]
@@ -155,10 +157,12 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		compound.Add(&report, nil)
 	}
 	if u.committed.Count > 0 {
-		u.lastWriteOffset = u.committed.End - 1
 		u.commitArgs = nfs4.LayoutCommitArgs{
 			Length: u.committed.End, StateID: s.layouts.write.stateID,
-			LastWriteOffset: &u.lastWriteOffset, LayoutType: nfs4.LayoutTypeFlexFiles,
+			LayoutType: nfs4.LayoutTypeFlexFiles,
+		}
+		if u.committed.End > 0 {
+			u.lastWriteOffset, u.commitArgs.LastWriteOffset = u.committed.End-1, &u.lastWriteOffset
 		}
 		compound.Add(&u.commitArgs, &u.commitResult)
 	}
@@ -212,6 +216,7 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 	for _, file := range closed {
 		file.wasCloseSent = false
 	}
+	u.committed = writelog.Prefix{}
 	u.isActive = nfs4client.IsTemporary(results.Status)
 	return !u.isActive
 }
@@ -236,6 +241,7 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 	case status == nfs4.ErrBadLayout, status == nfs4.ErrBadIOMode, status == nfs4.ErrNoGrace, isStateIDError(status):
 		fetch.failureCount++
 		s.layouts.write.isCommitRefused = true
+		s.writes.storedThrough = max(s.writes.storedThrough, min(s.writes.unansweredThrough, u.committed.Last))
 		s.beginRelease(drainTimeout)
 	default:
 		s.discardUnsaved(translateError(status))

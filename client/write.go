@@ -32,9 +32,12 @@ type writeState struct {
 	// Records through saveThrough have a waiter. The next commit waits for the
 	// records through commitTarget, which later waiters do not postpone.
 	saveThrough, commitTarget writelog.Sequence
-	lastWriteAt               time.Time
-	saveTimer                 *time.Timer
-	isSaveScheduled           bool
+	// Records through unansweredThrough were in a commit without a reply. Those through
+	// storedThrough also had its repetition refused; see journal/lost-commit-reply.md.
+	unansweredThrough, storedThrough writelog.Sequence
+	lastWriteAt                      time.Time
+	saveTimer                        *time.Timer
+	isSaveScheduled                  bool
 }
 
 func (w *writeState) stopTimer() {
@@ -158,6 +161,22 @@ func (s *fileState) appendToLog(offset uint64, data []byte) int {
 		}
 	}
 	return count
+}
+
+func (s *fileState) hasStoredWrites() bool { return s.writes.storedThrough > s.writes.log.GetRemoved() }
+
+// skipStoredWrites runs when a read-write layout arrives. Every mirror acknowledged the stored
+// writes, and the server recovers their size before it grants a layout. Writing them again
+// could overwrite what another client has saved since their first commit.
+func (s *fileState) skipStoredWrites() {
+	if !s.hasStoredWrites() {
+		return
+	}
+	log := &s.writes.log
+	memorySize := log.GetMemorySize()
+	log.MarkStored(s.writes.storedThrough)
+	s.client.unsavedMemory.add(log.GetMemorySize() - memorySize)
+	s.invalidate()
 }
 
 // removeFromLog frees the records through last.

@@ -176,9 +176,24 @@ func (l *Log) Rewind() {
 	l.startedCount, l.writtenCount = 0, 0
 }
 
-// FindOffset returns the offset of the oldest record at or above minimum, or minimum if there is none.
+// MarkStored makes the pending records up to sequence last written and empty. The
+// file is known to include them, so they are committed but never written again.
+func (l *Log) MarkStored(last Sequence) {
+	if last <= l.removedCount {
+		return
+	}
+	l.startedCount = int(last - l.removedCount)
+	l.writtenCount = l.startedCount
+	for _, record := range l.records[:l.writtenCount] {
+		l.memorySize -= int64(cap(record.Data))
+		*record = Record{wasStarted: true, isWritten: true}
+	}
+	l.updateEnd()
+}
+
+// FindOffset returns the offset of the oldest pending record at or above minimum, or minimum if there is none.
 func (l *Log) FindOffset(minimum uint64) uint64 {
-	for _, record := range l.records {
+	for _, record := range l.records[l.startedCount:] {
 		if record.Offset >= minimum {
 			return record.Offset
 		}
@@ -186,10 +201,10 @@ func (l *Log) FindOffset(minimum uint64) uint64 {
 	return minimum
 }
 
-// Move shifts the records at or above the offset from, so that from becomes to.
-// The records must be pending and in ascending order.
+// Move shifts the pending records at or above the offset from, so that from
+// becomes to. They must be in ascending order.
 func (l *Log) Move(from, to uint64) {
-	for _, record := range l.records {
+	for _, record := range l.records[l.startedCount:] {
 		if record.Offset >= from {
 			record.Offset += to - from // wraps around for a move backwards
 		}
@@ -206,7 +221,7 @@ func (l *Log) RemoveThrough(last Sequence) {
 	count := int(last - l.removedCount)
 	for _, record := range l.records[:count] {
 		l.memorySize -= int64(cap(record.Data)) + recordOverhead
-		if record.isWritten && !record.hasFailed {
+		if record.isWritten && !record.hasFailed && record.Data != nil {
 			bufferpool.Release(record.Data)
 		}
 	}
@@ -214,6 +229,10 @@ func (l *Log) RemoveThrough(last Sequence) {
 	l.removedCount = last
 	l.startedCount = max(l.startedCount-count, 0)
 	l.writtenCount = max(l.writtenCount-count, 0)
+	l.updateEnd()
+}
+
+func (l *Log) updateEnd() {
 	l.end = 0
 	for _, record := range l.records {
 		l.end = max(l.end, record.getEnd())
