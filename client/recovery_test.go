@@ -278,3 +278,22 @@ func TestUnsavedAppendDoesNotOverwriteAnotherClientsAppend(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"early", "late"}, strings.Fields(string(contents)))
 }
+
+func TestCloseReleasesTheOpenOfAnAbandonedCall(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{DataServerCount: 2})
+	files := cluster.NewClient(client.Options{})
+	require.NoError(t, files.WriteFile(t.Context(), "file", []byte("data"), 0o644))
+	require.NoError(t, cluster.KillNode("ds0"))
+	require.NoError(t, cluster.KillNode("ds1"))
+
+	// The server holds the LAYOUTGET that follows the OPEN.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := files.ReadFile(ctx, "file")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NoError(t, files.Close())
+	status, err := cluster.Admin().GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, status.ClientCount)
+}

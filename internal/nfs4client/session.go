@@ -112,24 +112,6 @@ func (s *Session) Close() {
 	}
 }
 
-// Destroy releases the lease at the server if it is reachable within a second.
-// Otherwise the lease expires. Only Close may follow.
-func (s *Session) Destroy(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	table, err := s.awaitTable(ctx)
-	s.isEnding.Store(true)
-	if err == nil {
-		err = s.callAlone(ctx, &nfs4.DestroySessionArgs{SessionID: table.sessionID}, nil)
-	}
-	if err == nil {
-		err = s.callAlone(ctx, &nfs4.DestroyClientIDArgs{ClientID: table.clientID}, nil)
-	}
-	if err != nil {
-		s.config.Logger.Info("leaving the lease to expire", "error", err)
-	}
-}
-
 // AwaitLease returns at once while the lease is certainly valid. Otherwise it
 // renews the lease, which recovers from its expiry if necessary.
 func (s *Session) AwaitLease(ctx context.Context) error {
