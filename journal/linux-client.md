@@ -127,7 +127,7 @@ By a reviewer who did not write them.
 |---|---|
 | LAYOUTUNAVAILABLE after 8 conflicts | Faulty: it caused the hang. Replaced. |
 | Attribute refresh from a mirror | Sound. The query refuses none of the holder's writes, skips mirrors with a pending cut, and is discarded if the epoch has changed. It can show the length of unsaved data, as size recovery does. It missed a holder whose client record had just expired; it now reads the kind of client from the intent. |
-| A LAYOUTGET 3 s into a recall ends the layout | Safe for writes, because the intent is released only after a fence. One gap, from reading alone: a LAYOUTGET inside an OPEN gets no BAD_STATEID, so a reader that has received no recall for 3 s could keep a stale layout that the MDS has forgotten. |
+| A LAYOUTGET 3 s into a recall ends the layout | Safe for writes, because the intent is released only after a fence. One gap, from reading alone: a LAYOUTGET inside an OPEN gets no BAD_STATEID, so a reader that has received no recall for 3 s could keep a stale layout that the MDS has forgotten. Since fixed: only a LAYOUTGET with the layout's own stateid ends it (`TestStalledRecallOutlastsARequestWithAnOpenStateID`). |
 | The pipeline test restarts the killed DS before it verifies | The restart is needed, because a file closed just before the kill waits for its server. It was less strict: the required repair could follow the restart, and the result could come from the page cache. Both are now checked while the server is down. |
 
 ## The known traps

@@ -46,10 +46,11 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, err
 	}
 	defer m.unlock(entry)
-	if isRecallStalled(entry.Layouts[client]) {
+	hasLayoutStateID := parseStateID(args.StateID) != 0
+	// Only a request with the layout's own stateid tells the client that the layout has ended.
+	if hasLayoutStateID && isRecallStalled(findLayout(entry, client, args.StateID)) {
 		m.abandonLayout(entry, client)
 	}
-	hasLayoutStateID := parseStateID(args.StateID) != 0
 	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
 		return nil, nfs4.ErrBadStateID
 	}
