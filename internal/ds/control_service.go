@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -61,12 +60,10 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 		return control.FenceReply{}, addControlCode(err)
 	}
 	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos))}
-	for index, fence := range request.Fences {
-		reply.Statuses[index] = infos[index].Status
-		if fence.Purpose == object.FenceToRepair {
-			s.events.recordEvent(eventlog.Event{Kind: eventlog.KindRepairFence, Object: fence.Object, Epoch: fence.Epoch}, infos[index])
-		}
+	for index, info := range infos {
+		reply.Statuses[index] = info.Status
 	}
+	s.events.recordFences(request.Fences, infos)
 	return reply, nil
 }
 

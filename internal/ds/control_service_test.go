@@ -14,6 +14,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
@@ -211,4 +212,18 @@ func TestNewerStateFormatIsRefused(t *testing.T) {
 	encoded := xdr.Marshal(&serviceState{})
 	encoded[3] = stateFormatVersion + 1
 	require.ErrorContains(t, xdr.Unmarshal(encoded, &serviceState{}), "format version 3")
+}
+
+// On a slow disk, one write for each fence would delay the writers that wait for the call.
+func TestFencesOfOneCallAreLoggedInOneWrite(t *testing.T) {
+	s := startServer(t, Config{})
+	fences := make([]object.Fence, 100)
+	for index := range fences {
+		fences[index] = object.Fence{Object: object.ID{File: object.FileID(index + 1)}, Epoch: 1, Purpose: object.FenceToRepair, Cut: object.NoCut}
+	}
+	_, err := s.control.Fence(t.Context(), control.FenceRequest{Header: s.getHeader(), Fences: fences})
+	require.NoError(t, err)
+	events := s.readEvents(eventlog.KindRepairFence)
+	require.Len(t, events, len(fences))
+	require.Equal(t, events[0].TimeNanoseconds, events[len(events)-1].TimeNanoseconds, "the times of the first and the last write")
 }

@@ -40,10 +40,29 @@ func newEventRecorder(writer *eventlog.Writer, boot object.BootID, logger *slog.
 }
 
 func (r *eventRecorder) recordEvent(event eventlog.Event, info objectstore.Info) {
+	r.appendEvents(r.completeEvent(event, info))
+}
+
+// recordFences logs the repair fences of one call in one write, because writers wait for that call.
+func (r *eventRecorder) recordFences(fences []object.Fence, infos []objectstore.Info) {
+	var events []eventlog.Event
+	for index, fence := range fences {
+		if fence.Purpose == object.FenceToRepair {
+			events = append(events, r.completeEvent(eventlog.Event{Kind: eventlog.KindRepairFence, Object: fence.Object, Epoch: fence.Epoch}, infos[index]))
+		}
+	}
+	r.appendEvents(events...)
+}
+
+func (r *eventRecorder) completeEvent(event eventlog.Event, info objectstore.Info) eventlog.Event {
 	event.Boot, event.MinimumEpoch = r.boot, info.MinimumEpoch
 	event.WriteEpoch, event.WriteCount = info.Status.WriteEpoch, info.Status.WriteCount
 	event.IsDeleted = info.Presence == fencing.Deleted
-	if err := r.writer.Append(event); err != nil {
+	return event
+}
+
+func (r *eventRecorder) appendEvents(events ...eventlog.Event) {
+	if err := r.writer.Append(events...); err != nil {
 		r.warningLimit.Do(func() { r.logger.Warn("event log is incomplete", "error", err) })
 	}
 }
