@@ -77,7 +77,8 @@ It covered `mds/{layout,filestate,fleet}`, and the main paths of `mds/{repair,me
 - **An MDS image from the last 200 ms is not recognized as old**, or from the last 1.2 s if every
   data server also crashes. A rename or a layout commit involves no data server, so closing the window
   would add a data server's sync to each commit. With three members, the other two know of every
-  commit. A single member's directory must be restored only with the restore command.
+  commit. A single member's directory must be restored only with the restore command. Since
+  [narrowed to 10 ms](metadata-rollback.md).
 - **A partition between the MDS and one data server** now has a test, for both directions and for
   each alone, with old readers, live writers and an MDS restart. It found no fault.
 - **The first 10 s of the stall remain.** A NULL call waits behind the writes of its connection, so a
@@ -93,17 +94,20 @@ It covered `mds/{layout,filestate,fleet}`, and the main paths of `mds/{repair,me
 These come from reading. None was reproduced.
 
 - Deletion records for a server that never returns are never removed: one key for each object that it held.
+  Since fixed: they are discarded once it is dead, holds no mirror and has been down for an hour. If it returns, an
+  orphan collection deletes its objects.
 - On a file system without `O_DIRECT`, a data server that restarts after a failed sync can replay
   blocks that are only in the page cache. Their checksums fail once they are evicted.
 - If a restart loses the reply to a commit that also returned the layout, the Go client writes the same
   bytes again. That is before its Sync returns, but it can overwrite another client's concurrent write
-  to the same range. Locks and appends are not affected.
+  to the same range. Locks and appends are not affected. Since [fixed](lost-commit-reply.md).
 - The type check of `rmdir` and its REMOVE are two operations of one compound, so a replacement between them is still
   removed. `unlink` has no such check, and can remove an empty directory that has replaced the file.
 - When a lease expires, the client's locks are free before its fence is complete. In that interval, the next holder
   can read bytes that a late, unsaved write of the old holder then changes.
 - A restore gives a changed or unverified file the length of its objects. A hole at its end is lost, and a truncate
-  that reached no mirror is undone. The file is reported as updated.
+  that reached no mirror is undone. The file is reported as updated. Since then, a hole that the backup knows
+  [stays or is reported](restore.md).
 - The seqid of a layout does not wrap: 2^32 operations on one layout without a return would make it invalid.
   TEST_STATEID ignores that seqid.
 - Linux keeps the device of each earlier run of a data server until the unmount, because no deletion is announced.

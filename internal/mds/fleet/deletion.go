@@ -3,6 +3,7 @@ package fleet
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -13,6 +14,9 @@ import (
 
 // maxQueuedDeletionCount limits the deletions of one server that are held in memory.
 const maxQueuedDeletionCount = 16 * control.MaxFenceCount
+
+// deletionRetention is how long a dead server is down before its deletion records are discarded.
+const deletionRetention = time.Hour
 
 // deletionQueue caches a server's durable deletion records.
 type deletionQueue struct {
@@ -25,6 +29,8 @@ type deletionQueue struct {
 	sendingCount int
 	// isIncomplete means that the metastore may hold records that objects lacks.
 	isIncomplete bool
+	// isDiscarded means that no deletion has been queued since discardDeletions.
+	isDiscarded bool
 }
 
 func makeDeletionKey(store object.StoreID, id object.ID) []byte {
@@ -42,6 +48,7 @@ func (f *Fleet) ScheduleDeletion(store object.StoreID, id object.ID) {
 	queue := &f.findServer(store).deletions
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	queue.isDiscarded = false
 	if len(queue.objects) < maxQueuedDeletionCount {
 		queue.objects = append(queue.objects, id)
 	} else {
@@ -127,10 +134,43 @@ func (s *server) deleteObjects(objects []object.ID) error {
 	return nil
 }
 
+// ExpireDeletions discards the deletion records of a store that has been dead for
+// deletionRetention, if isEmpty reports that no file has a mirror on it.
+func (f *Fleet) ExpireDeletions(store object.StoreID, isEmpty func(object.StoreID) (bool, error)) error {
+	s := f.findServer(store)
+	s.mutex.Lock()
+	downTime, state := s.downTime, s.getState()
+	s.mutex.Unlock()
+	s.deletions.mutex.Lock()
+	isDiscarded := s.deletions.isDiscarded
+	s.deletions.mutex.Unlock()
+	if isDiscarded || state != recovery.ServerDead || time.Since(downTime) < deletionRetention {
+		return nil
+	}
+	isExpired, err := isEmpty(store)
+	if err != nil || !isExpired {
+		return err
+	}
+	s.update(func() {
+		// A store that has been up meanwhile may have new mirrors.
+		if isExpired = s.downTime.Equal(downTime); isExpired {
+			s.requestOrphanCollection()
+		}
+	})
+	if !isExpired {
+		return nil
+	}
+	return s.discardDeletions()
+}
+
+// requestOrphanCollection makes a store without mirrors count as rolled back, so
+// that its objects are deleted if it returns. It needs s.mutex.
+func (s *server) requestOrphanCollection() { s.record.RollbackEpoch = s.fleet.AllocateEpoch() }
+
 // discardDeletions removes the server's deletion records without sending them.
 func (s *server) discardDeletions() error {
 	s.deletions.mutex.Lock()
-	s.deletions.objects, s.deletions.isIncomplete = nil, true
+	s.deletions.objects, s.deletions.isIncomplete, s.deletions.isDiscarded = nil, true, true
 	s.deletions.mutex.Unlock()
 	leader, prefix := s.fleet.config.Leader, records.MakeKey(records.PrefixDeletion, uint64(s.view.Load().Store))
 	for after := []byte(nil); ; {

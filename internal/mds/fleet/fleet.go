@@ -86,6 +86,7 @@ func Start(ctx context.Context, config Config) (*Fleet, error) {
 		f.addServer(record)
 	}
 	f.tasks.Go(f.updateStatistics)
+	f.tasks.Go(f.reportPositions)
 	return f, nil
 }
 
@@ -249,8 +250,8 @@ func (f *Fleet) RemoveServer(store object.StoreID) error {
 	s, isOnline := f.findServer(store), false
 	s.update(func() {
 		if isOnline = s.connection != nil; !isOnline {
-			// If the store returns, the orphan collection of a rollback deletes its objects.
-			s.record.IsReplaced, s.record.RollbackEpoch = true, f.AllocateEpoch()
+			s.record.IsReplaced = true
+			s.requestOrphanCollection()
 		}
 	})
 	if isOnline {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -12,6 +13,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
+
+// positionInterval is about the longest rollback of the metadata that running data servers do not reveal.
+const positionInterval = 10 * time.Millisecond
 
 // ErrOutdatedMetadata means that a data server has seen metadata that this
 // metadata server lacks, because its directory is old, empty or the wrong one.
@@ -115,6 +119,32 @@ func (h *history) checkPosition(ctx context.Context, identity control.Identity) 
 
 func (f *Fleet) makeProbe(header control.Header) control.ProbeRequest {
 	return control.ProbeRequest{Header: header, History: f.history.getPosition(), Watermark: object.Epoch(f.watermark.Load())}
+}
+
+// reportPositions sends each new log position to one data server, in rotation. No
+// commit waits for that. See journal/metadata-rollback.md.
+func (f *Fleet) reportPositions() {
+	ticker := time.NewTicker(positionInterval)
+	defer ticker.Stop()
+	var reportedIndex uint64
+	for serverIndex := 0; ; {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		servers := f.servers.Load().list
+		for remainingCount := len(servers); remainingCount > 0 && f.config.Leader.GetCommittedIndex() > reportedIndex; remainingCount-- {
+			serverIndex = (serverIndex + 1) % len(servers)
+			if current := servers[serverIndex].view.Load().connection; current != nil {
+				probe := f.makeProbe(current.header)
+				if _, err := current.Probe(f.ctx, probe); err == nil {
+					reportedIndex = probe.History.Index
+				}
+				break
+			}
+		}
+	}
 }
 
 // PrecedesRestore reports whether epoch was allocated before the latest restore of the metadata.

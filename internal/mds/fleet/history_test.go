@@ -1,11 +1,18 @@
 package fleet
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // A metadata server that starts from an old disk can reach the same term and
@@ -18,4 +25,44 @@ func TestHistoryLacksPositionsOfDivergedLog(t *testing.T) {
 	require.False(t, h.contains(control.HistoryPosition{Term: 1, Nonce: 11, Index: 101}), "index after the end of its term")
 	require.False(t, h.contains(control.HistoryPosition{Term: 2, Nonce: 23, Index: 100}), "same term with another nonce")
 	require.False(t, h.contains(control.HistoryPosition{Term: 3, Nonce: 33, Index: 100}), "later term")
+}
+
+// positionRecorder is a data server that answers only probes.
+type positionRecorder struct {
+	control.Service
+	index atomic.Uint64
+}
+
+func (r *positionRecorder) Probe(_ context.Context, request control.ProbeRequest) (control.ProbeReply, error) {
+	r.index.Store(request.History.Index)
+	return control.ProbeReply{}, nil
+}
+
+func TestNewPositionReachesADataServerWithoutItsMonitor(t *testing.T) {
+	ctx, key, leader := t.Context(), clusterkey.Generate(), metastoretest.NewLeader(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	var recorder positionRecorder
+	go func() {
+		if transport, err := listener.Accept(); err == nil {
+			_ = control.ServeConnection(ctx, transport, key.ServerTLSConfig(), &recorder, func() {}) // It ends with ctx.
+		}
+	}()
+	client, err := control.Dial(ctx, listener.Addr().String(), key.ClientTLSConfig())
+	require.NoError(t, err)
+	defer client.Close()
+
+	fleet, err := Start(ctx, Config{Leader: leader})
+	require.NoError(t, err)
+	t.Cleanup(fleet.Wait)
+	down, up := newServer(fleet, serverRecord{Store: 1}), newServer(fleet, serverRecord{Store: 2})
+	up.update(func() { up.connection = &connection{Client: client} })
+	fleet.servers.Store(&serverSet{byStore: map[object.StoreID]*server{1: down, 2: up}, list: []*server{down, up}})
+	for file := range object.FileID(3) {
+		fleet.DeleteOrphan(1, object.ID{File: file})
+		require.NoError(t, leader.WaitDurable(ctx))
+		index := leader.GetCommittedIndex()
+		require.Eventually(t, func() bool { return recorder.index.Load() >= index }, time.Minute, time.Millisecond)
+	}
 }

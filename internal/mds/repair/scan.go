@@ -128,6 +128,8 @@ func (s *Scheduler) watchServers() {
 				s.logFailure("scan of a data server's files failed", s.scanServer(view.Store, condition))
 			} else if view.NeedsRollbackScan && view.State == recovery.ServerUp {
 				s.logFailure("collection of orphan objects failed", s.finishRollback(view))
+			} else if view.State == recovery.ServerDead {
+				s.logFailure("expiry of deletion records failed", s.Fleet.ExpireDeletions(view.Store, s.Files.IsStoreEmpty))
 			}
 			for _, id := range view.Health.Damaged {
 				s.logFailure("recording damage failed", s.updateFile(id.File, func(entry *filestate.Entry) {
