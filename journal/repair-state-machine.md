@@ -34,14 +34,7 @@ fact: a mirror holds the saved writes with epochs in `[From, Until)`, once its p
 | Intents of writes through the MDS belong to the client | They belong to the MDS, for one write | The MDS is the writer that died. After a restart that is a missing reclaim, and the file is repaired at once instead of after the client's grace. |
 | Source preference: no error before most writes | Among restarted servers, most writes first | A rollback loses saved data. A reported error concerns unsaved data only. |
 | One failed write replaces the mirror | The first failure is repaired in place; a second one within a minute replaces it | A single reset connection would otherwise cost a full copy of every file that was open on it. |
-| Blocks of a once unfenced mirror are checked against digests stored on the partial mirror | Not built | See below. |
-
-## Known weakness of the composite source
-
-A replaced mirror B cannot be fenced while it is unreachable. If B does not restart, and a revoked writer can still
-reach it, that writer's unsaved bytes land on B. B is therefore suspect, and is used only if the other mirrors
-are declared dead, or have restarted and hold fewer writes, before the repair completes. In that case they become part of the file, in ranges that nobody has written since.
-No later saved write is affected. Closing this needs a digest for each 4 KiB block, taken at the first pause.
+| Blocks of a once unfenced mirror are checked against digests stored on the partial mirror | The whole mirror is checked against a baseline in the file's record, and waits for the operator if it fails | See [revoked-writes.md](revoked-writes.md). |
 
 ## Readers never delay a writer
 

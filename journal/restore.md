@@ -36,3 +36,8 @@ which has not been measured at scale, and that the operator must name the server
   complete one, or if all the file's objects are identical and as many as the mirror count.
 - Objects with a deletion record are no candidates. Otherwise a file emptied just before the backup would get its
   previous content back.
+- A file whose complete mirrors are all on skipped servers lists each as a *candidate*, which is neither read nor
+  overwritten. The first to be fenced is adopted, and the others leave the record without a deletion. Listing them as
+  ordinary mirrors would let the repair delete newer content; listing one made the file wait for that server.
+- No object records a trailing hole. The backup's size stays if the backup had verified the file and a listed object is
+  at least as long as then. Otherwise a truncate is possible, and keeping the size would show zeros in place of data.

@@ -29,13 +29,18 @@ Not run: `systemctl` and `scp` (`node` commands and SIGHUP stood in), and the Li
 copies read from the slow disk. They timed out, were retried, and kept the disk saturated; 40 files made no progress
 until the server was stopped. Now an identical mirror replaces a slow or draining source. A further rule in
 `compareSources` would have been shorter, but could choose between mirrors that differ, which is a safety decision.
-The remaining 12.6 s were not analyzed. Fences still go to the slow disk, and it stays the source if the mirrors differ.
+Fences still go to the slow disk, and it stays the source if the mirrors differ.
+
+**The remaining 12.6 s were the event log.** A data server logged each fence of a call with a write of its own, and the
+test disk counts every write as an operation. With 100 open and 60 idle files on 4 servers, writers waited 27.5 and
+28.0 s for one fence call. With one write for each call, no write took a second in two runs, and the drain took 2 s
+instead of 28 s. The first guess, copies that read from the slow disk, was wrong.
 
 **The backlog in bytes omitted open files**, whose record has no verified length. It now uses the inode's size.
 
 **A removed server's deletion records stayed forever.** `remove-server` discards them. Discarding alone would leak the
 objects of a server that returns, so the removal also requests the orphan collection that follows a rollback. The
-records of a store that an empty disk replaced still stay until its name is removed.
+records of any other dead store without mirrors are discarded in the same way after an hour.
 
 **The keepalived example could not be checked.** `vrrp_track_process` gets no process events in a network namespace,
 and every instance stayed in FAULT. The example now polls `/readyz`, which also covers a member that hangs.
@@ -71,11 +76,13 @@ once. Each ended with `wait` and `verify /` passing.
 **An `unavailable` file waits for one particular server.** The runbook said "one of its servers". Four idle files had
 both mirrors on the two skipped servers. One server returned: one file was repaired and three stayed blocked, although
 that server held their right bytes as orphans. `orphans extract` and `cp` recovered all three. The record lists one
-mirror because a restore lists only objects known to be identical ([restore.md](restore.md)). The runbook now says so.
+mirror because a restore lists only objects known to be identical ([restore.md](restore.md)). Since fixed: it lists
+every such mirror as a candidate.
 
-**An interrupted `cat` of a blocked file left its client on the MDS** (not fixed). The `cat` got SIGTERM while it waited
+**An interrupted `cat` of a blocked file left its client on the MDS.** The `cat` got SIGTERM while it waited
 in the open. After a later `rm`, the file's row stayed, without a path, and `wait` and `remove-server` failed until the
-lease expired, 90 s after the interruption. The probable cause is an OPEN that succeeded and was never closed.
+lease expired, 90 s after the interruption. The OPEN had succeeded, and its compound still waited for a layout, so
+DESTROY_CLIENTID was refused. The client now registers again with a new verifier, which releases all its state.
 
-Also not changed: a file damaged on every mirror counts as 0 `Files at risk`, and its repeated
-repair attempts fill the history in `explain`. `remove-server` advises a drain even for a dead server.
+A file damaged on every mirror counted as 0 `Files at risk`; a damaged mirror no longer counts as a copy. Not changed:
+its repeated repair attempts fill the history in `explain`, and `remove-server` advises a drain even for a dead server.

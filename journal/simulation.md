@@ -49,7 +49,7 @@ The same seeds also passed at `11e8994`.
 | Block writes of copies that outlived their MDS | 47,537 |
 | Copies that build a composite | 27,335 |
 
-The default 4,000 schedules detect each of the 12 planted faults in `test/mutation/simulation_test.go`.
+The default 4,000 schedules detect each of the 13 planted faults in `test/mutation/simulation_test.go`.
 
 ## Faults found
 

@@ -40,12 +40,6 @@ and mirror locations, not file contents or the cluster key. FILE is replaced onl
 	}
 }
 
-// restoredFile is a file that differs from its state in the backup.
-type restoredFile struct {
-	Path    string          `json:"path"`
-	Outcome restore.Outcome `json:"outcome"`
-}
-
 func newRestoreCommand(global *globalFlags) *cobra.Command {
 	var config restore.Config
 	command := &cobra.Command{
@@ -71,12 +65,10 @@ The command lists the files that differ from the backup. It needs room for the m
 			defer backup.Close()
 			var result struct {
 				restore.Summary
-				Files []restoredFile `json:"files"`
+				Files []restore.FileReport `json:"files"`
 			}
 			config.Backup = bufio.NewReader(backup)
-			config.ReportFile = func(path string, outcome restore.Outcome) {
-				result.Files = append(result.Files, restoredFile{path, outcome})
-			}
+			config.ReportFile = func(file restore.FileReport) { result.Files = append(result.Files, file) }
 			if result.Summary, err = restore.Run(command.Context(), config); err != nil {
 				return err
 			}
@@ -123,9 +115,13 @@ func (g *globalFlags) completeRestoreConfig(config *restore.Config) error {
 	return err
 }
 
-func printRestoreResult(output io.Writer, summary restore.Summary, files []restoredFile) {
+func printRestoreResult(output io.Writer, summary restore.Summary, files []restore.FileReport) {
 	for _, file := range files {
-		fmt.Fprintf(output, "%-11s  %s\n", file.Outcome, escapeControlCharacters(file.Path))
+		note := ""
+		if file.FormerSize > 0 {
+			note = fmt.Sprintf("  (shorter than its %d bytes in the backup: truncated, or a trailing hole is lost)", file.FormerSize)
+		}
+		fmt.Fprintf(output, "%-11s  %s%s\n", file.Outcome, escapeControlCharacters(file.Path), note)
 	}
 	counts := summary.FileCounts
 	fmt.Fprintf(output, "Restored the metadata against %s.\nFiles: %d unchanged, %d updated, %d in conflict, %d unavailable, %d lost.\nKept %s.\n",

@@ -96,3 +96,22 @@ mirrorfs status and mirrorfs explain show client names.`,
 		}),
 	}
 }
+
+func newAcceptUnsavedCommand(global *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept-unsaved PATH",
+		Short: "Repair a file from a mirror that has unsaved writes of a revoked client",
+		Long: `Repair a file from a mirror that a client wrote to while it lost its right to write, because the file's
+other mirrors are lost. mirrorfs status lists such files. The client's unsaved writes become part of the file,
+and can replace older data. They replace nothing that was written after the revocation.`,
+		Example: "  mirrorfs accept-unsaved --cluster demo /results/sample.bam",
+		Args:    cobra.ExactArgs(1),
+		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			path := toRemotePath(arguments[0])
+			if err := operator.AcceptUnsavedWrites(command.Context(), path); err != nil {
+				return err
+			}
+			return global.printLine(command, map[string]any{"path": path}, "Accepted the unsaved writes to %s.", path)
+		}),
+	}
+}

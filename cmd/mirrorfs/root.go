@@ -68,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newRemoveServerCommand(global),
 		newRebalanceCommand(global),
 		newEvictCommand(global),
+		newAcceptUnsavedCommand(global),
 		newQuotaCommand(global),
 		newRotateKeyCommand(global),
 		newBackupCommand(global),

@@ -34,6 +34,8 @@ type Backend interface {
 	// SetMirrorCount sets the mirror count of a file, or the count that new
 	// children of a directory inherit.
 	SetMirrorCount(ctx context.Context, path string, count uint32) error
+	// AcceptUnsavedWrites lets the repair of a file use a mirror that has unsaved writes of a revoked client.
+	AcceptUnsavedWrites(ctx context.Context, path string) error
 	// SetServerState sets the state of the named data server.
 	SetServerState(ctx context.Context, serverName string, state ServerState) error
 	// EvictClient releases all state of the named NFS client, as a lease expiry does.
@@ -49,6 +51,7 @@ const (
 	moveMirrorPath     = "/v1/move-mirror"
 	setMirrorCountPath = "/v1/set-mirror-count"
 	setServerStatePath = "/v1/set-server-state"
+	acceptUnsavedPath  = "/v1/accept-unsaved"
 	evictClientPath    = "/v1/evict-client"
 )
 

@@ -101,6 +101,11 @@ func (c *Client) SetMirrorCount(ctx context.Context, path string, count uint32) 
 	return c.call(ctx, setMirrorCountPath, request{Path: []byte(path), MirrorCount: count}, &emptyReply{})
 }
 
+// AcceptUnsavedWrites implements Backend.
+func (c *Client) AcceptUnsavedWrites(ctx context.Context, path string) error {
+	return c.call(ctx, acceptUnsavedPath, request{Path: []byte(path)}, &emptyReply{})
+}
+
 // SetServerState implements Backend.
 func (c *Client) SetServerState(ctx context.Context, serverName string, state ServerState) error {
 	return c.call(ctx, setServerStatePath, request{ServerName: serverName, ServerState: state}, &emptyReply{})

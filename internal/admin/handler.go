@@ -43,6 +43,9 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, setMirrorCountPath, func(ctx context.Context, r request) (emptyReply, error) {
 		return emptyReply{}, backend.SetMirrorCount(ctx, string(r.Path), r.MirrorCount)
 	})
+	registerCall(mux, acceptUnsavedPath, func(ctx context.Context, r request) (emptyReply, error) {
+		return emptyReply{}, backend.AcceptUnsavedWrites(ctx, string(r.Path))
+	})
 	registerCall(mux, setServerStatePath, func(ctx context.Context, r request) (emptyReply, error) {
 		if err := r.ServerState.Validate(); err != nil {
 			return emptyReply{}, err

@@ -31,6 +31,11 @@ var simulationMutations = []mutation{
 		patch{recoveryDirectory + "intent.go", "if f.holder == holderReclaiming {", "if f.holder <= holderReclaiming {"}),
 	newSimulationMutation("never pause a writer for a repair", "repair converges",
 		patch{recoveryDirectory + "intent.go", "hasRepairWork := f.Evidence != 0", "hasRepairWork := false && f.Evidence != 0"}),
+	{
+		name:        "simulation: use a mirror with revoked writes",
+		patches:     []patch{{recoveryDirectory + "exposure.go", "!mirror.Exposure.hasRevokedWrites(mirror.round.status)", "true"}},
+		testPackage: "./test/simulation", testName: "TestRevokedWritersKeepInvariants", expectedMessage: ": no revoked write: ",
+	},
 	newSimulationMutation("grant a single mirror", "two copies",
 		patch{recoveryDirectory + "grant.go", "if len(selected) < MinimumMirrorCount {", "if false {"}),
 }

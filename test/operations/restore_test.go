@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -242,4 +243,29 @@ func TestUnavailableFileIsRepairedWhenSkippedServerReturns(t *testing.T) {
 	c.waitForDeletions()
 	c.requireContent("/file", []byte("old and new"))
 	c.runCommand("verify", "/")
+}
+
+func TestUnavailableFileIsRepairedFromEitherSkippedServer(t *testing.T) {
+	t.Parallel()
+	for returningIndex := range 2 {
+		t.Run(fmt.Sprint("server ", returningIndex), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{})
+			c.writeFile("/file", 0, []byte("content"))
+			c.WaitUntilSettled()
+			backup, servers := c.createBackup(), c.listMirrorServers("/file")
+			c.destroyMetadata()
+			for _, name := range servers {
+				c.runCommand("node", "kill", name)
+			}
+			c.restoreMetadata("--skip-server", servers[0], "--skip-server", servers[1], backup)
+			c.runCommand("node", "start", servers[returningIndex])
+			c.requireContent("/file", []byte("content"))
+
+			c.runCommand("node", "start", servers[1-returningIndex])
+			c.waitForDeletions()
+			c.runCommand("verify", "/")
+			require.Contains(t, c.runCommand("orphans", "list"), servers[1-returningIndex])
+		})
+	}
 }

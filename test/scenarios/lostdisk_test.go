@@ -231,3 +231,16 @@ func TestOutdatedMDSRefusesToServeAndDeletesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestFileDamagedOnEveryMirrorIsAtRisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	content := generateData(1, mebibyte)
+	c.saveFiles(contentByPath{"file": content})
+	c.WaitUntilSettled()
+	c.corruptBlock("ds0", content[:object.BlockSize])
+	c.corruptBlock("ds1", content[:object.BlockSize])
+	_, err := c.client.ReadFile(c.newContext(), "file")
+	require.ErrorIs(t, err, syscall.EIO)
+	harness.WaitUntil(t, "the file is at risk", func() bool { return c.GetStatus().Repair.AtRiskFileCount == 1 })
+}

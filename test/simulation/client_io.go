@@ -111,6 +111,7 @@ func (c *client) getWriteLayout() {
 			return
 		}
 		c.checkIntentIsDurable(grant)
+		c.recordGrant(grant.Epoch)
 		c.grant, c.hasFailed = grant, false
 		c.writeBlocks()
 	})

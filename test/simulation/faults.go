@@ -30,6 +30,9 @@ var faults = []func(*world){
 func (w *world) runFaultPhase() {
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(func(*world)) bool { return w.drawChance(50) })
 	enabled = append(enabled, func(w *world) { w.pickStore().scheduleProbe() })
+	if w.IsolatesRevokedWriter {
+		enabled = []func(*world){(*world).isolateRevokedWriter}
+	}
 	maxGap := pickValue(w, 300*time.Millisecond, time.Second, 3*time.Second)
 	faultTime := 2 * time.Second
 	for range 3 + w.random.IntN(18) {
@@ -215,6 +218,22 @@ func (s *store) scheduleScrub() {
 		}
 	}
 	s.schedule(s.drawOutage(), scrub)
+}
+
+// isolateRevokedWriter pauses the writer while the metadata server loses a store, and
+// later wipes or restarts a store. Independent faults rarely meet in that order.
+func (w *world) isolateRevokedWriter() {
+	for _, c := range w.clients {
+		if w.log.durable.record.IsHeldBy(c.key) {
+			c.pause(w.drawDuration(2 * leasePeriod))
+		}
+	}
+	w.cutStoreFromMDS()
+	w.schedule(w.drawDuration(2*leasePeriod), func() {
+		if w.isFaulty {
+			pickValue(w, w.wipeStore, w.restartStore)()
+		}
+	})
 }
 
 func (w *world) killClient() { pickValue(w, w.clients[:]...).die() }

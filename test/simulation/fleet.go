@@ -21,7 +21,7 @@ type serverView struct {
 }
 
 // Now implements recovery.Environment.
-func (m *metadataServer) Now() time.Time { return time.Unix(1, int64(m.now)) }
+func (m *metadataServer) Now() time.Time { return m.getTime() }
 
 // AllocateEpoch implements recovery.Environment.
 func (m *metadataServer) AllocateEpoch() object.Epoch { return object.Epoch(m.allocateID()) }

@@ -62,6 +62,7 @@ func (w *world) checkDurableState() {
 	}
 	for block := range uint64(blockCount) {
 		actual, cached := w.getVersion(block, content.blocks[block]), w.oracle.cached[block]
+		w.checkNotLate(content.blocks[block])
 		switch {
 		case actual.isBefore(w.getFloor(block)):
 			w.fail("no saved byte lost", "block %d has version %v in a settled file, expected at least %v", block, actual, w.getFloor(block))

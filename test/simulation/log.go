@@ -21,6 +21,8 @@ type metadata struct {
 	clientKeys   [clientCount]clientstate.Key
 	// cutEpochs holds the epoch of the latest truncate that removed each block.
 	cutEpochs [blockCount]object.Epoch
+	// revokedEpoch is the epoch of the latest layout that was revoked.
+	revokedEpoch object.Epoch
 }
 
 type serverRecord struct {

@@ -111,6 +111,9 @@ func (m *metadataServer) flushEffects() {
 		m.state.record = cloneRecord(m.file.Record)
 		m.trace("mds: record %v", describeRecord(m.state.record))
 		m.checkRecordChange(previous, m.state.record, effects)
+		if effects.RevokedWriter != 0 {
+			m.state.revokedEpoch = previous.GrantEpoch
+		}
 		m.wakeWaiters()
 	}
 	if effects.MinimumSize > 0 || effects.IsContentChanged {

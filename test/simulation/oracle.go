@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -23,6 +24,9 @@ func (v version) isBefore(other version) bool {
 type write struct {
 	version
 	block uint64
+	// isLate means that the write reached its first store after its client was
+	// revoked and another layout was received.
+	hasArrived, isLate bool
 }
 
 // observedRead is a read with what was known when its client got the attributes.
@@ -43,11 +47,15 @@ type oracle struct {
 	writes []write
 	saved  [blockCount]version
 	cached [blockCount]cachedBlock
+	// revokedEpochs holds the revoked layouts that precede a read-write layout which a client has received.
+	revokedEpochs []object.Epoch
+	// hasAcceptedLateWrites is set by the operator's command.
+	hasAcceptedLateWrites bool
 }
 
 func (o *oracle) addWrite(epoch object.Epoch, block uint64) writeID {
 	id := writeID(len(o.writes) + 1)
-	o.writes = append(o.writes, write{version{epoch, id}, block})
+	o.writes = append(o.writes, write{version: version{epoch, id}, block: block})
 	return id
 }
 
@@ -61,6 +69,30 @@ func (w *world) recordSavedWrite(id writeID) {
 		w.oracle.saved[saved.block] = saved.version
 	}
 	w.checkMirrors()
+}
+
+// recordGrant notes that a client has received the read-write layout with epoch.
+func (w *world) recordGrant(epoch object.Epoch) {
+	if revoked := w.log.durable.revokedEpoch; revoked < epoch && !slices.Contains(w.oracle.revokedEpochs, revoked) {
+		w.oracle.revokedEpochs = append(w.oracle.revokedEpochs, revoked)
+	}
+}
+
+// recordArrival notes that a store has applied a write.
+func (w *world) recordArrival(id writeID) {
+	arrived := &w.oracle.writes[id-1]
+	if !arrived.hasArrived && slices.Contains(w.oracle.revokedEpochs, arrived.epoch) {
+		w.count("late writes of revoked writers")
+		arrived.isLate = true
+	}
+	arrived.hasArrived = true
+}
+
+// checkNotLate verifies that a write which is part of the file is not a late one.
+func (w *world) checkNotLate(id writeID) {
+	if id != 0 && w.oracle.getWrite(id).isLate && !w.oracle.hasAcceptedLateWrites {
+		w.fail("no revoked write", "the file holds write %d; record %v", id, describeRecord(w.log.durable.record))
+	}
 }
 
 // getFloor returns the oldest version that block may have.
@@ -91,6 +123,7 @@ func (w *world) checkRead(read observedRead, location recovery.Location, id writ
 		}
 		w.fail(invariant, "block %d on store %d has version %v, expected at least %v", read.block, location.Store, actual, read.floor)
 	}
+	w.checkNotLate(id)
 	cached := &w.oracle.cached[read.block]
 	if id != 0 && (read.change > cached.change || read.change == cached.change && cached.isBefore(actual)) {
 		*cached = cachedBlock{actual, read.change}

@@ -67,6 +67,9 @@ func (d *driver) runPlan() {
 		d.count(blockerNames[action.Blocker.Cause])
 		d.trace("mds: %s (client %d, store %d)", blockerNames[action.Blocker.Cause], action.Blocker.Client, action.Blocker.Store)
 	}
+	if action.Blocker.Cause == recovery.BlockedByRevokedWrites && d.loss.store != nil {
+		d.schedule(time.Second, d.acceptRevokedWrites)
+	}
 	d.flushEffects()
 	switch action.Kind {
 	case recovery.ActionNone:
@@ -89,6 +92,15 @@ func (d *driver) runPlan() {
 			d.runCopy(action.Copy)
 		}
 	}
+}
+
+// acceptRevokedWrites stands for the operator, who acts only after a real loss of data.
+func (m *metadataServer) acceptRevokedWrites() {
+	m.updateFile(func(file *recovery.File) {
+		if file.AcceptRevokedWrites() {
+			m.oracle.hasAcceptedLateWrites = true
+		}
+	})
 }
 
 func (d *driver) runFences(action recovery.Action) {
@@ -126,4 +138,6 @@ var blockerNames = [...]string{
 	recovery.BlockedByNoSource: "blocked without a source",
 	recovery.BlockedByNoTarget: "blocked without a target",
 	recovery.BlockedByDamage:   "blocked by damage",
+
+	recovery.BlockedByRevokedWrites: "blocked by revoked writes",
 }

@@ -29,6 +29,8 @@ type Config struct {
 	Seed uint64
 	// CrashSyncNumber, if positive, also crashes the metadata server at that sync of its log.
 	CrashSyncNumber int
+	// IsolatesRevokedWriter replaces the random kinds of fault by isolateRevokedWriter.
+	IsolatesRevokedWriter bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }
@@ -153,6 +155,8 @@ func (w *world) schedule(delay time.Duration, run func()) {
 	}
 	w.events = slices.Insert(w.events, index, event{w.now + delay, run})
 }
+
+func (w *world) getTime() time.Time { return time.Unix(1, int64(w.now)) }
 
 func (w *world) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(w.random.Int64N(int64(limit)))

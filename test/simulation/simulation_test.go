@@ -18,6 +18,7 @@ var (
 	scheduleCount = flag.Uint64("schedules", 4000, "number of schedules in TestRandomSchedulesKeepInvariants")
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of its first schedule")
 	replaySeed    = flag.Uint64("seed", 0, "seed whose trace TestReplaySeed prints")
+	isolates      = flag.Bool("isolate", false, "whether TestReplaySeed replays a schedule of TestRevokedWritersKeepInvariants")
 	crashSync     = flag.Int("crash-sync", 0, "sync of the log at which TestReplaySeed crashes the metadata server")
 )
 
@@ -55,7 +56,8 @@ func runSchedules(t *testing.T, count uint64, getConfig func(index uint64) Confi
 				if violation := Run(config, coverage); violation != nil {
 					mutex.Lock()
 					if failureCounts[violation.Invariant]++; failureCounts[violation.Invariant] <= maxReportCount {
-						t.Errorf("-run ReplaySeed -seed %d -crash-sync %d: %v", config.Seed, config.CrashSyncNumber, violation)
+						t.Errorf("-run ReplaySeed -seed %d -crash-sync %d -isolate=%t: %v",
+							config.Seed, config.CrashSyncNumber, config.IsolatesRevokedWriter, violation)
 					}
 					mutex.Unlock()
 				}
@@ -86,6 +88,16 @@ func TestRandomSchedulesKeepInvariants(t *testing.T) {
 	}
 }
 
+func TestRevokedWritersKeepInvariants(t *testing.T) {
+	coverage := runSchedules(t, *scheduleCount, func(index uint64) Config {
+		return Config{Seed: *firstSeed + index, IsolatesRevokedWriter: true}
+	})
+	for _, name := range []string{"late writes of revoked writers", "blocked by revoked writes"} {
+		t.Logf("%12d %s", coverage[name], name)
+		require.Positive(t, coverage[name], name)
+	}
+}
+
 func TestCrashAtEverySyncKeepsInvariants(t *testing.T) {
 	const seedCount = 10
 	var configs []Config
@@ -113,7 +125,7 @@ func TestReplaySeed(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("needs -seed")
 	}
-	if violation := Run(Config{Seed: *replaySeed, CrashSyncNumber: *crashSync, Trace: os.Stdout}, Coverage{}); violation != nil {
+	if violation := Run(Config{Seed: *replaySeed, CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, Trace: os.Stdout}, Coverage{}); violation != nil {
 		t.Fatal(violation)
 	}
 }

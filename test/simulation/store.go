@@ -38,12 +38,13 @@ type storedObject struct {
 	corrupt, damaged blockSet
 	writeEpoch       object.Epoch
 	writeCount       uint64
+	writeTime        int64
 }
 
 func (o *storedObject) getStatus() object.Status {
 	status := object.Status{
 		Length: o.Length, DamagedBlockCount: uint64(bits.OnesCount8(uint8(o.damaged))),
-		WriteEpoch: o.writeEpoch, WriteCount: o.writeCount,
+		WriteEpoch: o.writeEpoch, WriteCount: o.writeCount, WriteTime: o.writeTime,
 	}
 	for block, id := range o.blocks {
 		if o.damaged.has(uint64(block)) {
@@ -204,6 +205,8 @@ func (s *store) writeBlock(location recovery.Location, id writeID) error {
 		stored.writeEpoch, stored.writeCount = written.epoch, 0
 	}
 	stored.writeCount++
+	stored.writeTime = s.getTime().UnixNano()
+	s.recordArrival(id)
 	s.current.sequence++
 	s.trace("store %d: applies write %d to object %d: %v", s.id, id, stored.serial, stored.blocks)
 	return nil

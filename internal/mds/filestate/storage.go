@@ -166,6 +166,9 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 		batch.Delete(makeStoreMirrorKey(mirror.Store, file.ID))
 		fleet.RecordDeletion(batch, mirror.Store, file.Locate(&mirror).Object)
 	}
+	for _, mirror := range effects.Released {
+		batch.Delete(makeStoreMirrorKey(mirror.Store, file.ID))
+	}
 	if len(effects.Added) > 0 {
 		for _, mirror := range file.ListObjects() {
 			batch.Set(makeStoreMirrorKey(mirror.Store, file.ID), nil)

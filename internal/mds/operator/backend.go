@@ -74,6 +74,16 @@ func (b *Backend) SetServerState(ctx context.Context, serverName string, state a
 	return b.finishCall(ctx, b.Fleet.SetPolicy(serverName, policyByState[state]))
 }
 
+// AcceptUnsavedWrites implements admin.Backend.
+func (b *Backend) AcceptUnsavedWrites(ctx context.Context, path string) error {
+	return b.finishCall(ctx, b.updateFileAt(path, func(entry *filestate.Entry) error {
+		if !entry.File.AcceptRevokedWrites() {
+			return fmt.Errorf("%w: no mirror of %q is withheld for unsaved writes", admin.ErrBadRequest, path)
+		}
+		return nil
+	}))
+}
+
 // EvictClient implements admin.Backend.
 func (b *Backend) EvictClient(ctx context.Context, clientName string) error {
 	return b.finishCall(ctx, b.Sessions.EvictClient(clientName))

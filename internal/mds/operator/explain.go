@@ -65,6 +65,8 @@ func describeRole(mirror *recovery.Mirror) string {
 		return "lost"
 	case mirror.Coverage == recovery.CoverageEmpty:
 		return "target"
+	case mirror.Coverage == recovery.CoverageCandidate:
+		return "candidate"
 	case mirror.Until != 0:
 		return "replaced"
 	case mirror.Coverage == recovery.CoveragePartial:
@@ -89,6 +91,8 @@ func (b *Backend) describeEvent(event recovery.Event) string {
 		return server
 	case recovery.EventCopy:
 		return fmt.Sprintf("%d bytes to %s", event.Value, server)
+	case recovery.EventAccept:
+		return "unsaved writes on " + server
 	case recovery.EventResume:
 		return "a writer continued between two pauses"
 	}

@@ -129,6 +129,9 @@ func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
 		return fmt.Sprintf("data server %q is unreachable", b.Fleet.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoSource:
 		return "no reachable mirror holds all saved data"
+	case recovery.BlockedByRevokedWrites:
+		return fmt.Sprintf("the remaining mirror on data server %q has unsaved writes of a revoked client; see mirrorfs accept-unsaved",
+			b.Fleet.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoTarget:
 		return "no data server can take another mirror"
 	}

@@ -77,6 +77,9 @@ const (
 	BlockedByNoTarget
 	// BlockedByDamage means that some blocks are damaged on every complete mirror.
 	BlockedByDamage
+	// BlockedByRevokedWrites means that the repair needs the mirror on Blocker.Store,
+	// which has writes of a revoked writer. It waits for AcceptRevokedWrites.
+	BlockedByRevokedWrites
 )
 
 // Blocker names what a repair or a verification waits for.

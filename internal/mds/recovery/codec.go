@@ -37,6 +37,20 @@ func (m *Mirror) CodeXDR(c *xdr.Codec) {
 	xdr.Bool(c, &m.IsSuspect)
 	xdr.Bool(c, &m.HasError)
 	xdr.Bool(c, &m.IsLeaving)
+	m.Exposure.CodeXDR(c)
+}
+
+// CodeXDR implements xdr.Value.
+func (e *Exposure) CodeXDR(c *xdr.Codec) {
+	if xdr.Int64(c, &e.RevokeTime); e.RevokeTime == 0 {
+		return
+	}
+	xdr.Bool(c, &e.HasBaseline)
+	xdr.Uint64(c, &e.Baseline.Length)
+	xdr.Uint64(c, &e.Baseline.Digest[0])
+	xdr.Uint64(c, &e.Baseline.Digest[1])
+	xdr.Uint64(c, &e.Baseline.WriteEpoch)
+	xdr.Uint64(c, &e.Baseline.WriteCount)
 }
 
 // CodeXDR implements xdr.Value.

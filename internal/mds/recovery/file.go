@@ -45,6 +45,8 @@ type Effects struct {
 	Added           []Mirror
 	// Dropped mirrors must be deleted from their servers.
 	Dropped []Mirror
+	// Released mirrors leave the file, but their objects stay as orphans.
+	Released []Mirror
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
 	// MinimumModifyTime and MinimumChangeTime are the mtime and ctime that the inode
@@ -143,10 +145,11 @@ func (f *File) NeedsPlan() bool {
 // IsSettled reports whether the mirrors are known to be identical and nobody writes to them.
 func (f *File) IsSettled() bool { return f.Evidence == 0 && !f.IsUnverified }
 
-// CountAvailableCopies returns the number of complete mirrors on reachable servers.
+// CountAvailableCopies returns the number of complete mirrors on reachable servers,
+// without those in which the current round has found damage or revoked writes.
 func (f *File) CountAvailableCopies() int {
 	return len(f.selectMirrors(func(mirror *Mirror) bool {
-		return mirror.IsComplete() && f.getServer(mirror).State == ServerUp
+		return mirror.IsComplete() && f.getServer(mirror).State == ServerUp && !mirror.isDamaged() && !mirror.isQuarantined()
 	}))
 }
 

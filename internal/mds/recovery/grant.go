@@ -228,7 +228,7 @@ func (f *File) recycleReplacedMirrors() {
 		}
 		missingCount--
 		if mirror.From == 0 {
-			mirror.Coverage, mirror.Until = CoverageEmpty, 0
+			mirror.Coverage, mirror.Until, mirror.Exposure = CoverageEmpty, 0, Exposure{}
 			f.invalidateReaders()
 		} else {
 			outdated = append(outdated, mirror.Serial)

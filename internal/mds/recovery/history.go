@@ -27,10 +27,12 @@ const (
 	EventResume
 	// EventVerified records the end of the repair; Value is the length of the mirrors.
 	EventVerified
+	// EventAccept records that the operator accepted the revoked writes on Store.
+	EventAccept
 )
 
 func (k EventKind) String() string {
-	return [...]string{"evidence", "fence", "release", "source", "copy", "resume", "verified"}[k]
+	return [...]string{"evidence", "fence", "release", "source", "copy", "resume", "verified", "accept"}[k]
 }
 
 // Event is an entry of a file's repair history, which is kept for operators only.

@@ -130,9 +130,7 @@ func (f *File) releaseRevokedIntent() bool {
 	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil {
 		return false
 	}
-	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
-		mirror.IsSuspect = mirror.IsSuspect || !mirror.isFenced()
-	}
+	f.exposeUnfencedMirrors()
 	f.effects.RevokedWriter = f.Intent.Client
 	f.effects.IsContentChanged = true
 	f.recoverTimes()

@@ -18,6 +18,9 @@ const (
 	CoverageEmpty
 	// CoverageLost has lost durable data. It serves only as a copy target.
 	CoverageLost
+	// CoverageCandidate was complete in a restored backup, and the restore could not
+	// reach it. Until one is adopted, the file has only candidates and lost mirrors.
+	CoverageCandidate
 )
 
 // Mirror is one object of a file.
@@ -44,6 +47,7 @@ type Mirror struct {
 	// IsSuspect means that the server restarted with unverified writes, which can hide a rollback,
 	// or that a revoked writer could still reach the mirror. It is a source only as a last resort.
 	IsSuspect bool
+	Exposure  Exposure
 	// HasError means that the writer reported an error on this mirror.
 	HasError bool
 	// IsLeaving means that the repair should replace the mirror.
@@ -87,10 +91,10 @@ func (m *Mirror) isDamaged() bool { return m.round.status.DamagedBlockCount > 0 
 func (m *Mirror) hasCut() bool { return m.Cut != object.NoCut }
 
 // compareWrites orders two fenced mirrors by the client writes that they hold.
-func compareWrites(a, b *Mirror) int {
-	return cmp.Or(
-		cmp.Compare(a.round.status.WriteEpoch, b.round.status.WriteEpoch),
-		cmp.Compare(a.round.status.WriteCount, b.round.status.WriteCount))
+func compareWrites(a, b *Mirror) int { return compareWriteCounts(a.round.status, b.round.status) }
+
+func compareWriteCounts(a, b object.Status) int {
+	return cmp.Or(cmp.Compare(a.WriteEpoch, b.WriteEpoch), cmp.Compare(a.WriteCount, b.WriteCount))
 }
 
 // Location tells a client or a data server where to find a mirror.

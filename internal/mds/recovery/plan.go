@@ -33,7 +33,7 @@ func (f *File) planMirrors() Action {
 		action = f.planVerification()
 	}
 	if f.Evidence != 0 {
-		action = f.planRepair()
+		action = f.explainQuarantine(f.planRepair())
 	}
 	if f.IsSettled() {
 		return f.planMirrors() // A repair may have interrupted the copy to an extra mirror.
@@ -150,6 +150,7 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		if f.Evidence != 0 {
 			f.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
 		}
+		f.checkExposure(mirror)
 		f.checkAgainstRecord(mirror)
 	}
 }
@@ -161,7 +162,7 @@ func (f *File) checkAgainstRecord(mirror *Mirror) {
 	switch {
 	case isKnownContent && status.HasSameContent(object.Status{Length: f.Length, Digest: f.Digest}):
 		f.publish(mirror)
-	case mirror.Coverage == CoverageFull && (isKnownContent || status.Length < f.Length):
+	case (mirror.Coverage == CoverageFull || mirror.Coverage == CoverageCandidate) && (isKnownContent || status.Length < f.Length):
 		f.markLost(mirror)
 	}
 }
@@ -172,6 +173,6 @@ func (f *File) publish(mirror *Mirror) {
 		return
 	}
 	mirror.Coverage, mirror.Until = CoverageFull, 0
-	mirror.IsSuspect, mirror.HasError = false, false
+	mirror.IsSuspect, mirror.HasError, mirror.Exposure = false, false, Exposure{}
 	f.markChanged()
 }

@@ -21,6 +21,7 @@ func (f *File) planRepair() Action {
 		return Action{Blocker: Blocker{Cause: BlockedByNoSource}}
 	}
 	if !f.round.hasSource {
+		f.adoptCandidate()
 		if action := f.establishSource(); !f.round.hasSource {
 			return action
 		}

@@ -10,9 +10,9 @@ import (
 // establishSource makes f.Source a fenced mirror that holds all saved data and
 // sets round.hasSource. Until it can, it returns the step that leads there.
 func (f *File) establishSource() Action {
-	candidates := f.selectMirrors(func(mirror *Mirror) bool { return mirror.isFenced() && mirror.IsComplete() })
+	candidates := f.selectMirrors(func(mirror *Mirror) bool { return mirror.canSupplyData() && mirror.IsComplete() })
 	if len(candidates) == 0 {
-		return f.planComposite((*Mirror).isFenced)
+		return f.planComposite((*Mirror).canSupplyData)
 	}
 	source := slices.MaxFunc(candidates, f.compareSources)
 	if source.isDamaged() {
@@ -32,6 +32,7 @@ func (f *File) establishSource() Action {
 	f.publish(source)
 	source = f.avoidSlowSource(source)
 	f.designateSource(source)
+	f.recordBaseline(source)
 	f.recoverSize(source.round.status.Length)
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
 	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize
@@ -88,7 +89,7 @@ func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
 	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
 		return Action{}
 	}
-	return f.planComposite(func(mirror *Mirror) bool { return mirror.isFenced() && !mirror.isDamaged() })
+	return f.planComposite(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() })
 }
 
 // planRollbackCheck handles a best source whose server restarted with unverified
@@ -101,7 +102,7 @@ func (f *File) planRollbackCheck(source *Mirror) (action Action, isNeeded bool) 
 			if f.getServer(other).State != ServerDead {
 				return blockOnServer(other), true
 			}
-		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged():
+		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged(), other.IsExposed():
 		case !other.IsSuspect || compareWrites(other, source) >= 0:
 			return f.planCopy(object.CopyWrittenRanges, other, source), true
 		}
@@ -133,9 +134,13 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 		}
 		first, covered, isSuspect = cmp.Or(first, next), next.Until, isSuspect || next.IsSuspect
 	}
-	awaited := f.findMirror(func(mirror *Mirror) bool { return mirror.IsComplete() && f.getServer(mirror).State == ServerDown })
-	if isSuspect && awaited != nil {
+	if awaited := f.findAwaitedMirror(); isSuspect && awaited != nil {
 		return blockOnServer(awaited)
 	}
 	return f.planCopy(object.CopyWrittenRanges, first, base)
+}
+
+// findAwaitedMirror returns a complete mirror whose server is expected back, or nil.
+func (f *File) findAwaitedMirror() *Mirror {
+	return f.findMirror(func(mirror *Mirror) bool { return mirror.IsComplete() && f.getServer(mirror).State == ServerDown })
 }

@@ -145,3 +145,12 @@ func TestEachPauseCopiesToPartialMirror(t *testing.T) {
 	f.runCopy(f.requireCopy(object.CopyDifferences, storeA, storeC), false)
 	require.Equal(t, ActionNone, f.planPastFences().Kind)
 }
+
+func TestDamagedMirrorsAreNoAvailableCopies(t *testing.T) {
+	f := newSettledFile(t, 2)
+	f.statuses[storeA].DamagedBlockCount = 1
+	f.statuses[storeB].DamagedBlockCount = 1
+	f.ReportDamage(storeA)
+	require.Equal(t, ActionCopy, f.planPastFences().Kind)
+	require.Zero(t, f.CountAvailableCopies())
+}

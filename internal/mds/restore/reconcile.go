@@ -49,13 +49,14 @@ type backupFile struct {
 
 // reconciliation is the state of a file after the restore.
 //
-// Invariant: record has no intent and no cut, and the objects that it lists have
-// the same content. No repair can therefore overwrite or drop other content.
+// Invariant: record has no intent and no cut, and the objects that it lists have the same
+// content or are candidates. No repair can therefore overwrite or drop other content.
 type reconciliation struct {
 	record  recovery.Record
 	outcome Outcome
-	// isContentUnknown means that the backup does not vouch for the content, so the size is record.Length.
+	// isContentUnknown means that the backup does not vouch for the content. The file then gets size.
 	isContentUnknown    bool
+	size                uint64
 	mirroredObjectCount int
 }
 
@@ -97,7 +98,20 @@ func (f *backupFile) findMirror(found foundObject) (recovery.Mirror, bool) {
 func (f *backupFile) isComplete(found foundObject) bool {
 	mirror, isListed := f.findMirror(found)
 	isIntact := !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
-	return f.hasVerifiedContent(found) || isListed && mirror.IsComplete() && isIntact
+	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact
+}
+
+func wasComplete(mirror *recovery.Mirror) bool {
+	return mirror.IsComplete() || mirror.Coverage == recovery.CoverageCandidate
+}
+
+// chooseSize returns the size of a file with the content of source. No object records
+// a trailing hole, so that of the backup stays unless source shows a truncate.
+func (f *backupFile) chooseSize(source foundObject) uint64 {
+	if _, isListed := f.findMirror(source); isListed && !f.record.IsUnverified && source.status.Length >= f.record.Length {
+		return max(source.status.Length, f.inode.Size)
+	}
+	return source.status.Length
 }
 
 // findSource returns the object whose content the file gets. An object that the
@@ -164,6 +178,7 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 		record.Evidence, record.IsUnverified = record.Evidence|recovery.EvidenceDamage, true
 	}
 	result.mirroredObjectCount, result.isContentUnknown = len(record.Mirrors), !f.hasVerifiedContent(source)
+	result.size = f.chooseSize(source)
 	hasNewerWrite := !f.record.IsUnverified || source.status.WriteEpoch > f.record.GrantEpoch || source.status.Length != f.inode.Size
 	if f.hasOtherContent(source) {
 		result.outcome = OutcomeConflict
@@ -172,19 +187,22 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 	}
 }
 
-// recordMissingData gives the file a single mirror that no copy can overwrite,
+// recordMissingData gives the file only mirrors that no copy can overwrite,
 // and a length that makes a missing or short object an error instead of zeros.
 func (f *backupFile) recordMissingData(result *reconciliation) {
-	mirror := recovery.Mirror{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost}
-	result.outcome = OutcomeLost
-	if index := slices.IndexFunc(f.record.Mirrors, func(mirror recovery.Mirror) bool {
-		return mirror.IsComplete() && !f.isReachable(mirror.Store)
-	}); index >= 0 {
-		mirror, result.outcome = f.record.Mirrors[index], OutcomeUnavailable
-	}
-	mirror.Cut = object.NoCut
 	record := &result.record
-	record.Mirrors, record.Source, record.Length = []recovery.Mirror{mirror}, mirror.Serial, f.record.Length
+	result.outcome = OutcomeUnavailable
+	for _, mirror := range f.record.Mirrors {
+		if wasComplete(&mirror) && !f.isReachable(mirror.Store) {
+			mirror.Coverage, mirror.Cut = recovery.CoverageCandidate, object.NoCut
+			record.Mirrors = append(record.Mirrors, mirror)
+		}
+	}
+	if len(record.Mirrors) == 0 {
+		result.outcome = OutcomeLost
+		record.Mirrors = []recovery.Mirror{{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost, Cut: object.NoCut}}
+	}
+	record.Source, record.Length = record.Mirrors[0].Serial, f.record.Length
 	record.IsUnverified, record.Evidence = true, recovery.EvidenceDataLoss
 	if f.record.IsUnverified {
 		record.Length = max(record.Length, f.inode.Size)

@@ -81,3 +81,23 @@ func TestUnreachableMirrorMustCoverSizeInBackup(t *testing.T) {
 	file.isReachable = func(store object.StoreID) bool { return store != 2 }
 	requireReconciliation(t, file, OutcomeUnavailable, backupLength, 2)
 }
+
+func TestEveryUnreachableMirrorIsACandidate(t *testing.T) {
+	file := newBackupFile()
+	file.isReachable = func(object.StoreID) bool { return false }
+	result := file.reconcile()
+	require.Equal(t, OutcomeUnavailable, result.outcome)
+	require.Len(t, result.record.Mirrors, 2)
+	for _, mirror := range result.record.Mirrors {
+		require.Equal(t, recovery.CoverageCandidate, mirror.Coverage)
+	}
+}
+
+func TestTrailingHoleStaysUnlessObjectsShowATruncate(t *testing.T) {
+	const sizeWithHole = 1000
+	for objectLength, expectedSize := range map[uint64]uint64{50: 50, 300: sizeWithHole, 2000: 2000} {
+		file := newBackupFile(newObject(1, objectLength, 20), newObject(2, objectLength, 20))
+		file.inode.Size = sizeWithHole
+		require.Equal(t, expectedSize, file.reconcile().size)
+	}
+}

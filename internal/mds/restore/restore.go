@@ -35,8 +35,18 @@ type Config struct {
 	ControlAddresses []string
 	// SkippedServers names the data servers of the backup that may be unreachable.
 	SkippedServers []string
-	// ReportFile receives each file whose Outcome is not OutcomeUnchanged. path is empty if it has no name.
-	ReportFile func(path string, outcome Outcome)
+	// ReportFile receives each file whose Outcome is not OutcomeUnchanged.
+	ReportFile func(FileReport)
+}
+
+// FileReport describes a file that differs from the backup.
+type FileReport struct {
+	// Path is empty if the file has no name.
+	Path    string  `json:"path"`
+	Outcome Outcome `json:"outcome"`
+	// FormerSize is the size in the backup if the file is now shorter, which
+	// means either a truncate or the loss of a trailing hole.
+	FormerSize uint64 `json:"former_size,omitempty"`
 }
 
 // Summary describes a completed restore.

@@ -26,7 +26,7 @@ type fileWalk struct {
 	leader     *metastore.Leader
 	names      *namespace.Namespace
 	servers    []*dataServer
-	reportFile func(path string, outcome Outcome)
+	reportFile func(FileReport)
 	summary    Summary
 
 	// page holds the next files that have a record.
@@ -114,8 +114,12 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 	w.summary.FileCounts[result.outcome]++
 	w.summary.OrphanCount += len(objects) - result.mirroredObjectCount
 	if result.outcome != OutcomeUnchanged {
-		path, _ := w.names.FindPath(id) // An unlinked file has no path.
-		w.reportFile(path, result.outcome)
+		report := FileReport{Outcome: result.outcome}
+		report.Path, _ = w.names.FindPath(id) // An unlinked file has no path.
+		if result.isContentUnknown && result.size < inode.Size {
+			report.FormerSize = inode.Size
+		}
+		w.reportFile(report)
 	}
 
 	var batch metastore.Batch
@@ -129,7 +133,7 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 			inode.ModifyTime = w.names.Now()
 			inode.ChangeTime = inode.ModifyTime
 		}
-		inode.Size = result.record.Length
+		inode.Size = result.size
 		return nil
 	})
 	return err

@@ -1,0 +1,28 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+func TestEitherCandidateIsAdoptedAndOtherIsNeverDeleted(t *testing.T) {
+	for returned, absent := range map[object.StoreID]object.StoreID{storeA: storeB, storeB: storeA} {
+		f := newSettledFile(t, 2)
+		f.IsUnverified, f.Evidence = true, EvidenceDataLoss
+		for index := range f.Mirrors {
+			f.Mirrors[index].Coverage = CoverageCandidate
+			f.setState(f.Mirrors[index].Store, ServerDown)
+		}
+		require.Equal(t, BlockedByNoSource, f.planPastFences().Blocker.Cause)
+		f.restartServer(returned)
+		f.runToEnd(true)
+		require.ElementsMatch(t, []object.StoreID{returned, storeC}, f.listReadableStores())
+		effects := f.TakeEffects()
+		require.Empty(t, effects.Dropped)
+		require.Len(t, effects.Released, 1)
+		require.Equal(t, absent, effects.Released[0].Store)
+	}
+}

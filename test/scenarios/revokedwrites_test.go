@@ -1,0 +1,46 @@
+package scenarios
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// A revoked writer overwrites saved data on a mirror that the MDS cannot fence, and the other mirror is then lost.
+func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	listener := c.runPartitionableServer("ds0")
+	files := contentByPath{"file": generateData(1, mebibyte)}
+	file := c.NewScriptedClient("writer").CreateFile("file", files["file"])
+	exposedIndex := slices.IndexFunc(c.ExplainFile("file").Mirrors, func(mirror admin.Mirror) bool { return mirror.ServerName == "ds0" })
+	require.ErrorIs(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"), admin.ErrBadRequest)
+
+	listener.setPartition(true, true)
+	harness.WaitUntil(t, "the MDS has lost ds0", func() bool { return !c.getServerStatus("ds0").IsOnline })
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	harness.WaitUntil(t, "the repair has a source", func() bool {
+		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
+	})
+	unsaved := generateData(2, 8*kibibyte)
+	c.WriteMirrors(file.Mirrors[exposedIndex:exposedIndex+1], 0, unsaved)
+	c.destroyDataServer("ds1")
+	listener.setPartition(false, false)
+	c.addDataServer()
+
+	harness.WaitUntil(t, "status names the command", func() bool {
+		return slices.ContainsFunc(c.GetStatus().BlockedRepairs, func(blocked admin.BlockedRepair) bool {
+			return strings.Contains(blocked.Reason, "accept-unsaved")
+		})
+	})
+	c.requireUnavailable(files)
+	require.NoError(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"))
+	copy(files["file"], unsaved)
+	c.requireIntact(files)
+}
