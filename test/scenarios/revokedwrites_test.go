@@ -44,3 +44,20 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	copy(files["file"], unsaved)
 	c.requireIntact(files)
 }
+
+// The next holder of a lost client's lock fetches the attributes before it reads.
+func TestAttributesWaitForTheFenceOfALostWriter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	listener := c.runPartitionableServer("ds0")
+	file := c.NewScriptedClient("writer").CreateFile("file", generateData(1, kibibyte))
+	c.WriteMirrors(file.Mirrors, kibibyte, generateData(2, kibibyte))
+
+	// The fence now lasts until the MDS finds ds0 down.
+	listener.setPartition(true, true)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	info, err := c.client.Stat(c.newContext(), "file")
+	require.NoError(t, err)
+	require.Empty(t, c.ExplainFile("file").IntentHolder)
+	require.EqualValues(t, 2*kibibyte, info.Size())
+}

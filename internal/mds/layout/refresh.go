@@ -15,10 +15,17 @@ import (
 // attribute, if another host writes file with the Linux client. Linux can return
 // from close and from an unlock before it has sent its LAYOUTCOMMIT. The mtime
 // still waits for that commit, and the writer is not disturbed.
+//
+// It first waits for the fence of a lost writer. That writer's locks are already
+// free, and their next holder fetches the attributes before it reads.
 func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return nil
+	}
+	if err := m.awaitLostWriterFence(ctx, entry); err != nil {
+		m.Files.Unlock(entry)
+		return toStatus(err, nfs4.ErrDelay)
 	}
 	if intent := entry.File.Intent; !intent.SavesWithoutCommit || intent.Client == client {
 		m.Files.Unlock(entry)
@@ -30,6 +37,15 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 		return err
 	}
 	return m.recordWriterStatus(entry, status)
+}
+
+func (m *Manager) awaitLostWriterFence(ctx context.Context, entry *filestate.Entry) error {
+	return m.retryUntilAvailable(ctx, entry, func() error {
+		if entry.File.IsFencingLostWriter() {
+			return recovery.ErrMustWait
+		}
+		return nil
+	}, nil)
 }
 
 // queryWriterStatus returns the status of a mirror that the holder of the intent

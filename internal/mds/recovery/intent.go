@@ -110,6 +110,16 @@ func (f *File) AbandonIntent(client clientstate.Key) {
 	}
 }
 
+// IsFencingLostWriter reports whether a lost client can still change what readers
+// see, until a fence that a reachable mirror makes possible.
+func (f *File) IsFencingLostWriter() bool {
+	return f.holder == holderRevoked && f.Evidence&(EvidenceClientLost|EvidenceMissingReclaim) != 0 &&
+		f.findMirror(func(mirror *Mirror) bool {
+			state := f.getServer(mirror).State
+			return f.wasGranted(mirror) && (state == ServerUp || state == ServerConnecting)
+		}) != nil
+}
+
 func (f *File) revokeIntent(reason Evidence) {
 	f.holder = holderRevoked
 	f.addEvidence(reason, 0)
