@@ -98,6 +98,7 @@ processes that were stopped at random for up to 1.6 s gave two failures, and nev
 |---|---|---|---|
 | With a fixed wait for the report | 276 | 10 | 8 |
 | Waiting for the report | 308 | 0 | 5 |
+| The same, with the fix below | 480 | 0 | 0 |
 
 The first is the test's own assumption. The second is a fault. A member that started empty gains its vote when it has
 caught up, and reported itself as a follower at once, but stored that right only with its next frame, up to 100 ms
