@@ -18,7 +18,7 @@ const (
 	// Every version of the server must wait this long after its start.
 	Duration = 100 * time.Millisecond
 	// refusalPeriod follows a recall, so that a shared directory is rarely delayed.
-	refusalPeriod = 2 * time.Second
+	refusalPeriod = 250 * time.Millisecond
 	// SweepInterval is the time between two calls of RemoveExpired.
 	SweepInterval = time.Second
 

@@ -31,6 +31,11 @@ func (v *View) IsDurable() bool { return v.isDurable }
 // IncludePendingChanges makes IsDurable false, for a request that reads metadata in another way.
 func (v *View) IncludePendingChanges() { v.isDurable = false }
 
+// IncludePendingChangeOf is IncludePendingChanges if inode id has one.
+func (v *View) IncludePendingChangeOf(id object.FileID) {
+	v.isDurable = v.isDurable && !v.namespace.leader.HasPendingWrite(makeFileKey(inodeTable, id))
+}
+
 // GetInode returns the inode id.
 func (v *View) GetInode(id object.FileID) (Inode, error) {
 	inode, err := v.namespace.GetInode(id)

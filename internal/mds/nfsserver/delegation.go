@@ -27,6 +27,8 @@ func (c *compound) delegateDirectory(args *nfs4.DelegateDirectoryArgs) (*nfs4.De
 	isSearchable := inode.Type == namespace.TypeDirectory && c.credentials.GetPermissions(&inode)&namespace.PermissionExecute != 0
 	if isSearchable && len(args.Name) <= namespace.MaxNameLength && c.delegations.Grant(c.client, delegation.Subject{Directory: inode.ID, Name: args.Name}) {
 		result.DurationMilliseconds = uint32(delegation.Duration.Milliseconds())
+		// A change that began before the grant sends no recall, so the reply must show it.
+		c.view.IncludePendingChangeOf(inode.ID)
 	}
 	return result, nil
 }
