@@ -68,6 +68,7 @@ func newMetadataCommand(global *globalFlags) *cobra.Command {
 	flags.IntVar(&config.FileCount, "files", defaultPopulatedFileCount, "number of populated files that the load uses")
 	flags.IntVar(&config.ClientCount, "clients", 64, "number of clients, each with 8 operations in progress")
 	flags.DurationVar(&config.Duration, "duration", 5*time.Second, "length of each of the three phases")
+	flags.DurationVar(&config.WarmUpDuration, "warm-up", 0, "length of the unmeasured lookups before the first phase")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the choice of files")
 	return command
 }

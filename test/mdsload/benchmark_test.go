@@ -2,10 +2,14 @@ package mdsload
 
 import (
 	"context"
+	"errors"
+	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -26,10 +30,12 @@ import (
 const (
 	serverCoreCount = 8
 	// Each client has one compound in flight.
-	clientCount    = 1200
-	filesPerClient = 21
-	writeSize      = 4096
+	fullClientCount = 1200
+	filesPerClient  = 21
+	writeSize       = 4096
 )
+
+var profilePath = flag.String("mds-profile", "", "write a CPU profile of the first 3 s of the load to this file")
 
 // loadClient is one session with its own directory.
 type loadClient struct {
@@ -131,6 +137,29 @@ func (c *loadClient) createFiles(ctx context.Context, batchSize int) error {
 	})
 }
 
+// lookUpAbsentName is what a mount sends before a create.
+func (c *loadClient) lookUpAbsentName(ctx context.Context, _ int) error {
+	c.operationCount++
+	err := c.call(ctx, func(compound *nfs4client.Compound) {
+		compound.Add(&nfs4.PutFHArgs{FileHandle: c.directory}, nil)
+		compound.Add(&nfs4.LookupArgs{Name: fmt.Sprint("absent-", c.operationCount)}, nil)
+	})
+	if !errors.Is(err, nfs4.ErrNoEnt) {
+		return fmt.Errorf("lookup error is %w, expected %w", err, nfs4.ErrNoEnt)
+	}
+	return nil
+}
+
+// createAfterLookups creates a file as a mount does, after three lookups in sequence.
+func (c *loadClient) createAfterLookups(ctx context.Context, batchSize int) error {
+	for range 3 {
+		if err := c.lookUpAbsentName(ctx, batchSize); err != nil {
+			return err
+		}
+	}
+	return c.createFiles(ctx, batchSize)
+}
+
 // startServer returns a cluster and the process ID of its MDS, which runs on the first serverCoreCount cores.
 func startServer(b *testing.B) (*clustertest.Cluster, int) {
 	b.Setenv("GOMAXPROCS", fmt.Sprint(serverCoreCount))
@@ -162,10 +191,23 @@ func readCPUTime(b *testing.B, pid int) time.Duration {
 	return (userTicks + systemTicks) * clockTick
 }
 
+func saveProfile(address string) error {
+	response, err := http.Get("http://" + address + "/debug/pprof/profile?seconds=3")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(*profilePath, profile, 0o600)
+}
+
 // measureRate runs b.N operations in a closed loop, batchSize in each compound.
-func measureRate(b *testing.B, batchSize int, send func(*loadClient, context.Context, int) error) {
+func measureRate(b *testing.B, clientCount, batchSize int, send func(*loadClient, context.Context, int) error) {
 	cluster, pid := startServer(b)
-	var clients [clientCount]loadClient
+	clients := make([]loadClient, clientCount)
 	var group errgroup.Group
 	for index := range clients {
 		name := fmt.Sprint("client-", index)
@@ -179,6 +221,10 @@ func measureRate(b *testing.B, batchSize int, send func(*loadClient, context.Con
 	require.NoError(b, group.Wait())
 
 	var startedCount atomic.Int64
+	var profiler errgroup.Group
+	if *profilePath != "" && b.N > 1 {
+		profiler.Go(func() error { return saveProfile(cluster.NodesOfKind(localcluster.KindMDS)[0].PprofAddress) })
+	}
 	startCPUTime := readCPUTime(b, pid)
 	b.ResetTimer()
 	for index := range clients {
@@ -193,16 +239,24 @@ func measureRate(b *testing.B, batchSize int, send func(*loadClient, context.Con
 	b.StopTimer()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "ops/s")
 	b.ReportMetric(float64((readCPUTime(b, pid)-startCPUTime).Microseconds())/float64(b.N), "mds-cpu-µs/op")
+	require.NoError(b, profiler.Wait())
 }
 
 func BenchmarkCommit(b *testing.B) {
 	for _, batchSize := range []int{1, 4, 16} {
-		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) { measureRate(b, batchSize, (*loadClient).commitFiles) })
+		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) { measureRate(b, fullClientCount, batchSize, (*loadClient).commitFiles) })
 	}
 }
 
 func BenchmarkCreate(b *testing.B) {
 	for _, batchSize := range []int{1, 4} {
-		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) { measureRate(b, batchSize, (*loadClient).createFiles) })
+		b.Run(fmt.Sprint("batch=", batchSize), func(b *testing.B) { measureRate(b, fullClientCount, batchSize, (*loadClient).createFiles) })
 	}
+}
+
+// BenchmarkLatency has too few clients to saturate the MDS.
+func BenchmarkLatency(b *testing.B) {
+	b.Run("lookup", func(b *testing.B) { measureRate(b, 1, 1, (*loadClient).lookUpAbsentName) })
+	b.Run("commit", func(b *testing.B) { measureRate(b, 1, 1, (*loadClient).commitFiles) })
+	b.Run("lookups-and-create", func(b *testing.B) { measureRate(b, 16, 1, (*loadClient).createAfterLookups) })
 }

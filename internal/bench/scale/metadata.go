@@ -29,7 +29,9 @@ type MetadataConfig struct {
 	FileCount, ClientCount int
 	// Duration is the length of each phase.
 	Duration time.Duration
-	Seed     uint64
+	// WarmUpDuration is the length of the unmeasured lookups that fill the caches first.
+	WarmUpDuration time.Duration
+	Seed           uint64
 }
 
 // MetadataReport holds closed-loop rates, and figures of the MDS process.
@@ -77,6 +79,9 @@ func RunMetadata(ctx context.Context, cluster *localcluster.Cluster, config Meta
 		}
 	}
 	report.FileCount = config.FileCount
+	if _, err := measureRate(ctx, workers, config.WarmUpDuration, (*metadataWorker).lookUpFile); err != nil {
+		return report, err
+	}
 	for _, phase := range []struct {
 		rate    *float64
 		operate func(*metadataWorker, context.Context) error
