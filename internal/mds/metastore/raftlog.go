@@ -56,6 +56,9 @@ func (l *raftLog) recoverSegments() error {
 	}
 	if len(numbers) == 0 {
 		numbers = []uint64{1}
+		if err := l.pool.createSegment(1); err != nil {
+			return err
+		}
 	}
 	var contents, lastFrame []byte
 	for i, number := range numbers {

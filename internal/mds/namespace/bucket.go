@@ -38,6 +38,14 @@ type bucket struct {
 	// version is that of the bucketSlot before the bucket was read.
 	version uint64
 	entries []Entry
+	// entryBuffer lets a bucket with one entry be one allocation.
+	entryBuffer [1]Entry
+}
+
+func (b *bucket) clone() *bucket {
+	result := &bucket{directory: b.directory, nameHash: b.nameHash, version: b.version}
+	result.entries = append(result.entryBuffer[:0], b.entries...)
+	return result
 }
 
 func makeCookie(nameHash uint64, slot uint32) uint64 {
@@ -91,19 +99,40 @@ func (n *Namespace) hashName(name string) uint64 {
 	return xxh3.HashStringSeed(name, n.hashSeed) >> (64 - n.hashBitCount)
 }
 
-// readBucket returns a bucket that the caller may modify.
+// readBucket returns a bucket that the caller must not modify. The caller must hold no inode lock.
 func (n *Namespace) readBucket(directory object.FileID, nameHash uint64) (*bucket, error) {
 	slot := n.buckets.getSlot(directory, nameHash)
-	result := &bucket{directory: directory, nameHash: nameHash, version: slot.version.Load()}
-	if cached := slot.cached.Load(); cached != nil && cached.version == result.version && cached.directory == directory && cached.nameHash == nameHash {
-		result.entries = slices.Clone(cached.entries)
+	version := slot.version.Load()
+	isAbsent := n.names.Load().isAbsent(directory, nameHash)
+	if !isAbsent {
+		if cached := slot.cached.Load(); cached != nil && cached.version == version && cached.directory == directory && cached.nameHash == nameHash {
+			return cached, nil
+		}
+	}
+	result := &bucket{directory: directory, nameHash: nameHash, version: version}
+	if isAbsent {
 		return result, nil
 	}
-	if _, err := readRecord(n.leader, makeBucketKey(directory, nameHash), result); err != nil {
+	found, err := readRecord(n.leader, makeBucketKey(directory, nameHash), result)
+	if err != nil {
 		return nil, err
 	}
-	slot.storeCopy(result, result.version)
-	return result, nil
+	slot.cached.Store(result)
+	if !found {
+		err = n.recordAbsentBucket(directory)
+	}
+	return result, err
+}
+
+// publishBucket follows the submission of b, under the lock of its directory. The filter changes
+// first, so a reader that it told "absent" holds an old version.
+func (n *Namespace) publishBucket(b *bucket) {
+	if len(b.entries) > 0 {
+		filter := n.names.Load()
+		filter.addBucket(b.directory, b.nameHash)
+		n.replaceFullFilter(filter)
+	}
+	n.buckets.publishWrite(b)
 }
 
 func (t *transaction) writeBucket(b *bucket) {

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -10,7 +9,7 @@ import (
 // bucketCache is a direct-mapped cache of the buckets that were last read or written. Its versions
 // also let a transaction validate a bucket that was read without a lock, without reading it again.
 // Buckets share slots, which can cause a needless read or retry but never a wrong result.
-type bucketCache [1 << 18]bucketSlot
+type bucketCache [1 << 19]bucketSlot
 
 // bucketSlot is the state that the buckets with one index share.
 //
@@ -33,9 +32,7 @@ func (c *bucketCache) isCurrent(b *bucket) bool {
 // publishWrite follows the submission of b, under the lock of its directory.
 func (c *bucketCache) publishWrite(b *bucket) {
 	slot := c.getSlot(b.directory, b.nameHash)
-	slot.storeCopy(b, slot.version.Add(1))
-}
-
-func (s *bucketSlot) storeCopy(b *bucket, version uint64) {
-	s.cached.Store(&bucket{directory: b.directory, nameHash: b.nameHash, version: version, entries: slices.Clone(b.entries)})
+	cached := b.clone()
+	cached.version = slot.version.Add(1)
+	slot.cached.Store(cached)
 }

@@ -7,7 +7,11 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
-const cacheShardCount = 256
+const (
+	cacheShardCount = 256
+	// fibonacciMultiplier spreads IDs, which share a counter with epochs and can have any stride, over the high bits.
+	fibonacciMultiplier = 0x9e3779b97f4a7c15
+)
 
 // cacheNode holds the lock and the latest submitted value of one inode.
 //
@@ -63,9 +67,7 @@ func (c *inodeCache) initialize(capacity int) {
 }
 
 func (c *inodeCache) getShard(id object.FileID) *cacheShard {
-	// Fibonacci hashing, because IDs share a counter with epochs and can have any stride.
-	const multiplier = 0x9e3779b97f4a7c15
-	return &c.shards[(uint64(id)*multiplier>>56)%cacheShardCount]
+	return &c.shards[(uint64(id)*fibonacciMultiplier>>56)%cacheShardCount]
 }
 
 // pin returns the node of id, which may not be loaded yet.

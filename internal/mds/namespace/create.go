@@ -74,6 +74,9 @@ func (n *Namespace) Create(
 	if request.Type == TypeSymlink {
 		t.batch.Set(makeFileKey(symlinkTable, id), []byte(request.SymlinkTarget))
 	}
+	if request.Type == TypeDirectory {
+		n.names.Load().markCovered(id)
+	}
 	change := t.writeDirectory(&target, now)
 	t.commit(hook, id)
 	return *inode, change, nil

@@ -32,6 +32,7 @@ func CheckName(name string) error {
 // resolution is the state of a Location, read without a lock.
 type resolution struct {
 	Location
+	// bucket is read-only, except after lockLocations.
 	bucket *bucket
 	// fileID is 0 if the name is absent.
 	fileID object.FileID
@@ -73,6 +74,7 @@ func (n *Namespace) lockLocations(
 			if err := n.resolveLocation(r); err != nil {
 				return nil, err
 			}
+			r.bucket = r.bucket.clone()
 			ids = append(ids, r.Directory, r.fileID)
 		}
 		t, err := n.beginTransaction(newID, ids...)

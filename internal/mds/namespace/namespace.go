@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
@@ -33,6 +34,8 @@ const (
 
 	defaultMirrorCount   = 2
 	defaultCacheCapacity = 1 << 19
+	// filterWordsPerInode gives the default name filter 16 MiB, for 8 million names.
+	filterWordsPerInode = 4
 	// rootMode lets every user of a new cluster create files, but not remove those of others.
 	rootMode = ModeSticky | 0o777
 )
@@ -41,7 +44,7 @@ const (
 type Config struct {
 	// DefaultMirrorCount applies to new files in a directory whose MirrorCount is 0. Default: 2.
 	DefaultMirrorCount uint32
-	// CacheCapacity limits the number of idle inodes in memory. Default: 524,288.
+	// CacheCapacity limits the number of idle inodes in memory, and scales the name filter. Default: 524,288.
 	CacheCapacity int
 	// ReadClock returns the wall time. Default: time.Now.
 	ReadClock func() time.Time
@@ -71,6 +74,7 @@ type Namespace struct {
 	hashBitCount uint
 	cache        inodeCache
 	buckets      bucketCache
+	names        atomic.Pointer[nameFilter]
 	clock        clock
 	fileCounter  fileCounter
 	quotas       quotaTable
@@ -111,7 +115,9 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	if config.ReadClock == nil {
 		config.ReadClock = time.Now
 	}
-	n.cache.initialize(cmp.Or(config.CacheCapacity, defaultCacheCapacity))
+	capacity := cmp.Or(config.CacheCapacity, defaultCacheCapacity)
+	n.cache.initialize(capacity)
+	n.names.Store(newNameFilter(capacity * filterWordsPerInode))
 	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.fileCounter.load(leader), n.quotas.load(leader)); err != nil {
 		return nil, err
 	}

@@ -198,6 +198,6 @@ func (t *transaction) commit(hook BatchHook, file object.FileID) {
 	}
 	t.namespace.fileCounter.submitWithDelta(t.batch, t.fileCountDelta)
 	for _, written := range t.writtenBuckets {
-		t.namespace.buckets.publishWrite(written)
+		t.namespace.publishBucket(written)
 	}
 }
