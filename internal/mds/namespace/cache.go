@@ -2,13 +2,15 @@ package namespace
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 const (
-	cacheShardCount = 256
+	cacheShardCount         = 256
+	sharedDirectoryBitCount = 16
 	// fibonacciMultiplier spreads IDs, which share a counter with epochs and can have any stride, over the high bits.
 	fibonacciMultiplier = 0x9e3779b97f4a7c15
 )
@@ -34,19 +36,52 @@ type cacheNode struct {
 	older, newer *cacheNode
 }
 
-func (node *cacheNode) copyInode() (Inode, error) {
+// inodeCache holds all pinned nodes and a bounded number of the most recently used idle ones.
+type inodeCache struct {
+	shardCapacity int
+	shards        [cacheShardCount]cacheShard
+	// sharedDirectories holds immutable copies of directories, by a hash of the ID. Every path starts
+	// with the same few directories, so their readers must take no lock.
+	//
+	// Invariant: a copy is stored only while its inode has no writer, and lockNode removes it.
+	sharedDirectories [1 << sharedDirectoryBitCount]atomic.Pointer[Inode]
+}
+
+func (c *inodeCache) getSharedSlot(id object.FileID) *atomic.Pointer[Inode] {
+	return &c.sharedDirectories[uint64(id)*fibonacciMultiplier>>(64-sharedDirectoryBitCount)]
+}
+
+// findSharedDirectory returns a read-only inode, or nil.
+func (c *inodeCache) findSharedDirectory(id object.FileID) *Inode {
+	if inode := c.getSharedSlot(id).Load(); inode != nil && inode.ID == id {
+		return inode
+	}
+	return nil
+}
+
+func (c *inodeCache) shareIfDirectory(node *cacheNode) {
+	if node.inode.Type == TypeDirectory {
+		c.getSharedSlot(node.id).Store(new(node.inode))
+	}
+}
+
+// lockNode locks a pinned node for a change.
+func (c *inodeCache) lockNode(node *cacheNode) {
+	node.mutex.Lock()
+	if node.inode.Type == TypeDirectory && c.findSharedDirectory(node.id) != nil {
+		c.getSharedSlot(node.id).Store(nil)
+	}
+}
+
+// copyPinnedInode waits for the writer of node, if it has one.
+func (c *inodeCache) copyPinnedInode(node *cacheNode) (Inode, error) {
 	node.mutex.RLock()
 	defer node.mutex.RUnlock()
 	if !node.exists {
 		return Inode{}, syscall.ESTALE
 	}
+	c.shareIfDirectory(node)
 	return node.inode, nil
-}
-
-// inodeCache holds all pinned nodes and a bounded number of the most recently used idle ones.
-type inodeCache struct {
-	shardCapacity int
-	shards        [cacheShardCount]cacheShard
 }
 
 type cacheShard struct {
@@ -108,6 +143,9 @@ func (c *inodeCache) copyIdleInode(id object.FileID, isUse bool) (inode Inode, f
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if node := shard.nodesByID[id]; node != nil && node.pinCount == 0 {
+		if node.wasRead && isUse {
+			c.shareIfDirectory(node)
+		}
 		node.wasRead = node.wasRead || isUse
 		return node.inode, true
 	}

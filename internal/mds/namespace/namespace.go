@@ -159,6 +159,9 @@ func (n *Namespace) GetFileCount() uint64 { return n.fileCounter.getTotal() }
 
 // GetInode returns the inode id.
 func (n *Namespace) GetInode(id object.FileID) (Inode, error) {
+	if directory := n.cache.findSharedDirectory(id); directory != nil {
+		return *directory, nil
+	}
 	if inode, found := n.cache.copyIdleInode(id, true); found {
 		return inode, nil
 	}
@@ -167,7 +170,7 @@ func (n *Namespace) GetInode(id object.FileID) (Inode, error) {
 		return Inode{}, err
 	}
 	defer n.cache.unpin(node)
-	return node.copyInode()
+	return n.cache.copyPinnedInode(node)
 }
 
 // Update calls change under the lock of inode id, increments Change, and submits the inode together

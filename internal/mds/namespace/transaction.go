@@ -67,7 +67,7 @@ func (n *Namespace) beginTransaction(newID object.FileID, ids ...object.FileID) 
 	}
 	for i := range t.members {
 		m := &t.members[i]
-		m.node.mutex.Lock()
+		n.cache.lockNode(m.node)
 		m.inode, m.exists = m.node.inode, m.node.exists
 	}
 	return t, nil
