@@ -28,11 +28,13 @@ func (r *storedRecord) CodeXDR(c *xdr.Codec) {
 func makeFileKey(id object.FileID) []byte { return records.MakeKey(records.PrefixFile, uint64(id)) }
 
 // load reads the entry's record. A file that has never had a layout has none.
-func (t *Table) load(entry *Entry) error {
+func (t *Table) load(entry *Entry) (err error) {
 	stored := storedRecord{record: &recovery.Record{}}
-	found, err := records.GetValue(t.leader, makeFileKey(entry.id), &stored)
-	if err != nil {
-		return err
+	found := false
+	if !t.namespace.ClaimNewInode(entry.id) {
+		if found, err = records.GetValue(t.leader, makeFileKey(entry.id), &stored); err != nil {
+			return err
+		}
 	}
 	if !found {
 		inode, err := t.namespace.GetInode(entry.id)

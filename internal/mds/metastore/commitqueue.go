@@ -17,9 +17,10 @@ const (
 // group is the unit of commit, and becomes one log entry.
 type group struct {
 	completion
-	data []byte
-	cost int64
-	// lastBatchSequence is the overlay sequence of the last batch in data.
+	// batches holds the encoded batches, which the overlay shares.
+	batches [][]byte
+	cost    int64
+	// lastBatchSequence is the overlay sequence of the last batch.
 	lastBatchSequence uint64
 }
 
@@ -57,7 +58,7 @@ type commitQueue struct {
 	mutex          sync.Mutex
 	sealed         []*group
 	unapplied      []unappliedGroup
-	lastDataLength int
+	lastBatchCount int
 }
 
 func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
@@ -137,7 +138,7 @@ func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64)
 
 func (q *commitQueue) enqueueLocked(data []byte, nodes []overlayNode, cost int64) {
 	open := q.getOpenGroupLocked()
-	open.data = append(open.data, data...)
+	open.batches = append(open.batches, data)
 	open.cost += cost
 	open.lastBatchSequence = q.overlay.insertBatch(nodes, cost)
 }
@@ -145,7 +146,7 @@ func (q *commitQueue) enqueueLocked(data []byte, nodes []overlayNode, cost int64
 func (q *commitQueue) getOpenGroupLocked() *group {
 	open := q.open.Load()
 	if open == nil {
-		open = &group{completion: newCompletion(), data: make([]byte, 0, q.lastDataLength+q.lastDataLength/4)}
+		open = &group{completion: newCompletion(), batches: make([][]byte, 0, q.lastBatchCount)}
 		q.newest.Store(open)
 		q.open.Store(open)
 		if q.isStopped.Load() {
@@ -224,7 +225,7 @@ func (q *commitQueue) sealGroup(index uint64) *group {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.lastDataLength = min(len(open.data), maxBacklogCost)
+	q.lastBatchCount = len(open.batches)
 	q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
 	q.open.Store(nil)
 	q.sealed = append(q.sealed, open)

@@ -94,7 +94,7 @@ func (n *node) advanceLeadership() {
 	}
 	if sealed := queue.sealGroup(current.proposedIndex + 1); sealed != nil {
 		current.proposedIndex++
-		if err := n.raft.Propose(sealed.data); err != nil {
+		if err := n.raft.Propose(bytes.Join(sealed.batches, nil)); err != nil {
 			panic(fmt.Sprintf("metastore: leader of term %d cannot propose entry %d: %v", current.term, current.proposedIndex, err))
 		}
 	}

@@ -32,7 +32,9 @@ type cacheNode struct {
 	// The shard's mutex guards the remaining fields. A node is in the idle list if pinCount is 0.
 	pinCount int32
 	// wasRead means that the idle node was read since it took its position in the list.
-	wasRead      bool
+	wasRead bool
+	// isUnclaimed is set from the creation of the inode until ClaimNewInode.
+	isUnclaimed  bool
 	older, newer *cacheNode
 }
 
@@ -105,14 +107,14 @@ func (c *inodeCache) getShard(id object.FileID) *cacheShard {
 	return &c.shards[(uint64(id)*fibonacciMultiplier>>56)%cacheShardCount]
 }
 
-// pin returns the node of id, which may not be loaded yet.
-func (c *inodeCache) pin(id object.FileID) *cacheNode {
+// pin returns the node of id, which may not be loaded yet. isNew means that id has never been stored.
+func (c *inodeCache) pin(id object.FileID, isNew bool) *cacheNode {
 	shard := c.getShard(id)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	node := shard.nodesByID[id]
 	if node == nil {
-		node = &cacheNode{id: id}
+		node = &cacheNode{id: id, isUnclaimed: isNew}
 		shard.nodesByID[id] = node
 	} else if node.pinCount == 0 {
 		shard.removeIdleNode(node)
@@ -180,7 +182,7 @@ func (s *cacheShard) removeIdleNode(node *cacheNode) {
 // pinInode returns the loaded node of id. The caller must unpin it, and must hold no inode lock,
 // because a load can read the disk.
 func (n *Namespace) pinInode(id object.FileID) (*cacheNode, error) {
-	node := n.cache.pin(id)
+	node := n.cache.pin(id, false)
 	node.loadOnce.Do(func() {
 		found, err := n.readInode(id, &node.inode)
 		node.exists, node.loadError = found && err == nil, err
@@ -194,7 +196,22 @@ func (n *Namespace) pinInode(id object.FileID) (*cacheNode, error) {
 
 // pinNewInode is pinInode for an ID that has never been stored.
 func (n *Namespace) pinNewInode(id object.FileID) *cacheNode {
-	node := n.cache.pin(id)
+	node := n.cache.pin(id, true)
 	node.loadOnce.Do(func() {})
 	return node
+}
+
+// ClaimNewInode reports whether inode id was created in this term and this is the first call for it.
+// It may also return false for such an inode. A caller that stores records of a file only after this
+// call need not look for them if it returns true.
+func (n *Namespace) ClaimNewInode(id object.FileID) bool {
+	shard := n.cache.getShard(id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	node := shard.nodesByID[id]
+	if node == nil || !node.isUnclaimed {
+		return false
+	}
+	node.isUnclaimed = false
+	return true
 }

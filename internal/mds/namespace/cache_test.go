@@ -13,7 +13,7 @@ func TestInodeThatIsOnlyReadStaysCached(t *testing.T) {
 	var cache inodeCache
 	cache.initialize(capacity)
 	for id := object.FileID(readID); id < 10*capacity; id++ {
-		node := cache.pin(id)
+		node := cache.pin(id, false)
 		node.exists = true
 		cache.unpin(node)
 		_, found := cache.copyIdleInode(readID, true)
@@ -21,4 +21,26 @@ func TestInodeThatIsOnlyReadStaysCached(t *testing.T) {
 	}
 	_, found := cache.copyIdleInode(readID+1, false)
 	require.False(t, found)
+}
+
+func TestOnlyTheFirstClaimOfAnInodeOfThisTermSucceeds(t *testing.T) {
+	f := newFixture(t, Config{})
+	old := f.createFile(alice, RootID, "old", TypeRegular, 0o644).ID
+	f.restart()
+	f.requireInode(old)
+	require.False(t, f.ClaimNewInode(old))
+	created := f.createFile(alice, RootID, "new", TypeRegular, 0o644).ID
+	require.True(t, f.ClaimNewInode(created))
+	require.False(t, f.ClaimNewInode(created))
+}
+
+func TestSharedDirectoryIsReadAfterItsChange(t *testing.T) {
+	f := newFixture(t, Config{})
+	for range 3 {
+		f.requireInode(RootID)
+	}
+	before := f.cache.findSharedDirectory(RootID)
+	require.NotNil(t, before)
+	f.createFile(alice, RootID, "file", TypeRegular, 0o644)
+	require.Equal(t, before.Change+1, f.requireInode(RootID).Change)
 }

@@ -1,12 +1,12 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
 
 // counterShardCount is part of the stored format.
@@ -25,7 +25,7 @@ type fileCounter struct {
 }
 
 func makeFileCountKey(shardIndex int) []byte {
-	return append([]byte(fileCountKeyPrefix), byte(shardIndex))
+	return []byte{fileCountKeyPrefix[0], fileCountKeyPrefix[1], byte(shardIndex)}
 }
 
 func (c *fileCounter) load(leader *metastore.Leader) error {
@@ -47,8 +47,10 @@ func (c *fileCounter) submitWithDelta(batch *metastore.Batch, delta int64) {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
 		defer shard.mutex.Unlock()
-		count := integerRecord(shard.count.Add(delta))
-		batch.Set(makeFileCountKey(index), xdr.Marshal(&count))
+		// This is the encoding of an integerRecord, without its allocations.
+		var count [8]byte
+		binary.BigEndian.PutUint64(count[:], uint64(shard.count.Add(delta)))
+		batch.Set(makeFileCountKey(index), count[:])
 	}
 	c.leader.Submit(batch)
 }

@@ -7,7 +7,7 @@ func (n *Namespace) PreloadInodes(ids []object.FileID) error {
 	// The pins precede the read, so a node that is still unloaded afterwards has not changed since.
 	nodes, keys := make([]*cacheNode, len(ids)), make([][]byte, len(ids))
 	for index, id := range ids {
-		nodes[index], keys[index] = n.cache.pin(id), makeFileKey(inodeTable, id)
+		nodes[index], keys[index] = n.cache.pin(id, false), makeFileKey(inodeTable, id)
 	}
 	defer func() {
 		for _, node := range nodes {
