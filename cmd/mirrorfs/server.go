@@ -88,6 +88,19 @@ func ignoreShutdown(ctx context.Context, err error) error {
 // mdsHeapHeadroom is the allocation between two garbage collections, in bytes; see journal/metadata-speed.md.
 const mdsHeapHeadroom = 512 << 20
 
+// tuneMDSProcess prepares the process for the burst of clients that follows a restart; see journal/restart-speed.md.
+func tuneMDSProcess(logger *slog.Logger) {
+	go func() {
+		if err := connlimit.ReserveDescriptors(); err != nil {
+			logger.Info("the descriptor table grows on demand", "error", err)
+		}
+	}()
+	if err := gctuning.RequestHugePages(2 * mdsHeapHeadroom); err != nil {
+		logger.Info("the heap uses no huge pages", "error", err)
+	}
+	gctuning.SetMinimumHeadroom(mdsHeapHeadroom)
+}
+
 type mdsFlags struct {
 	serverFlags
 	config       mds.Config
@@ -130,6 +143,7 @@ For three members, give each the same three --member flags. SIGHUP reloads the c
 func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err error) {
 	config := f.config
 	config.Directory, config.Logger = f.directory, global.newLogger()
+	tuneMDSProcess(config.Logger)
 	config.Exports, config.MaxHostConnectionCount = f.exports.rules, int(f.maxHostConnectionCount)
 	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
 		return err
@@ -157,10 +171,6 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 			ID: config.MemberID, NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
 		}}
 	}
-	if err := gctuning.RequestHugePages(2 * mdsHeapHeadroom); err != nil {
-		config.Logger.Info("the heap uses no huge pages", "error", err)
-	}
-	gctuning.SetMinimumHeadroom(mdsHeapHeadroom)
 	return ignoreShutdown(ctx, mds.Run(ctx, config))
 }
 
