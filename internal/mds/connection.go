@@ -42,28 +42,34 @@ func (n *node) acceptConnections(ctx context.Context, listener net.Listener, ser
 	}
 }
 
-// routeConnection serves connection here if this member leads, and otherwise
-// forwards it to the leader, so that a client needs only one address.
-func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit, service *port) {
+// routeConnection calls serve if this member leads, and otherwise
+// forwards connection to the leader, so that a client needs only one address.
+func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit, target *port, serve func(*service)) {
 	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
 		started := *n.serviceStarted.Load()
 		if current := n.service.Load(); current != nil && current.ctx.Err() == nil {
-			service.serve(current, connection, permit)
+			serve(current)
 			return
 		}
 		leaderID, leaderChanged := n.store.WatchLeaderID()
-		if leader, found := n.config.findMember(leaderID); found && leader.ID != n.config.MemberID &&
-			forwardConnection(ctx, connection, permit, leader, service, leaderChanged) {
+		leader, found := n.config.findMember(leaderID)
+		isForwarded := found && leader.ID != n.config.MemberID
+		if isForwarded && forwardConnection(ctx, connection, permit, leader, target, leaderChanged) {
 			break
 		}
-		if reason := n.store.GetStatus().WaitReason; reason != "" && service.refuse != nil && time.Until(deadline) < leaderTimeout-refusalDelay {
-			service.refuse(connection, reason)
+		if reason := n.store.GetStatus().WaitReason; reason != "" && target.refuse != nil && time.Until(deadline) < leaderTimeout-refusalDelay {
+			target.refuse(connection, reason)
 			break
+		}
+		// Thousands of clients wait here while a term starts, so they do not poll.
+		delay := time.Until(deadline)
+		if isForwarded || target.refuse != nil {
+			delay = forwardRetryDelay
 		}
 		select {
 		case <-started:
 		case <-leaderChanged:
-		case <-time.After(forwardRetryDelay):
+		case <-time.After(delay):
 		case <-ctx.Done():
 		}
 	}

@@ -108,7 +108,9 @@ func (n *node) serveForwardedStream(s *service, stream net.Conn) {
 	connection := forwardedConnection{Conn: stream, client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged}
 	if permit := n.nfsPort.admitConnection(connection); permit != nil {
 		defer permit.Release()
-		n.nfsPort.serve(s, connection, permit)
+		if access, isAllowed := n.findAccess(s.ctx, connection, permit); isAllowed {
+			s.serveNFS(connection, access, permit)
+		}
 	}
 }
 

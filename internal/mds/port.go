@@ -20,9 +20,8 @@ const refusalLogInterval = 5 * time.Second
 // port is one of the two services that every member offers.
 type port struct {
 	limiter *connlimit.Limiter
-	// route handles an admitted connection on any member, and serve on the leader.
+	// route handles an admitted connection on any member.
 	route      func(context.Context, net.Conn, *connlimit.Permit)
-	serve      func(*service, net.Conn, *connlimit.Permit)
 	dialLeader func(ctx context.Context, leader Member, client net.Conn) (net.Conn, error)
 	// refuse, if not nil, tells a caller why this member has not joined the others.
 	refuse func(connection net.Conn, reason string)
@@ -54,36 +53,38 @@ func (p *port) logRefusal(connection net.Conn, reason string) {
 // client connects to must admit it, and the leader's rule decides its access.
 func (n *node) newNFSPort() *port {
 	p := n.newPort(connlimit.NewNFSConfig(n.config.MaxHostConnectionCount))
-	// findAccess returns false once it has refused connection.
-	findAccess := func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
-		isPrivileged, err := isClientPrivileged(connection)
-		access, refusal := n.config.Exports.FindAccess(connection.RemoteAddr(), isPrivileged)
-		switch {
-		case refusal == nil:
-			return access, true
-		case err != nil:
-			// The cause may be transient, and a client retries a closed connection.
-			p.logRefusal(connection, err.Error())
-			connection.Close()
-		default:
-			nfsserver.RefuseConnection(ctx, connection, permit, func() { p.logRefusal(connection, refusal.Error()) })
-		}
-		return export.Access{}, false
-	}
 	p.dialLeader = n.dialNFSForward
 	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-		if _, isAllowed := findAccess(ctx, connection, permit); isAllowed {
-			n.routeConnection(ctx, connection, permit, p)
-		}
-	}
-	p.serve = func(s *service, connection net.Conn, permit *connlimit.Permit) {
-		if !s.awaitConfirmation() {
-			connection.Close()
-		} else if access, isAllowed := findAccess(s.ctx, connection, permit); isAllowed {
-			s.nfs.ServeConnection(s.ctx, connection, access, permit)
+		if access, isAllowed := n.findAccess(ctx, connection, permit); isAllowed {
+			n.routeConnection(ctx, connection, permit, p, func(s *service) { s.serveNFS(connection, access, permit) })
 		}
 	}
 	return p
+}
+
+// findAccess applies the export rules. It returns false once it has refused connection.
+func (n *node) findAccess(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
+	isPrivileged, err := isClientPrivileged(connection)
+	access, refusal := n.config.Exports.FindAccess(connection.RemoteAddr(), isPrivileged)
+	switch {
+	case refusal == nil:
+		return access, true
+	case err != nil:
+		// The cause may be transient, and a client retries a closed connection.
+		n.nfsPort.logRefusal(connection, err.Error())
+		connection.Close()
+	default:
+		nfsserver.RefuseConnection(ctx, connection, permit, func() { n.nfsPort.logRefusal(connection, refusal.Error()) })
+	}
+	return export.Access{}, false
+}
+
+func (s *service) serveNFS(connection net.Conn, access export.Access, permit *connlimit.Permit) {
+	if s.awaitConfirmation() {
+		s.nfs.ServeConnection(s.ctx, connection, access, permit)
+	} else {
+		connection.Close()
+	}
 }
 
 // isClientPrivileged reports whether no ordinary user can have opened connection.
@@ -99,10 +100,7 @@ func isClientPrivileged(connection net.Conn) (bool, error) {
 func (n *node) newOperatorPort() *port {
 	p := n.newPort(connlimit.NewTLSConfig())
 	p.dialLeader, p.refuse = dialOperatorForward, n.refuseOperator
-	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-		n.routeConnection(ctx, connection, permit, p)
-	}
-	p.serve = func(s *service, connection net.Conn, permit *connlimit.Permit) {
+	serve := func(s *service, connection net.Conn, permit *connlimit.Permit) {
 		stream, err := n.acceptTLS(s.ctx, connection)
 		if err != nil {
 			p.logRefusal(connection, "TLS handshake: "+err.Error())
@@ -115,6 +113,9 @@ func (n *node) newOperatorPort() *port {
 		} else {
 			s.operator.serveConnection(stream)
 		}
+	}
+	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+		n.routeConnection(ctx, connection, permit, p, func(s *service) { serve(s, connection, permit) })
 	}
 	return p
 }
