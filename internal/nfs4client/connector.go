@@ -2,7 +2,6 @@ package nfs4client
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,13 +19,6 @@ const (
 	// if another member could have taken over, later if only the path can be at fault.
 	failoverTickCount  = 3
 	reconnectTickCount = 12
-
-	// The timeout of one attempt to connect grows with the length of the outage.
-	minConnectTimeout = 300 * time.Millisecond
-	maxConnectTimeout = 5 * time.Second
-	// So does the delay between attempts.
-	minReconnectDelay = 8 * time.Millisecond
-	maxReconnectDelay = 250 * time.Millisecond
 
 	// A client tries the members that it prefers to its current one at about this interval.
 	returnInterval = 2 * time.Second
@@ -166,7 +158,7 @@ func (c *connector) watch(ctx context.Context, watched *connection) *connection 
 func (c *connector) findPreferredMember(ctx context.Context, currentRank int, found chan<- *connection) {
 	for sleepWithJitter(ctx, returnInterval) == nil {
 		for rank := range currentRank {
-			candidate, err := c.dial(ctx, rank, minConnectTimeout)
+			candidate, err := c.dial(ctx, rank, minConnectTimeout, minConnectTimeout)
 			if err != nil {
 				continue
 			}
@@ -178,55 +170,4 @@ func (c *connector) findPreferredMember(ctx context.Context, currentRank int, fo
 			return
 		}
 	}
-}
-
-// connect returns a connection that has answered a call. It returns nil if ctx
-// ends, or if old, which may be nil, answers first.
-func (c *connector) connect(ctx context.Context, old *connection) *connection {
-	var oldReplyCount uint64
-	if old != nil {
-		oldReplyCount = old.replyCount.Load()
-	}
-	isOldOpen := func() bool { return old != nil && old.Err() == nil }
-	for startedAt, rank := time.Now(), 0; ; rank = (rank + 1) % len(c.addresses) {
-		elapsed := time.Since(startedAt)
-		timeout := min(max(elapsed/4, minConnectTimeout), maxConnectTimeout)
-		switch {
-		case len(c.addresses) == 1:
-			timeout = maxConnectTimeout
-		case isOldOpen() && rank == old.rank && elapsed < maxConnectTimeout:
-			continue
-		}
-		candidate, err := c.dial(ctx, rank, timeout)
-		if isOldOpen() && old.replyCount.Load() != oldReplyCount {
-			if err == nil {
-				candidate.Close()
-			}
-			return nil
-		}
-		if err == nil {
-			return candidate
-		}
-		c.session.recordFailure(err)
-		if sleepWithJitter(ctx, min(max(elapsed/16, minReconnectDelay), maxReconnectDelay)) != nil {
-			return nil
-		}
-	}
-}
-
-func (c *connector) dial(ctx context.Context, rank int, timeout time.Duration) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	address := c.addresses[rank]
-	transport, err := c.session.config.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
-	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), rank: rank}
-	if err := dialed.call(ctx, nullCall); err != nil {
-		dialed.Close()
-		return nil, fmt.Errorf("NULL call to %s: %w", address, err)
-	}
-	return dialed, nil
 }

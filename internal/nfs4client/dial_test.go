@@ -1,0 +1,107 @@
+package nfs4client
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+)
+
+// These tests run on the simulated clock of package synctest.
+
+func newTestConnector(dial func(ctx context.Context, address string) (net.Conn, error), addresses ...string) *connector {
+	session := NewSession(Config{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		Logger:      slog.New(slog.DiscardHandler),
+	})
+	session.connector.addresses = addresses
+	return &session.connector
+}
+
+// serveAfter returns a connection whose server answers NULL calls after delay.
+func serveAfter(delay time.Duration) net.Conn {
+	local, remote := net.Pipe()
+	time.AfterFunc(delay, func() {
+		rpc.Start(remote, rpc.Config{Programs: []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version}}})
+	})
+	return local
+}
+
+func TestSilentMemberCostsOneHedgeDelayAndLosesItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isSilentClosed := make(chan struct{})
+		c := newTestConnector(func(_ context.Context, address string) (net.Conn, error) {
+			switch address {
+			case "refusing":
+				return nil, syscall.ECONNREFUSED
+			case "silent":
+				local, remote := net.Pipe()
+				go func() {
+					defer close(isSilentClosed)
+					_, _ = io.Copy(io.Discard, remote)
+				}()
+				return local, nil
+			}
+			return serveAfter(0), nil
+		}, "silent", "refusing", "serving")
+		startedAt := time.Now()
+		connected := c.connect(t.Context(), nil)
+		defer connected.Close()
+		<-isSilentClosed
+		require.Equal(t, 2, connected.rank)
+		require.Equal(t, hedgeDelay, time.Since(startedAt))
+	})
+}
+
+func TestClientWaitsOnOneConnectionToAStartingServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int32
+		c := newTestConnector(func(context.Context, string) (net.Conn, error) {
+			dialCount.Add(1)
+			return serveAfter(maxConnectTimeout / 2), nil
+		}, "starting")
+		defer c.connect(t.Context(), nil).Close()
+		require.EqualValues(t, 1, dialCount.Load())
+	})
+}
+
+func TestDroppedHandshakeIsRepeatedBeforeTheKernelWould(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const kernelRetransmissionDelay = time.Second
+		var dialCount atomic.Int32
+		c := newTestConnector(func(ctx context.Context, _ string) (net.Conn, error) {
+			if dialCount.Add(1) == 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return serveAfter(0), nil
+		}, "overflowing")
+		startedAt := time.Now()
+		defer c.connect(t.Context(), nil).Close()
+		require.Less(t, time.Since(startedAt), kernelRetransmissionDelay)
+	})
+}
+
+func TestAttemptsOnARefusingServerBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int32
+		c := newTestConnector(func(context.Context, string) (net.Conn, error) {
+			dialCount.Add(1)
+			return nil, syscall.ECONNREFUSED
+		}, "stopped")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Nil(t, c.connect(ctx, nil))
+		require.InDelta(t, 9, dialCount.Load(), 4)
+	})
+}
