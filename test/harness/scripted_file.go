@@ -53,6 +53,13 @@ func (c *ScriptedClient) CreateFile(name string, content []byte) *ScriptedFile {
 	return file
 }
 
+// TryOpenDenyingWrites sends one OPEN of name that denies writing to all others.
+func (c *ScriptedClient) TryOpenDenyingWrites(name string) error {
+	args := c.newOpenArgs()
+	args.Name, args.ShareDeny = name, nfs4.ShareDenyWrite
+	return c.Call(NewContext(c.cluster.t), newOperation(&nfs4.PutRootFHArgs{}, nil), newOperation(args, new(nfs4.OpenResult)))
+}
+
 func (c *ScriptedClient) newOpenArgs() *nfs4.OpenArgs {
 	args := &nfs4.OpenArgs{ShareAccess: nfs4.ShareAccessBoth}
 	args.Owner.ClientID = c.clientID
@@ -76,6 +83,13 @@ func (f *ScriptedFile) ReclaimOpen() {
 	var opened nfs4.OpenResult
 	f.mustCall(newOperation(args, &opened))
 	f.openStateID = opened.StateID
+}
+
+// TryLock sends one LOCK for a write lock of the whole file.
+func (f *ScriptedFile) TryLock() error {
+	args := &nfs4.LockArgs{Type: nfs4.LockWrite, Length: nfs4.LengthToEOF, IsNewOwner: true, StateID: f.openStateID}
+	args.Owner.ClientID = f.client.clientID
+	return f.call(NewContext(f.cluster.t), newOperation(args, new(nfs4.LockResult)))
 }
 
 // TryGetLayout sends one LAYOUTGET for a read-write layout. It fails the test

@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -86,6 +87,23 @@ func (m *Manager) loseClient(entry *filestate.Entry, client clientstate.Key) {
 	if entry.File.LoseClient(client) {
 		m.unreclaimedIntentCount.Add(1)
 	}
+}
+
+// CheckExclusion returns NFS4ERR_DELAY while the writes of a revoked writer can still change file.
+func (m *Manager) CheckExclusion(file object.FileID) error {
+	entry, err := m.Files.Lock(file)
+	if err != nil {
+		return err
+	}
+	writer := entry.File.Intent.Client
+	// loadIntents may not have reached the intent of a client that was lost before the restart.
+	isWriterLost := entry.File.HasIntent() && entry.Layouts[writer] == nil && !m.Sessions.HasClient(writer)
+	if !isWriterLost && !entry.File.HasUndecidedWrites {
+		m.Files.Unlock(entry)
+		return nil
+	}
+	m.unlock(entry)
+	return nfs4.ErrDelay
 }
 
 // CloseFile ends what client still holds after its last open of file.

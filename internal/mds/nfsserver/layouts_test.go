@@ -63,6 +63,8 @@ func (f *fakeLayouts) CloseFile(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "CloseFile", client: client, file: file})
 }
 
+func (f *fakeLayouts) CheckExclusion(object.FileID) error { return nil }
+
 func (f *fakeLayouts) DeleteFile(file object.FileID) {
 	f.recordCall(layoutCall{method: "DeleteFile", file: file})
 }

@@ -124,8 +124,8 @@ type stateKeeper struct{ server *Server }
 
 func (k stateKeeper) HasState(client clientstate.Key) bool { return k.server.opens.HasState(client) }
 
-// ReleaseClient revokes the layouts first, so that the next holder of a lock
-// finds the previous holder's writes being fenced.
+// ReleaseClient revokes the layouts first, so that Layouts.CheckExclusion delays
+// the next holder of a lock until the previous holder is fenced.
 func (k stateKeeper) ReleaseClient(client clientstate.Key) {
 	k.server.layouts.ReleaseClient(client)
 	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))

@@ -58,6 +58,11 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		}
 		return nfs4.StateID{}, err
 	}
+	if !request.IsReclaim {
+		if err := t.observer.CheckExclusion(f.id); err != nil {
+			return nfs4.StateID{}, err
+		}
+	}
 	locks := owner.locks.replaceRange(request.Lock.Range, request.Lock)
 	if t.exceedsLockLimit(h, owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc

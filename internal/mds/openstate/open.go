@@ -101,6 +101,8 @@ func (t *Table) checkOpen(f *file, request OpenRequest) error {
 		return nfs4.ErrShareDenied
 	case isReserved, request.Deny != 0 && t.mayHaveUnreclaimedOpen(f):
 		return nfs4.ErrGrace
+	case request.Deny&ShareWrite != 0:
+		return t.observer.CheckExclusion(f.id)
 	}
 	return nil
 }

@@ -47,9 +47,12 @@ type Inodes interface {
 	ScanOrphans(visit func(object.FileID) bool) error
 }
 
-// Observer is told about the end of a file's use. Its methods run under the
-// Table's lock of that file, so no OPEN of the file is concurrent with them.
+// Observer manages the data of files. Its methods run under the Table's lock of
+// their file, so no OPEN, LOCK or release of the file is concurrent with them.
 type Observer interface {
+	// CheckExclusion returns an error while a client that has lost its state may
+	// still change file. A new lock or denial of writes would not exclude that client.
+	CheckExclusion(file object.FileID) error
 	// CloseFile reports that client closed its last open of file.
 	CloseFile(client clientstate.Key, file object.FileID)
 	// DeleteFile reports that file has no link and no open, and never will

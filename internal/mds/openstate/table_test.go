@@ -32,6 +32,8 @@ func (e fakeEnvironment) HasClient(client clientstate.Key) bool { return client 
 
 func (fakeEnvironment) IsGraceActive() bool { return false }
 
+func (fakeEnvironment) CheckExclusion(object.FileID) error { return nil }
+
 func (fakeEnvironment) GetInode(id object.FileID) (namespace.Inode, error) {
 	return namespace.Inode{ID: id, LinkCount: 1}, nil
 }

@@ -18,6 +18,7 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.GrantEpoch)
 	xdr.Bool(c, &r.IsUnverified)
 	xdr.Uint32(c, &r.Evidence)
+	xdr.Bool(c, &r.HasUndecidedWrites)
 	xdr.Uint64(c, &r.Length)
 	xdr.Uint64(c, &r.Digest[0])
 	xdr.Uint64(c, &r.Digest[1])

@@ -31,6 +31,9 @@ type Record struct {
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
 	IsUnverified bool
 	Evidence     Evidence
+	// HasUndecidedWrites is true from the revocation of a writer until the choice of a
+	// source. Meanwhile its writes can still change the content and size that readers see.
+	HasUndecidedWrites bool
 	// Length is a lower bound of the length of every complete mirror. Unless
 	// IsUnverified, Length and Digest describe their content exactly.
 	Length  uint64

@@ -121,7 +121,7 @@ func (f *File) IsFencingLostWriter() bool {
 }
 
 func (f *File) revokeIntent(reason Evidence) {
-	f.holder = holderRevoked
+	f.holder, f.HasUndecidedWrites = holderRevoked, true
 	f.addEvidence(reason, 0)
 }
 

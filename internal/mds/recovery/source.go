@@ -36,7 +36,7 @@ func (f *File) establishSource() Action {
 	f.recoverSize(source.round.status.Length)
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
 	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize
-	f.round.hasSource = true
+	f.round.hasSource, f.HasUndecidedWrites = true, false
 	return Action{}
 }
 
