@@ -66,6 +66,8 @@ func findChange(operations []nfs4.Operation) (changed []subject, change nfs4.Ope
 			current = Handle(args.FileHandle)
 		case *nfs4.SaveFHArgs:
 			saved = current
+		case *nfs4.RestoreFHArgs:
+			current = saved
 		case *nfs4.LookupArgs, *nfs4.LookupParentArgs:
 			current = ""
 		default:

@@ -93,23 +93,53 @@ func (c *Client) RemoveAt(ctx context.Context, parent Handle, name string) error
 	return c.remove(ctx, location{base: parent}, name)
 }
 
-// RmdirAt removes an empty directory. It fails with ENOTDIR for any other node.
+// RmdirAt removes an empty directory. It fails with ENOTDIR for any other node,
+// even one that replaces the directory during the call.
 func (c *Client) RmdirAt(ctx context.Context, parent Handle, name string) error {
+	return c.rmdir(ctx, location{base: parent}, name)
+}
+
+// UnlinkAt removes a node other than a directory. It fails with EISDIR for a
+// directory, even one that replaces the node during the call.
+func (c *Client) UnlinkAt(ctx context.Context, parent Handle, name string) error {
+	return c.unlink(ctx, location{base: parent}, name)
+}
+
+var directoryType = nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}
+
+func (c *Client) rmdir(ctx context.Context, parent location, name string) error {
 	if isDotName(name) {
 		return syscall.EINVAL
 	}
+	return c.removeIfVerified(ctx, parent, name, &nfs4.VerifyArgs{Attributes: directoryType})
+}
+
+func (c *Client) unlink(ctx context.Context, parent location, name string) error {
+	if isDotName(name) {
+		return syscall.EISDIR
+	}
+	return c.removeIfVerified(ctx, parent, name, &nfs4.NVerifyArgs{Attributes: directoryType})
+}
+
+// removeIfVerified removes name if it passes comparison. REMOVE takes any type of node
+// (RFC 8881 section 18.25.4), but a mirrorfs server keeps to the type that was compared.
+func (c *Client) removeIfVerified(ctx context.Context, parent location, name string, comparison nfs4.Args) error {
 	err := c.callSession(ctx, nfs4client.Request{
 		Credential: c.getCredential(ctx),
 		Build: func(compound *nfs4client.Compound) {
-			// REMOVE takes any type of node (RFC 8881 section 18.25.4).
-			location{parent, []string{name}}.appendTo(compound)
-			compound.Add(&nfs4.VerifyArgs{Attributes: nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}}, nil)
-			location{base: parent}.appendTo(compound)
+			parent.appendTo(compound)
+			compound.Add(&nfs4.SaveFHArgs{}, nil)
+			compound.Add(&nfs4.LookupArgs{Name: name}, nil)
+			compound.Add(comparison, nil)
+			compound.Add(&nfs4.RestoreFHArgs{}, nil)
 			compound.Add(&nfs4.RemoveArgs{Name: name}, &nfs4.RemoveResult{})
 		},
 	})
-	if errors.Is(err, nfs4.ErrNotSame) {
+	switch {
+	case errors.Is(err, nfs4.ErrNotSame):
 		return syscall.ENOTDIR
+	case errors.Is(err, nfs4.ErrSame):
+		return syscall.EISDIR
 	}
 	return translateError(err)
 }

@@ -184,3 +184,14 @@ func TestLookupOfReplacedNameIsNeverStale(t *testing.T) {
 	}
 	require.NoError(t, clients.Wait())
 }
+
+func TestInterruptedUnlinkIsNotRepeated(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	require.NoError(t, f.files.MkdirAll(ctx, "parent/sibling", 0o755))
+	require.NoError(t, f.files.Symlink(ctx, "sibling", "parent/marker"))
+	require.ErrorIs(t, f.files.Rmdir(ctx, "parent/marker"), syscall.ENOTDIR)
+	f.loseReply("marker", func() error { return f.peer.Mkdir(ctx, "parent/marker", 0o755) })
+	require.NoError(t, f.files.Unlink(ctx, "parent/marker"))
+	require.ErrorIs(t, f.files.Unlink(ctx, "parent/marker"), syscall.EISDIR)
+	require.NoError(t, f.files.Rmdir(ctx, "parent/marker"))
+}

@@ -161,10 +161,24 @@ func (c *Client) MkdirAll(ctx context.Context, name string, perm fs.FileMode) er
 	}
 }
 
-// Remove removes a file or an empty directory.
+// Remove removes a file or an empty directory. Use Unlink or Rmdir to remove only one of them.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	return wrapPathError("remove", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
 		return c.remove(ctx, parent, leaf)
+	}))
+}
+
+// Rmdir is RmdirAt for a path.
+func (c *Client) Rmdir(ctx context.Context, name string) error {
+	return wrapPathError("rmdir", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
+		return c.rmdir(ctx, parent, leaf)
+	}))
+}
+
+// Unlink is UnlinkAt for a path.
+func (c *Client) Unlink(ctx context.Context, name string) error {
+	return wrapPathError("unlink", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
+		return c.unlink(ctx, parent, leaf)
 	}))
 }
 

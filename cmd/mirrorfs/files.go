@@ -97,7 +97,7 @@ func removePath(ctx context.Context, files *client.Client, name string, isRecurs
 	case err != nil:
 		return err
 	case !info.IsDir():
-		return files.Remove(ctx, name)
+		return files.Unlink(ctx, name)
 	case !isRecursive:
 		return fmt.Errorf("remove %s: %w; pass -r to remove it with its contents", name, syscall.EISDIR)
 	}

@@ -70,7 +70,7 @@ func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name st
 func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.toStatus(fs.client.RemoveAt(ctx, fs.getHandle(header.NodeId), name))
+	return fs.toStatus(fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 // Rmdir does not rely on the kernel's check of the type: another host may have replaced the name since.

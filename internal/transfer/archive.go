@@ -67,7 +67,7 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 		return c.copyFile(ctx, source, target)
 	}
 	if target.info != nil {
-		if err := target.FileSystem.Remove(ctx, target.Path); err != nil {
+		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,7 @@ func (c *copier) copySpecialFile(ctx context.Context, source, target entry) erro
 		if referent, err := statEntry(ctx, source.Location, true); err == nil && target.info.Mode().IsRegular() && referent.mayBeSameFile(target) {
 			return newSameFileError(source, target)
 		}
-		if err := target.FileSystem.Remove(ctx, target.Path); err != nil {
+		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,7 @@ func openTarget(ctx context.Context, source, target entry) (File, writeMode, err
 	switch {
 	case target.info == nil:
 	case target.info.Mode().Type() == fs.ModeSymlink:
-		if err := target.FileSystem.Remove(ctx, target.Path); err != nil {
+		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
 			return nil, mode, err
 		}
 	case !target.info.Mode().IsRegular():

@@ -22,7 +22,8 @@ type FileSystem interface {
 	Mkfifo(ctx context.Context, path string, mode fs.FileMode) error
 	Symlink(ctx context.Context, target, path string) error
 	Readlink(ctx context.Context, path string) (string, error)
-	Remove(ctx context.Context, path string) error
+	// Unlink fails for a directory.
+	Unlink(ctx context.Context, path string) error
 	// SetAttributes sets the mode and mtime. If mode has fs.ModeSymlink, it
 	// sets only the mtime, of the link itself.
 	SetAttributes(ctx context.Context, path string, mode fs.FileMode, modifyTime time.Time) error

@@ -82,8 +82,13 @@ func (Local) Symlink(_ context.Context, target, path string) error { return os.S
 // Readlink implements FileSystem.
 func (Local) Readlink(_ context.Context, path string) (string, error) { return os.Readlink(path) }
 
-// Remove implements FileSystem.
-func (Local) Remove(_ context.Context, path string) error { return os.Remove(path) }
+// Unlink implements FileSystem.
+func (Local) Unlink(_ context.Context, path string) error {
+	if err := unix.Unlink(path); err != nil {
+		return &fs.PathError{Op: "unlink", Path: path, Err: err}
+	}
+	return nil
+}
 
 // SetAttributes implements FileSystem.
 func (Local) SetAttributes(_ context.Context, path string, mode fs.FileMode, modifyTime time.Time) error {

@@ -176,6 +176,13 @@ func TestNameCacheShowsNewNamesAndClosedWrites(t *testing.T) {
 		require.Equal(t, "content", readFile(t, mountPoint+"/"+name))
 	}
 
+	t.Run("UnlinkSparesADirectoryThatReplacedTheFile", func(t *testing.T) {
+		writeFile(t, mountPoint+"/unlinked", "content")
+		require.NoError(t, syscall.Unlink(cluster.getPath(0, "unlinked")))
+		require.NoError(t, os.Mkdir(cluster.getPath(0, "unlinked"), 0o755))
+		require.ErrorIs(t, syscall.Unlink(mountPoint+"/unlinked"), syscall.EISDIR)
+		require.DirExists(t, cluster.getPath(0, "unlinked"))
+	})
 	t.Run("RmdirSparesAFileThatReplacedTheDirectory", func(t *testing.T) {
 		require.NoError(t, os.Mkdir(mountPoint+"/replaced", 0o755))
 		require.NoError(t, syscall.Rmdir(cluster.getPath(0, "replaced")))

@@ -10,7 +10,9 @@ type FileType uint32
 
 // The file types.
 const (
-	TypeRegular FileType = iota + 1
+	// AnyType is the type of no inode. As an expected type, it matches all.
+	AnyType FileType = iota
+	TypeRegular
 	TypeDirectory
 	TypeBlockDevice
 	TypeCharacterDevice

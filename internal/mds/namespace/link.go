@@ -53,7 +53,12 @@ type RemoveResult struct {
 
 // Remove removes name, which may be an empty directory, from directory.
 func (n *Namespace) Remove(caller Credentials, directory object.FileID, name string, hook BatchHook) (RemoveResult, error) {
-	target := resolution{Location: Location{directory, name}}
+	return n.RemoveOfType(caller, Location{directory, name}, AnyType, hook)
+}
+
+// RemoveOfType is Remove that fails with ErrTypeMismatch unless the file has expectedType.
+func (n *Namespace) RemoveOfType(caller Credentials, location Location, expectedType FileType, hook BatchHook) (RemoveResult, error) {
+	target := resolution{Location: location}
 	t, err := n.lockLocations(caller, 0, 0, &target)
 	if err != nil {
 		return RemoveResult{}, err
@@ -61,6 +66,9 @@ func (n *Namespace) Remove(caller Credentials, directory object.FileID, name str
 	defer t.release()
 	if target.file == nil {
 		return RemoveResult{}, syscall.ENOENT
+	}
+	if expectedType != AnyType && target.file.Type != expectedType {
+		return RemoveResult{}, ErrTypeMismatch
 	}
 	if err := caller.checkUnlink(target.directory, target.file); err != nil {
 		return RemoveResult{}, err

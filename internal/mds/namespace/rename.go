@@ -16,9 +16,9 @@ type RenameResult struct {
 	Orphan object.FileID
 }
 
-// ErrTypeMismatch means that exactly one of the two files of a rename is a directory. The error also
-// wraps ENOTDIR or EISDIR.
-var ErrTypeMismatch = errors.New("rename source and target have incompatible types")
+// ErrTypeMismatch means that the file to remove lacks the expected type, or that exactly one of the
+// two files of a rename is a directory. The error of a rename also wraps ENOTDIR or EISDIR.
+var ErrTypeMismatch = errors.New("the target has an incompatible type")
 
 // errAncestorsRequired means that a rename moves a directory to another parent.
 var errAncestorsRequired = errors.New("rename requires the ancestors of the target directory")

@@ -61,6 +61,8 @@ type compound struct {
 	view            namespace.View
 	current, saved  fileCursor
 	attributeResult nfs4.GetAttrResult
+	// typeVerified is the current file of the latest VERIFY or NVERIFY of a type.
+	typeVerified fileCursor
 
 	reply          nfs4.ReplyEncoder
 	replyLimit     int

@@ -14,6 +14,8 @@ type fileCursor struct {
 	stateID nfs4.StateID
 	// named is the inode as it was when the compound reached it by a name, or nil.
 	named *namespace.Inode
+	// location is the entry by which a LOOKUP reached the file, or zero.
+	location namespace.Location
 }
 
 func (f *fileCursor) getFile() (object.FileID, error) {

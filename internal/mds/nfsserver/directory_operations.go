@@ -117,6 +117,8 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
 }
 
+// executeRemove is atomic with an earlier LOOKUP of the name whose type the compound
+// has verified. That lets a client implement rmdir(2) and unlink(2).
 func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, error) {
 	directory, err := c.getCurrentDirectory(args.Name)
 	if err != nil {
@@ -125,8 +127,14 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 	if _, isReplayed := c.takeReplayedResult(); isReplayed {
 		return &nfs4.RemoveResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
-	result, err := c.namespace.Remove(c.credentials, directory, args.Name, c.addReplayRecord)
-	if err != nil {
+	location, expectedType := namespace.Location{Directory: directory, Name: args.Name}, namespace.AnyType
+	if c.typeVerified.location == location {
+		expectedType = c.typeVerified.named.Type
+	}
+	result, err := c.namespace.RemoveOfType(c.credentials, location, expectedType, c.addReplayRecord)
+	if errors.Is(err, namespace.ErrTypeMismatch) {
+		return nil, nfs4.ErrDelay // The comparison in the repeated compound decides.
+	} else if err != nil {
 		return nil, toUnlinkError(err)
 	}
 	if result.Orphan != 0 {

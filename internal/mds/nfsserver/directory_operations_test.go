@@ -179,3 +179,37 @@ func TestFileInPrivateDirectoryCannotBeReachedByItsNumber(t *testing.T) {
 	binary.BigEndian.PutUint64(guessed[1:], uint64(file))
 	require.Equal(t, nfs4.ErrStale, server.connectUser("client", 1000).call(newOperation(&nfs4.PutFHArgs{FileHandle: guessed}, nil)))
 }
+
+// A RENAME in the compound stands for another client's change between the comparison and the REMOVE.
+func TestRemoveKeepsToTheVerifiedType(t *testing.T) {
+	const root = namespace.RootID
+	directoryType := nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}
+	isDirectory, isNoDirectory := &nfs4.VerifyArgs{Attributes: directoryType}, &nfs4.NVerifyArgs{Attributes: directoryType}
+	for name, testCase := range map[string]struct {
+		comparison       nfs4.Args
+		oldType, newType namespace.FileType
+		removedName      string
+		expected         nfs4.Status
+	}{
+		"rmdir spares a file":        {isDirectory, namespace.TypeDirectory, namespace.TypeRegular, "name", nfs4.ErrDelay},
+		"unlink spares a directory":  {isNoDirectory, namespace.TypeRegular, namespace.TypeDirectory, "name", nfs4.ErrDelay},
+		"unlink removes a new file":  {isNoDirectory, namespace.TypeRegular, namespace.TypeRegular, "name", nfs4.OK},
+		"another name is not tested": {isDirectory, namespace.TypeDirectory, namespace.TypeRegular, "other", nfs4.OK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := newTestServer(t)
+			server.createInode(root, "name", testCase.oldType, 0o777)
+			server.createInode(root, "new", testCase.newType, 0o777)
+			server.createInode(root, "other", testCase.newType, 0o777)
+			status := server.connect("client").call(
+				putFile(root), newOperation(&nfs4.SaveFHArgs{}, nil),
+				newOperation(&nfs4.LookupArgs{Name: "name"}, nil), newOperation(testCase.comparison, nil), putFile(root),
+				newOperation(&nfs4.RenameArgs{OldName: "name", NewName: "old"}, new(nfs4.RenameResult)),
+				newOperation(&nfs4.RenameArgs{OldName: "new", NewName: "name"}, new(nfs4.RenameResult)),
+				newOperation(&nfs4.RemoveArgs{Name: testCase.removedName}, new(nfs4.RemoveResult)))
+			require.Equal(t, testCase.expected, status)
+			_, err := server.namespace.Lookup(namespace.Credentials{}, root, testCase.removedName)
+			require.Equal(t, status == nfs4.OK, err != nil, "lookup after the REMOVE: %v", err)
+		})
+	}
+}

@@ -91,6 +91,7 @@ func (c *compound) executeLookup(name string) error {
 		return err
 	}
 	c.setCurrentNamedFile(&inode)
+	c.current.location = namespace.Location{Directory: directory, Name: name}
 	return nil
 }
 

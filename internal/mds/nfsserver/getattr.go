@@ -148,6 +148,9 @@ func (c *compound) compareAttributes(expected *nfs4.Attributes, resultIfEqual, r
 	if c.replayed != nil {
 		return nil
 	}
+	if expected.Mask.Has(nfs4.AttrType) {
+		c.typeVerified = c.current
+	}
 	actual, err := c.executeGetAttr(&nfs4.GetAttrArgs{Mask: expected.Mask})
 	switch {
 	case err != nil:
