@@ -7,13 +7,15 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	// firstSourcePort is also that of the Linux NFS client. Most well-known services are below it.
 	firstSourcePort = 665
-	// maxBindCount limits the privileged ports that one DialContext tries.
-	maxBindCount = 64
+	// sourcePortCount limits the privileged connections from one host to one server address.
+	sourcePortCount = firstUnprivilegedPort - firstSourcePort
 )
 
 // DialContext connects from a privileged port if this process may bind one and one
@@ -27,9 +29,9 @@ func DialContext(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 func dialFromPrivilegedPort(ctx context.Context, network, address string) (net.Conn, error) {
-	for range maxBindCount {
-		port := firstSourcePort + rand.N(firstUnprivilegedPort-firstSourcePort)
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: port}, Control: allowAddressReuse}
+	for _, offset := range rand.Perm(sourcePortCount) {
+		port := firstSourcePort + offset
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: port}, Control: allowPortSharing}
 		connection, err := dialer.DialContext(ctx, network, address)
 		if errors.Is(err, syscall.EACCES) {
 			break
@@ -40,11 +42,14 @@ func dialFromPrivilegedPort(ctx context.Context, network, address string) (net.C
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-// allowAddressReuse keeps connections in TIME_WAIT from using up the ports.
-func allowAddressReuse(_, _ string, socket syscall.RawConn) error {
+// allowPortSharing lets connections to different servers, and those in TIME_WAIT, use one
+// port. The Linux NFS client sets only SO_REUSEPORT, and shares a port only with sockets that do.
+func allowPortSharing(_, _ string, socket syscall.RawConn) error {
 	var optionErr error
 	err := socket.Control(func(descriptor uintptr) {
-		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
 	})
 	return errors.Join(err, optionErr)
 }

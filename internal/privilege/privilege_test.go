@@ -19,7 +19,11 @@ func connectPair(t testing.TB, host string, dial privilegetest.DialFunc) (dialed
 	}
 	require.NoError(t, err)
 	defer listener.Close()
-	dialed, err = dial(t.Context(), "tcp", listener.Addr().String())
+	return connectToListener(t, listener, dial)
+}
+
+func connectToListener(t testing.TB, listener net.Listener, dial privilegetest.DialFunc) (dialed, accepted net.Conn) {
+	dialed, err := dial(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { dialed.Close() })
 	accepted, err = listener.Accept()
