@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -46,8 +47,12 @@ type Client struct {
 	openCount       atomic.Uint64
 }
 
-// Dial connects to the metadata servers at addresses (host:port). It retries
-// until ctx ends; ctx has no effect on the returned client.
+// ErrNotAdmitted is the error of Dial if the export rules refuse the connection.
+var ErrNotAdmitted = errors.New("no export rule admits this host and user: the host needs a rule, and " +
+	"a process that cannot bind a port below 1024 needs root, a mount, or the export option insecure")
+
+// Dial connects to the metadata servers at addresses (host:port). It retries until
+// ctx ends or a server refuses it; ctx has no effect on the returned client.
 func Dial(ctx context.Context, addresses []string, options Options) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("dial mirrorfs: addresses is empty: %w", fs.ErrInvalid)
@@ -82,6 +87,9 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	root, err := c.session.Start(ctx)
 	if err != nil {
 		c.Abort()
+		if errors.Is(err, rpc.ErrAuthTooWeak) {
+			err = fmt.Errorf("%w: %w", ErrNotAdmitted, err)
+		}
 		return nil, fmt.Errorf("dial mirrorfs at %v: %w", addresses, err)
 	}
 	c.root = Handle(root)

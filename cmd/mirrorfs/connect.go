@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
 
 // shutdownTimeout limits the end of a command's session. Commands save their
@@ -25,10 +24,6 @@ func (g *globalFlags) dialClient(ctx context.Context, options client.Options) (*
 	ctx, cancel := context.WithTimeout(ctx, g.connectTimeout)
 	defer cancel()
 	files, err := client.Dial(ctx, addresses, options)
-	if errors.Is(err, rpc.ErrAuthTooWeak) {
-		return nil, fmt.Errorf("no export rule of the metadata server at %s admits this host and user "+
-			"(a user other than root needs a mount, or the export option insecure): %w", strings.Join(addresses, ", "), err)
-	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
 		return nil, fmt.Errorf("the metadata server at %s is unreachable after %s: %w", strings.Join(addresses, ", "), g.connectTimeout, err)
 	}

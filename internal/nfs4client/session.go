@@ -61,6 +61,8 @@ type Session struct {
 	identity identity
 	// needsBinding requests BIND_CONN_TO_SESSION, for the backchannel.
 	needsBinding chan struct{}
+	// abortStart ends the wait in Start. It has no effect afterwards.
+	abortStart context.CancelFunc
 
 	startedAt time.Time
 	// renewedAt is the time since startedAt at which the last answered request was sent.
@@ -90,6 +92,8 @@ func NewSession(config Config) *Session {
 // Start establishes the session and returns the root filehandle. The caller must
 // call Close, also after an error.
 func (s *Session) Start(ctx context.Context) (nfs4.FileHandle, error) {
+	ctx, s.abortStart = context.WithCancel(ctx)
+	defer s.abortStart()
 	go s.connector.maintain(s.lifetime)
 	go s.maintain(s.lifetime)
 	table, err := s.awaitTable(ctx)
@@ -98,7 +102,9 @@ func (s *Session) Start(ctx context.Context) (nfs4.FileHandle, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.lastErr != nil {
+	if errors.Is(s.lastErr, rpc.ErrAuthTooWeak) {
+		return nil, s.lastErr
+	} else if s.lastErr != nil {
 		err = fmt.Errorf("%w; last failure: %w", err, s.lastErr)
 	}
 	return nil, err
@@ -129,7 +135,12 @@ func (s *Session) recordFailure(err error) {
 	s.config.Logger.Debug("metadata server is not available", "error", err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lastErr = err
+	if !errors.Is(s.lastErr, rpc.ErrAuthTooWeak) {
+		s.lastErr = err
+	}
+	if errors.Is(err, rpc.ErrAuthTooWeak) {
+		s.abortStart()
+	}
 }
 
 func (s *Session) requestBinding() {

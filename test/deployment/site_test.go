@@ -46,6 +46,8 @@ type site struct {
 	nfsAddresses       []string
 	adminAddresses     []string
 	servers            []*server
+	// host runs the servers and the operator's commands.
+	host networkNamespace
 }
 
 type server struct {
@@ -85,17 +87,21 @@ func startSite(t *testing.T, memberCount int, initArguments ...string) *site {
 		s.nfsAddresses = append(s.nfsAddresses, net.JoinHostPort(host, nfsPort))
 		s.adminAddresses = append(s.adminAddresses, net.JoinHostPort(host, adminPort))
 	}
-	output, err := exec.Command(s.executable, arguments...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	s.startMembers(memberCount, arguments...)
+	return s
+}
+
+// startMembers runs mirrorfs with initArguments and starts the members that it has configured.
+func (s *site) startMembers(memberCount int, initArguments ...string) {
+	s.host.mustRun(s.t, s.executable, initArguments...)
 	for index := range memberCount {
 		id := strconv.Itoa(index + 1)
 		s.startServer("mds", "--member-id", id, "--directory", filepath.Join(s.directory, "mds"+id))
 	}
-	return s
 }
 
 func (s *site) newCommand(arguments ...string) *exec.Cmd {
-	return exec.Command(s.executable, append(arguments, "--config", filepath.Join(s.directory, "mirrorfs.toml"))...)
+	return s.host.newCommand(s.executable, append(arguments, "--config", filepath.Join(s.directory, "mirrorfs.toml"))...)
 }
 
 func (s *site) runCommand(arguments ...string) (string, error) {
