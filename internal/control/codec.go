@@ -36,6 +36,12 @@ func codeFencePurpose(c *xdr.Codec, v *object.FencePurpose) {
 	}
 }
 
+func codeCopyPriority(c *xdr.Codec, v *object.CopyPriority) {
+	if xdr.Uint32(c, v); *v > object.CopyUnthrottled {
+		c.FailInvalid("copy priority", uint32(*v))
+	}
+}
+
 func codeCopyMode(c *xdr.Codec, v *object.CopyMode) {
 	if xdr.Uint32(c, v); *v > object.CopyDamagedBlocks {
 		c.FailInvalid("copy mode", uint32(*v))
@@ -96,6 +102,7 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.BytesRead)
 	xdr.Uint64(c, &v.BytesWritten)
 	xdr.Uint64(c, &v.BytesCopied)
+	xdr.Uint64(c, &v.CopyRate)
 	for index := range v.Latency {
 		xdr.Uint64(c, &v.Latency[index])
 	}
@@ -132,7 +139,7 @@ func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
 	xdr.String(c, &v.SourceAddress, MaxTextLength)
 	xdr.Uint64(c, &v.SourceBoot)
 	xdr.Int64(c, &v.Budget)
-	xdr.Bool(c, &v.IsUrgent)
+	codeCopyPriority(c, &v.Priority)
 }
 
 type copyReply object.CopyResult
@@ -185,7 +192,9 @@ func (v *CompareRequest) CodeXDR(c *xdr.Codec) {
 	}
 	xdr.SliceFunc(c, &v.TargetDigests, MaxSubrangeCount, codeDigest)
 	xdr.Uint64(c, &v.TargetLength)
+	codeCopyPriority(c, &v.Priority)
 	xdr.Int64(c, &v.MaxDelay)
+	xdr.Bool(c, &v.CanRefuse)
 }
 
 // CodeXDR implements xdr.Value.
@@ -199,6 +208,7 @@ func (v *Extent) CodeXDR(c *xdr.Codec) {
 func (v *CompareReply) CodeXDR(c *xdr.Codec) {
 	xdr.Slice(c, &v.Extents, maxExtentCount)
 	xdr.Uint32(c, &v.DamagedBlockCount)
+	xdr.Bool(c, &v.IsRefused)
 	xdr.Payload(c, &v.Data, ChunkSize)
 }
 

@@ -82,6 +82,8 @@ type ProbeReply struct {
 	BytesRead    uint64
 	BytesWritten uint64
 	BytesCopied  uint64
+	// CopyRate is the current limit of throttled copies, in bytes per second.
+	CopyRate uint64
 	// Latency counts the client requests, and Uptime is the age of the counters.
 	Latency latency.Counts
 	Uptime  time.Duration
@@ -119,10 +121,13 @@ type CopyRequest struct {
 	SourceBoot    object.BootID
 	// Budget limits the duration of the copy. Every call makes some progress,
 	// and exceeds Budget if that is necessary.
-	Budget time.Duration
-	// IsUrgent disables throttling, because a client waits for the file.
-	IsUrgent bool
+	Budget   time.Duration
+	Priority object.CopyPriority
 }
+
+// CopyOverheadBytes is the amount of data whose transfer costs about as much as
+// the fences, calls and syncs of one copy. Copy rates include it.
+const CopyOverheadBytes = 64 << 10
 
 // ListRequest asks for up to Limit objects with IDs above After, in ID order.
 type ListRequest struct {

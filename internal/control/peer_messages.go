@@ -51,8 +51,12 @@ type CompareRequest struct {
 	TargetDigests []object.Digest
 	// TargetLength is the length of the target when the copy started.
 	TargetLength uint64
+	// The remaining fields apply to ReadDifferences.
+	Priority object.CopyPriority
 	// MaxDelay limits how long the source's throttle may delay the reply.
 	MaxDelay time.Duration
+	// CanRefuse allows a reply with IsRefused if MaxDelay is too short.
+	CanRefuse bool
 }
 
 // Extent is a byte range in which the source differs from the target.
@@ -68,6 +72,8 @@ type CompareReply struct {
 	// DamagedBlockCount counts the differing blocks that ReadDifferences omits
 	// because they are damaged on the source.
 	DamagedBlockCount uint32
+	// IsRefused means that the source's throttle did not admit the chunk. All other fields are empty.
+	IsRefused bool
 	// Data is the concatenated content of the extents that are not holes. Only
 	// ReadDifferences returns it.
 	Data []byte

@@ -39,7 +39,7 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 		UsedBytes: statistics.UsedBytes, LiveBytes: statistics.LiveBytes, ObjectCount: statistics.ObjectCount, IsFull: statistics.IsFull,
 		SyncLatency: statistics.SyncLatency, Damaged: statistics.Damaged,
 		BytesRead: s.bytesRead.Load(), BytesWritten: s.bytesWritten.Load(), BytesCopied: s.copies.GetBytesCopied(),
-		Latency: s.getCombinedLatency(), Uptime: time.Since(s.startTime),
+		CopyRate: s.throttle.GetRate(), Latency: s.getCombinedLatency(), Uptime: time.Since(s.startTime),
 	}, nil
 }
 

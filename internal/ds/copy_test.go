@@ -24,7 +24,7 @@ func prepareCopy(source, target *testServer, mode object.CopyMode, epoch object.
 	target.fenceObject(epoch)
 	return control.CopyRequest{
 		Header: target.getHeader(), Mode: mode, Epoch: epoch, Target: target.object, Source: source.object,
-		SourceAddress: source.identity.ControlAddress, SourceBoot: source.identity.Boot, Budget: time.Hour, IsUrgent: true,
+		SourceAddress: source.identity.ControlAddress, SourceBoot: source.identity.Boot, Budget: time.Hour, Priority: object.CopyUnthrottled,
 	}
 }
 
@@ -57,7 +57,7 @@ func TestCopyIsDurableAndLoggedOnBothSides(t *testing.T) {
 	data := generateData(1, 3*mebibyte+5)
 	source.writeObject(0, data)
 	request := prepareCopy(source, target, object.CopyDifferences, 2)
-	request.IsUrgent = false
+	request.Priority = object.CopyInBackground
 	reply := target.runCopy(request)
 	crashedDisk := disk.CrashClone(vfs.CrashCloneCfg{})
 	require.True(t, reply.IsFinished && reply.Source.HasSameContent(reply.Target))
@@ -157,7 +157,7 @@ func TestThrottledCopyWithoutBudgetTransfersOneChunk(t *testing.T) {
 	source, target := startServerPair(t)
 	source.writeObject(0, generateData(1, 4*control.ChunkSize))
 	request := prepareCopy(source, target, object.CopyDifferences, 2)
-	request.Budget, request.IsUrgent = 0, false
+	request.Budget, request.Priority = 0, object.CopyInBackground
 	reply := target.runCopy(request)
 	require.False(t, reply.IsFinished)
 	require.EqualValues(t, control.ChunkSize, reply.BytesCopied)

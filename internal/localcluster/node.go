@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"strconv"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 )
 
 // NodeKind is the mirrorfs command that a node runs, and the prefix of its name.
@@ -95,6 +97,10 @@ func (d description) listNodes(directory string) []Node {
 	return nodes
 }
 
+// maxFullRateServerCount is the number of data servers that get the default minimum
+// copy rate. More servers divide that total, because they all use the same disk.
+const maxFullRateServerCount = 6
+
 // buildArguments returns the command line of a node, without the executable.
 func (c *Cluster) buildArguments(node Node) []string {
 	config := c.description.Config
@@ -128,6 +134,9 @@ func (c *Cluster) buildArguments(node Node) []string {
 		addFlag("name", node.Name)
 		addFlag("control-listen", node.ControlAddress)
 		addFlag("capacity", config.DataServerCapacityBytes)
+		if config.DataServerCount > maxFullRateServerCount {
+			addFlag("minimum-copy-rate", ds.DefaultMinimumCopyBytesPerSecond*maxFullRateServerCount/config.DataServerCount)
+		}
 		for _, address := range c.AdminAddresses() {
 			addFlag("admin-address", address)
 		}

@@ -45,6 +45,25 @@ const (
 	CopyDamagedBlocks
 )
 
+// CopyPriority selects how the data servers throttle a copy.
+type CopyPriority uint32
+
+const (
+	// CopyInBackground is throttled on the source and on the target.
+	CopyInBackground CopyPriority = iota
+	// CopyForReaders is throttled only on the target. It relieves a source whose
+	// latency is high because many clients read the copied object.
+	CopyForReaders
+	// CopyInPause has a waiting writer, who resumes whether or not the copy finishes.
+	// It precedes other throttled copies, and ends early if its throttle admits no more.
+	CopyInPause
+	// CopyUnthrottled has a client that waits until the copy has finished.
+	CopyUnthrottled
+)
+
+// IsUrgent reports whether a client waits for the copy.
+func (p CopyPriority) IsUrgent() bool { return p >= CopyInPause }
+
 // CopyResult describes a copy once the copied bytes are durable and the copy has stopped.
 type CopyResult struct {
 	// IsFinished is false if the budget ran out.

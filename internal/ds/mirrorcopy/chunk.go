@@ -24,14 +24,14 @@ var chunkBuffers = sync.Pool{New: func() any { return new([control.ChunkSize]byt
 
 // copyChunk transfers the differing blocks of a block-aligned range of at most
 // control.ChunkSize bytes, and returns the number of data bytes that it received.
-func (t *transfer) copyChunk(ctx context.Context, chunk object.Range) (uint64, error) {
+// The throttle of the source may delay it until deadline, and then refuse it if canRefuse.
+func (t *transfer) copyChunk(ctx context.Context, chunk object.Range, deadline time.Time, canRefuse bool) (uint64, error) {
 	request, err := t.newCompareRequest(chunk, object.BlockSize)
 	if err != nil {
 		return 0, err
 	}
-	if !t.request.IsUrgent {
-		// A positive delay makes the source account for the bytes even after the deadline.
-		request.MaxDelay = min(max(time.Until(t.deadline), time.Nanosecond), maxSourceDelay)
+	if request.Priority = t.request.Priority; request.Priority != object.CopyUnthrottled {
+		request.MaxDelay, request.CanRefuse = min(max(time.Until(deadline), 0), maxSourceDelay), canRefuse
 	}
 	buffer := chunkBuffers.Get().(*[control.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
@@ -43,6 +43,9 @@ func (t *transfer) copyChunk(ctx context.Context, chunk object.Range) (uint64, e
 		return checkChunkReply(reply, chunk)
 	}); err != nil {
 		return 0, err
+	}
+	if reply.IsRefused {
+		t.isRefused.Store(true)
 	}
 	t.skippedBlockCount.Add(uint64(reply.DamagedBlockCount))
 	data := reply.Data

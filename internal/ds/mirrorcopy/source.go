@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -103,20 +104,33 @@ func (s *Service) ReadDifferences(ctx context.Context, request control.CompareRe
 	if err != nil {
 		return control.CompareReply{}, err
 	}
-	if dataLength := sumDataLengths(extents); dataLength > 0 && request.MaxDelay > 0 {
-		if err := s.config.Throttle.Acquire(ctx, dataLength, time.Now().Add(request.MaxDelay)); err != nil {
-			return control.CompareReply{}, err
-		}
+	if isAdmitted, err := s.admitRead(ctx, request, sumDataLengths(extents)); !isAdmitted {
+		return control.CompareReply{IsRefused: true}, err
 	}
 	reply := control.CompareReply{Data: buffer[:0]}
 	for _, extent := range extents {
 		if extent.IsHole {
 			reply.Extents = append(reply.Extents, extent)
-		} else if err := s.appendData(&reply, request.Source, extent.Range); err != nil {
+		} else if err := s.appendData(&reply, request, extent.Range); err != nil {
 			return control.CompareReply{}, err
 		}
 	}
 	return reply, nil
+}
+
+// admitRead applies the throttle of the source to the byteCount bytes that request reads.
+func (s *Service) admitRead(ctx context.Context, request control.CompareRequest, byteCount uint64) (bool, error) {
+	if byteCount == 0 || request.Priority == object.CopyForReaders || request.Priority == object.CopyUnthrottled {
+		return true, nil
+	}
+	isAdmitted, err := s.config.Throttle.Acquire(ctx, throttle.Request{
+		ByteCount: byteCount, Deadline: time.Now().Add(request.MaxDelay), IsPause: request.Priority == object.CopyInPause,
+	})
+	if err == nil && !isAdmitted && request.CanRefuse {
+		s.config.Throttle.Refund(byteCount)
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // listChunkDifferences returns the merged byte ranges of a chunk that the copy transfers or erases.
@@ -146,9 +160,12 @@ func (s *Service) listChunkDifferences(request control.CompareRequest) ([]contro
 
 // appendData adds the bytes of byteRange to reply, up to the length of the
 // source and without its damaged blocks.
-func (s *Service) appendData(reply *control.CompareReply, source control.CopySource, byteRange object.Range) error {
-	start := len(reply.Data)
-	count, _, err := s.config.Store.Read(source.Object, newCopyAccess(source.Epoch), byteRange.Offset, reply.Data[start:start+int(byteRange.Length)])
+func (s *Service) appendData(reply *control.CompareReply, request control.CompareRequest, byteRange object.Range) error {
+	source, start, read := request.Source, len(reply.Data), s.config.Store.ReadOnce
+	if request.Priority == object.CopyForReaders {
+		read = s.config.Store.Read // Its readers keep the object in the page cache.
+	}
+	count, _, err := read(source.Object, newCopyAccess(source.Epoch), byteRange.Offset, reply.Data[start:start+int(byteRange.Length)])
 	if !errors.Is(err, objectstore.ErrDamaged) {
 		if err == nil && count > 0 {
 			reply.Data = reply.Data[:start+count]
@@ -163,7 +180,7 @@ func (s *Service) appendData(reply *control.CompareReply, source control.CopySou
 	}
 	for offset := byteRange.Offset; offset < end; offset = roundUpToBlock(offset + 1) {
 		block := object.Range{Offset: offset, Length: min(roundUpToBlock(offset+1), end) - offset}
-		if err := s.appendData(reply, source, block); err != nil {
+		if err := s.appendData(reply, request, block); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,8 @@ type transfer struct {
 	bytesCopied atomic.Uint64
 	// hasProgress is true once the target has changed. Until then the copy ignores its deadline.
 	hasProgress atomic.Bool
+	// isRefused is true once the source's throttle has refused a chunk, so the copy cannot finish.
+	isRefused atomic.Bool
 	// skippedBlockCount counts the differing blocks that are damaged on the source.
 	skippedBlockCount atomic.Uint64
 }
@@ -41,7 +43,7 @@ type transfer struct {
 // the copy no longer changes the target.
 func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (object.CopyResult, error) {
 	class := s.throttled
-	if request.IsUrgent {
+	if request.Priority.IsUrgent() {
 		class = s.urgent
 	}
 	t := &transfer{service: s, store: s.config.Store, sources: class.sources, request: request, deadline: time.Now().Add(request.Budget)}
@@ -49,6 +51,7 @@ func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (object
 		return object.CopyResult{}, context.Cause(ctx)
 	}
 	defer class.slots.Release(1)
+	defer s.config.Throttle.Charge(control.CopyOverheadBytes)
 
 	info, err := t.checkTarget()
 	if err != nil {

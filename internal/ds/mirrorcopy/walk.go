@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
@@ -23,7 +24,8 @@ type walk struct {
 	// runningChunks allows waiting for chunks without ending their group.
 	runningChunks sync.WaitGroup
 	// syncedBytes is the value of bytesCopied at the latest sync.
-	syncedBytes uint64
+	syncedBytes     uint64
+	hasStartedChunk bool
 }
 
 // copyChunks returns once every chunk that it started has ended. Running out of
@@ -34,6 +36,9 @@ func (t *transfer) copyChunks(ctx context.Context) error {
 	walkError := (&walk{transfer: t, chunks: group}).visitObject(groupContext)
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	if walkError == nil && t.isRefused.Load() {
+		return errBudgetExhausted
 	}
 	return walkError
 }
@@ -103,7 +108,7 @@ func (w *walk) checkBudget(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if w.hasProgress.Load() && time.Now().After(w.deadline) {
+	if w.isRefused.Load() || w.hasProgress.Load() && time.Now().After(w.deadline) {
 		return errBudgetExhausted
 	}
 	return nil
@@ -128,31 +133,47 @@ func (w *walk) startChunk(ctx context.Context, chunk object.Range) error {
 	if err := w.limitUnsyncedBytes(ctx); err != nil {
 		return err
 	}
-	throttle, isThrottled := w.service.config.Throttle, !w.request.IsUrgent
+	isFirst, deadline := !w.hasStartedChunk, w.deadline
+	w.hasStartedChunk = true
+	if isFirst && w.request.Priority == object.CopyInPause {
+		deadline = time.Now() // No throttle can refuse this chunk, so the writer need not wait for one.
+	}
+	isThrottled := w.request.Priority != object.CopyUnthrottled
 	if isThrottled {
-		if err := throttle.Acquire(ctx, chunk.Length, w.deadline); err != nil {
-			return err
-		}
-		// After the deadline the throttle admits everything, so the copy may
-		// take only the one chunk that it needs to make progress.
-		if time.Now().After(w.deadline) {
-			w.runningChunks.Wait()
-		}
-		if err := w.checkBudget(ctx); err != nil {
-			throttle.Refund(chunk.Length)
+		if err := w.acquireChunk(ctx, chunk.Length, deadline); err != nil {
 			return err
 		}
 	}
 	w.runningChunks.Add(1)
 	w.chunks.Go(func() error {
 		defer w.runningChunks.Done()
-		receivedLength, err := w.copyChunk(ctx, chunk)
+		receivedLength, err := w.copyChunk(ctx, chunk, deadline, !isFirst)
 		if isThrottled {
-			throttle.Refund(chunk.Length - receivedLength)
+			w.service.config.Throttle.Refund(chunk.Length - receivedLength)
 		}
 		return err
 	})
 	return nil
+}
+
+// acquireChunk returns nil if the throttle admits length bytes before deadline, or
+// if the copy needs them to make any progress.
+func (w *walk) acquireChunk(ctx context.Context, length uint64, deadline time.Time) error {
+	limit := w.service.config.Throttle
+	isAdmitted, err := limit.Acquire(ctx, throttle.Request{ByteCount: length, Deadline: deadline, IsPause: w.request.Priority == object.CopyInPause})
+	if err != nil {
+		return err
+	}
+	if !isAdmitted || time.Now().After(w.deadline) {
+		w.runningChunks.Wait()
+	}
+	if err = w.checkBudget(ctx); err == nil && !isAdmitted && w.hasProgress.Load() {
+		err = errBudgetExhausted
+	}
+	if err != nil {
+		limit.Refund(length)
+	}
+	return err
 }
 
 // newCompareRequest describes the target's content in bounds.

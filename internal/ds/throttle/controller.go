@@ -13,6 +13,11 @@ const (
 	// headroomFactor limits the rate relative to the rate in use, so that a
 	// copy that starts under client load starts slowly.
 	headroomFactor = 2
+	// usageDecay is the part of the rate in use that the next window remembers.
+	// At a low rate, many windows pass between two chunks.
+	usageDecay = 0.9
+	// negligibleUsage is the fraction of the minimum rate below which copies cause no latency.
+	negligibleUsage = 0.25
 	// The weights of one window in the baseline, without copies and at the minimum rate.
 	baselineWeight      = 1.0 / 8
 	baselineDriftWeight = 1.0 / 64
@@ -33,6 +38,8 @@ type window struct {
 type controller struct {
 	minimumRate float64
 	rate        float64
+	// recentUsage is the decaying maximum of window.copyRate.
+	recentUsage float64
 	// baseline is the mean client latency that copies did not cause, in
 	// seconds. It is zero until the first client request.
 	baseline float64
@@ -43,7 +50,8 @@ func newController(minimumRate float64) controller {
 }
 
 func (c *controller) adjustRate(observed window) {
-	rateInUse := min(c.rate, observed.copyRate)
+	c.recentUsage = max(observed.copyRate, c.recentUsage*usageDecay)
+	rateInUse := min(c.rate, c.recentUsage)
 	switch {
 	case observed.finishedCount == 0 && observed.pendingCount <= 0:
 		c.rate *= idleFactor
@@ -51,7 +59,7 @@ func (c *controller) adjustRate(observed window) {
 		c.rate = rateInUse * decreaseFactor
 	default:
 		latency := observed.totalLatency.Seconds() / float64(observed.finishedCount)
-		c.updateBaseline(latency, observed.copyRate > 0)
+		c.updateBaseline(latency, c.recentUsage > c.minimumRate*negligibleUsage)
 		if latency > c.baseline*latencyTolerance {
 			c.rate = rateInUse * decreaseFactor
 		} else {

@@ -15,14 +15,21 @@ const (
 	pollInterval = 5 * time.Millisecond
 	// burstDuration is the unused time that a later acquisition may still use.
 	burstDuration = 10 * time.Millisecond
+	// pauseLead is how much earlier than others a copy is admitted if a writer waits for it.
+	pauseLead = 4 * pollInterval
+	// idleDuration is the time without client requests after which such a copy is not limited.
+	idleDuration = 50 * time.Millisecond
 )
 
 // Throttle is the copy rate limit of one data server, shared by the copies of
 // which it is the source or the target. It is safe for concurrent use.
 type Throttle struct {
-	startedCount  atomic.Int64
-	finishedCount atomic.Int64
-	totalLatency  atomic.Int64
+	creationTime time.Time
+	// lastClientOffset is the time from creationTime to the end of the latest client request.
+	lastClientOffset atomic.Int64
+	pendingCount     atomic.Int64
+	finishedCount    atomic.Int64
+	totalLatency     atomic.Int64
 
 	mutex      sync.Mutex
 	controller controller
@@ -33,13 +40,13 @@ type Throttle struct {
 
 // New returns a Throttle whose rate never falls below minimumBytesPerSecond, which must be positive.
 func New(minimumBytesPerSecond uint64) *Throttle {
-	return &Throttle{controller: newController(float64(minimumBytesPerSecond))}
+	return &Throttle{creationTime: time.Now(), controller: newController(float64(minimumBytesPerSecond))}
 }
 
 // BeginClientIO records the start of a client request that uses the disk. The
 // caller passes the result to EndClientIO.
 func (t *Throttle) BeginClientIO() time.Time {
-	t.startedCount.Add(1)
+	t.pendingCount.Add(1)
 	return time.Now()
 }
 
@@ -48,37 +55,76 @@ func (t *Throttle) EndClientIO(startTime time.Time) time.Duration {
 	latency := time.Since(startTime)
 	t.totalLatency.Add(int64(latency))
 	t.finishedCount.Add(1)
+	t.lastClientOffset.Store(int64(startTime.Sub(t.creationTime) + latency))
+	t.pendingCount.Add(-1)
 	return latency
 }
 
-// Acquire waits until the rate permits more bytes or deadline has passed, and
-// then accounts for byteCount. It fails only if ctx ends.
-func (t *Throttle) Acquire(ctx context.Context, byteCount uint64, deadline time.Time) error {
-	for {
-		delay := t.tryAcquire(int64(byteCount), time.Now(), deadline)
+// GetRate returns the current limit in bytes per second.
+func (t *Throttle) GetRate() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return uint64(t.controller.rate)
+}
+
+// Request asks to copy ByteCount bytes.
+type Request struct {
+	ByteCount uint64
+	Deadline  time.Time
+	// IsPause means that a writer waits. The request then precedes all others, is not
+	// limited on an idle server, and does not wait for a deadline that it cannot meet.
+	IsPause bool
+}
+
+// Acquire waits until the rate permits more bytes, or else no longer than the deadline,
+// and reports which. It accounts for the bytes in both cases, and fails only if ctx ends.
+func (t *Throttle) Acquire(ctx context.Context, request Request) (isAdmitted bool, err error) {
+	for startTime := time.Now(); ; {
+		delay, isAdmitted := t.tryAcquire(request, startTime, time.Now())
 		if delay == 0 {
-			return nil
+			return isAdmitted, nil
 		}
 		select {
 		case <-time.After(min(delay, pollInterval)):
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return false, context.Cause(ctx)
 		}
 	}
 }
 
-// tryAcquire returns zero if it accounted for byteCount, and otherwise the time to wait.
-func (t *Throttle) tryAcquire(byteCount int64, now, deadline time.Time) time.Duration {
+// tryAcquire returns a delay of zero if it accounted for a request that has waited since startTime.
+func (t *Throttle) tryAcquire(request Request, startTime, now time.Time) (delay time.Duration, isAdmitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now.Before(t.availableTime) && now.Before(deadline) {
-		return t.availableTime.Sub(now)
+	admissionTime, isExpired := t.availableTime, !now.Before(request.Deadline)
+	if request.IsPause {
+		admissionTime = admissionTime.Add(-pauseLead)
+		lastClientTime := t.creationTime.Add(time.Duration(t.lastClientOffset.Load()))
+		if t.pendingCount.Load() == 0 && now.Sub(lastClientTime) >= idleDuration {
+			admissionTime, t.availableTime = now, now
+		}
+		// Without new client requests, the server may become idle before the deadline.
+		isExpired = isExpired || admissionTime.After(request.Deadline) && lastClientTime.After(startTime)
 	}
+	if isAdmitted = !now.Before(admissionTime); !isAdmitted && !isExpired {
+		return admissionTime.Sub(now), false
+	}
+	t.chargeBytes(request.ByteCount, now)
+	return 0, isAdmitted
+}
+
+// Charge accounts for byteCount without waiting.
+func (t *Throttle) Charge(byteCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.chargeBytes(byteCount, time.Now())
+}
+
+func (t *Throttle) chargeBytes(byteCount uint64, now time.Time) {
 	if earliest := now.Add(-burstDuration); t.availableTime.Before(earliest) {
 		t.availableTime = earliest
 	}
-	t.addBytes(byteCount)
-	return 0
+	t.addBytes(int64(byteCount))
 }
 
 // Refund returns acquired bytes that were not copied.
@@ -97,19 +143,16 @@ func (t *Throttle) addBytes(byteCount int64) {
 func (t *Throttle) Run(ctx context.Context) {
 	ticker := time.NewTicker(adjustmentInterval)
 	defer ticker.Stop()
-	var pendingCount int64
 	for {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
-		finishedCount := t.finishedCount.Swap(0)
-		pendingCount += t.startedCount.Swap(0) - finishedCount
 		t.closeWindow(window{
-			finishedCount: finishedCount,
+			finishedCount: t.finishedCount.Swap(0),
 			totalLatency:  time.Duration(t.totalLatency.Swap(0)),
-			pendingCount:  pendingCount,
+			pendingCount:  t.pendingCount.Load(),
 		}, time.Now())
 	}
 }

@@ -59,12 +59,61 @@ func TestBaselineFollowsAHeavierClientLoad(t *testing.T) {
 	require.Greater(t, c.rate, float64(10*testMinimumRate))
 }
 
+func TestRateRisesAlthoughMostWindowsHaveNoChunk(t *testing.T) {
+	c := newControllerWithBaseline()
+	for windowIndex := range 50 {
+		observed := window{finishedCount: 1, totalLatency: time.Millisecond}
+		if windowIndex%5 == 0 {
+			observed.copyRate = 5 * c.rate
+		}
+		c.adjustRate(observed)
+	}
+	require.Greater(t, c.rate, float64(10*testMinimumRate))
+}
+
+// newThrottleInDebt returns a Throttle that admits the next bytes one second after now.
+func newThrottleInDebt() (throttle *Throttle, now time.Time) {
+	throttle = New(1000)
+	throttle.chargeBytes(1010, throttle.creationTime)
+	return throttle, throttle.creationTime
+}
+
+func requireDecision(t *testing.T, throttle *Throttle, request Request, now time.Time, expectedDelay time.Duration, isAdmissionExpected bool) {
+	t.Helper()
+	delay, isAdmitted := throttle.tryAcquire(request, throttle.creationTime, now)
+	require.Equal(t, expectedDelay, delay)
+	require.Equal(t, isAdmissionExpected, isAdmitted)
+}
+
 func TestAcquisitionWaitsForTheRateOrItsDeadline(t *testing.T) {
-	throttle, now := New(1000), time.Unix(100, 0)
-	deadline := now.Add(time.Hour)
-	require.Zero(t, throttle.tryAcquire(1000, now, deadline))
-	require.Equal(t, time.Second-burstDuration, throttle.tryAcquire(1, now, deadline))
+	throttle, now := newThrottleInDebt()
+	request := Request{ByteCount: 1, Deadline: now.Add(time.Hour)}
+	requireDecision(t, throttle, request, now, time.Second, false)
 	throttle.Refund(500)
-	require.Equal(t, time.Second/2-burstDuration, throttle.tryAcquire(1, now, deadline))
-	require.Zero(t, throttle.tryAcquire(1, now, now))
+	requireDecision(t, throttle, request, now, time.Second/2, false)
+	requireDecision(t, throttle, Request{ByteCount: 500, Deadline: now}, now, 0, false)
+	requireDecision(t, throttle, request, now.Add(time.Second), 0, true)
+}
+
+func TestPausePrecedesOtherCopies(t *testing.T) {
+	throttle, now := newThrottleInDebt()
+	throttle.BeginClientIO()
+	deadline, pauseTime := now.Add(time.Hour), now.Add(time.Second-pauseLead)
+	requireDecision(t, throttle, Request{Deadline: deadline}, pauseTime, pauseLead, false)
+	requireDecision(t, throttle, Request{Deadline: deadline, IsPause: true}, pauseTime, 0, true)
+}
+
+func TestPauseIsNotLimitedOnceTheServerIsIdle(t *testing.T) {
+	throttle, now := newThrottleInDebt()
+	request := Request{ByteCount: 1000, Deadline: now.Add(time.Second / 2), IsPause: true}
+	requireDecision(t, throttle, request, now, time.Second-pauseLead, false)
+	for range 3 {
+		requireDecision(t, throttle, request, now.Add(idleDuration), 0, true)
+	}
+}
+
+func TestPauseOnBusyServerDoesNotWaitForUnreachableDeadline(t *testing.T) {
+	throttle, now := newThrottleInDebt()
+	throttle.lastClientOffset.Store(int64(time.Millisecond))
+	requireDecision(t, throttle, Request{Deadline: now.Add(time.Second / 2), IsPause: true}, now.Add(time.Millisecond), 0, false)
 }

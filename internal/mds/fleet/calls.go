@@ -116,7 +116,7 @@ func (f *Fleet) Copy(planned recovery.Copy) (object.CopyResult, error) {
 		Header: current.header, Mode: planned.Mode, Epoch: planned.Epoch,
 		Target: planned.Target.Object, Source: planned.Source.Object,
 		SourceAddress: source.ControlAddress, SourceBoot: planned.Source.Boot,
-		Budget: planned.Budget, IsUrgent: planned.IsUrgent,
+		Budget: planned.Budget, Priority: planned.GetPriority(),
 	})
 	if err == nil && !target.recordSequence(current.header.Boot, reply.Sequence) {
 		err = errUnavailable

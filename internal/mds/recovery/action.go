@@ -57,6 +57,24 @@ type Copy struct {
 	Budget time.Duration
 	// IsUrgent means that a client waits for the copy.
 	IsUrgent bool
+	// IsPause means that this client is a writer who resumes after the copy, finished or not.
+	IsPause bool
+	// IsExtra means that the target is an extra mirror.
+	IsExtra bool
+}
+
+// GetPriority returns how the data servers must throttle the copy.
+func (c Copy) GetPriority() object.CopyPriority {
+	switch {
+	case c.IsPause:
+		return object.CopyInPause
+	case c.IsUrgent:
+		return object.CopyUnthrottled
+	case c.IsExtra:
+		return object.CopyForReaders
+	default:
+		return object.CopyInBackground
+	}
 }
 
 // BlockerCause is the reason for which a repair or a verification waits.

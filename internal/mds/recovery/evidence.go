@@ -51,7 +51,7 @@ func (f *File) addEvidence(reason Evidence, store object.StoreID) {
 	f.Evidence |= reason
 	f.recordEvent(Event{Kind: EventEvidence, Store: store, Value: uint64(reason)})
 	f.resetRound()
-	f.pauseAt = f.environment.Now()
+	f.pauseAt, f.isPauseOptional = f.environment.Now(), false
 }
 
 // ReportWriteErrors records a client's write errors on the given servers and

@@ -18,6 +18,10 @@ import (
 // MaxExtraCount limits the extra mirrors of one file.
 const MaxExtraCount = 18
 
+// extraBudgetFactor lengthens the copies to extra mirrors. Each starts with round
+// trips to a busy source, and a writer rarely waits for one.
+const extraBudgetFactor = 2
+
 // AddExtra records one more extra mirror, which Plan then copies. It returns false
 // unless the file is settled, has data and no waiter, and a server can take it.
 func (f *File) AddExtra() bool {
@@ -131,5 +135,8 @@ func (f *File) planExtras() Action {
 		f.publish(target)
 		return f.planExtras()
 	}
-	return f.planCopy(object.CopyDifferences, source, target)
+	action := f.planCopy(object.CopyDifferences, source, target)
+	action.Copy.Budget *= extraBudgetFactor
+	action.Copy.IsExtra = true
+	return action
 }

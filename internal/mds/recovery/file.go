@@ -103,6 +103,8 @@ type File struct {
 	isCopying bool
 	// pauseAt is when the repair next recalls the writer.
 	pauseAt time.Time
+	// isPauseOptional means that the writer got its layout after the latest evidence.
+	isPauseOptional bool
 	// notBefore postpones the next verification, or the retry of a failed call.
 	notBefore time.Time
 	// stalledVersion is the fleet version at which the repair ran out of work, or zero.

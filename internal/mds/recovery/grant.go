@@ -72,6 +72,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	f.IsUnverified, f.extendedHold = true, 0
 	f.holder, f.holderTime, f.hasSeenOutage = holderActive, now, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion
+	f.isPauseOptional = f.Evidence != 0
 	f.markChanged()
 	return f.describeGrant(), nil
 }

@@ -107,8 +107,23 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 	}
 	action := f.planCopy(object.CopyDifferences, source, target)
 	action.Copy.Budget /= time.Duration(len(targets))
+	action.Copy.IsPause = true
 	return action
 }
+
+// FindDuePause reports whether the next Plan would recall a writer only to continue
+// an unfinished copy, and returns the server that the copy reads from. The recall
+// that follows new evidence is no such pause: its writer may depend on a failed server.
+func (f *File) FindDuePause() (source object.StoreID, isDue bool) {
+	mirror := f.findMirrorBySerial(f.Source)
+	if !f.isPauseOptional || !f.HasIntent() || f.holder != holderActive || mirror == nil || f.environment.Now().Before(f.pauseAt) {
+		return 0, false
+	}
+	return mirror.Store, true
+}
+
+// PostponePause moves the pause that FindDuePause has reported to delay from now.
+func (f *File) PostponePause(delay time.Duration) { f.pauseAt = f.environment.Now().Add(delay) }
 
 func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
 	return Action{Kind: ActionCopy, Copy: Copy{

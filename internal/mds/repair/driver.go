@@ -3,8 +3,10 @@ package repair
 import (
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 // driver performs the actions of one file, one at a time. Its methods are
@@ -15,6 +17,8 @@ type driver struct {
 	wake  chan struct{}
 	// heldSlot is the copy semaphore that the driver holds, or nil.
 	heldSlot *copySlots
+	// reservation is for the start of the next copy that no client waits for, or nil.
+	reservation *reservation
 }
 
 // startDriver starts or wakes the driver of a locked entry. It calls onExit,
@@ -36,6 +40,7 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 		s.Files.Resume(entry)
 		d.run()
 		d.releaseSlot()
+		d.endReservation()
 		entry.Driver = nil
 		entry.WakeWaiters()
 		s.Files.Unlock(entry)
@@ -44,6 +49,9 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 
 func (d *driver) run() {
 	for file := d.entry.File; d.ctx.Err() == nil && !d.entry.IsDeleted(); {
+		if source, isDue := file.FindDuePause(); isDue {
+			file.PostponePause(d.getStartDelay(source, control.ChunkSize))
+		}
 		action := file.Plan()
 		if file.Evidence != 0 || action.Blocker.Cause == recovery.BlockedByServer {
 			d.setBlocker(file.ID, action.Blocker)
@@ -123,8 +131,8 @@ func (d *driver) fence(action recovery.Action) (err error) {
 	return err
 }
 
-// copy runs a planned copy. One that no client waits for first takes a slot on
-// its target and is then planned again, so that waiting for the slot blocks no writer.
+// copy runs a planned copy. One that no client waits for first takes a slot on its
+// target and waits for its pacer. It is planned again after each wait, which therefore blocks no writer.
 func (d *driver) copy(planned recovery.Copy) error {
 	if slots := d.getCopySlots(planned); !planned.IsUrgent && d.heldSlot != slots {
 		d.releaseSlot()
@@ -136,6 +144,13 @@ func (d *driver) copy(planned recovery.Copy) error {
 		})
 		return nil
 	}
+	if !planned.IsUrgent {
+		if delay := d.getStartDelay(planned.Target.Store, planned.Length); delay > 0 {
+			d.wait(time.Now().Add(delay))
+			return nil
+		}
+	}
+	d.endReservation()
 	file := d.entry.File
 	if err := file.StartCopy(planned); err != nil {
 		return err
@@ -150,6 +165,22 @@ func (d *driver) copy(planned recovery.Copy) error {
 	d.bytesCopied.Add(reply.BytesCopied)
 	file.ApplyCopy(planned, reply, err)
 	return nil
+}
+
+// getStartDelay returns how long to wait before asking again, or zero if a copy of
+// length bytes may start. The first call makes a reservation on store.
+func (d *driver) getStartDelay(store object.StoreID, length uint64) time.Duration {
+	if d.reservation == nil {
+		d.reservation = d.getPacer(store).reserveStart(length, time.Now())
+	}
+	return d.reservation.getDelay(time.Now())
+}
+
+func (d *driver) endReservation() {
+	if d.reservation != nil {
+		d.reservation.release()
+		d.reservation = nil
+	}
 }
 
 func (d *driver) releaseSlot() {

@@ -69,7 +69,7 @@ func (m *rateMeter) getRate() Rate {
 func (s *Scheduler) GetRate() Rate { return s.meter.getRate() }
 
 func (s *Scheduler) measureRate() {
-	for s.waitForCheck() {
+	for s.waitForCheck(nil) {
 		counts := s.Files.GetCounts()
 		s.meter.addSample(rateSample{time.Now(), s.bytesCopied.Load(), counts.CompletedRepairs}, counts.PendingRepairs > 0)
 	}

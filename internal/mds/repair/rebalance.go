@@ -109,7 +109,7 @@ func (s *Scheduler) rebalanceServers(ctx context.Context) error {
 
 // waitUntilQuiet waits for the pending repairs, and reports whether ctx continues.
 func (s *Scheduler) waitUntilQuiet(ctx context.Context) bool {
-	for quietCount := 0; quietCount < quietCheckCount && ctx.Err() == nil && s.waitForCheck(); quietCount++ {
+	for quietCount := 0; quietCount < quietCheckCount && ctx.Err() == nil && s.waitForCheck(nil); quietCount++ {
 		if s.Files.GetCounts().PendingRepairs > 0 {
 			quietCount = -1
 		}
@@ -138,7 +138,7 @@ func (s *Scheduler) moveExcess(ctx context.Context, source *serverLoad, loads []
 	var updateErr error
 	scanErr := s.Files.ScanStore(source.store, func(id object.FileID) bool {
 		for ctx.Err() == nil && s.isBacklogLong() {
-			s.waitForCheck()
+			s.waitForCheck(nil)
 		}
 		if ctx.Err() != nil {
 			return false

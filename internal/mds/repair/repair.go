@@ -46,6 +46,7 @@ type Scheduler struct {
 
 	mutex     sync.Mutex
 	copySlots map[copyClass]*copySlots
+	pacers    map[object.StoreID]*pacer
 	blockers  map[object.FileID]recovery.Blocker
 	// scanned holds the condition for which each server's files were last scanned.
 	scanned map[object.StoreID]serverCondition
@@ -61,6 +62,7 @@ func New(ctx context.Context, config Config) *Scheduler {
 			filestate.PriorityVerification: make(chan struct{}, 1),
 		},
 		copySlots: map[copyClass]*copySlots{},
+		pacers:    map[object.StoreID]*pacer{},
 		blockers:  map[object.FileID]recovery.Blocker{},
 		scanned:   map[object.StoreID]serverCondition{},
 	}
@@ -124,6 +126,15 @@ func (s *Scheduler) getCopySlots(planned recovery.Copy) *copySlots {
 		s.copySlots[class] = newCopySlots(class)
 	}
 	return s.copySlots[class]
+}
+
+func (s *Scheduler) getPacer(store object.StoreID) *pacer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pacers[store] == nil {
+		s.pacers[store] = &pacer{getRate: func() uint64 { return s.Fleet.GetView(store).Health.CopyRate }}
+	}
+	return s.pacers[store]
 }
 
 // signal wakes the reader of a channel with a buffer of one.

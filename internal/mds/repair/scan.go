@@ -122,7 +122,8 @@ func (s *Scheduler) CountPendingServers() (count int) {
 
 // watchServers queues the files of dead, draining and rolled-back servers, and those with damaged blocks.
 func (s *Scheduler) watchServers() {
-	for isRunning := true; isRunning; isRunning = s.waitForCheck() {
+	for isRunning := true; isRunning; {
+		changed := s.Fleet.Changed()
 		for _, view := range s.Fleet.ListViews() {
 			if condition, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
 				s.logFailure("scan of a data server's files failed", s.scanServer(view.Store, condition))
@@ -139,12 +140,15 @@ func (s *Scheduler) watchServers() {
 				}))
 			}
 		}
+		isRunning = s.waitForCheck(changed)
 	}
 }
 
-// waitForCheck waits for serverCheckInterval and reports whether the term continues.
-func (s *Scheduler) waitForCheck() bool {
+// waitForCheck waits for serverCheckInterval or for changed, which may be nil, and reports whether the term continues.
+func (s *Scheduler) waitForCheck(changed <-chan struct{}) bool {
 	select {
+	case <-changed:
+		return true
 	case <-time.After(serverCheckInterval):
 		return true
 	case <-s.ctx.Done():

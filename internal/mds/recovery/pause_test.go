@@ -1,0 +1,40 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
+)
+
+func TestPauseCanBePostponedUntilNewEvidence(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.resumeWriter()
+	f.TakeEffects()
+	_, isDue := f.FindDuePause()
+	require.False(t, isDue)
+
+	f.now = f.now.Add(DefaultTiming.WriteTurn)
+	source, isDue := f.FindDuePause()
+	require.True(t, isDue)
+	require.Equal(t, storeA, source)
+	f.PostponePause(time.Minute)
+	require.Equal(t, Action{Kind: ActionWait, Until: f.now.Add(time.Minute)}, f.Plan())
+	require.Zero(t, f.TakeEffects().RecalledWriter)
+
+	f.setState(storeC, ServerDown)
+	f.ObserveFleet()
+	_, isDue = f.FindDuePause()
+	require.False(t, isDue)
+	f.Plan()
+	require.Equal(t, writer, f.TakeEffects().RecalledWriter)
+}
+
+func TestWaitingWriterRaisesCopyPriority(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	require.Equal(t, object.CopyInBackground, f.planPastFences().Copy.GetPriority())
+	f.AddWaiter(writer)
+	require.Equal(t, object.CopyInPause, f.planPastFences().Copy.GetPriority())
+}
