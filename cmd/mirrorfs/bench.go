@@ -52,8 +52,9 @@ type nightlyFlags struct {
 	cluster   localcluster.Config
 	writeSize uint64
 	// clusterFlags has the flags that describe the temporary cluster.
-	clusterFlags  *pflag.FlagSet
-	isClusterKept bool
+	clusterFlags     *pflag.FlagSet
+	isClusterKept    bool
+	mountDirectories []string
 }
 
 func (n *nightlyFlags) register(flags *pflag.FlagSet) {
@@ -68,6 +69,7 @@ func (n *nightlyFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&n.config.Faults, "faults", "", strings.Join(append(crash.ListNames(), checkerFaultNames...), ", ")+" (default mds-restart, but none on an existing cluster)")
 	flags.Var((*byteSize)(&load.LiveBytes), "live-data", "approximate limit of the total size of all files, without mirrors")
 	flags.StringVar(&load.Prefix, "name-prefix", "", "name of the top-level directory to create, and prefix of the client names (default unique)")
+	flags.StringArrayVar(&n.mountDirectories, "through-mount", nil, "with --faults external: a FUSE or NFS mount of the cluster's root that some clients use; can be repeated")
 	flags.TimeVar(&n.config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 time (default when all files are open)")
 	flags.DurationVar(&load.Timeout, "timeout", 5*time.Minute, "how long setup, each wait after the load, and the check may take")
 
@@ -115,6 +117,9 @@ It exits non-zero on any error, wrong byte, repair-order violation or needless r
   mirrorfs bench nightly --clients 1200 --open-files 25000 --data-servers 90 --faults mds-restart`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if len(flags.mountDirectories) > 0 && flags.config.Faults != faultsExternal {
+				return fmt.Errorf("--through-mount needs --faults %s", faultsExternal)
+			}
 			if slices.Contains(checkerFaultNames, flags.config.Faults) {
 				return flags.runChecker(command, global)
 			}

@@ -60,7 +60,7 @@ func (n *nightlyFlags) runChecker(command *cobra.Command, global *globalFlags) (
 		if _, err := config.Operator.GetStatus(command.Context()); err != nil {
 			return err
 		}
-		config.HasExternalFaults = true
+		config.HasExternalFaults, config.MountDirectories = true, n.mountDirectories
 	case isTemporary:
 		return n.checkTemporaryCluster(command, global, config)
 	case global.clusterDirectory == "":

@@ -31,6 +31,8 @@ type Config struct {
 	MDSAddresses      []string
 	Operator          *admin.Client
 	HasExternalFaults bool
+	// MountDirectories become load.Config.Mounts.
+	MountDirectories []string
 
 	Prefix      string
 	ClientCount int
@@ -59,10 +61,14 @@ func (c Config) CheckParameters() error {
 }
 
 // Run runs the load until config.Duration has passed or a promise is broken, and then
-// audits the files. It fails only if ctx ends; Report.Check gives the verdict.
+// audits the files. It fails only if a mount is missing or ctx ends; Report.Check gives the verdict.
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.Cluster != nil {
 		config.MDSAddresses, config.Operator = config.Cluster.MDSAddresses(), config.Cluster.Admin()
+	}
+	mounts, err := load.OpenMounts(config.MountDirectories)
+	if err != nil {
+		return nil, err
 	}
 	clientLogger := slog.New(slog.DiscardHandler)
 	if config.ClientLog != nil {
@@ -78,7 +84,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	})
 	clients := load.New(load.Config{
 		MDSAddresses: config.MDSAddresses, Operator: config.Operator, Prefix: config.Prefix, ClientCount: config.ClientCount, Seed: config.Seed,
-		Timeout: config.Timeout, HasExternalFaults: config.HasExternalFaults, Recorder: recorder, Logger: clientLogger, WrapClient: config.WrapClient,
+		Timeout: config.Timeout, HasExternalFaults: config.HasExternalFaults, Mounts: mounts,
+		Recorder: recorder, Logger: clientLogger, WrapClient: config.WrapClient,
 	})
 	driver := faults.New(faults.Config{
 		Cluster: config.Cluster, Load: clients, Recorder: recorder, Seed: config.Seed, LosesDisks: config.LosesDisks, Timeout: config.Timeout, Printf: progress.Printf,

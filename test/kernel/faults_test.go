@@ -102,6 +102,7 @@ func TestMountSurvivesMetadataServerFaults(t *testing.T) {
 			checkRestartsUnderWriter(t, g, (*localcluster.Cluster).RestartNode)
 		})
 		g.runSubtest(t, "commit_after_restart", checkCommitAfterRestart)
+		g.runSubtest(t, "sync_after_eviction", checkSyncAfterEviction)
 		g.runSubtest(t, "fdatasync_then_client_death", checkSizeRecoveryAfterClientDeath)
 	})
 }

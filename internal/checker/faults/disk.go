@@ -110,6 +110,20 @@ func (s *sequence) loseMetadataDisk(ctx context.Context, hasImage bool) error {
 	)
 }
 
+// loseLogTail wipes the disk of a leader that has run without a quorum, which loses every change that it had not committed.
+func loseLogTail(ctx context.Context, s *sequence) error {
+	members, err := s.drawMembers(ctx)
+	if err != nil {
+		return err
+	}
+	return runInOrder(
+		func() error { return s.killAfterQuorumLoss(ctx, members, newSleep(ctx, 0)) },
+		func() error { return s.replaceDisk(members[0], false) },
+		func() error { return s.startNodes(members...) },
+		func() error { return s.waitUntilCaughtUp(ctx, members[1]) },
+	)
+}
+
 // waitUntilCaughtUp returns once the two members other than excluded have committed
 // a change by themselves, which proves that both have the whole log.
 func (d *Driver) waitUntilCaughtUp(ctx context.Context, excluded localcluster.Node) error {

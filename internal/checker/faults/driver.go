@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,6 +52,8 @@ type Result struct {
 	// CleanFileCount is the number of files that were reclaimed cleanly in the first restart.
 	CleanFileCount       int    `json:"clean_file_count"`
 	CleanFileBytesCopied uint64 `json:"clean_file_bytes_copied"`
+	// RepairExpectationCount is the number of repairs that the first restart required or forbade.
+	RepairExpectationCount int `json:"repair_expectation_count"`
 }
 
 // Driver injects faults.
@@ -97,10 +100,17 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 	if err := d.checkCleanRestart(ctx); err != nil {
 		return err
 	}
-	d.Load.EnableClientCrashes()
+	select {
+	case <-stop:
+		return nil
+	default:
+		d.Load.EnableClientCrashes()
+	}
 	mdsFaults := []fault{{"mds_kill", killMember}, {"mds_pause", pauseMember}, {"mds_kill_in_grace", killMembersTwice}, {"all_kill", killAllServers}, {"mds_quiet", waitForGraceEnd}}
+	var laterMDSFaults []fault
 	if d.LosesDisks && d.Cluster.Config().MDSMemberCount > 1 {
 		mdsFaults = append(mdsFaults, fault{"mds_wipe", wipeMetadataDisk}, fault{"mds_rollback", rollBackMetadataDisk})
+		laterMDSFaults = append(laterMDSFaults, fault{"mds_lose_tail", loseLogTail})
 	}
 	dataFaults := []fault{{"ds_kill", killDataServers}, {"ds_pause", pauseDataServer}}
 	if d.LosesDisks {
@@ -108,7 +118,9 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 	}
 	var group errgroup.Group
 	for index, run := range []func(*sequence) error{
-		func(s *sequence) error { return s.runFaults(ctx, stop, &d.mdsMutex, mdsFaults) },
+		func(s *sequence) error {
+			return s.runFaults(ctx, stop, &d.mdsMutex, mdsFaults, laterMDSFaults...)
+		},
 		func(s *sequence) error { return s.runFaults(ctx, stop, &d.dataMutex, dataFaults) },
 		func(s *sequence) error {
 			return s.runFaults(ctx, stop, new(sync.Mutex), []fault{{"client_partition", partitionClients}})
@@ -122,9 +134,9 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 	return d.waitUntilReady(ctx)
 }
 
-// runFaults injects every fault once in a random order, and repeats that.
-func (s *sequence) runFaults(ctx context.Context, stop <-chan struct{}, mutex *sync.Mutex, faults []fault) error {
-	for {
+// runFaults injects every fault once in a random order, and repeats that together with laterFaults.
+func (s *sequence) runFaults(ctx context.Context, stop <-chan struct{}, mutex *sync.Mutex, faults []fault, laterFaults ...fault) error {
+	for allFaults := slices.Concat(faults, laterFaults); ; faults = allFaults {
 		for _, index := range s.random.Perm(len(faults)) {
 			select {
 			case <-stop:

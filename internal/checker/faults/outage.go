@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -50,6 +51,15 @@ func killMembersTwice(ctx context.Context, s *sequence) error {
 	members := s.drawNodes(localcluster.KindMDS)
 	restart := func() error { return s.runWhileKilled(newSleep(ctx, s.drawDuration(500*time.Millisecond)), members...) }
 	return runInOrder(restart, func() error { return s.waitForLeader(ctx) }, newSleep(ctx, s.drawDuration(100*time.Millisecond)), restart)
+}
+
+// killAfterQuorumLoss pauses the followers, or the only member, so that the MDS can record
+// nothing. It runs action, and kills all members a little later. The leader is first in members.
+func (d *Driver) killAfterQuorumLoss(ctx context.Context, members []localcluster.Node, action func() error) error {
+	if err := d.applyToNodes("pause", d.Cluster.PauseNode, members[min(1, len(members)-1):]); err != nil {
+		return err
+	}
+	return errors.Join(runInOrder(action, newSleep(ctx, load.ObservationTime)), d.killNodes(members...))
 }
 
 // waitForGraceEnd injects nothing. Each restart gives dead clients a new grace period,

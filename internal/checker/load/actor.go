@@ -18,6 +18,8 @@ const (
 	maxCrashDelay    = 5 * time.Millisecond
 	// leaseRiskMargin is the time that a client gets to reach the MDS after an outage.
 	leaseRiskMargin = 2 * time.Second
+	// longCallDuration is the shortest call that is logged.
+	longCallDuration = 2 * time.Second
 )
 
 // leaseRisk tracks the outages in which a lease may expire.
@@ -39,13 +41,17 @@ func (r *leaseRisk) hasOutageSince(start model.Time) bool {
 }
 
 // actor is one client host, which runs one step at a time and reboots after a
-// crash. Other goroutines use only network and leaseRisk.
+// crash. Other goroutines use only network, leaseRisk and trace.
 type actor struct {
 	load      *Load
 	name      string
 	random    *rand.Rand
 	network   network
 	leaseRisk leaseRisk
+	trace     writerTrace
+	worker    *worker
+	// mount is nil if the actor uses only the Go client.
+	mount *Mount
 
 	// client is nil before the first step and after a crash.
 	client       Client
@@ -64,12 +70,15 @@ func (a *actor) connectClient(ctx context.Context) error {
 	if a.clientName == "" || a.random.IntN(2) == 0 {
 		a.clientName = fmt.Sprintf("%s-%s-%d", a.load.config.Prefix, a.name, a.sessionCount)
 	}
-	options := client.Options{Name: a.clientName, DialContext: a.network.dialContext, Trace: a.load.reclaims.getTrace(), Logger: a.load.config.Logger.With("client", a.name)}
-	connected, err := client.Dial(ctx, a.load.config.MDSAddresses, options)
+	options := client.Options{Name: a.clientName, DialContext: a.network.dialContext, Trace: a.trace.extendTrace(a.load.reclaims.getTrace()), Logger: a.load.config.Logger.With("client", a.name)}
+	connected, err := client.Dial(ctx, a.worker.mdsAddresses, options)
 	if err != nil {
 		return err
 	}
 	a.client = realClient{connected}
+	if a.mount != nil {
+		a.client = mountClient{a.client, *a.mount, a.worker}
+	}
 	if wrap := a.load.config.WrapClient; wrap != nil {
 		a.client = wrap(a.client)
 	}
@@ -102,6 +111,14 @@ func (a *actor) runStep(ctx context.Context, subject string, step func(context.C
 	return err == nil
 }
 
+// recordCall counts a call that began at start and ends now, and logs a long one.
+func (a *actor) recordCall(name string, start model.Time) {
+	a.load.config.Recorder.recordCall(name, start, a.mount != nil)
+	if duration := time.Duration(model.Now() - start); duration >= longCallDuration {
+		a.load.config.Logger.Info("long call", "client", a.name, "call", name, "duration", duration)
+	}
+}
+
 // errUnlinkedFileLost marks ESTALE from an open file without a name, which only the lease keeps.
 var errUnlinkedFileLost = fmt.Errorf("open file was deleted: %w", syscall.ESTALE)
 
@@ -117,9 +134,13 @@ func (a *actor) mayHaveLostLease(since model.Time) bool {
 // drawCrash sometimes schedules a crash of the client within the current step.
 func (a *actor) drawCrash() {
 	isDrawn, delay := a.random.Float64() < crashProbability, a.drawDuration(maxCrashDelay)
-	if !isDrawn || a.crashTimer != nil || !a.load.hasClientCrashes.Load() {
-		return
+	if isDrawn && a.crashTimer == nil && a.load.hasClientCrashes.Load() {
+		a.scheduleCrash(delay)
 	}
+}
+
+// scheduleCrash ends the client after delay. A step calls it at most once.
+func (a *actor) scheduleCrash(delay time.Duration) {
 	crashing, crashed := a.client, make(chan struct{})
 	a.crashed, a.crashTimer = crashed, time.AfterFunc(delay, func() {
 		crashing.Abort()
@@ -134,6 +155,7 @@ func (a *actor) finishCrash() bool {
 	}
 	<-a.crashed
 	a.client, a.crashTimer = nil, nil
+	a.load.config.Logger.Info("client crashed", "client", a.name, "name", a.clientName)
 	a.load.config.Recorder.updateTotals(func(totals *Totals) { totals.ClientCrashCount++ })
 	return true
 }

@@ -198,7 +198,7 @@ func useLock(ctx context.Context, s *session, addHold func(model.LockHold)) erro
 		return err
 	}
 	hold.Start = model.Now()
-	s.load.config.Recorder.recordCall("lock", lockStart)
+	s.recordCall("lock", lockStart)
 	// While the lock is held, nobody else saves data in its range. So the read must
 	// also show what was saved while the lock call waited.
 	if s.revalidatedAt = hold.Start; s.mayHaveLostLease(lockStart) {

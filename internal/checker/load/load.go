@@ -9,10 +9,12 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/model"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
@@ -39,6 +41,9 @@ type Config struct {
 	// HasExternalFaults means that faults of unknown kind may occur at any time.
 	HasExternalFaults bool
 	Recorder          *Recorder
+	// Mounts serve some of the clients, and need HasExternalFaults: a child process, such as a
+	// restarted server, would flush their open files before it starts.
+	Mounts []Mount
 	// Logger receives the log of the clients.
 	Logger *slog.Logger
 	// WrapClient, if not nil, decorates each client.
@@ -51,6 +56,8 @@ type Load struct {
 	verifier *verify.Verifier
 	workers  []*worker
 	actors   []*actor
+	// The actors of these workers cause their own faults, and are not among actors.
+	takeoverWorkers, stagedWorkers []*worker
 
 	// stepGate is held shared by each step of an actor.
 	stepGate         sync.RWMutex
@@ -68,40 +75,68 @@ func New(config Config) *Load {
 	} else {
 		l.reclaims.isClean = map[object.FileID]bool{}
 	}
-	newRandom := func(name string) *rand.Rand {
-		hash := fnv.New64a()
-		hash.Write([]byte(name))
-		return rand.New(rand.NewPCG(config.Seed, hash.Sum64()))
-	}
 	for index := 0; len(l.actors) < max(config.ClientCount, MinimumClientCount); index++ {
 		kind := episodeKinds[index%len(episodeKinds)]
 		if index/len(episodeKinds) >= kind.maxWorkerCount {
 			continue
 		}
-		w := &worker{load: l, kind: kind, name: fmt.Sprintf("%s%d", kind.name, index/len(episodeKinds))}
-		w.random = newRandom(w.name)
-		for actorIndex := range actorsPerWorker {
-			name := fmt.Sprintf("%s.%d", w.name, actorIndex)
-			w.actors = append(w.actors, &actor{load: l, name: name, random: newRandom(name)})
-		}
+		w := l.newWorker(fmt.Sprintf("%s%d", kind.name, index/len(episodeKinds)), kind)
+		w.assignMounts(config.Mounts, index/len(episodeKinds))
 		l.workers, l.actors = append(l.workers, w), append(l.actors, w.actors...)
+	}
+	for index := range takeoverKind.maxWorkerCount {
+		l.takeoverWorkers = append(l.takeoverWorkers, l.newWorker(fmt.Sprintf("%s%d", takeoverKind.name, index), takeoverKind))
 	}
 	return l
 }
 
-func (l *Load) runWorkers(body func(*worker)) {
+func (l *Load) newWorker(name string, kind episodeKind) *worker {
+	newRandom := func(name string) *rand.Rand {
+		hash := fnv.New64a()
+		hash.Write([]byte(name))
+		return rand.New(rand.NewPCG(l.config.Seed, hash.Sum64()))
+	}
+	w := &worker{load: l, kind: kind, name: name, random: newRandom(name), mdsAddresses: l.config.MDSAddresses, pathsByDirectory: map[client.Handle]string{}}
+	for index := range actorsPerWorker {
+		name := fmt.Sprintf("%s.%d", w.name, index)
+		w.actors = append(w.actors, &actor{load: l, worker: w, name: name, random: newRandom(name)})
+	}
+	return w
+}
+
+// assignMounts gives the actors different hosts, among the mounts and the Go client.
+// Workers with different values of rotation give the mounts different roles.
+func (w *worker) assignMounts(mounts []Mount, rotation int) {
+	hostCount := max(len(mounts)+1, actorsPerWorker)
+	for index, a := range w.actors {
+		if host := (rotation + index) % hostCount; host < len(mounts) && mounts[host].canRunEpisode(w.kind.name) {
+			a.mount = &mounts[host]
+		}
+	}
+}
+
+func (l *Load) listWorkers() []*worker {
+	return slices.Concat(l.workers, l.takeoverWorkers, l.stagedWorkers)
+}
+
+func runWorkers(workers []*worker, body func(*worker)) {
 	var group sync.WaitGroup
-	for _, w := range l.workers {
+	for _, w := range workers {
 		group.Go(func() { body(w) })
 	}
 	group.Wait()
 }
 
-// Run starts episodes until stop is closed, and waits for them. Each worker runs at least one.
+// Run starts episodes until stop is closed, and waits for them. Each worker runs at least one,
+// except that a takeover needs client crashes or external faults.
 func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
-	l.runWorkers(func(w *worker) {
+	runWorkers(slices.Concat(l.workers, l.takeoverWorkers), func(w *worker) {
 		for ctx.Err() == nil {
-			w.runEpisode(ctx)
+			if w.kind.name != takeoverKind.name || l.hasClientCrashes.Load() || l.config.HasExternalFaults {
+				w.runEpisode(ctx)
+			} else {
+				time.Sleep(deliveryTime)
+			}
 			select {
 			case <-stop:
 				return
@@ -114,12 +149,12 @@ func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
 // AuditFiles reads every retained file, from each mirror and through a client. It must follow Run.
 func (l *Load) AuditFiles(ctx context.Context) {
 	deadline := time.Now().Add(l.config.Timeout)
-	l.runWorkers(func(w *worker) { w.auditRetained(ctx, deadline) })
+	runWorkers(l.listWorkers(), func(w *worker) { w.auditRetained(ctx, deadline) })
 }
 
 // Close disconnects the clients. It must not run concurrently with Run or AuditFiles.
 func (l *Load) Close(ctx context.Context) {
-	l.runWorkers(func(w *worker) {
+	runWorkers(l.listWorkers(), func(w *worker) {
 		for _, a := range w.actors {
 			if a.client != nil {
 				a.runStep(ctx, a.name, a.client.Shutdown)

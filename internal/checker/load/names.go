@@ -40,7 +40,7 @@ func runNamesEpisode(ctx context.Context, e *episode) {
 					a.drawCrash()
 				}
 				found, err := e.recordNameCall(ctx, a, call, linkSource)
-				if isFile && found.FileID != 0 {
+				if isFile && found.Handle != "" {
 					linkSource = found
 				}
 				return err
@@ -55,7 +55,7 @@ func (e *episode) recordNameCall(ctx context.Context, a *actor, call model.NameC
 	call.Client, call.Start = a.name, model.Now()
 	found, file, err := e.makeNameCall(ctx, a.client, call, linkSource.Handle)
 	call.End, call.Errno, call.FileID = model.Now(), client.ToErrno(err), found.FileID
-	a.load.config.Recorder.recordCall(string(call.Kind), call.Start)
+	a.recordCall(string(call.Kind), call.Start)
 	if call.Kind == model.Link {
 		call.FileID = linkSource.FileID
 	}

@@ -70,7 +70,7 @@ func (p *publication) publishVersion(ctx context.Context, e *episode) bool {
 	})
 	return isSaved && a.runStep(ctx, e.path, func(ctx context.Context) error {
 		start := model.Now()
-		defer a.load.config.Recorder.recordCall("rename", start)
+		defer a.recordCall("rename", start)
 		p.mutex.Lock()
 		p.versions = append(p.versions, version{tracked, start, model.Never})
 		p.mutex.Unlock()

@@ -17,7 +17,9 @@ const maxViolationCount = 20
 type Totals struct {
 	EpisodeCountsByKind map[string]int64 `json:"episode_counts"`
 	CallCount           int64            `json:"call_count"`
-	SavedWriteCount     int64            `json:"saved_write_count"`
+	// MountCallCount counts the calls of the clients that use a mount.
+	MountCallCount  int64 `json:"mount_call_count"`
+	SavedWriteCount int64 `json:"saved_write_count"`
 	// UnsavedChangeCount counts the changes whose client died or lost its lease.
 	UnsavedChangeCount int64 `json:"unsaved_change_count"`
 	CheckedByteCount   int64 `json:"checked_byte_count"`
@@ -84,10 +86,13 @@ func (r *Recorder) updateTotals(update func(*Totals)) {
 }
 
 // recordCall counts a call that began at start and ends now.
-func (r *Recorder) recordCall(name string, start model.Time) {
+func (r *Recorder) recordCall(name string, start model.Time, usesMount bool) {
 	duration := time.Duration(model.Now() - start)
 	r.updateTotals(func(totals *Totals) {
 		totals.CallCount++
+		if usesMount {
+			totals.MountCallCount++
+		}
 		if duration > totals.LongestCall {
 			totals.LongestCall, totals.LongestCallName = duration, fmt.Sprintf("%s at %v", name, start)
 		}

@@ -73,7 +73,7 @@ func (a *actor) runSession(ctx context.Context, parent client.Handle, name strin
 	s := &session{actor: a, id: fmt.Sprintf("%s/%d", a.name, a.sessionCount), revalidatedAt: model.Now()}
 	var err error
 	s.file, err = a.client.OpenAt(ctx, parent, name, flag, 0o644)
-	a.load.config.Recorder.recordCall("open", s.revalidatedAt)
+	a.recordCall("open", s.revalidatedAt)
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (s *session) newChange(kind model.ChangeKind, offset, length int64) (model.
 
 func (s *session) writeRange(ctx context.Context, offset, length int64) error {
 	change, data := s.newChange(model.Write, offset, length)
-	defer s.load.config.Recorder.recordCall(string(change.Kind), change.Start)
+	defer s.recordCall(string(change.Kind), change.Start)
 	s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
 	_, err := s.file.WriteAtContext(ctx, data, offset)
 	// A client that kept the buffer instead of a copy would now write zeros.
@@ -125,7 +125,7 @@ func (s *session) writeRange(ctx context.Context, offset, length int64) error {
 
 func (s *session) appendRecord(ctx context.Context, length int64) error {
 	change, data := s.newChange(model.Append, 0, length)
-	defer s.load.config.Recorder.recordCall(string(change.Kind), change.Start)
+	defer s.recordCall(string(change.Kind), change.Start)
 	offset, _, err := s.file.AppendContext(ctx, data)
 	if err == nil {
 		change.Offset = int64(offset)
@@ -137,7 +137,7 @@ func (s *session) appendRecord(ctx context.Context, length int64) error {
 // truncateFile leaves a failed truncate without an end, because the MDS may still execute it.
 func (s *session) truncateFile(ctx context.Context, size int64) error {
 	change, _ := s.newChange(model.Truncate, size, 0)
-	defer s.load.config.Recorder.recordCall(string(change.Kind), change.Start)
+	defer s.recordCall(string(change.Kind), change.Start)
 	index := s.tracked.addChange(change)
 	err := s.file.TruncateContext(ctx, size)
 	if err == nil {
@@ -149,7 +149,7 @@ func (s *session) truncateFile(ctx context.Context, size int64) error {
 // saveWrites makes a call whose success means that the earlier writes are saved.
 func (s *session) saveWrites(ctx context.Context, save func(context.Context) error) error {
 	start := model.Now()
-	defer s.load.config.Recorder.recordCall("save", start)
+	defer s.recordCall("save", start)
 	if err := save(ctx); err != nil || len(s.unsavedIndexes) == 0 {
 		return err
 	}
@@ -161,7 +161,7 @@ func (s *session) saveWrites(ctx context.Context, save func(context.Context) err
 
 func (s *session) readRange(ctx context.Context, offset, length int64) (isAtEnd bool, err error) {
 	data, start := make([]byte, length), model.Now()
-	defer s.load.config.Recorder.recordCall("read", start)
+	defer s.recordCall("read", start)
 	count, err := s.file.ReadAtContext(ctx, data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return false, err

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
 // episodeKind is one pattern of calls.
@@ -28,15 +30,22 @@ var episodeKinds = []episodeKind{
 	{"large", runLargeEpisode, 3, 2},
 }
 
+// takeoverKind has workers of its own, which count neither as clients nor as targets of partitions.
+var takeoverKind = episodeKind{"takeover", runTakeoverEpisode, 24, 2}
+
 // worker runs episodes of one kind, one at a time, with its own actors. It keeps
 // some finished ones so that later faults can affect them, and audits each before
 // it deletes it.
 type worker struct {
-	load   *Load
-	name   string
-	kind   episodeKind
-	random *rand.Rand
-	actors []*actor
+	load         *Load
+	name         string
+	kind         episodeKind
+	random       *rand.Rand
+	actors       []*actor
+	mdsAddresses []string
+
+	// pathsByDirectory covers the episodes that are not deleted. It is modified only between episodes.
+	pathsByDirectory map[client.Handle]string
 
 	episodeCount int
 	// recent has the latest episodes, sample a uniform sample of the older ones, and
@@ -59,6 +68,7 @@ func (w *worker) runEpisode(ctx context.Context) {
 	if !isCreated {
 		return
 	}
+	w.pathsByDirectory[e.directory] = e.path
 	w.kind.run(ctx, e)
 	e.auditState(ctx)
 	w.load.config.Recorder.updateTotals(func(totals *Totals) { totals.EpisodeCountsByKind[w.kind.name]++ })
@@ -91,6 +101,7 @@ func (w *worker) retireEpisode(ctx context.Context, e *episode) {
 		w.suspects = append(w.suspects, e)
 		return
 	}
+	delete(w.pathsByDirectory, e.directory)
 	// After a violation the files stay, for diagnosis.
 	if a := w.actors[0]; len(w.load.config.Recorder.GetTotals().Violations) == 0 {
 		a.runStep(ctx, e.path, func(ctx context.Context) error { return a.client.RemoveAll(ctx, e.path) })

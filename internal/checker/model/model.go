@@ -43,6 +43,9 @@ const (
 	CheckMirrors     Check = "mirrors"
 	CheckRepairOrder Check = "repair_order"
 	CheckCleanFile   Check = "clean_file"
+	CheckSuspectFile Check = "suspect_file"
+	CheckDurability  Check = "durability"
+	CheckGrace       Check = "grace"
 	CheckError       Check = "error"
 	CheckLiveness    Check = "liveness"
 )
