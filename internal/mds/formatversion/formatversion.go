@@ -14,7 +14,7 @@ const (
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs and quotas.
-	Namespace = 3
+	Namespace = 4
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 3
 	// Client covers the records of clients that may reclaim.

@@ -13,7 +13,7 @@ func TestCallbacksRunOnceWithTheResultOfTheirGroup(t *testing.T) {
 	const callbackCount = 3*callbacksPerGoroutine + 1
 	for _, expected := range []error{nil, ErrNotLeader} {
 		queue := newCommitQueue(true, make(chan struct{}, 1))
-		queue.enqueueBatch([]byte("batch"), nil, 0)
+		queue.enqueueBatch(&preparedBatch{data: []byte("batch")})
 		var pending sync.WaitGroup
 		var isFinished atomic.Bool
 		register := func() {

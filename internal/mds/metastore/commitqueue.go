@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -18,8 +19,9 @@ const (
 type group struct {
 	completion
 	// batches holds the encoded batches, which the overlay shares.
-	batches [][]byte
-	cost    int64
+	batches         [][]byte
+	changedCounters []*Counter
+	cost            int64
 	// lastBatchSequence is the overlay sequence of the last batch.
 	lastBatchSequence uint64
 }
@@ -90,32 +92,40 @@ func (q *commitQueue) reserveCapacity(cost int64) bool {
 	return false
 }
 
-// submission is a batch that waits for the mutex.
-type submission struct {
+// preparedBatch is an encoded batch whose cost is reserved.
+type preparedBatch struct {
 	data  []byte
 	nodes []overlayNode
 	cost  int64
+	// counter changes by delta, unless that is 0.
+	counter *Counter
+	delta   int64
+}
+
+// submission is a batch that waits for the mutex.
+type submission struct {
+	batch preparedBatch
 	next  *submission
 	// isEnqueued is shared by all submissions on one stack.
 	isEnqueued chan struct{}
 }
 
-// enqueueBatch appends an encoded batch, whose cost is reserved, to the open group and makes its
-// writes visible. One lock covers both, so the log order is the order of visibility.
+// enqueueBatch appends batch to the open group and makes its writes visible.
+// One lock covers both, so the log order is the order of visibility.
 //
 // Under contention one caller waits for the mutex and enqueues the batches of all others. If each
 // waited itself, the mutex would pass from one sleeping goroutine to the next, at the rate at which
 // the scheduler wakes them; see journal/nightly-speed.md.
-func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64) {
+func (q *commitQueue) enqueueBatch(batch *preparedBatch) {
 	const spinCount = 200
 	for range spinCount {
 		if q.mutex.TryLock() {
-			q.enqueueLocked(data, nodes, cost)
+			q.enqueueLocked(batch)
 			q.mutex.Unlock()
 			return
 		}
 	}
-	own, isEnqueued := &submission{data: data, nodes: nodes, cost: cost}, make(chan struct{})
+	own, isEnqueued := &submission{batch: *batch}, make(chan struct{})
 	for {
 		if own.next, own.isEnqueued = q.waiting.Load(), isEnqueued; own.next != nil {
 			own.isEnqueued = own.next.isEnqueued
@@ -130,17 +140,23 @@ func (q *commitQueue) enqueueBatch(data []byte, nodes []overlayNode, cost int64)
 	}
 	q.mutex.Lock()
 	for waiting := q.waiting.Swap(nil); waiting != nil; waiting = waiting.next {
-		q.enqueueLocked(waiting.data, waiting.nodes, waiting.cost)
+		q.enqueueLocked(&waiting.batch)
 	}
 	q.mutex.Unlock()
 	close(isEnqueued)
 }
 
-func (q *commitQueue) enqueueLocked(data []byte, nodes []overlayNode, cost int64) {
+func (q *commitQueue) enqueueLocked(batch *preparedBatch) {
 	open := q.getOpenGroupLocked()
-	open.batches = append(open.batches, data)
-	open.cost += cost
-	open.lastBatchSequence = q.overlay.insertBatch(nodes, cost)
+	open.batches = append(open.batches, batch.data)
+	open.cost += batch.cost
+	open.lastBatchSequence = q.overlay.insertBatch(batch.nodes, batch.cost)
+	if batch.delta != 0 {
+		batch.counter.value.Add(batch.delta)
+		if !slices.Contains(open.changedCounters, batch.counter) {
+			open.changedCounters = append(open.changedCounters, batch.counter)
+		}
+	}
 }
 
 func (q *commitQueue) getOpenGroupLocked() *group {
@@ -225,6 +241,7 @@ func (q *commitQueue) sealGroup(index uint64) *group {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	open.batches = append(open.batches, encodeCounters(open.changedCounters))
 	q.lastBatchCount = len(open.batches)
 	q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
 	q.open.Store(nil)

@@ -51,7 +51,10 @@ func (l *Leader) GetCommittedIndex() uint64 { return l.committedIndex.Load() }
 // Submit makes batch visible to Get and Scan atomically and queues it for commit. Batches commit
 // in submission order. Submit blocks only while the backlog is full. It copies batch, which may
 // be nil and must not exceed MaxBatchBytes.
-func (l *Leader) Submit(batch *Batch) {
+func (l *Leader) Submit(batch *Batch) { l.SubmitWithDelta(batch, nil, 0) }
+
+// SubmitWithDelta is Submit, and adds delta to counter atomically with batch, unless batch is empty.
+func (l *Leader) SubmitWithDelta(batch *Batch, counter *Counter, delta int64) {
 	if batch.IsEmpty() {
 		return
 	}
@@ -66,7 +69,7 @@ func (l *Leader) Submit(batch *Batch) {
 	}
 	cost := int64(len(data) + len(writes)*writeOverheadCost)
 	if l.queue.reserveCapacity(cost) {
-		l.queue.enqueueBatch(data, buildOverlayNodes(writes), cost)
+		l.queue.enqueueBatch(&preparedBatch{data: data, nodes: buildOverlayNodes(writes), cost: cost, counter: counter, delta: delta})
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 
 	superblockKey      = "ns"
 	clockLimitKey      = "nt"
-	fileCountKeyPrefix = "nc" // shard index -> count
+	fileCountKey       = "nc"
 	quotaKeyPrefix     = "nq" // quota ID -> quotaRecord
 	unsettledKeyPrefix = "nu" // file ID -> nothing; see quotaCharge
 

@@ -9,7 +9,7 @@
 // Any other error comes from the metastore or reports a corrupt record.
 //
 // Lock order: the directory move mutex, inode locks by ascending ID, the quota mutex, then the leaf
-// locks of the clock, the file counter and the cache.
+// locks of the clock and the cache.
 package namespace
 
 import (
@@ -76,7 +76,7 @@ type Namespace struct {
 	buckets      bucketCache
 	names        atomic.Pointer[nameFilter]
 	clock        clock
-	fileCounter  fileCounter
+	fileCounter  *metastore.Counter
 	quotas       quotaTable
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
@@ -118,7 +118,10 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	capacity := cmp.Or(config.CacheCapacity, defaultCacheCapacity)
 	n.cache.initialize(capacity)
 	n.names.Store(newNameFilter(capacity * filterWordsPerInode))
-	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.fileCounter.load(leader), n.quotas.load(leader)); err != nil {
+	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader)); err != nil {
+		return nil, err
+	}
+	if n.fileCounter, err = leader.LoadCounter([]byte(fileCountKey)); err != nil {
 		return nil, err
 	}
 	if !isFormatted {
@@ -155,7 +158,7 @@ func (n *Namespace) createRoot(stored *superblock) error {
 func (n *Namespace) Now() int64 { return n.clock.getNext() }
 
 // GetFileCount returns the number of inodes, including directories and orphans.
-func (n *Namespace) GetFileCount() uint64 { return n.fileCounter.getTotal() }
+func (n *Namespace) GetFileCount() uint64 { return uint64(n.fileCounter.GetValue()) }
 
 // GetInode returns the inode id.
 func (n *Namespace) GetInode(id object.FileID) (Inode, error) {

@@ -196,7 +196,7 @@ func (t *transaction) commit(hook BatchHook, file object.FileID) {
 	if hook != nil {
 		hook(t.batch, file)
 	}
-	t.namespace.fileCounter.submitWithDelta(t.batch, t.fileCountDelta)
+	t.namespace.leader.SubmitWithDelta(t.batch, t.namespace.fileCounter, t.fileCountDelta)
 	for _, written := range t.writtenBuckets {
 		t.namespace.publishBucket(written)
 	}

@@ -74,14 +74,14 @@ func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Re
 	s.executeCompound(ctx, client, request, decoder)
 }
 
-// growStack makes the runtime enlarge the stack to 16 KiB in one step, while it
+// growStack makes the runtime enlarge the stack to 8 KiB in one step, while it
 // has few frames to copy. isUsed is always false; it keeps the array in the frame
 // without the cost of clearing it.
 //
 //go:noinline
 func growStack(isUsed bool) {
 	if isUsed {
-		var frame [10 << 10]byte
+		var frame [5 << 10]byte
 		runtime.KeepAlive(&frame)
 	}
 }
