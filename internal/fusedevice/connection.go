@@ -14,24 +14,17 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/bufferpool"
 )
 
-const (
-	// requestOverhead is the room for the headers of the largest WRITE, in bytes.
-	requestOverhead = 4096
-	// maxCopiedRequestSize is the largest request that does not keep its read buffer, in bytes.
-	maxCopiedRequestSize = 1024
-	maxIdleWorkerCount   = 256
-)
+// requestOverhead is the room for the headers of the largest WRITE, in bytes.
+const requestOverhead = 4096
 
 // Connection serves one mount.
 //
-// Invariant: exactly one worker is the reader. It serves the request that it has
-// read, after it passes that role on. LOOKUP, FORGET, FLUSH, RELEASE, OPENDIR,
-// RELEASEDIR and a small WRITE from write(2) start inline instead: the worker
-// stays the reader, so the file system must call PrepareToWait before it waits.
+// Invariant: exactly one worker is the reader. It passes each request to another
+// worker, except LOOKUP, FORGET, FLUSH, RELEASE, OPENDIR, RELEASEDIR and a small
+// WRITE from write(2). Those usually need no wait, so it serves them inline. If one
+// does, the file system must call PrepareToWait, which passes the reader's role on.
 type Connection struct {
 	device   *os.File
 	raw      syscall.RawConn
@@ -67,12 +60,21 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 		err = c.reader.initialize(descriptor)
 	}
 	if err == nil {
-		err = c.newWorker().serveInit()
+		err = c.serveInit()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("initialize the FUSE connection: %w", err), c.closeFiles())
 	}
 	return c, nil
+}
+
+func (c *Connection) serveInit() error {
+	w := &worker{Connection: c}
+	current, err := w.readRequest(false)
+	if err == nil {
+		w.serveRequest(current)
+	}
+	return err
 }
 
 // Serve returns nil once the file system is unmounted or the connection is
@@ -82,7 +84,7 @@ func (c *Connection) Serve() error {
 	err := <-c.ended
 	c.mutex.Lock()
 	for _, idle := range c.idleWorkers {
-		close(idle.becomesReader)
+		close(idle.tasks)
 	}
 	c.idleWorkers, c.isEnded = nil, true
 	c.mutex.Unlock()
@@ -120,109 +122,4 @@ func (c *Connection) InvalidateInode(nodeID uint64, offset, length int64) error 
 	return errors.Join(err, writeErr)
 }
 
-func (c *Connection) startReader() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if lastIndex := len(c.idleWorkers) - 1; lastIndex >= 0 {
-		c.idleWorkers[lastIndex].becomesReader <- struct{}{}
-		c.idleWorkers = c.idleWorkers[:lastIndex]
-	} else {
-		go c.newWorker().run()
-	}
-}
-
-// worker is a goroutine that reads and serves requests.
-type worker struct {
-	*Connection
-	becomesReader chan struct{}
-	// readBuffer holds the current request, or is nil if copiedRequest does.
-	readBuffer    *[]byte
-	copiedRequest [maxCopiedRequestSize]byte
-	replyHeader   [replyHeaderSize]byte
-}
-
-func (c *Connection) newWorker() *worker {
-	return &worker{Connection: c, becomesReader: make(chan struct{}, 1)}
-}
-
-func (w *worker) serveInit() error {
-	current, err := w.readRequest(false)
-	if err == nil {
-		w.serveRequest(current)
-	}
-	return err
-}
-
-func (w *worker) run() {
-	for hasRepliedInline := false; ; {
-		current, err := w.readRequest(hasRepliedInline)
-		if err != nil {
-			w.ended <- err
-			return
-		}
-		// No request that the kernel sends has the ID 0.
-		id, isInline := current.getID(), current.startsInline()
-		if isInline {
-			w.inlineID.Store(id)
-		} else {
-			w.startReader()
-		}
-		w.serveRequest(current)
-		if hasRepliedInline = isInline && w.inlineID.CompareAndSwap(id, 0); !hasRepliedInline && !w.awaitReaderRole() {
-			return
-		}
-	}
-}
-
-// awaitReaderRole returns false if the worker must end.
-func (w *worker) awaitReaderRole() bool {
-	w.mutex.Lock()
-	isNeeded := !w.isEnded && len(w.idleWorkers) < maxIdleWorkerCount
-	if isNeeded {
-		w.idleWorkers = append(w.idleWorkers, w)
-	}
-	w.mutex.Unlock()
-	if isNeeded {
-		_, isNeeded = <-w.becomesReader
-	}
-	return isNeeded
-}
-
-func (w *worker) readRequest(isExpectedSoon bool) (request, error) {
-	w.readBuffer = w.readBuffers.Get().(*[]byte)
-	size, err := w.reader.read(*w.readBuffer, isExpectedSoon)
-	if err != nil || size > len(w.copiedRequest) {
-		return (*w.readBuffer)[:size], err
-	}
-	copy(w.copiedRequest[:], (*w.readBuffer)[:size])
-	w.releaseReadBuffer()
-	return w.copiedRequest[:size], nil
-}
-
-func (w *worker) releaseReadBuffer() {
-	if w.readBuffer != nil {
-		w.readBuffers.Put(w.readBuffer)
-		w.readBuffer = nil
-	}
-}
-
-func (w *worker) serveRequest(current request) {
-	defer w.releaseReadBuffer()
-	maxSize := current.getMaxReplySize()
-	body := bufferpool.Allocate(maxSize)[:maxSize]
-	defer bufferpool.Release(body)
-	size, status := w.protocol.HandleRequest([][]byte{current}, [][]byte{w.replyHeader[:], body})
-	if !status.Ok() {
-		size, _ = binary.Encode(w.replyHeader[:], binary.NativeEndian,
-			&fuse.OutHeader{Length: uint32(replyHeaderSize), Status: -int32(status), Unique: current.getID()})
-	}
-	if size == 0 {
-		return
-	}
-	var errno syscall.Errno
-	// Control fails, like a write with ENOENT, if nobody waits for the reply any more.
-	_ = w.raw.Control(func(descriptor uintptr) { errno = writeReply(descriptor, &w.replyHeader, body[:size-replyHeaderSize]) })
-	if errno != 0 && errno != syscall.ENOENT {
-		w.logger.Printf("the kernel refused the reply to opcode %d: %v", current.getOpcode(), errno)
-	}
-}
+func (c *Connection) startReader() { c.takeWorker().tasks <- nil }
