@@ -62,7 +62,8 @@ func (r *cacheRecord) revoke() {
 }
 
 func (r *cacheRecord) isValid(now time.Time) bool {
-	return r != nil && r.changeCount == 0 && now.Before(r.expiresAt)
+	// The monotonic clock stops while the host is suspended, so the wall clock must agree.
+	return r != nil && r.changeCount == 0 && now.Before(r.expiresAt) && now.UnixNano() < r.expiresAt.UnixNano()
 }
 
 func (r *cacheRecord) permitsCaller(caller *rpc.Credential) bool {

@@ -156,6 +156,10 @@ func (fs *fileSystem) fetchAhead(ctx context.Context, s *statAhead, key entryNam
 		fs.statAhead.CompareAndSwap(s, nil)
 		return nil, false
 	}
+	if time.Now().After(expiresAt) {
+		// The page has expired in transit, and fetching one for each entry would be slower than lookups.
+		s.streakLength = -len(s.page)
+	}
 	if s.streakLength > statAheadThreshold && fs.replyCount.Load() == s.replyCount {
 		s.expiresAt = expiresAt
 		s.servedID.Store(attributes.FileID)
