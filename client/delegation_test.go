@@ -77,7 +77,8 @@ func TestCachedLookupsEqualUncachedOnesAfterEachChange(t *testing.T) {
 				actual, actualErr := cached.Lookup(ctx, lookupParent, lookupName)
 				expected, expectedErr := plain.Lookup(ctx, lookupParent, lookupName)
 				if !errors.Is(actualErr, expectedErr) || actual.Handle != expected.Handle || (actual.IsDir() && actual != expected) {
-					return fmt.Errorf("seed %d, step %d, name %s: %+v, %w; expected %+v, %w", seed, step, lookupName, actual, actualErr, expected, expectedErr)
+					return fmt.Errorf("cached lookup differs for seed %d, step %d, name %s: %+v, %w; expected %+v, %w",
+						seed, step, lookupName, actual, actualErr, expected, expectedErr)
 				}
 			}
 		}

@@ -10,10 +10,11 @@ under write load that reply waits for the metadata log's group commit.
 
 | Option | Result |
 |---|---|
-| No name cache | Exact. One round trip for each path component. **The default.** |
+| No name cache | Exact. One round trip for each path component. |
+| Cache directories in the mount process, under [delegations](#directory-delegations) | Exact. **The default.** |
 | Cache found names, with READDIRPLUS | `stat` after a listing can be stale, so a poller can see `.exitcode` and then an output's old size. Kept as `--name-cache`. |
 | Cache directory names, and check the path again in the compound of the final lookup | Not built. A mismatch can answer ESTALE, which makes the kernel walk again. But `chdir` and `stat` of a directory send no final request, so a process could enter a directory that was already replaced, and stay there. |
-| Answer directory lookups from a cache in the mount process | Not built. A LOOKUP does not say whether it is the last component, so `mkdir` would get EEXIST for a directory that another host has removed. |
+| Answer directory lookups from a cache in the mount process, without a recall | Not built. A LOOKUP does not say whether it is the last component, so `mkdir` would get EEXIST for a directory that another host has removed. |
 
 Measured alternately with 6 data servers, 4 mounts and one disk, on 32 cores that other work kept at
 a load average near 90. Only the ratios mean anything.
@@ -26,6 +27,29 @@ a load average near 90. Only the ratios mean anything.
 An exact and fast `ls -l` needs the server's help: a lease on a directory and on the attributes of
 its entries, recalled before a change. [fuse-speed.md](fuse-speed.md) describes the stat-ahead that
 the mount uses instead.
+
+## Directory delegations
+
+A create two directories down made three lookups at the MDS, and `cp -r` out of a mount six for each
+file. A delegation covers one entry, or one directory's attributes, for 100 ms.
+
+| Option | Verdict |
+|---|---|
+| GET_DIR_DELEGATION of RFC 8881 | Rejected on paper. It lasts until it is returned, so a dead mount would block a directory for a lease period, and a restart would need durable records and grace. Linux would ask for it too. |
+| A short delegation without a recall | Rejected on paper. Each change of a polled directory would wait for the expiry. |
+| A short delegation with a recall | **Built**, as two private operations. The expiry bounds the wait for a dead holder. A new leader waits 100 ms instead of reading records. |
+| The same, with the kernel as the cache | Not built. The kernel starts an entry's timeout when the caller wakes, so a paused mount or caller could outlast the delegation. A create also invalidates its directory's attributes, which turns the saved LOOKUP into a GETATTR. |
+
+- The request precedes the LOOKUP or GETATTR that it covers, in one compound. A recall that overtakes
+  the reply raises a generation number, which voids the grant.
+- The client finds its own changes by inspecting each compound, so no call site names what it changes.
+- The kernel looks a name up before it creates it. The first create in a directory therefore lists it,
+  if it is small, and the client keeps hashes of the names for as long as each `change_info` continues
+  the previous one. A name without a hash is missing.
+- A subject is refused for 250 ms after a recall. The first value, 2 s, left the top directory of the
+  create workload uncached for most of a run, because four mounts had just made subdirectories in it.
+- A change of a parent's mode recalls no entry. The MDS checks the caller again within 200 ms, and the
+  kernel checks the mode that it knows.
 
 ## Data
 
