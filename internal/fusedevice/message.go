@@ -32,8 +32,8 @@ const (
 	// maxPlainReplySize covers every fixed-size reply, and the target of a symbolic link.
 	maxPlainReplySize = 4096
 	maxXattrReplySize = 64 << 10
-	// maxInlineWriteSize is the largest WRITE whose copy takes less time than a change of reader.
-	maxInlineWriteSize = 64 << 10
+	// maxInlineWriteSize is the largest WRITE whose copy takes less time than the wake-up of a worker.
+	maxInlineWriteSize = 256 << 10
 )
 
 // request is one message from the kernel. The kernel is trusted to send the
