@@ -127,7 +127,7 @@ type CopyRequest struct {
 
 // CopyOverheadBytes is the amount of data whose transfer costs about as much as
 // the fences, calls and syncs of one copy. Copy rates include it.
-const CopyOverheadBytes = 64 << 10
+const CopyOverheadBytes = 256 << 10
 
 // ListRequest asks for up to Limit objects with IDs above After, in ID order.
 type ListRequest struct {

@@ -135,8 +135,10 @@ func (w *walk) startChunk(ctx context.Context, chunk object.Range) error {
 	}
 	isFirst, deadline := !w.hasStartedChunk, w.deadline
 	w.hasStartedChunk = true
-	if isFirst && w.request.Priority == object.CopyInPause {
-		deadline = time.Now() // No throttle can refuse this chunk, so the writer need not wait for one.
+	if isFirst {
+		// No throttle can refuse this chunk, so a wait would only delay the file's writer.
+		// The metadata server paces the starts of copies instead.
+		deadline = time.Now()
 	}
 	isThrottled := w.request.Priority != object.CopyUnthrottled
 	if isThrottled {

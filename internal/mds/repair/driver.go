@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
@@ -171,7 +172,7 @@ func (d *driver) copy(planned recovery.Copy) error {
 // length bytes may start. The first call makes a reservation on store.
 func (d *driver) getStartDelay(store object.StoreID, length uint64) time.Duration {
 	if d.reservation == nil {
-		d.reservation = d.getPacer(store).reserveStart(length, time.Now())
+		d.reservation = d.getPacer(store).reserveStart(length, rand.Float64(), time.Now())
 	}
 	return d.reservation.getDelay(time.Now())
 }

@@ -30,20 +30,23 @@ type pacer struct {
 	creditTime                   time.Time
 }
 
-// reservation is due when its pacer has credited all earlier ones.
+// reservation is due when its pacer has credited offset bytes.
 type reservation struct {
 	pacer          *pacer
 	offset, length float64
 	isDue          bool
 }
 
-// reserveStart queues the start of a copy from a source of sourceLength bytes.
-func (p *pacer) reserveStart(sourceLength uint64, now time.Time) *reservation {
+// reserveStart queues the start of a copy from a source of sourceLength bytes. jitter,
+// from 0 to 1, is the start's position in its own interval, so that the pacers of all
+// servers do not start a copy at the moment of a failure.
+func (p *pacer) reserveStart(sourceLength uint64, jitter float64, now time.Time) *reservation {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.addCredit(now)
-	r := &reservation{pacer: p, offset: p.reservedBytes, length: rolesPerCopy * float64(control.CopyOverheadBytes+min(sourceLength, control.ChunkSize))}
-	p.reservedBytes += r.length
+	length := rolesPerCopy * float64(control.CopyOverheadBytes+min(sourceLength, control.ChunkSize))
+	r := &reservation{pacer: p, offset: p.reservedBytes + jitter*length, length: length}
+	p.reservedBytes += length
 	return r
 }
 

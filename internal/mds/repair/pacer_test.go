@@ -23,7 +23,7 @@ func TestPacerSpacesStartsAndSavesUpNoBurst(t *testing.T) {
 	p, now := newTestPacer(new(uint64(testRate)))
 	for range 2 {
 		for index := range time.Duration(3) {
-			require.Equal(t, index*testInterval, p.reserveStart(0, now).getDelay(now))
+			require.Equal(t, index*testInterval, p.reserveStart(0, 0, now).getDelay(now))
 		}
 		now = now.Add(time.Hour)
 	}
@@ -32,8 +32,8 @@ func TestPacerSpacesStartsAndSavesUpNoBurst(t *testing.T) {
 func TestWaitingReservationFollowsTheRate(t *testing.T) {
 	rate := uint64(testRate)
 	p, now := newTestPacer(&rate)
-	p.reserveStart(1<<40, now)
-	waiting := p.reserveStart(0, now)
+	p.reserveStart(1<<40, 0, now)
+	waiting := p.reserveStart(0, 0, now)
 	require.Equal(t, maxStartDelay, waiting.getDelay(now))
 	rate = 64 << 30
 	require.Zero(t, waiting.getDelay(now))
@@ -41,11 +41,17 @@ func TestWaitingReservationFollowsTheRate(t *testing.T) {
 
 func TestAbandonedReservationsDelayNoLaterCopy(t *testing.T) {
 	p, now := newTestPacer(new(uint64(testRate)))
-	started := p.reserveStart(0, now)
+	started := p.reserveStart(0, 0, now)
 	require.Zero(t, started.getDelay(now))
 	started.release()
 	for range 100 {
-		p.reserveStart(0, now).release()
+		p.reserveStart(0, 0, now).release()
 	}
-	require.Equal(t, testInterval, p.reserveStart(0, now).getDelay(now))
+	require.Equal(t, testInterval, p.reserveStart(0, 0, now).getDelay(now))
+}
+
+func TestJitterDelaysOnlyItsOwnStart(t *testing.T) {
+	p, now := newTestPacer(new(uint64(testRate)))
+	require.Equal(t, testInterval/2, p.reserveStart(0, 0.5, now).getDelay(now))
+	require.Equal(t, testInterval, p.reserveStart(0, 0, now).getDelay(now))
 }
