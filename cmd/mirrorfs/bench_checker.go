@@ -11,6 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/checker"
 	"github.com/marrick-sequencing/mirrorfs/internal/checker/faults"
+	checkerload "github.com/marrick-sequencing/mirrorfs/internal/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 )
 
@@ -60,7 +61,10 @@ func (n *nightlyFlags) runChecker(command *cobra.Command, global *globalFlags) (
 		if _, err := config.Operator.GetStatus(command.Context()); err != nil {
 			return err
 		}
-		config.HasExternalFaults, config.MountDirectories = true, n.mountDirectories
+		if config.Mounts, err = checkerload.OpenMounts(n.mountDirectories); err != nil {
+			return err
+		}
+		config.HasExternalFaults = true
 	case isTemporary:
 		return n.checkTemporaryCluster(command, global, config)
 	case global.clusterDirectory == "":

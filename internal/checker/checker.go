@@ -31,8 +31,7 @@ type Config struct {
 	MDSAddresses      []string
 	Operator          *admin.Client
 	HasExternalFaults bool
-	// MountDirectories become load.Config.Mounts.
-	MountDirectories []string
+	Mounts            []load.Mount
 
 	Prefix      string
 	ClientCount int
@@ -61,14 +60,10 @@ func (c Config) CheckParameters() error {
 }
 
 // Run runs the load until config.Duration has passed or a promise is broken, and then
-// audits the files. It fails only if a mount is missing or ctx ends; Report.Check gives the verdict.
+// audits the files. It fails only if ctx ends; Report.Check gives the verdict.
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.Cluster != nil {
 		config.MDSAddresses, config.Operator = config.Cluster.MDSAddresses(), config.Cluster.Admin()
-	}
-	mounts, err := load.OpenMounts(config.MountDirectories)
-	if err != nil {
-		return nil, err
 	}
 	clientLogger := slog.New(slog.DiscardHandler)
 	if config.ClientLog != nil {
@@ -84,7 +79,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	})
 	clients := load.New(load.Config{
 		MDSAddresses: config.MDSAddresses, Operator: config.Operator, Prefix: config.Prefix, ClientCount: config.ClientCount, Seed: config.Seed,
-		Timeout: config.Timeout, HasExternalFaults: config.HasExternalFaults, Mounts: mounts,
+		Timeout: config.Timeout, HasExternalFaults: config.HasExternalFaults, Mounts: config.Mounts,
 		Recorder: recorder, Logger: clientLogger, WrapClient: config.WrapClient,
 	})
 	driver := faults.New(faults.Config{

@@ -1,23 +1,44 @@
 package kernel
 
 import (
-	"fmt"
-	"strings"
+	"flag"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/checker/faults"
+	"github.com/marrick-sequencing/mirrorfs/internal/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// The checker runs in the guest, where its Go clients share files with the mount.
-func TestCheckerPassesThroughMount(t *testing.T) {
-	runOnVersions(t, []clientVersion{linux612V42, linux61V41}, func(t *testing.T, g *guest) {
-		m := g.mountNewCluster(t, clustertest.Options{GracePeriod: shortLeaseOptions.LeasePeriod})
-		command := fmt.Sprintf("%s --mds-address %s --admin-address %s --key-file %s",
-			clustertest.GetExecutable(t), m.cluster.MDSAddresses()[0], m.cluster.AdminAddresses()[0], m.cluster.KeyPath())
-		harness.CheckMountsThroughRestarts(t, m.cluster, []string{m.directory}, 15*time.Second, func(arguments ...string) (string, error) {
-			return g.runScript("/", command+" "+strings.Join(arguments, " ")+" 2>/dev/null")
-		})
+var (
+	checkerSeed     = flag.Uint64("checker-seed", 1, "seed of the checker's load and faults")
+	checkerDuration = flag.Duration("checker-duration", 20*time.Second, "duration of the checker's faults")
+)
+
+// The checker runs on the host with all its faults. Two guests and a Go client share its files.
+func TestCheckerPassesThroughMounts(t *testing.T) {
+	requireKernelTests(t)
+	guests := []*guest{startGuest(t, linux612V42), startGuest(t, linux61V41)}
+	options := clustertest.Options{MDSMemberCount: 3, DataServerCount: 4, LeasePeriod: shortLeaseOptions.LeasePeriod, GracePeriod: shortLeaseOptions.LeasePeriod}
+	faults.SetDefaultTimeouts(&options)
+	cluster := clustertest.Start(t, options)
+	var mounts []load.Mount
+	for index, g := range guests {
+		directory := g.mountCluster(t, cluster, cluster.MDSAddresses()[index]).directory
+		mounts = append(mounts, load.Mount{Directory: directory, IsNFS: true, OpenFile: func(path string, flag int) (load.Descriptor, error) {
+			reply, err := g.call("Open", Request{Path: path, Flags: flag})
+			return guestFile{guest: g, descriptor: reply.Descriptor}, err
+		}})
+	}
+	report, err := checker.Run(t.Context(), checker.Config{
+		Cluster: cluster.Cluster, LosesDisks: true, Mounts: mounts,
+		Prefix: "check", ClientCount: 42, Seed: *checkerSeed, Duration: *checkerDuration, Timeout: 3 * time.Minute, Progress: t.Output(),
 	})
+	require.NoError(t, err)
+	report.PrintSummary(t.Output())
+	require.NoError(t, report.Check())
+	require.Positive(t, report.MountCallCount)
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
@@ -112,10 +113,20 @@ func (g *guest) call(method string, request Request) (Reply, error) {
 	var reply Reply
 	select {
 	case call := <-g.systemCalls.Go("SystemCalls."+method, request, &reply, nil).Done:
-		return reply, call.Error
+		return reply, restoreErrno(call.Error)
 	case <-time.After(callTimeout):
 		return Reply{}, fmt.Errorf("%s in the guest: timeout after %s", method, callTimeout)
 	}
+}
+
+// restoreErrno undoes the conversion to a string by package rpc, for the errors that callers distinguish.
+func restoreErrno(err error) error {
+	for _, errno := range []syscall.Errno{syscall.EAGAIN, syscall.EIO} {
+		if err != nil && err.Error() == errno.Error() {
+			return errno
+		}
+	}
+	return err
 }
 
 // runScript runs a bash script with errexit and pipefail, and returns its trimmed output.
@@ -165,6 +176,13 @@ func (f guestFile) Read(offset, length int) ([]byte, error) {
 	reply, err := f.guest.call("Read", Request{Descriptor: f.descriptor, Offset: int64(offset), Length: int64(length)})
 	return reply.Data, err
 }
+
+func (f guestFile) GetStatus() (unix.Stat_t, error) {
+	reply, err := f.guest.call("GetStatus", Request{Descriptor: f.descriptor})
+	return reply.Status, err
+}
+
+func (f guestFile) Truncate(size int64) error { return f.call("Truncate", Request{Length: size}) }
 
 func (f guestFile) Sync() error     { return f.call("Sync", Request{}) }
 func (f guestFile) SyncData() error { return f.call("SyncData", Request{}) }

@@ -37,6 +37,7 @@ type Reply struct {
 	Descriptor int
 	Data       []byte
 	ExitCode   int
+	Status     unix.Stat_t
 }
 
 // serveSystemCalls connects to the test, because the host cannot connect to a guest.
@@ -102,6 +103,14 @@ func (SystemCalls) Read(request Request, reply *Reply) error {
 	count, err := unix.Pread(request.Descriptor, data, request.Offset)
 	reply.Data = data[:max(count, 0)]
 	return err
+}
+
+func (SystemCalls) GetStatus(request Request, reply *Reply) error {
+	return unix.Fstat(request.Descriptor, &reply.Status)
+}
+
+func (SystemCalls) Truncate(request Request, _ *Reply) error {
+	return unix.Ftruncate(request.Descriptor, request.Length)
 }
 
 func (SystemCalls) Sync(request Request, _ *Reply) error { return unix.Fsync(request.Descriptor) }

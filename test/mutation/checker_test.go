@@ -23,12 +23,12 @@ var checkerMutations = []mutation{
 	newCheckerMutation("repair a cleanly reclaimed file", "was reclaimed without an error, but has a", repairCleanFile),
 	// Without a new epoch a truncate leaves the old data, so this one fails before any fault.
 	newCheckerMutation("skip the fence", "results from no current change", skipFence...),
-	newCheckerMutation("admit a fenced write", "the overwritten data of", admitFencedWrite),
-	newStagedMutation("copy under an open intent", "had an open write intent"),
+	newStagedMutation("admit a fenced write", "the overwritten data of"),
+	newStagedMutation("copy under an open intent", "had an unreclaimed write intent"),
 	newStagedMutation("reply before the layout commit is synced", "could record nothing"),
 	newStagedMutation("repair before the evidence is synced", "had no durable evidence"),
 	newStagedMutation("accept a stale report", "has a report for a changed mirror set, but"),
 	newStagedMutation("drop a stale report", "has a report for a changed mirror set, but"),
 	newStagedMutation("treat a missing reclaim as clean", "was not reclaimed, but"),
-	newStagedMutation("grant over an unreclaimed intent", "was unreclaimed and in grace"),
+	newStagedMutation("grant over an unreclaimed intent", "had an unreclaimed write intent"),
 }

@@ -41,8 +41,7 @@ type Config struct {
 	// HasExternalFaults means that faults of unknown kind may occur at any time.
 	HasExternalFaults bool
 	Recorder          *Recorder
-	// Mounts serve some of the clients, and need HasExternalFaults: a child process, such as a
-	// restarted server, would flush their open files before it starts.
+	// Mounts serve some of the clients.
 	Mounts []Mount
 	// Logger receives the log of the clients.
 	Logger *slog.Logger

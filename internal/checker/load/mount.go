@@ -4,27 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
-const lockPollInterval = 20 * time.Millisecond
-
 // Mount is a FUSE or Linux NFS mount of the root of the cluster. It stands for one host.
 type Mount struct {
-	directory string
-	isNFS     bool
+	Directory string
+	IsNFS     bool
+	// OpenFile makes the system call. If IsNFS is set, no other call takes a path, so the mount can be in another machine.
+	OpenFile func(path string, flag int) (Descriptor, error)
 }
 
-// OpenMounts returns the mount at each directory.
+// OpenMounts returns the mount at each directory of this machine. The process must then start no
+// other: a child flushes the files that it inherits, which waits for any server that is down.
 func OpenMounts(directories []string) (mounts []Mount, err error) {
 	for _, directory := range directories {
 		var status unix.Statfs_t
@@ -34,7 +33,7 @@ func OpenMounts(directories []string) (mounts []Mount, err error) {
 		if status.Type != unix.NFS_SUPER_MAGIC && status.Type != unix.FUSE_SUPER_MAGIC {
 			return nil, fmt.Errorf("mount %s has the file system type %#x, expected FUSE or NFS", directory, status.Type)
 		}
-		mounts = append(mounts, Mount{directory: directory, isNFS: status.Type == unix.NFS_SUPER_MAGIC})
+		mounts = append(mounts, Mount{Directory: directory, IsNFS: status.Type == unix.NFS_SUPER_MAGIC, OpenFile: openLocalFile})
 	}
 	return mounts, nil
 }
@@ -42,7 +41,7 @@ func OpenMounts(directories []string) (mounts []Mount, err error) {
 // canRunEpisode is false where docs/linux-client.md promises less than the model expects: Linux writes whole
 // pages back, chooses the offset of an append itself, and caches names.
 func (m Mount) canRunEpisode(kind string) bool {
-	return !m.isNFS || slices.Contains([]string{"private", "lock", "large"}, kind)
+	return !m.IsNFS || slices.Contains([]string{"private", "lock", "large"}, kind)
 }
 
 // mountClient makes system calls on a mount. The embedded client makes the calls that need a handle or
@@ -54,7 +53,7 @@ type mountClient struct {
 }
 
 func (c mountClient) getPath(parent client.Handle, name string) string {
-	return filepath.Join(c.mount.directory, c.worker.pathsByDirectory[parent], name)
+	return filepath.Join(c.mount.Directory, c.worker.pathsByDirectory[parent], name)
 }
 
 // runSystemCall returns when ctx ends, even if call still blocks.
@@ -83,33 +82,29 @@ func runSystemAction(ctx context.Context, action func() error) error {
 	return err
 }
 
-func toAttributes(info os.FileInfo) client.Attributes {
-	return client.Attributes{FileID: info.Sys().(*syscall.Stat_t).Ino, Size: uint64(info.Size()), ModifyTime: info.ModTime()}
-}
-
-func (c mountClient) OpenAt(ctx context.Context, parent client.Handle, name string, flag int, mode uint32) (File, error) {
+func (c mountClient) OpenAt(ctx context.Context, parent client.Handle, name string, flag int, _ uint32) (File, error) {
 	path := c.getPath(parent, name)
 	return runSystemCall(ctx, func() (File, error) {
-		file, err := os.OpenFile(path, flag, os.FileMode(mode))
+		file, err := c.mount.OpenFile(path, flag)
 		if err != nil {
 			return nil, err
 		}
-		info, err := file.Stat()
+		status, err := file.GetStatus()
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		return mountFile{file, toAttributes(info)}, nil
+		return mountFile{file, toAttributes(status)}, nil
 	})
 }
 
 func (c mountClient) Lookup(ctx context.Context, parent client.Handle, name string) (client.Attributes, error) {
 	path := c.getPath(parent, name)
 	return runSystemCall(ctx, func() (client.Attributes, error) {
-		info, err := os.Lstat(path)
-		if err != nil {
+		var status unix.Stat_t
+		if err := unix.Lstat(path, &status); err != nil {
 			return client.Attributes{}, err
 		}
-		return toAttributes(info), nil
+		return toAttributes(status), nil
 	})
 }
 
@@ -126,62 +121,4 @@ func (c mountClient) RenameAt(ctx context.Context, oldParent client.Handle, oldN
 	}
 	oldPath, newPath := c.getPath(oldParent, oldName), c.getPath(newParent, newName)
 	return runSystemAction(ctx, func() error { return os.Rename(oldPath, newPath) })
-}
-
-type mountFile struct {
-	file             *os.File
-	attributesAtOpen client.Attributes
-}
-
-func (f mountFile) AttributesAtOpen() client.Attributes { return f.attributesAtOpen }
-
-// ReadAtContext makes one system call, because the model takes a short read as the end of the file.
-func (f mountFile) ReadAtContext(ctx context.Context, p []byte, offset int64) (int, error) {
-	return runSystemCall(ctx, func() (int, error) {
-		count, err := unix.Pread(int(f.file.Fd()), p, offset)
-		if err == nil && count < len(p) {
-			err = io.EOF
-		}
-		return max(count, 0), err
-	})
-}
-
-func (f mountFile) WriteAtContext(ctx context.Context, p []byte, offset int64) (int, error) {
-	return runSystemCall(ctx, func() (int, error) { return f.file.WriteAt(p, offset) })
-}
-
-// AppendContext returns the offset 0, which the model takes as a lower bound.
-func (f mountFile) AppendContext(ctx context.Context, p []byte) (offset uint64, count int, err error) {
-	count, err = runSystemCall(ctx, func() (int, error) { return f.file.Write(p) })
-	return 0, count, err
-}
-
-func (f mountFile) TruncateContext(ctx context.Context, size int64) error {
-	return runSystemAction(ctx, func() error { return f.file.Truncate(size) })
-}
-
-func (f mountFile) SyncContext(ctx context.Context) error  { return runSystemAction(ctx, f.file.Sync) }
-func (f mountFile) CloseContext(ctx context.Context) error { return runSystemAction(ctx, f.file.Close) }
-
-// Lock polls, because Linux's own intervals grow to 30 s.
-func (f mountFile) Lock(ctx context.Context, lock client.Lock) error {
-	lockType := int16(unix.F_RDLCK)
-	if lock.Type == client.WriteLock {
-		lockType = unix.F_WRLCK
-	}
-	for ; ; time.Sleep(lockPollInterval) {
-		if err := f.setLock(ctx, lockType, lock); !errors.Is(err, syscall.EAGAIN) {
-			return err
-		}
-	}
-}
-
-func (f mountFile) Unlock(ctx context.Context, lock client.Lock) error {
-	return f.setLock(ctx, unix.F_UNLCK, lock)
-}
-
-func (f mountFile) setLock(ctx context.Context, lockType int16, lock client.Lock) error {
-	return runSystemAction(ctx, func() error {
-		return unix.FcntlFlock(f.file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: int64(lock.Offset), Len: int64(lock.Length)})
-	})
 }

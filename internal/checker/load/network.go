@@ -151,8 +151,11 @@ func (c *connection) deliverHeldBytes(healed <-chan struct{}) {
 	c.held = nil
 	c.isHolding.Store(false)
 	close(c.delivered)
-	if err != nil || c.lifetime.Err() != nil {
+	if err != nil {
 		c.Close()
+	} else if c.lifetime.Err() != nil {
+		// A server may drop the requests of a connection whose end it has already seen.
+		time.AfterFunc(deliveryTime, func() { c.Close() })
 	}
 }
 

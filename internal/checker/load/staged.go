@@ -22,6 +22,8 @@ const (
 )
 
 var stagedEpisodeKinds = map[string]func(context.Context, *stagedEpisode){
+	"clean_reclaim":    runCleanReclaimEpisode,
+	"late_write":       runLateWriteEpisode,
 	"missing_reclaim":  runMissingReclaimEpisode,
 	"grant_in_grace":   runGrantInGraceEpisode,
 	"move_in_grace":    runMoveInGraceEpisode,
@@ -70,13 +72,34 @@ func (e *stagedEpisode) runDuringGrace(ctx context.Context, action func(context.
 		if after.Term == before.Term && after.Grace.IsActive {
 			start, end = observationStart, observationEnd
 		}
-		// The grace period may have ended first.
-		if err := operator.EvictClient(ctx, e.actors[0].clientName); !errors.Is(err, admin.ErrNotFound) {
-			return err
-		}
-		return nil
+		return e.evictWriter(ctx)
 	})
 	return start, end
+}
+
+// evictWriter ends the lease or the grace period of the first actor, unless that has ended by itself.
+func (e *stagedEpisode) evictWriter(ctx context.Context) error {
+	if err := e.load.config.Operator.EvictClient(ctx, e.actors[0].clientName); !errors.Is(err, admin.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+// runCleanReclaimEpisode keeps a private file open and idle, which the check clean_file then covers (P3).
+func runCleanReclaimEpisode(ctx context.Context, e *stagedEpisode) {
+	e.tracked.isPrivate = true
+	e.useLayout(ctx, func(ctx context.Context, s *session) error {
+		e.waitForStage(ctx, StageRestarted)
+		return s.writeAndSync(ctx, stagedFileSize)
+	})
+}
+
+// runLateWriteEpisode is a takeover on all mirrors, which no fault disturbs (P2).
+func runLateWriteEpisode(ctx context.Context, e *stagedEpisode) {
+	e.waitForStage(ctx, StageRestarted)
+	deliverWrites := e.crashWithDelayedWrite(ctx, e.tracked, stagedFileSize, 0)
+	e.actors[2].runStep(ctx, e.path, e.evictWriter)
+	e.overwriteAndDeliver(ctx, e.tracked, stagedFileSize, deliverWrites)
 }
 
 // runMissingReclaimEpisode leaves identical mirrors, so that only the missing reclaim can cause the repair (P3).
@@ -100,7 +123,7 @@ func runGrantInGraceEpisode(ctx context.Context, e *stagedEpisode) {
 	writer.Wait()
 	if grantedAt := competitor.trace.getState().grantedAt; start < grantedAt && grantedAt < end {
 		e.addViolations(e.tracked.name, model.NewViolation(model.CheckGrace,
-			"%s got a write layout at %v, while the intent of %s was unreclaimed and in grace until after %v", competitor.name, grantedAt, e.actors[0].name, end))
+			"%s got a write layout at %v, while %s had an unreclaimed write intent and was in grace until after %v", competitor.name, grantedAt, e.actors[0].name, end))
 	}
 }
 
@@ -111,7 +134,7 @@ func runMoveInGraceEpisode(ctx context.Context, e *stagedEpisode) {
 		return err
 	})
 	if end != 0 {
-		e.forbidEvent(eventlog.KindCopyStart, start, end, "had an open write intent")
+		e.forbidEvent(eventlog.KindCopyStart, start, end, "had an unreclaimed write intent")
 	}
 }
 

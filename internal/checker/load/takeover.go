@@ -14,23 +14,30 @@ const deliveryTime = 50 * time.Millisecond
 // runTakeoverEpisode lets a writer die while the network delays its write to some
 // mirrors. That write arrives after another client has saved the same range.
 func runTakeoverEpisode(ctx context.Context, e *episode) {
-	size := e.actors[0].drawSize(smallFileSize)
-	tracked := e.addSharedFile(ctx, 0)
-	if tracked == nil {
-		return
+	if tracked := e.addSharedFile(ctx, 0); tracked != nil {
+		size := e.actors[0].drawSize(smallFileSize)
+		e.overwriteAndDeliver(ctx, tracked, size, e.crashWithDelayedWrite(ctx, tracked, size, e.random.IntN(2)))
 	}
-	saveRange := func(ctx context.Context, s *session) error { return s.writeAndSync(ctx, size) }
-	deliverWrites := func() {}
+}
+
+// crashWithDelayedWrite lets the first actor die in a write of size bytes, which reaches only
+// the first reachedCount mirrors until deliverWrites is called.
+func (e *episode) crashWithDelayedWrite(ctx context.Context, tracked *trackedFile, size int64, reachedCount int) (deliverWrites func()) {
+	deliverWrites = func() {}
 	e.useFile(ctx, e.actors[0], tracked, os.O_RDWR, func(ctx context.Context, s *session) error {
-		if err := saveRange(ctx, s); err != nil {
+		if err := s.writeAndSync(ctx, size); err != nil {
 			return err
 		}
-		mirrors := s.trace.getState().mirrorAddresses
-		deliverWrites = s.network.startPartition(Partition{Addresses: mirrors[s.random.IntN(len(mirrors)):]})
+		deliverWrites = s.network.startPartition(Partition{Addresses: s.trace.getState().mirrorAddresses[reachedCount:]})
 		s.scheduleCrash(deliveryTime)
-		return saveRange(ctx, s)
+		return s.writeAndSync(ctx, size)
 	})
-	e.useFile(ctx, e.actors[1], tracked, os.O_RDWR, saveRange)
+	return deliverWrites
+}
+
+// overwriteAndDeliver lets the second actor save size bytes, and the third read them after deliverWrites.
+func (e *episode) overwriteAndDeliver(ctx context.Context, tracked *trackedFile, size int64, deliverWrites func()) {
+	e.useFile(ctx, e.actors[1], tracked, os.O_RDWR, func(ctx context.Context, s *session) error { return s.writeAndSync(ctx, size) })
 	deliverWrites()
 	time.Sleep(deliveryTime)
 	e.useFile(ctx, e.actors[2], tracked, os.O_RDONLY, readWholeFile)
