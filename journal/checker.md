@@ -26,7 +26,7 @@ Episodes share no file, so each record is checked and dropped by itself.
 - Stalls of 40 s in two mutants were blamed on restarts that renew a dead client's grace period. The MDS
   logs showed that grace had ended, and the stalls recurred after a quiet period was added to the faults.
 
-## Mutations
+## Mutations, with random faults only
 
 Each mutant of `test/mutation` ran `bench nightly --faults all` with 1 member, 2 mirrors and 60 clients, for
 35 to 45 s a run. Runs that an unrelated bug ended are not counted.
@@ -46,10 +46,51 @@ Each mutant of `test/mutation` ran `bench nightly --faults all` with 1 member, 2
 The causes of the misses were not established. The comparison of digests after each layout return may repair
 the divergence before a client reads it. The directed tests in `test/promises` target these mutations.
 
-**A passing run is therefore weak evidence for fencing and for the grace rules.** The checker detects 5 of these
+A passing run was therefore weak evidence for fencing and for the grace rules. The checker detected 5 of these
 11 mutations, and "skip the fence" only because it also breaks truncates, before any fault. That one and "repair a
 cleanly reclaimed file" were each detected in 6 of 6 further runs, and are entries of `test/mutation`, which CI
 runs. The two `liveness` mutants each need a whole timeout, and "reply before the sync" is not reliable.
+
+## Mutations, with the staged restart
+
+The misses had three causes.
+
+- A wrong verdict on a file with identical mirrors changes no byte, and the comparison after each layout return repairs
+  different ones. Only the event logs show it, and only if the checker knows which verdict is due. Under random faults
+  it does not, because any fault can justify a fence. The first restart is the one fault that occurs alone.
+- A killed process keeps its unsynced writes. A reply or a fence that precedes its record is visible only while the
+  leader has no quorum.
+- The partition delivered a late write and closed the connection at once. With a directed late write, "admit a fenced
+  write" was then detected in 2 of 4 runs. With the close 50 ms later it was detected in 8 of 8, so a data server
+  evidently drops requests whose connection has ended.
+
+Each mutant ran with 3 members, 2 mirrors and 21 clients, on tmpfs and 12 overloaded cores. Detection took 1 to 11 s.
+
+| Mutation | Runs that detect it | Check |
+|---|---|---|
+| Skip the fence | 3 of 3 | `size`, `content` |
+| Repair a cleanly reclaimed file | 4 of 4, with 1 member | `clean_file` |
+| Reply before the sync | 4 of 4 | `durability` |
+| Repair before the evidence is synced | 4 of 4 | `repair_order` |
+| Copy under an open intent | 4 of 4 | `repair_order` |
+| Admit a fenced write | 8 of 8 | `content` |
+| Grant over an unreclaimed intent | 4 of 4 | `grace`, `repair_order` |
+| Treat a missing reclaim as clean; accept a stale report; drop a stale report | 4 of 4 each | `suspect_file` |
+| Publish a mirror without comparing it | 1 of 1, after the timeout | `liveness` |
+
+All but the last are entries of `test/mutation`. That one shows no wrong byte, because the file never settles. The stale
+report names only a mirror that has left, so accepting it shows as a missing repair. Its effect on the choice of the
+source is left to `test/promises`.
+
+Failed attempts:
+
+- Starting only the two followers, to lose the leader's uncommitted entries, elected nobody: a starting member needs both
+  others. `mds_lose_tail` wipes the leader's disk instead. It starts in the second round, so the first keeps its seeds.
+- "Reply before the sync" and "repair before the evidence is synced" were missed while the staged clients could connect
+  through a follower, which was paused. They now use only the leader.
+- With the pause before the kill, one run in three had no private file that was reclaimed. A staged one now always is.
+- Running the whole checker inside an emulated guest gave about 200 calls through the mount in a minute, because its Go
+  clients used up the guest's processors. With the checker on the host, two guests make about 700.
 
 ## Bugs found in the first runs
 
@@ -86,6 +127,18 @@ faults restart the MDS more often than that. The two calls of 32 s in the first 
 grace period, after the last restart of a series. In 40 further runs the longest call took 12 to 41 s and spanned
 1 to 15 restarts. In 23 runs it ended within 1 s of the end of grace, and in 35 within 5 s. The other five, four
 contended locks and an append, were not traced.
+
+Six runs of 60 s with 42 clients, seeds 3001 to 3006, logged every call of 2 s or more: 558 calls, of which 115 took
+10 to 23 s. Each was compared with the periods in which a server was down or paused, a client of its group was cut
+off, a crashed one could still hold a layout or a lock, or grace was active after such a crash or partition.
+
+- Each of the 115 spent at least 5 s in such a grace period. In 112, no interval of more than 0.6 s was outside those periods.
+- 26 of the 558 calls, the other three included, had an interval of 1 to 3.3 s outside them. All but one were on a `lock`
+  or `append` file. Most directly followed a restart or the end of grace, and many the first restart, in which no client is dead.
+- The length and the time match the reserved turn. A reclaimed intent that another writer needs is revoked, and its holder
+  keeps the next turn for 3 s, so that it can repeat an append. A holder with nothing to repeat never asks. To end that
+  wait, a client must tell the MDS that it is idle, which the reclaim cannot express. A LAYOUTRETURN for each idle file would
+  add a record and a verification to the reclaim storm. The wait remains, as a documented limit.
 
 ## Review of the quiet period
 

@@ -144,6 +144,10 @@ func TestOtherHostSeesPosixFeatures(t *testing.T) {
 		require.Positive(t, status.Bavail)
 		require.EqualValues(t, 255, status.Namelen)
 	})
+	run("BlockSize", func(t *testing.T, local, remote string) {
+		writeFile(t, local, "data")
+		require.EqualValues(t, 128<<10, statFile(t, remote).Blksize)
+	})
 	run("InodeNumberIsFileID", func(t *testing.T, local, remote string) {
 		writeFile(t, local, "content")
 		explanation, err := cluster.Admin().ExplainFile(t.Context(), "/"+filepath.Base(local))
