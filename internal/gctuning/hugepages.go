@@ -15,6 +15,14 @@ import (
 // The runtime has no such setting, but the advice on a large allocation outlasts it,
 // and the runtime reuses the lowest free addresses first.
 func RequestHugePages(sizeBytes int) error {
+	// The runtime aborts if the kernel refuses its mapping, as it does on a host with less memory.
+	probe, err := unix.Mmap(-1, 0, 2*sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	if err := unix.Munmap(probe); err != nil {
+		return os.NewSyscallError("munmap", err)
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // One collection is enough.
 	defer debug.FreeOSMemory()
 	return os.NewSyscallError("madvise", unix.Madvise(make([]byte, sizeBytes), unix.MADV_HUGEPAGE))

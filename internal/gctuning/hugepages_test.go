@@ -41,3 +41,7 @@ func TestHugePageAdviceAppliesToLaterAllocations(t *testing.T) {
 	require.Contains(t, getMappingFlags(t, uintptr(unsafe.Pointer(&later[len(later)-1]))), "hg")
 	runtime.KeepAlive(later)
 }
+
+func TestHugePageRequestBeyondTheHostsMemoryIsAnError(t *testing.T) {
+	require.ErrorIs(t, RequestHugePages(1<<58), syscall.ENOMEM)
+}
