@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,41 +11,87 @@ import (
 )
 
 const (
-	// A writer is checked every quotaTick, and less often by one tick for each
-	// headroomPerTick bytes that its quota has left, up to maxQuotaTickCount.
-	quotaTick         = 500 * time.Millisecond
-	headroomPerTick   = 32 << 30
-	maxQuotaTickCount = 20
-	// maxQuotaQueryCount limits the concurrent queries, which the fleet batches by server.
-	maxQuotaQueryCount = 1024
+	quotaTick = 500 * time.Millisecond
+	// A writer is checked in every pass over the active files, and less often by one pass
+	// for each headroomPerPass bytes that its quota has left, up to maxQuotaPassCount.
+	headroomPerPass   = 32 << 30
+	maxQuotaPassCount = 20
+	// These bound the work of one tick. A pass takes as many ticks as it needs.
+	maxQuotaQueryCount = 512
+	maxQuotaScanCount  = 4096
 )
+
+// quotaSchedule selects the files whose mirrors are queried in each tick. A file that
+// has just grown is queried again, in at most half of a tick's queries, so that it
+// need not wait for a pass over many idle files.
+type quotaSchedule struct {
+	listFiles func() []object.FileID
+	isDue     func(file object.FileID, passCount uint64) bool
+	passCount uint64
+	// remaining is the rest of the current pass.
+	remaining []object.FileID
+}
+
+// selectFiles returns at most maxQuotaQueryCount distinct files.
+func (s *quotaSchedule) selectFiles(grown []object.FileID) (selected []object.FileID) {
+	if len(s.remaining) == 0 {
+		s.remaining = s.listFiles()
+		s.passCount++
+	}
+	selectIfDue := func(file object.FileID) {
+		if s.isDue(file, s.passCount) && !slices.Contains(selected, file) {
+			selected = append(selected, file)
+		}
+	}
+	for _, file := range grown[:min(len(grown), maxQuotaQueryCount/2)] {
+		selectIfDue(file)
+	}
+	for scanCount := 0; scanCount < maxQuotaScanCount && len(s.remaining) > 0 && len(selected) < maxQuotaQueryCount; scanCount++ {
+		selectIfDue(s.remaining[0])
+		s.remaining = s.remaining[1:]
+	}
+	return selected
+}
 
 // RunQuotaChecks charges the growth of the files that Linux hosts write under a byte
 // limit, until the term ends. Linux may send its only LAYOUTCOMMIT at close.
 func (m *Manager) RunQuotaChecks() {
-	for tickCount := uint64(0); ; tickCount++ {
+	schedule := quotaSchedule{listFiles: m.Files.ListActiveFiles, isDue: m.isQuotaCheckDue}
+	var grown []object.FileID
+	for {
 		select {
 		case <-time.After(quotaTick):
 		case <-m.ctx.Done():
 			return
 		}
-		if !m.Namespace.HasByteLimit() {
-			continue
-		}
-		var queries errgroup.Group
-		queries.SetLimit(maxQuotaQueryCount)
-		for _, file := range m.Files.ListActiveFiles() {
-			if m.isQuotaCheckDue(file, tickCount) {
-				queries.Go(func() error { return m.chargeGrowth(file) })
-			}
-		}
-		if err := queries.Wait(); err != nil {
-			m.Logger.Debug("quota check failed and will be repeated", "error", err)
+		if m.Namespace.HasByteLimit() {
+			grown = m.chargeFiles(schedule.selectFiles(grown))
 		}
 	}
 }
 
-func (m *Manager) isQuotaCheckDue(file object.FileID, tickCount uint64) bool {
+// chargeFiles returns the files that have grown. The fleet batches the queries by server.
+func (m *Manager) chargeFiles(files []object.FileID) (grown []object.FileID) {
+	hasGrown := make([]bool, len(files))
+	var queries errgroup.Group
+	for index, file := range files {
+		queries.Go(func() (err error) {
+			hasGrown[index], err = m.chargeGrowth(file)
+			return err
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		m.Logger.Debug("quota check failed and will be repeated", "error", err)
+	}
+	for index, file := range files {
+		if hasGrown[index] {
+			grown = append(grown, file)
+		}
+	}
+	return grown
+}
+
+func (m *Manager) isQuotaCheckDue(file object.FileID, passCount uint64) bool {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return false
@@ -55,24 +102,24 @@ func (m *Manager) isQuotaCheckDue(file object.FileID, tickCount uint64) bool {
 		return false
 	}
 	headroom, isLimited := m.Namespace.GetQuotaHeadroom(file)
-	return isLimited && (tickCount+uint64(file))%min(1+headroom/headroomPerTick, maxQuotaTickCount) == 0
+	return isLimited && (passCount+uint64(file))%min(1+headroom/headroomPerPass, maxQuotaPassCount) == 0
 }
 
 // chargeGrowth takes the size of file from a mirror, if that is longer.
-func (m *Manager) chargeGrowth(file object.FileID) error {
+func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
-		return nil
+		return false, nil
 	}
 	defer m.unlock(entry)
 	status, found, err := m.queryWriterStatus(m.ctx, entry)
 	if !found {
-		return err
+		return false, err
 	}
 	if inode, err := m.Namespace.GetInode(file); err != nil || status.Length <= inode.Size {
-		return err
+		return false, err
 	}
-	return m.recordWriterStatus(entry, status)
+	return true, m.recordWriterStatus(entry, status)
 }
 
 // enforceQuota recalls the writer of a file that has grown to its quota's limit.
