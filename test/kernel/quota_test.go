@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
@@ -26,13 +27,25 @@ func TestQuotaErrorsReachApplications(t *testing.T) {
 	})
 }
 
-func TestQuotaStopsWriterThatNeverSyncs(t *testing.T) {
+// Without periodic writeback, a writer that calls only fdatasync sends no LAYOUTCOMMIT.
+func TestQuotaStopsWriterThatNeverCommits(t *testing.T) {
 	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
 		m := g.mountNewCluster(t, clustertest.Options{})
 		_, err := m.cluster.RunCommand("quota", "set", "/", "--bytes", "1MiB")
 		require.NoError(t, err)
-		require.Contains(t, m.runScript("dd if=/dev/zero of=reads bs=1M count=200 2>&1 || true"), "Disk quota exceeded")
-		t.Log("size of the file:", m.runScript("stat -c %s reads"))
+		file, block := m.openFile("reads", unix.O_WRONLY|unix.O_CREAT), generateBytes(1, 64*kibibyte)
+		offset := 0
+		waitUntil(t, "a write fails", func() bool {
+			if err = file.Write(offset, block); err == nil {
+				err = file.SyncData()
+			}
+			offset += len(block)
+			return err != nil
+		})
+		require.ErrorContains(t, err, unix.EDQUOT.Error())
+		t.Log("bytes written:", offset)
+		_ = file.Close() // Linux can repeat the error.
 		m.verifyAllFiles()
 	})
 }
