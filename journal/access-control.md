@@ -33,8 +33,28 @@ quadratic. One lookup took 19 µs on a loaded machine (`BenchmarkIsPeerPrivilege
 reports user 0 for a closed socket, and a listener if no connection matches, so the state and the inode are checked too.
 
 The documents recommended `noresvport`, on the belief that 359 ports limit a Linux host to 359 servers. That was wrong:
-with `min_resvport` raised to leave 3 ports, Linux 6.12 held 7 connections on them. QEMU replaces the guest's source port,
-so no test has a Linux client that reconnects from a privileged port as the server sees it.
+with `min_resvport` raised to leave 3 ports, Linux 6.12 held 7 connections on them.
+
+### Review of the privileged port
+
+The concern was that Linux reconnects from its old port, which the server may hold in TIME_WAIT. `xs_bind` keeps the port
+only if `reuseport` is set, and `nfs4_set_client` sets that only for NFSv4.0. `TestMountReconnectsFromPrivilegedPort` forces
+the reuse anyway, with a range of one port. Its servers run in the guest, because QEMU replaces source ports. The stall of
+a `mkdir`, on Linux 6.12 and 6.1 under emulation, four runs each:
+
+| Fault | One privileged port | `noresvport` |
+|---|---|---|
+| Leader killed, mounted through a follower | 0.4 to 1.7 s | 0.6 to 1.9 s |
+| Mounted member restarted, its port closed meanwhile | 3.6 to 5.0 s | 3.6 to 4.7 s |
+
+The review found these faults. Each has a test.
+
+| Fault | Fix |
+|---|---|
+| The Go client set only `SO_REUSEADDR` and Linux sets only `SO_REUSEPORT`, so they could share no port. A few hundred commands in a minute left no port for a socket like Linux's, and the reverse. | It sets both. |
+| The dialer tried 64 random ports, so it fell back to an unprivileged one while some were free. | It tries all 359. |
+| `client.Dial` retried a refusal until its context ended, and reported only an RPC status. | It fails at once with `ErrNotAdmitted`, which names the remedies. |
+| The MDS aborted in the 1 GiB guest, in the allocation that requests huge pages. | It first checks that the kernel grants the mapping. |
 
 ## MDS filehandles
 

@@ -49,8 +49,20 @@ size anyway. The commit stands, and the writer is recalled and gets `EDQUOT` fro
 
 Linux may commit only at `close` or at its periodic writeback, so the MDS also polls one mirror of each file that Linux
 writes under a byte limit. `dd` into a quota of 1 MiB stored 29 and 34 MiB without the poll, and 3 and 4 MiB with it
-(Linux 6.12 and 6.1 under emulation, one run each). `mirrorfs cp` of 400 MiB stored 16 MiB. The cost of polling many files
-has not been measured.
+(Linux 6.12 and 6.1 under emulation, one run each). `mirrorfs cp` of 400 MiB stored 16 MiB.
+
+The first kernel test ran that `dd`, and passed without the poll, because Linux's writeback committed. The test now turns
+periodic writeback off and calls only `fdatasync`. It gets `EDQUOT` after 1.1 to 1.2 MiB, and never without the poll.
+
+The first poll queried every file twice a second. It now makes at most 512 queries in a tick, and repeats those of files
+that have just grown. The cost is that an idle file among 25,000 is queried only every 25 s. `BenchmarkQuotaPolling` holds
+25,000 idle write layouts (cores used, one run of 6 s each, on tmpfs):
+
+| Limit | MDS, every file | MDS, bounded | All DS, every file | All DS, bounded |
+|---|---|---|---|---|
+| None | 0.05 | 0.06 | 0.06 | 0.07 |
+| 1 TiB | 0.28 | 0.09 | 0.25 | 0.08 |
+| 1 GiB | 1.20 | 0.11 | 0.63 | 0.09 |
 
 A hard limit would need a maximum length in the DS filehandle, which has no byte left. Each concurrent writer would still
 get the whole headroom, and Linux reports a refused write as a failed mirror, which costs a repair.

@@ -33,6 +33,23 @@ The repair blocks and `status` names `mirrorfs accept-unsaved`. Nothing is delet
 The baseline is taken from the source, not at the revocation. A fenced mirror whose server has restarted may hide a
 rollback, and the exposed mirror's additional writes may then be saved ones.
 
+## Locks
+
+A lost client's locks were free before its fence. With the MDS cut off from both mirrors, another client got the lock,
+and the old holder's writes then succeeded. Only reads were affected, because a write layout waits for the fence.
+
+| Option | Verdict |
+|---|---|
+| Release the locks after the fence | A restart drops the locks of a client without a record, and the window opens again. |
+| GETATTR waits for the fence | Kept, because it also corrects `stat`. It does not wait if no mirror is reachable, and it relies on the client's revalidation. |
+| LOCK, and an OPEN that denies writes, get NFS4ERR_DELAY | Chosen. |
+
+The check runs under the lock of the file's open state, and layouts are revoked before locks are released, so no release
+can overtake it. The delay ends at the choice of the source, not at the fence: that choice can change the content and
+the size. `Record.HasUndecidedWrites` is durable. A first version kept it in memory, but a blocked repair leaves memory,
+so a lock on a file without a spare server could have been delayed forever. While no mirror can be the source, a lock
+waits like a write, even a non-blocking one.
+
 ## Limits
 
 - The whole file waits, although only some blocks are affected.

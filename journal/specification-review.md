@@ -102,10 +102,12 @@ These come from reading. None was reproduced.
   bytes again. That is before its Sync returns, but it can overwrite another client's concurrent write
   to the same range. Locks and appends are not affected. Since [fixed](lost-commit-reply.md).
 - The type check of `rmdir` and its REMOVE are two operations of one compound, so a replacement between them is still
-  removed. `unlink` has no such check, and can remove an empty directory that has replaced the file.
+  removed. `unlink` has no such check, and can remove an empty directory that has replaced the file. Since fixed: REMOVE
+  keeps to the type that its compound has verified (`TestRemoveKeepsToTheVerifiedType`). A saved filehandle as the
+  condition was rejected, because an unlink would then be repeated whenever a rename replaces the file.
 - When a lease expires, the client's locks are free before its fence is complete. In that interval, the next holder
-  can read bytes that a late, unsaved write of the old holder then changes. Since fixed: the GETATTR that follows
-  a lock waits for that fence. A check in LOCK itself would race with the release of the locks.
+  can read bytes that a late, unsaved write of the old holder then changes. Since reproduced and
+  [fixed](revoked-writes.md#locks).
 - A restore gives a changed or unverified file the length of its objects. A hole at its end is lost, and a truncate
   that reached no mirror is undone. The file is reported as updated. Since then, a hole that the backup knows
   [stays or is reported](restore.md).

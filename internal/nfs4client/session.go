@@ -89,8 +89,8 @@ func NewSession(config Config) *Session {
 	return s
 }
 
-// Start establishes the session and returns the root filehandle. The caller must
-// call Close, also after an error.
+// Start establishes the session and returns the root filehandle. It retries all failures
+// but rpc.ErrAuthTooWeak. The caller must call Close, also after an error.
 func (s *Session) Start(ctx context.Context) (nfs4.FileHandle, error) {
 	ctx, s.abortStart = context.WithCancel(ctx)
 	defer s.abortStart()
