@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
@@ -36,6 +37,12 @@ const (
 )
 
 var profilePath = flag.String("mds-profile", "", "write a CPU profile of the first 3 s of the load to this file")
+
+// TestMain keeps the garbage collections of the clients from limiting the load.
+func TestMain(m *testing.M) {
+	gctuning.SetMinimumHeadroom(512 << 20)
+	os.Exit(m.Run())
+}
 
 // loadClient is one session with its own directory.
 type loadClient struct {
