@@ -20,8 +20,9 @@ type logRequest struct {
 	responses []*raftpb.Message
 }
 
-// logWriter performs the log's disk I/O, so a slow disk delays no heartbeat. Requests become
-// durable in order, and those that queue up during one sync share the next.
+// logWriter performs the log's disk I/O. With three members it has its own goroutine, so a slow disk
+// delays no heartbeat. Requests become durable in order,
+// and those that queue up during one sync share the next.
 type logWriter struct {
 	log     *raftLog
 	applier *applier
@@ -39,22 +40,27 @@ func (w *logWriter) run(ctx context.Context, onDurable func([]logRequest)) error
 		case <-ctx.Done():
 			return nil
 		}
-		for requests := w.requests.takeItems(); len(requests) > 0; {
-			// A snapshot discards the entries before it, so it starts a frame.
-			count := len(requests)
-			if i := slices.IndexFunc(requests[1:], func(r logRequest) bool { return r.snapshot != nil }); i >= 0 {
-				count = i + 1
-			}
-			if err := w.writeRequests(ctx, requests[:count]); err != nil {
-				return err
-			}
-			onDurable(requests[:count])
-			requests = requests[count:]
-		}
-		if err := w.log.compactSegments(w.applier.flushedIndex.Load(), w.pinnedIndex.Load(), w.retainedCount); err != nil {
+		if err := w.writePending(ctx, onDurable); err != nil {
 			return err
 		}
 	}
+}
+
+// writePending makes the queued requests durable.
+func (w *logWriter) writePending(ctx context.Context, onDurable func([]logRequest)) error {
+	for requests := w.requests.takeItems(); len(requests) > 0; {
+		// A snapshot discards the entries before it, so it starts a frame.
+		count := len(requests)
+		if i := slices.IndexFunc(requests[1:], func(r logRequest) bool { return r.snapshot != nil }); i >= 0 {
+			count = i + 1
+		}
+		if err := w.writeRequests(ctx, requests[:count]); err != nil {
+			return err
+		}
+		onDurable(requests[:count])
+		requests = requests[count:]
+	}
+	return w.log.compactSegments(w.applier.flushedIndex.Load(), w.pinnedIndex.Load(), w.retainedCount)
 }
 
 // writeRequests writes one frame. Only the first request may have a snapshot.

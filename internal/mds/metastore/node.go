@@ -30,8 +30,8 @@ const (
 	eventQueueLength = 256
 )
 
-// node drives raft on one goroutine, which never waits for a write or the network. Other
-// goroutines call it through postEvent and read only the fields of the first block.
+// node drives raft on one goroutine, which never waits for the network, nor for a write if it has
+// peers. Other goroutines call it through postEvent and read only the fields of the first block.
 type node struct {
 	config     *Config
 	supervisor *supervisor
@@ -107,6 +107,9 @@ func (n *node) run(ctx context.Context) error {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		n.advanceRaft()
+		if !n.config.isReplicated() && n.pendingRequestCount > 0 {
+			n.writeLogInline(ctx)
+		}
 		isTickDue := false
 		select {
 		case event := <-n.events:
@@ -124,6 +127,14 @@ func (n *node) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// writeLogInline saves each commit two hand-offs in a one-member cluster, which sends no heartbeats.
+func (n *node) writeLogInline(ctx context.Context) {
+	if err := n.writer.writePending(ctx, n.handleDurableRequests); err != nil {
+		n.supervisor.stop(err)
+	}
+	sendSignal(n.wakeup)
 }
 
 // tryJoin starts raft if admission permits it.
@@ -240,14 +251,16 @@ func (n *node) requestLogWrite(request logRequest) {
 
 // onLogDurable runs on the log writer's goroutine.
 func (n *node) onLogDurable(requests []logRequest) {
-	n.postEvent(func() {
-		n.pendingRequestCount, n.logAgeTicks = n.pendingRequestCount-len(requests), 0
-		n.updateCaughtUp()
-		for _, request := range requests {
-			n.isVoterDurable = n.isVoterDurable || request.mustSync && request.state.IsVoter
-			n.deliverResponses(request.responses)
-		}
-	})
+	n.postEvent(func() { n.handleDurableRequests(requests) })
+}
+
+func (n *node) handleDurableRequests(requests []logRequest) {
+	n.pendingRequestCount, n.logAgeTicks = n.pendingRequestCount-len(requests), 0
+	n.updateCaughtUp()
+	for _, request := range requests {
+		n.isVoterDurable = n.isVoterDurable || request.mustSync && request.state.IsVoter
+		n.deliverResponses(request.responses)
+	}
 }
 
 // onApplied runs on the applier's goroutine.

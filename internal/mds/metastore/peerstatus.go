@@ -17,6 +17,10 @@ type PeerStatus struct {
 
 // GetPeerStatuses returns the other members by ID. The map is empty unless this member leads.
 func (s *Store) GetPeerStatuses(ctx context.Context) (map[uint64]PeerStatus, error) {
+	if !s.config.isReplicated() {
+		// The node goroutine may be waiting for the disk.
+		return map[uint64]PeerStatus{}, nil
+	}
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
 	result := make(chan map[uint64]PeerStatus, 1)

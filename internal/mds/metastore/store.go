@@ -63,7 +63,9 @@ func Open(config Config) (*Store, error) {
 		writer.retainedCount = config.tuning.retainedSegmentCount
 	}
 	s.node = newNode(&s.config, s.supervisor, writer, state)
-	s.supervisor.startTask(func(ctx context.Context) error { return writer.run(ctx, s.node.onLogDurable) })
+	if config.isReplicated() {
+		s.supervisor.startTask(func(ctx context.Context) error { return writer.run(ctx, s.node.onLogDurable) })
+	}
 	s.supervisor.startTask(func(ctx context.Context) error { return s.applier.run(ctx, s.node.onApplied) })
 	s.supervisor.startTask(s.node.transport.run)
 	s.supervisor.startTask(s.node.run)
