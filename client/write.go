@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
@@ -254,6 +255,7 @@ func (s *fileState) startWrites(inFlightLimit int) {
 // writeToMirrors runs without the mutex. A write that fails is never repeated
 // under the same layout, because the first attempt could still arrive.
 func (s *fileState) writeToMirrors(current *layout, record *writelog.Record) {
+	goroutine.GrowStack()
 	err := s.client.dataServers.WriteStable(current.ctx, current.mirrors, record.Offset, record.Data)
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
 )
 
@@ -27,7 +28,10 @@ func (p *Pool) WriteStable(ctx context.Context, mirrors []Mirror, offset uint64,
 	errs := make([]error, len(mirrors))
 	var others sync.WaitGroup
 	for index := 1; index < len(mirrors); index++ {
-		others.Go(func() { errs[index] = p.writeMirror(ctx, mirrors[index], offset, data) })
+		others.Go(func() {
+			goroutine.GrowStack()
+			errs[index] = p.writeMirror(ctx, mirrors[index], offset, data)
+		})
 	}
 	errs[0] = p.writeMirror(ctx, mirrors[0], offset, data)
 	others.Wait()

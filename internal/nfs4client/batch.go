@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
@@ -119,6 +120,7 @@ func (b *batcher) enqueue(tasks ...Task) {
 }
 
 func (b *batcher) sendQueued() {
+	goroutine.GrowStack()
 	s := b.session
 	var current batch
 	request := Request{Credential: b.credential, Build: current.build, Apply: current.apply, isUrgent: true}

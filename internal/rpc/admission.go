@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/goroutine"
 )
 
 // maxBacklogCount limits the calls that are read beyond the in-flight limits.
@@ -79,7 +81,10 @@ func (c *Conn) startRequest(request *Request) bool {
 	a.callCount++
 	a.argumentBytes += len(request.record)
 	request.inFlightCount = a.callCount
-	c.handlers.Go(func() { c.dispatchRequest(request) })
+	c.handlers.Go(func() {
+		goroutine.GrowStack()
+		c.dispatchRequest(request)
+	})
 	return true
 }
 
