@@ -95,10 +95,7 @@ func tuneMDSProcess(logger *slog.Logger) {
 			logger.Info("the descriptor table grows on demand", "error", err)
 		}
 	}()
-	if err := gctuning.RequestHugePages(2 * mdsHeapHeadroom); err != nil {
-		logger.Info("the heap uses no huge pages", "error", err)
-	}
-	gctuning.SetMinimumHeadroom(mdsHeapHeadroom)
+	gctuning.ConfigureHeap(mdsHeapHeadroom, logger)
 }
 
 type mdsFlags struct {
@@ -173,6 +170,9 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 	}
 	return ignoreShutdown(ctx, mds.Run(ctx, config))
 }
+
+// dsHeapHeadroom is the allocation between two garbage collections, in bytes; see journal/nightly-speed.md.
+const dsHeapHeadroom = 32 << 20
 
 type dsFlags struct {
 	serverFlags
@@ -265,6 +265,7 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 		return err
 	}
 	config.Announce = admin.NewClient(admin.ClientConfig{Addresses: global.adminAddresses, TLS: config.Key.ClientTLSConfig()}).Announce
+	gctuning.ConfigureHeap(dsHeapHeadroom, config.Logger)
 	return ignoreShutdown(ctx, ds.Run(ctx, config))
 }
 

@@ -3,6 +3,7 @@
 package gctuning
 
 import (
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -13,7 +14,17 @@ const (
 	defaultPercent = 100
 	// minLiveBytes is the heap size that the runtime assumes for a smaller heap.
 	minLiveBytes = 4 << 20
+	// liveHeapAllowance extends the huge pages of a process with little headroom, in bytes.
+	liveHeapAllowance = 64 << 20
 )
+
+// ConfigureHeap calls RequestHugePages and SetMinimumHeadroom for a long-running process.
+func ConfigureHeap(headroomBytes uint64, logger *slog.Logger) {
+	if err := RequestHugePages(int(2*headroomBytes + liveHeapAllowance)); err != nil {
+		logger.Debug("the heap uses no huge pages", "error", err)
+	}
+	SetMinimumHeadroom(headroomBytes)
+}
 
 // SetMinimumHeadroom lets the heap grow by headroomBytes between collections, or
 // by its live size if that is more. It has no effect if GOGC is set. GOMEMLIMIT

@@ -6,10 +6,12 @@ package worker
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net/rpc"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
+	"github.com/marrick-sequencing/mirrorfs/internal/gctuning"
 )
 
 // Empty is the argument or reply of a call that has none.
@@ -78,11 +80,15 @@ func (r cancelingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// heapHeadroom is the allocation between two garbage collections, in bytes.
+const heapHeadroom = 256 << 20
+
 // Serve answers the coordinator until input or ctx ends. The process must exit
 // afterwards, because calls may still be in progress.
 func Serve(ctx context.Context, input io.Reader, output io.WriteCloser) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	gctuning.ConfigureHeap(heapHeadroom, slog.Default())
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &service{ctx: ctx}); err != nil {
 		return err
