@@ -167,4 +167,4 @@ The comparison led to these changes:
 - Pebble requires a panic when it cannot write its manifest.
 - A cut that removes more than 16 mapped MiB takes several records, from the end of the object, and
   the last one raises the epoch. After a crash in between, the repeated fence completes the cut.
-- `CapacityBytes` does not count preallocated and recycled space, at most six segments.
+- `CapacityBytes` does not count preallocated and recycled space, at most four segments.

@@ -174,10 +174,11 @@ func (c *Cluster) buildEnvironment(node Node) []string {
 
 // getTimerSlack returns how late the kernel may wake a node from a sleep. The Go
 // runtime polls every 20 µs during a blocking system call such as a sync, which
-// costs a fifth of the CPU time of data servers that outnumber the cores.
+// costs a fifth of the CPU time of data servers that outnumber the cores. With this
+// slack most syncs end before that poll, so they need no second thread either.
 func (c *Cluster) getTimerSlack(node Node) time.Duration {
 	if node.Kind == KindDS && c.isOversubscribed() {
-		return 2 * time.Millisecond
+		return 5 * time.Millisecond
 	}
 	return 0
 }

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ func (b *logBuffer) getEnd() location { return b.start + location(b.length/block
 type syncGroup struct {
 	// sequence is the last frame that the sync covers. It is set when the sync starts.
 	sequence uint64
+	// waiterCount is guarded by writeLog.mutex.
+	waiterCount int
 	// done is closed when the sync has succeeded or the store has stopped.
 	done chan struct{}
 }
@@ -67,7 +70,7 @@ type writeLog struct {
 func startWriteLog(s *Store, head location, sequence uint64) *writeLog {
 	l := &writeLog{
 		lifetime: s.lifetime, stop: s.stop, salt: s.superblock.salt, space: s.space,
-		writer: segmentWriter{files: s.files, segmentBytes: int64(s.space.segmentBlocks) * blockSize},
+		writer: segmentWriter{files: s.files, space: s.space},
 		head:   head, sequence: sequence, isConfirmed: true,
 	}
 	l.hasWork.L, l.hasQueueSpace.L = &l.mutex, &l.mutex
@@ -233,6 +236,7 @@ func (l *writeLog) sync() error {
 		}
 		group = l.nextSync
 	}
+	group.waiterCount++
 	l.mutex.Unlock()
 	<-group.done
 	if l.durableSequence.Load() < sequence {
@@ -250,19 +254,31 @@ func (l *writeLog) runWriter() {
 			l.hasWork.Wait()
 			continue
 		}
+		l.admitRunnableWriters()
 		start, firstBlock := time.Now(), l.writer.end
-		isSync := l.nextSync != nil
+		group := l.nextSync
 		l.writeQueue()
-		if !isSync {
+		if group == nil {
 			continue
 		}
 		pause := pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
-		// A lone writer has no next sync yet, and nothing to share one with.
-		if pause > 0 && l.nextSync != nil && len(l.queued) == 0 {
+		// A lone writer has nothing to share a sync with.
+		if isShared := group.waiterCount > 1 || l.nextSync != nil; pause > 0 && isShared && len(l.queued) == 0 {
 			l.mutex.Unlock()
-			time.Sleep(pause)
+			collectWrites(pause)
 			l.mutex.Lock()
 		}
+	}
+}
+
+// admitRunnableWriters lets the requests that are already received join the next sync.
+// With one thread for Go code, they would otherwise get a sync each. It releases l.mutex meanwhile.
+func (l *writeLog) admitRunnableWriters() {
+	for waiterCount := 0; l.nextSync != nil && l.nextSync.waiterCount > waiterCount && len(l.queued) == 0 && isSingleThreaded(); {
+		waiterCount = l.nextSync.waiterCount
+		l.mutex.Unlock()
+		runtime.Gosched()
+		l.mutex.Lock()
 	}
 }
 

@@ -1,6 +1,12 @@
 package objectstore
 
-import "time"
+import (
+	"runtime"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	maxSyncPause = 8 * time.Millisecond
@@ -8,6 +14,8 @@ const (
 	maxPacedBlockCount = 64
 	// congestionFactor is how much slower than the fastest sync an uncongested one can be.
 	congestionFactor = 3
+	// socketPollDuration is long enough for the scheduler to poll the sockets before the timer expires.
+	socketPollDuration = 30 * time.Microsecond
 )
 
 // syncPacer spaces out small syncs on a congested disk. Stores that share a disk
@@ -28,3 +36,22 @@ func (p *syncPacer) computePause(duration time.Duration, blockCount uint64) time
 	}
 	return min(2*max(0, duration-congestionFactor*p.fastest), maxSyncPause)
 }
+
+// collectWrites returns after pause, once the writes that arrived meanwhile are in the log.
+//
+// A process with one thread for Go code sleeps without polling its sockets, and then
+// serves their requests together. That saves a wake-up and cold caches for each
+// request, and delays no stable write, because all of them wait for the next sync.
+func collectWrites(pause time.Duration) {
+	if !isSingleThreaded() {
+		time.Sleep(pause)
+		return
+	}
+	runtime.Gosched() // The waiters of the last sync send their replies.
+	duration := unix.NsecToTimespec(int64(pause))
+	// A signal only shortens the pause.
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
+	time.Sleep(socketPollDuration)
+}
+
+func isSingleThreaded() bool { return runtime.GOMAXPROCS(0) == 1 }

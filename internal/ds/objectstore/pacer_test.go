@@ -1,10 +1,16 @@
 package objectstore
 
 import (
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
 func TestOnlySmallSyncsOnACongestedDiskArePaced(t *testing.T) {
@@ -15,4 +21,20 @@ func TestOnlySmallSyncsOnACongestedDiskArePaced(t *testing.T) {
 	require.InDelta(t, 2*time.Millisecond, pacer.computePause(4*time.Millisecond, 1), float64(10*time.Microsecond))
 	require.Equal(t, maxSyncPause, pacer.computePause(time.Second, 1))
 	require.Zero(t, pacer.computePause(time.Second, maxPacedBlockCount+1), "a large group")
+}
+
+func TestRunnableWritersShareASyncOnOneThread(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const writerCount = 32
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	firstSequence, data := store.GetSequence(), generateData(1, blockSize)
+	var writers sync.WaitGroup
+	for index := range object.FileID(writerCount) {
+		writers.Go(func() {
+			assert.NoError(t, store.Write(object.ID{File: index + 1}, makeWriteAccess(1), 0, data, false))
+			assert.NoError(t, store.Sync())
+		})
+	}
+	writers.Wait()
+	require.Less(t, store.GetSequence()-firstSequence, uint64(writerCount/2), "each sync ends a frame")
 }

@@ -17,9 +17,10 @@ const (
 	// the store's condition. Cleaning at fraction u rewrites u/(1-u) bytes for
 	// each byte that it frees. A log of one-block groups is half headers, so a
 	// busy store's threshold is below one half.
-	busyCleaningThreshold     = 0.4
-	idleCleaningThreshold     = 0.7
-	lowSpaceCleaningThreshold = 0.9
+	ampleSpaceCleaningThreshold = 0.1
+	busyCleaningThreshold       = 0.4
+	idleCleaningThreshold       = 0.7
+	lowSpaceCleaningThreshold   = 0.9
 
 	// A busy store with ample space cleans for a quarter of the time.
 	cleaningPauseFactor = 3
@@ -134,7 +135,7 @@ func selectCleaningThreshold(totals spaceTotals, isIdle bool) float64 {
 	case isIdle:
 		return idleCleaningThreshold
 	}
-	return busyCleaningThreshold
+	return busyCleaningThreshold - totals.getSurplus()*(busyCleaningThreshold-ampleSpaceCleaningThreshold)
 }
 
 func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, err error) {
@@ -199,6 +200,7 @@ func selectCleaningPause(totals spaceTotals, isIdle bool, workDuration time.Dura
 func (c *cleaner) cleanSegment(ctx context.Context, segment segmentID) error {
 	s := c.store
 	workStart := time.Now()
+	candidates := newLiveCandidates(s, segment)
 	scanError := scanFrames(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader, data []byte) error {
 		if workDuration := time.Since(workStart); workDuration >= minCleaningStep {
 			select {
@@ -210,7 +212,11 @@ func (c *cleaner) cleanSegment(ctx context.Context, segment segmentID) error {
 		dataStart := header.location + 1
 		for i := range header.records {
 			r := &header.records[i]
-			if err := s.moveLiveBlocks(r, dataStart, data); err != nil {
+			mayBeLive, err := candidates.checkRecord(r, dataStart)
+			if mayBeLive {
+				err = s.moveLiveBlocks(r, dataStart, data)
+			}
+			if err != nil {
 				return err
 			}
 			dataStart, data = dataStart+location(len(r.checksums)), data[len(r.checksums)*blockSize:]
@@ -229,9 +235,6 @@ func (c *cleaner) cleanSegment(ctx context.Context, segment segmentID) error {
 
 // moveLiveBlocks rewrites those blocks of r that the index still maps to dataStart onward.
 func (s *Store) moveLiveBlocks(r *record, dataStart location, data []byte) error {
-	if len(r.checksums) == 0 {
-		return nil
-	}
 	o, err := s.lockObject(r.object, lockExclusive)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 
 const (
 	maxOpenReaders   = 128
-	maxRecycledFiles = 4
+	maxRecycledFiles = 2
 )
 
 // segmentFiles is the directory of segment files.

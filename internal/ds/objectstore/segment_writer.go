@@ -8,16 +8,20 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// minPreallocationBytes is the first step of a file's growth. Later steps double the file.
-const minPreallocationBytes = 1 << 20
+const (
+	// minPreallocationBytes is the first step of a file's growth.
+	minPreallocationBytes = 1 << 20
+	// With fewer than ampleSegmentCount segments of free disk space, each later step doubles the file.
+	ampleSegmentCount = 128
+)
 
 // segmentWriter writes log buffers to segment files, from one goroutine.
 //
 // The file of segment n+1 durably exists before segment n is written, so
 // recovery notices a missing file at the end of the log.
 type segmentWriter struct {
-	files        *segmentFiles
-	segmentBytes int64
+	files *segmentFiles
+	space *spaceMap
 
 	// file is nil before the first write.
 	file           vfs.File
@@ -49,7 +53,7 @@ func (w *segmentWriter) writeToSegment(segment segmentID, buffers []*logBuffer) 
 	}
 	w.end = buffers[len(buffers)-1].getEnd()
 	if endOffset := w.end.getFileOffset(); endOffset > w.allocatedBytes {
-		target := min(max(2*endOffset, minPreallocationBytes), w.segmentBytes)
+		target := w.selectFileSize(endOffset)
 		if err := preallocate(w.file, w.allocatedBytes, target-w.allocatedBytes); err != nil {
 			return err
 		}
@@ -64,6 +68,17 @@ func (w *segmentWriter) writeToSegment(segment segmentID, buffers []*logBuffer) 
 		writes.Go(func() error { return w.writeBuffer(buffer) })
 	}
 	return writes.Wait()
+}
+
+// selectFileSize returns the size to preallocate for a write that ends at endOffset.
+// A file of few extents keeps them in its inode, which saves a disk write in each
+// sync, so it takes its full size in the second step unless the disk is almost full.
+func (w *segmentWriter) selectFileSize(endOffset int64) int64 {
+	segmentBytes := w.space.segmentBlocks * blockSize
+	if endOffset > minPreallocationBytes && w.space.getTotals().diskFreeBytes > ampleSegmentCount*segmentBytes {
+		return int64(segmentBytes)
+	}
+	return min(max(2*endOffset, minPreallocationBytes), int64(segmentBytes))
 }
 
 func (w *segmentWriter) writeBuffer(buffer *logBuffer) error {

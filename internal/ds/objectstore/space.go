@@ -184,6 +184,8 @@ type spaceTotals struct {
 	capacityBytes, usedBytes, liveBytes uint64
 	// freeBytes excludes the reserves, and diskFreeBytes includes them.
 	freeBytes, diskFreeBytes uint64
+	// diskUsedBytes includes the files of other stores and programs.
+	diskUsedBytes uint64
 	// freedSegmentCount counts the segments freed since Open.
 	freedSegmentCount uint64
 }
@@ -200,6 +202,13 @@ func (t spaceTotals) getHeadroom() float64 {
 	return min(1, 4*float64(t.freeBytes)/float64(max(1, t.usedBytes)))
 }
 
+// getSurplus rises from 0, where getHeadroom reaches 1, to 1 at three free bytes for
+// four used ones. It also counts the use of a disk that several stores share.
+func (t spaceTotals) getSurplus() float64 {
+	ratio := min(float64(t.freeBytes)/float64(max(1, t.usedBytes)), float64(t.diskFreeBytes)/float64(max(1, t.diskUsedBytes)))
+	return min(1, max(0, 2*ratio-0.5))
+}
+
 func (m *spaceMap) getTotals() spaceTotals {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -208,6 +217,7 @@ func (m *spaceMap) getTotals() spaceTotals {
 		usedBytes:         uint64(m.blockCount)*blockSize + m.indexBytes,
 		liveBytes:         uint64(m.liveCount) * blockSize,
 		diskFreeBytes:     subtractSaturating(m.disk.AvailBytes, m.bytesSinceMeasurement),
+		diskUsedBytes:     m.disk.UsedBytes,
 		freedSegmentCount: m.freedSegmentCount,
 	}
 	available := min(
