@@ -201,9 +201,6 @@ func (f *File) seek(ctx context.Context, offset int64, whence int) (int64, error
 // After a failure, it and Close keep failing: the writes are not retried.
 func (f *File) Sync() error { return f.SyncContext(context.Background()) }
 
-// StartSync is Sync without the wait. A later Sync or Close reports a failure.
-func (f *File) StartSync() { f.state.saveInBackground() }
-
 // SyncContext is Sync with a context.
 func (f *File) SyncContext(ctx context.Context) error { return f.wrapError("sync", f.sync(ctx)) }
 

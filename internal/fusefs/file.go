@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,10 +19,6 @@ type openFile struct {
 	// isDirect means that reads and writes bypass the page cache. A write-only
 	// file saves a copy that way, and only the client knows an append's offset.
 	isDirect bool
-	// writeCount counts the writes since the last save. isSavedAfterEachWrite means
-	// that the last save, of this file or else of the mount, had exactly one.
-	writeCount            atomic.Uint64
-	isSavedAfterEachWrite atomic.Bool
 }
 
 func newOpenFile(n *node, file *client.File, flags uint32) *openFile {
@@ -92,7 +87,6 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	if !open.isWritable && !open.node.mayHavePages.Load() {
 		open.file.PrefetchSmallFile()
 	}
-	open.isSavedAfterEachWrite.Store(fs.wasSavedAfterOneWrite.Load())
 	open.adjustOpenCounts(1)
 	out.Fh, out.OpenFlags = fs.registerOpen(open), fuse.FOPEN_KEEP_CACHE
 	if open.isDirect {
@@ -131,9 +125,6 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	}
 	offset, count, err := open.write(ctx, in, data)
 	if count > 0 {
-		if open.writeCount.Add(1) == 1 && open.isSavedAfterEachWrite.Load() {
-			open.file.StartSync()
-		}
 		err = errors.Join(err, fs.reconcilePageCache(open, in, offset, uint64(count)))
 	}
 	// The kernel follows a synchronous write with FSYNC only if it is cached.
@@ -170,17 +161,7 @@ func (fs *fileSystem) reconcilePageCache(open *openFile, in *fuse.WriteIn, offse
 func (fs *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	return fs.toStatus(fs.saveFile(ctx, getOpen[openFile](fs, in.Fh)))
-}
-
-// saveFile also predicts whether the next write should start its own save, which
-// then overlaps the kernel's round trip to FSYNC or FLUSH.
-func (fs *fileSystem) saveFile(ctx context.Context, open *openFile) error {
-	if writeCount := open.writeCount.Swap(0); writeCount > 0 {
-		open.isSavedAfterEachWrite.Store(writeCount == 1)
-		fs.wasSavedAfterOneWrite.Store(writeCount == 1)
-	}
-	return open.file.SyncContext(ctx)
+	return fs.toStatus(getOpen[openFile](fs, in.Fh).file.SyncContext(ctx))
 }
 
 // Flush is close(2): it saves the file and releases the process's fcntl locks.
@@ -190,7 +171,7 @@ func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.
 	open := getOpen[openFile](fs, in.Fh)
 	var err error
 	if open.isWritable {
-		err = fs.saveFile(ctx, open)
+		err = open.file.SyncContext(ctx)
 	}
 	return fs.toStatus(errors.Join(err, fs.releaseProcessLocks(ctx, open, in.LockOwner)))
 }
