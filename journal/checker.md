@@ -140,6 +140,22 @@ off, a crashed one could still hold a layout or a lock, or grace was active afte
   wait, a client must tell the MDS that it is idle, which the reclaim cannot express. A LAYOUTRETURN for each idle file would
   add a record and a verification to the reclaim storm. The wait remains, as a documented limit.
 
+## Linux closes a file with unsaved writes
+
+The third run with Linux guests (seed 5006, 120 s) found a wrong size: a guest wrote up to 19,230,386 and closed, the
+other truncated the file 47 s later, and the first then opened it and saw 19,230,386 again.
+
+- Wrong guess: a GETATTR inside the OPEN got `NFS4ERR_DELAY` from a dying mirror, and Linux kept its cached size. A directed
+  test of that passed on both kernels. So did 62 rounds of the same calls with data server restarts during the open.
+- A load of only small `large` episodes with more truncates failed in 3 of 3 runs, within 40 s. The one trace that was read
+  showed writes that ended with `RESET_TO_PNFS`, a `close` that returned without a CLOSE, and those writes again at the next open.
+- Directed: with a mirror's server killed during `close`, the call succeeded, and the writes were repeated after 20 s on 6.12
+  and 31 s on 6.1. With `fsync`, `O_SYNC` or the mount option `sync`, they were repeated before the call returned.
+
+The first run's own trace did not reach back far enough to confirm that it had this cause. The close sends no request that the
+MDS could hold. The documentation had promised too much and now states the limit, and the checker calls `fsync` before it
+closes a file on a Linux mount. The three failing seeds then passed, with 100 s of faults each.
+
 ## Review of the quiet period
 
 `mds_quiet` waits once in each round until grace has ended. It changes no verdict and no timeout, and a grace period
