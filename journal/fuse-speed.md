@@ -33,7 +33,7 @@ mount, but an old size could then reach the kernel's inode after another process
 (2,400-2,695) in the same build with 128 KiB. The ranges overlap, so the 9% is not certain. Serial
 `cp` of 1 MiB files gains nothing.
 
-## Tried and dropped
+## Fewer go-fuse readers
 
 go-fuse keeps up to 17 threads in read(2), each holding a Go processor. The guess was that they
 cause most of the mount's scheduling cost. Setting GOMAXPROCS to 2 around `fuse.NewServer` leaves 3.
@@ -45,20 +45,64 @@ cause most of the mount's scheduling cost. Setting GOMAXPROCS to 2 around `fuse.
 | 3 readers and 6 processors | 31,924 (26,711-36,568) | 4,605 (4,038-4,636) |
 
 The ranges overlap, and the variants ran on a new cluster instead of after the streaming workload.
-That does not justify the workaround, but 3 readers deserve a longer comparison.
+The mount's own reader has since replaced them.
+
+## Own reader, delegations and batched closes
+
+Measured on 20 cores of a machine at a load average of 40 to 90, so only ratios within a row mean
+anything. The old build is 8f77b5c. The new one also has the server changes of that hour. Two
+alternating runs of 2.7 s; a third was cut off by its time limit.
+
+| Workload | Old | New |
+|---|---|---|
+| Creates/s | 2,419; 1,819 | 5,126; 4,807 |
+| 4 KiB appends/s | 20,627; 19,473 | 26,195; 16,837 |
+| `ls -l` of 10,000 entries, twice in each run, s | 2.68, 4.13; 3.08, 3.89 | 1.07, 1.32; 1.29, 1.38 |
+| `cp -r` of 500 files of 2 KB in, s | 4.02; 4.52 | 2.32; 2.62 |
+| The same out, s | 1.98; 2.68 | 1.10; 1.32 |
+
+Earlier pairs, with the delegations but fewer server changes, gave 0.9 to 1.5 times the old create
+rate and 0.8 to 1.1 times the old append rate. Appends have no certain gain.
+
+| For each operation | FUSE requests | MDS requests, old | MDS requests, new | Syncs in sequence |
+|---|---|---|---|---|
+| Create, write, fsync and close, two directories down | 8 | 6 | 1.8, counted under load | 3 |
+| 4 KiB append and fsync | 2 | A share of a commit | The same | 2 |
+| `cp` of a small file out, two directories down | 10 | 8 | 3 and a share of a close | 0 |
+| An entry of `ls -l` | 2 | A share of a page | The same | 0 |
+
+The first guess was that go-fuse's blocked threads were the cost. They were not the main one: on this
+virtual machine a sleeping thread takes about 70 µs to run, whoever wakes it. Each row below is one
+pair of runs, and differences under 20% are within the noise.
+
+| Change | Own gain |
+|---|---|
+| One reader on the runtime's poller, with short requests inline | The mount's context switches halve and its CPU time falls 15%. No rate changes. The other reader changes need it. |
+| The reader polls for 100 µs after an inline reply, with a back-off | `ls -l` 2.68 to 1.00 s; `cp -r` out 1.33 to 1.04 s |
+| [Directory delegations](fuse-caching.md#directory-delegations) | `cp -r` 3.27 to 2.86 s in and 1.85 to 1.61 s out. With the reader, on tmpfs: 1.91 to 1.37 s and 2.02 to 1.33 s. |
+| Closes wait up to 10 ms and share a request | 1 close request for each create becomes 0.06. Not timed alone. |
+| A file of up to 64 KiB is fetched at its open | Not timed alone |
+| A heap headroom of 128 MiB | Within the noise |
+| The reader passes requests on, instead of its role | A 4 KiB `write` under load takes 570 µs instead of 740 |
+| Writes of up to 256 KiB are inline, instead of 64 KiB | One stream of 128 KiB writes on tmpfs: from 0.8 to 1.3 times the old build |
+
+| Tried and dropped | Result |
+|---|---|
+| Waking the reader to poll after a worker's reply too | `cp -r` out 1.38 to 1.83 s, against 1.23 to 1.46 s |
+| Starting a save at the write if the last save had one write (ccbb56c) | Creates 5,044, 3,456 and 2,749/s, against 5,126, 4,807 and 2,299 |
+| GOMAXPROCS of 1 or 2 in the mount | 12 to 49% less CPU time in the mount at about the same rates. It would cap streams. |
+| FUSE over io_uring | go-fuse lacks it, and this kernel has it turned off |
+| Answering OPEN from the preceding LOOKUP | On paper: an open through a bind mount or `/proc` has no lookup, and could be stale |
 
 ## Limits
 
-CPU times are from a busy machine before the server changes, summed over mounts and servers.
-
-- **4 KiB append:** 0.65 ms of CPU each, or 50,000/s on 32 cores without the driver. It takes two
-  FUSE requests, two data server writes and a share of a commit. Half of the samples are system
-  calls, and half of those are context switches.
-- **Create:** 5.4 ms of CPU each, or 6,000/s, with no dominant function. It takes 7 FUSE requests and
-  5 MDS requests, of which 3 are lookups that exact names require. Each MDS reply also waits for the
-  commit of unrelated changes. A lookup that waits only for the inodes that it read is not built.
-- **Streams:** writes run at about fio's rate for two copies. CephFS exceeded that rate, so fio with
-  new files is not the true limit; the difference was not investigated.
-- **`cp -r`:** reading a small file two directories down takes 6 lookups, an open and a read, in
-  sequence. Predicting the next component would save round trips, but a LOOKUP does not say which
-  system call it belongs to, so the answer could be stale.
+- **Create and `cp -r` in.** The invariants need three syncs in sequence: the create with its intent,
+  the data, and the layout commit. One file at a time, the servers took 1.05, 0.76 and 0.9 ms for
+  them. With 64 threads they took 2.6, 2.0 and 2.1 ms of a create's 12 ms, and three RPC round trips
+  0.8 ms each. 10,000 creates/s allow 6.4 ms in all.
+- **4 KiB append.** About 0.5 ms of CPU time: 0.2 in the mount, 0.2 in the data servers, and the rest
+  in the MDS and the driver. Nearly half of the mount's share is system calls, and no function of
+  ours exceeds 5% by itself.
+- **`cp -r` out.** `cp` calls stat and then open, and both must be exact. That leaves two lookups, an
+  open and a read in sequence.
+- **Streams.** Four mounts use 1.1 cores at the disk's rate, so the limit is not in the mount.
