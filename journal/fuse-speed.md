@@ -51,7 +51,8 @@ The mount's own reader has since replaced them.
 
 Measured on 20 cores of a machine at a load average of 40 to 90, so only ratios within a row mean
 anything. The old build is 8f77b5c. The new one also has the server changes of that hour. Two
-alternating runs of 2.7 s; a third was cut off by its time limit.
+alternating runs of 2.7 s. In a third, the new build was about half as fast (2,299 creates/s, 11,439
+appends/s, `ls -l` 3.4 s), and the time limit ended the run before the old build had a result.
 
 | Workload | Old | New |
 |---|---|---|
@@ -90,7 +91,7 @@ pair of runs, and differences under 20% are within the noise.
 |---|---|
 | Waking the reader to poll after a worker's reply too | `cp -r` out 1.38 to 1.83 s, against 1.23 to 1.46 s |
 | Starting a save at the write if the last save had one write (ccbb56c) | Creates 5,044, 3,456 and 2,749/s, against 5,126, 4,807 and 2,299 |
-| GOMAXPROCS of 1 or 2 in the mount | 12 to 49% less CPU time in the mount at about the same rates. It would cap streams. |
+| GOMAXPROCS of 1 or 2 in the mount | 11 to 49% less CPU time in the mount at about the same rates. It would cap streams. |
 | FUSE over io_uring | go-fuse lacks it, and this kernel has it turned off |
 | Answering OPEN from the preceding LOOKUP | On paper: an open through a bind mount or `/proc` has no lookup, and could be stale |
 
