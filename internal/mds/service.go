@@ -42,7 +42,7 @@ type service struct {
 // startService loads the client and intent records. fail ends the term with an error.
 func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
 	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
-	logger := config.Logger
+	logger, startTime := config.Logger, time.Now()
 	s.fleet, err = fleet.Start(ctx, fleet.Config{
 		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
@@ -71,7 +71,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	s.layouts, err = layout.New(ctx, layout.Config{
 		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Fleet: s.fleet, Files: files, Scheduler: s.repairs,
 		Signer: filehandle.NewSigner(config.Key), DataServers: dataServers, MirrorCount: config.MirrorCount, Logger: logger,
-		ExtraMirrorTimeout: config.ExtraMirrorTimeout,
+		ExtraMirrorTimeout: config.ExtraMirrorTimeout, StartTime: startTime,
 	}, intents)
 	if err != nil {
 		return nil, err

@@ -54,7 +54,7 @@ func (m *Manager) CompleteReclaim(client clientstate.Key) {
 		})
 	}
 	if len(files) > 0 {
-		m.reclaimDuration.Store(int64(time.Since(m.startTime)))
+		m.reclaimDuration.Store(int64(time.Since(m.StartTime)))
 	}
 	m.markDecided(client)
 }

@@ -56,7 +56,9 @@ type Config struct {
 	MirrorCount uint32
 	// ExtraMirrorTimeout is how long a file keeps the extra mirrors that its readers no longer need.
 	ExtraMirrorTimeout time.Duration
-	Logger             *slog.Logger
+	// StartTime is the start of the term, from which Counters.ReclaimDuration counts.
+	StartTime time.Time
+	Logger    *slog.Logger
 }
 
 // Manager holds the layouts of one leadership term. It is safe for concurrent
@@ -77,7 +79,6 @@ type Manager struct {
 
 	reclaimedIntentCount, unreclaimedIntentCount atomic.Uint64
 	acceptedReportCount, rejectedReportCount     atomic.Uint64
-	startTime                                    time.Time
 	reclaimDuration                              atomic.Int64
 }
 
@@ -91,7 +92,7 @@ type Counters struct {
 
 // New returns a Manager that knows the stored intents. Its recalls end with ctx.
 func New(ctx context.Context, config Config, intents map[clientstate.Key][]object.FileID) (*Manager, error) {
-	m := &Manager{Config: config, ctx: ctx, startTime: time.Now(), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
+	m := &Manager{Config: config, ctx: ctx, hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
 	config.Files.SetObserver(m.applyEffects)
 	for client, files := range intents {
 		state := m.getClient(client)
