@@ -17,8 +17,8 @@ import (
 const (
 	// MaxTaskOperations is the most operations that one Task may append.
 	MaxTaskOperations = 9
-	// maxBatchesInFlight is the number of tasks that are sent without delay. Further
-	// ones accumulate until a reply arrives, and then share a compound.
+	// maxBatchesInFlight is the number of tasks that are sent without delay, unless pacing
+	// lowers it. Further ones accumulate until a reply arrives, and then share a compound.
 	maxBatchesInFlight = 4
 	// maxRecoveryBatchesInFlight is the corresponding limit for reclaims.
 	maxRecoveryBatchesInFlight = 8
@@ -27,7 +27,7 @@ const (
 )
 
 // Task is a sequence of operations that can share a compound with other tasks.
-// Its methods have the guarantees of Request.Build and Request.Apply.
+// It must be comparable. Its methods have the guarantees of Request.Build and Request.Apply.
 type Task interface {
 	// AppendOperations appends from 1 to MaxTaskOperations operations.
 	AppendOperations(*Compound)
@@ -101,6 +101,9 @@ type batcher struct {
 	mutex       sync.Mutex
 	queue       []Task
 	workerCount int
+	pacing      pacing
+	// holdEnded is not nil while the only worker waits for recurring tasks.
+	holdEnded chan struct{}
 }
 
 // Submit sends task in the background until it is done. It never blocks.
@@ -113,7 +116,12 @@ func (b *batcher) enqueue(tasks ...Task) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queue = append(b.queue, tasks...)
-	if b.workerCount < maxBatchesInFlight {
+	if b.holdEnded != nil {
+		if b.pacing.getHoldTimeout(b.queue) == 0 {
+			close(b.holdEnded)
+			b.holdEnded = nil
+		}
+	} else if b.workerCount < b.pacing.getWindow(b.queue) {
 		b.workerCount++
 		go b.sendQueued()
 	}
@@ -129,6 +137,7 @@ func (b *batcher) sendQueued() {
 		if err != nil || !b.dequeue(&current, table.tasksPerBatch) {
 			return
 		}
+		sentAt := time.Now()
 		if err = s.Send(s.lifetime, request); IsAbandoned(err) {
 			return
 		}
@@ -139,7 +148,28 @@ func (b *batcher) sendQueued() {
 		if delayed := current.delayed; len(delayed) > 0 {
 			time.AfterFunc(taskRetryDelay, func() { b.enqueue(delayed...) })
 		}
+		b.paceNextBatch(&current, time.Since(sentAt))
 	}
+}
+
+// paceNextBatch records the reply to finished, and waits if pacing expects more tasks.
+func (b *batcher) paceNextBatch(finished *batch, latency time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pacing.recordReply(finished.tasks[:finished.reachedCount], latency)
+	timeout := b.pacing.getHoldTimeout(b.queue)
+	if timeout == 0 || b.workerCount > 1 {
+		return
+	}
+	ended := make(chan struct{})
+	b.holdEnded = ended
+	b.mutex.Unlock()
+	select {
+	case <-ended:
+	case <-time.After(timeout):
+	}
+	b.mutex.Lock()
+	b.holdEnded = nil
 }
 
 // dequeue refills current, keeping its unreached tasks. If there are none, the worker ends.
@@ -148,6 +178,9 @@ func (b *batcher) dequeue(current *batch, limit int) bool {
 	defer b.mutex.Unlock()
 	tasks := slices.Delete(current.tasks, 0, current.reachedCount)
 	count := min(len(b.queue), max(limit-len(tasks), 0))
+	if len(tasks) == 0 && b.workerCount > b.pacing.getWindow(b.queue) {
+		count = 0 // Another worker sends the queue.
+	}
 	*current = batch{tasks: append(tasks, b.queue[:count]...), ends: current.ends}
 	b.queue = slices.Delete(b.queue, 0, count)
 	if len(current.tasks) == 0 {
