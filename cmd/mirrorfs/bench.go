@@ -33,7 +33,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 		Example: "  mirrorfs bench nightly",
 	}
 	command.AddCommand(newPopulateCommand(global), newMetadataCommand(global), newReferenceCommand(global))
-	command.AddCommand(newNightlyCommand(global), newMergeCommand(global), &cobra.Command{
+	command.AddCommand(newNightlyCommand(global), newMergeCommand(global), newCheckRepairsCommand(global), &cobra.Command{
 		Use:     "worker",
 		Short:   "Run some of the clients of bench nightly, which starts this command",
 		Example: "  mirrorfs bench worker",
@@ -71,6 +71,7 @@ func (n *nightlyFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&load.Prefix, "name-prefix", "", "name of the top-level directory to create, and prefix of the client names (default unique)")
 	flags.StringArrayVar(&n.mountDirectories, "through-mount", nil, "with --faults external: a FUSE or NFS mount of the cluster's root that some clients use; can be repeated")
 	flags.TimeVar(&n.config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 time (default when all files are open)")
+	flags.StringVar(&n.config.HistoryPath, "history-file", "", "write what the clients observed to `FILE`, for bench check-repairs")
 	flags.DurationVar(&load.Timeout, "timeout", 5*time.Minute, "how long setup, each wait after the load, and the check may take")
 
 	n.clusterFlags = pflag.NewFlagSet("", pflag.ContinueOnError)

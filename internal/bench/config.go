@@ -30,6 +30,8 @@ type Config struct {
 	Faults string
 	// StartTime is when the load starts. If it is zero, that is when all files are open.
 	StartTime time.Time
+	// HistoryPath, if not empty, receives a history.Archive.
+	HistoryPath string
 	// WorkerCommandLine starts a process that calls worker.Serve.
 	WorkerCommandLine []string
 	// Progress receives lines for people.

@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/bench"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
 	"github.com/marrick-sequencing/mirrorfs/internal/bench/workload"
+	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
 )
 
@@ -94,7 +95,7 @@ func TestInstancesShareAClusterThroughARestartAndMerge(t *testing.T) {
 		path := filepath.Join(directory, name)
 		mergeCommand += " " + path
 		instances.Go(func() error {
-			output, err := runCommand(t, smallLoad+sharedFlags+" --name-prefix "+name)
+			output, err := runCommand(t, smallLoad+sharedFlags+" --name-prefix "+name+" --history-file "+path+".history")
 			if err != nil {
 				return err
 			}
@@ -102,11 +103,30 @@ func TestInstancesShareAClusterThroughARestartAndMerge(t *testing.T) {
 		})
 	}
 	time.Sleep(time.Until(start.Add(time.Second)))
+	failedAt := time.Now()
 	cluster.RestartNode("mds0")
+	failure := failedAt.Format(time.RFC3339Nano) + "/" + time.Now().Format(time.RFC3339Nano)
 	require.NoError(t, instances.Wait())
 	merged, fields := runReport(t, mergeCommand)
 	require.Equal(t, 8, merged.ClientCount)
 	require.NotContains(t, fields, "repair_order_violation_count")
+
+	status, err := cluster.Admin().WaitUntilSettled(t.Context())
+	require.NoError(t, err)
+	statusText, err := json.Marshal(status)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "status"), statusText, 0o600))
+	for _, node := range cluster.NodesOfKind(localcluster.KindDS) {
+		require.NoError(t, os.Symlink(node.Directory, filepath.Join(directory, node.Name)))
+	}
+	checkCommand := fmt.Sprintf("bench check-repairs --json --status-file %[1]s/status --event-logs %[1]s %[1]s/first.history %[1]s/second.history", directory)
+	output, err := runCommand(t, checkCommand+" --mds-failure "+failure)
+	require.NoError(t, err)
+	var repairs history.Result
+	require.NoError(t, json.Unmarshal(output, &repairs))
+	require.Positive(t, repairs.Accounting.ReclaimedIntents.Maximum)
+	_, err = runCommand(t, checkCommand)
+	require.ErrorContains(t, err, "without an injected crash")
 }
 
 func TestCheckerFindsChangesThatTheWorkloadDidNotMake(t *testing.T) {

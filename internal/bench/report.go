@@ -101,19 +101,24 @@ func (r *Report) deriveFigures() {
 }
 
 // Check returns an error that names every count which must be zero and is not.
-func (r *Report) Check() error {
+func (r *Report) Check() error { return checkCounts(r.Findings, r.Result) }
+
+// CheckRepairs is Report.Check for repairs alone.
+func CheckRepairs(repairs *history.Result) error { return checkCounts(workload.Findings{}, repairs) }
+
+func checkCounts(findings workload.Findings, repairs *history.Result) error {
 	var failures []string
 	requireZero := func(name string, count uint64) {
 		if count != 0 {
 			failures = append(failures, fmt.Sprintf("%s is %d", name, count))
 		}
 	}
-	requireZero("error_count", r.ErrorCount)
-	requireZero("wrong_byte_count", r.WrongByteCount)
-	if r.Result != nil {
-		requireZero("repair_order_violation_count", uint64(r.ViolationCount))
-		requireZero("clean_file_repair_count", uint64(r.CleanFileRepairCount))
-		requireZero("accounting_error_count", uint64(r.AccountingErrorCount))
+	requireZero("error_count", findings.ErrorCount)
+	requireZero("wrong_byte_count", findings.WrongByteCount)
+	if repairs != nil {
+		requireZero("repair_order_violation_count", uint64(repairs.ViolationCount))
+		requireZero("clean_file_repair_count", uint64(repairs.CleanFileRepairCount))
+		requireZero("accounting_error_count", uint64(repairs.AccountingErrorCount))
 	}
 	if len(failures) > 0 {
 		return fmt.Errorf("the benchmark failed: %s", strings.Join(failures, ", "))

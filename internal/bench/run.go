@@ -45,7 +45,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if cluster := r.Cluster; cluster != nil {
 		r.Load.MDSAddresses, r.Load.AdminAddresses, r.Load.KeyPath = cluster.MDSAddresses(), cluster.AdminAddresses(), cluster.KeyPath()
 	}
-	r.Load.IsRecorded = r.IsExclusive
+	r.Load.IsRecorded = r.IsExclusive || r.HistoryPath != ""
 	var err error
 	if r.operator, err = r.Load.NewAdminClient(r.Load.Timeout); err != nil {
 		return nil, err
@@ -158,6 +158,11 @@ func (r *run) buildReport(ctx context.Context, before admin.Status) (*Report, er
 	}
 	report.Findings, report.Latencies = result.Findings, result.Latencies
 	report.deriveFigures()
+	if r.HistoryPath != "" {
+		if err := (history.Archive{Before: before, Files: result.Files}).Save(r.HistoryPath); err != nil {
+			return nil, err
+		}
+	}
 	if !r.IsExclusive {
 		return report, nil
 	}

@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,9 +12,7 @@ import (
 
 // PrintSummary writes the report for people.
 func (r *Report) PrintSummary(output io.Writer) {
-	printRow := func(label, format string, arguments ...any) {
-		fmt.Fprintf(output, "  %-22s %s\n", label, fmt.Sprintf(format, arguments...))
-	}
+	printRow := newRowPrinter(output)
 	schedule := fmt.Sprintf("open loop at %.0f writes/s", r.Rate)
 	if r.IsClosedLoop {
 		schedule = fmt.Sprintf("closed loop with %d operations per client", workload.ClosedLoopDepth)
@@ -47,24 +44,36 @@ func (r *Report) PrintSummary(output io.Writer) {
 	printRow("Wrong bytes", "%d in %d files (%s) on every mirror, and %d files before their deletion",
 		r.WrongByteCount, r.CheckedFileCount, humanize.IBytes(r.CheckedByteCount), r.SampledFileCount)
 	printRow("Errors", "%d", r.ErrorCount)
-	problems := r.Findings.Problems
-	if r.Result == nil {
-		printRow("Repair order", "not checked on a shared cluster")
-	} else {
-		problems = slices.Concat(problems, r.Result.Problems)
-		accounting := r.Accounting
-		printRow("Repair order", "%d violations in %d repaired files, with %d copies of %s in total",
-			r.ViolationCount, r.RepairedFileCount, r.CopyCount, humanize.IBytes(r.BytesCopied))
-		printRow("Clean files repaired", "%d, with %d bytes copied", r.CleanFileRepairCount, r.CleanFileBytesCopied)
-		printRow("Write intents", "%s reclaimed, %s unreclaimed (%d of interrupted creates), %d left", formatComparison(accounting.ReclaimedIntents),
-			formatComparison(accounting.UnreclaimedIntents), accounting.InterruptedCreateCount, accounting.FinalWriteIntentCount)
-		printRow("Error reports", "%s accepted, %s rejected", formatComparison(accounting.AcceptedReports), formatComparison(accounting.RejectedReports))
-	}
-	for _, problem := range problems {
+	for _, problem := range r.Findings.Problems {
 		printRow("Problem", "%s", problem)
+	}
+	if r.Result == nil {
+		printRow("Repair order", "not checked on a shared cluster; see bench check-repairs")
+	} else {
+		PrintRepairs(output, r.Result)
 	}
 	if r.Check() == nil {
 		fmt.Fprintln(output, "All checks passed.")
+	}
+}
+
+// PrintRepairs writes the verdict on the repairs for people.
+func PrintRepairs(output io.Writer, r *history.Result) {
+	printRow, accounting := newRowPrinter(output), r.Accounting
+	printRow("Repair order", "%d violations in %d repaired files, with %d copies of %s in total",
+		r.ViolationCount, r.RepairedFileCount, r.CopyCount, humanize.IBytes(r.BytesCopied))
+	printRow("Clean files repaired", "%d, with %d bytes copied", r.CleanFileRepairCount, r.CleanFileBytesCopied)
+	printRow("Write intents", "%s reclaimed, %s unreclaimed (%d of interrupted creates), %d left", formatComparison(accounting.ReclaimedIntents),
+		formatComparison(accounting.UnreclaimedIntents), accounting.InterruptedCreateCount, accounting.FinalWriteIntentCount)
+	printRow("Error reports", "%s accepted, %s rejected", formatComparison(accounting.AcceptedReports), formatComparison(accounting.RejectedReports))
+	for _, problem := range r.Problems {
+		printRow("Problem", "%s", problem)
+	}
+}
+
+func newRowPrinter(output io.Writer) func(label, format string, arguments ...any) {
+	return func(label, format string, arguments ...any) {
+		fmt.Fprintf(output, "  %-22s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 }
 

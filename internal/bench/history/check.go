@@ -55,6 +55,8 @@ type Input struct {
 	// Before and After are the status before the load and after the last repair.
 	// Their counters are compared with the observations.
 	Before, After admin.Status
+	// ClockTolerance is the largest difference between the clocks of a client and a data server.
+	ClockTolerance time.Duration
 }
 
 // Result is the verdict of Check.
@@ -91,13 +93,13 @@ func Check(input Input) Result {
 	repairs := collectRepairs(input, &result)
 	for id, file := range input.Files {
 		repair := repairs[id]
-		checkRequiredRepair(id, file, input.Injections, repair, &result)
+		checkRequiredRepair(id, file, &input, repair, &result)
 		if repair == nil {
 			continue
 		}
 		result.RepairedFileCount++
 		result.BytesCopied += repair.bytesCopied
-		checkCopyTimes(id, file, input.Injections, repair, &result)
+		checkCopyTimes(id, file, &input, repair, &result)
 		if !input.hasRepairCause(id, file) {
 			result.CleanFileBytesCopied += repair.bytesCopied
 			result.addProblem(&result.CleanFileRepairCount, "file %d: repaired without a cause (reclaimed: %t, bytes copied: %d)",
@@ -131,32 +133,35 @@ func (f Faults) isInterruptedCreate(file *File) bool {
 	return f.Crash != nil && !file.IsReclaimed && file.Creation.overlaps(*f.Crash)
 }
 
-func checkRequiredRepair(id object.FileID, file *File, injections map[object.FileID]Injection, repair *fileRepair, result *Result) {
+func checkRequiredRepair(id object.FileID, file *File, input *Input, repair *fileRepair, result *Result) {
 	if repair == nil {
 		repair = &fileRepair{}
 	}
-	injection, isInjected := injections[id]
+	injection, isInjected := input.Injections[id]
+	latestFenceAt := repair.lastFenceAt + input.ClockTolerance.Nanoseconds()
 	switch {
 	case isInjected && repair.lastFenceAt < injection.EvidenceAt:
 		result.addViolation(id, "no repair fence followed its %s", injection.Cause)
 	case isInjected && injection.IsDiverged && repair.lastFinishedCopyAt < injection.EvidenceAt:
 		result.addViolation(id, "its mirrors differed, but no finished copy followed its %s", injection.Cause)
-	case slices.ContainsFunc(file.Reports, func(report Report) bool { return repair.lastFenceAt < report.CreatedAt }):
+	case slices.ContainsFunc(file.Reports, func(report Report) bool { return latestFenceAt < report.CreatedAt }):
 		result.addViolation(id, "no repair fence followed its error report")
 	}
 }
 
-func checkCopyTimes(id object.FileID, file *File, injections map[object.FileID]Injection, repair *fileRepair, result *Result) {
-	injection, isInjected := injections[id]
+func checkCopyTimes(id object.FileID, file *File, input *Input, repair *fileRepair, result *Result) {
+	injection, isInjected := input.Injections[id]
 	for _, copied := range repair.copies {
 		if isInjected && copied.Start < injection.RevocableAt {
 			result.addViolation(id, "a copy started %v before the layout of its disconnected writer could be revoked (%s)",
 				time.Duration(injection.RevocableAt-copied.Start), injection.Cause)
 			continue
 		}
+		// The overlap must exist whichever clock is ahead.
+		certain := Interval{copied.Start + input.ClockTolerance.Nanoseconds(), copied.End - input.ClockTolerance.Nanoseconds()}
 		for _, layout := range file.Layouts {
 			isRevoked := isInjected && layout.Start < injection.RevocableAt
-			if !isRevoked && layout.overlaps(copied) {
+			if !isRevoked && layout.overlaps(certain) {
 				result.addViolation(id, "the copy during %v overlaps the read-write layout during %v", copied, layout.Interval)
 			}
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -201,4 +202,31 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			require.Contains(t, strings.Join(result.Problems, "\n"), test.expectedProblem)
 		})
 	}
+}
+
+func TestClockToleranceExcusesOnlySmallerOverlaps(t *testing.T) {
+	input := newCorrectRestart()
+	input.Files[reportedFile].Layouts[1].Start = 122 // The copy lasts from 121 to 124.
+	input.ClockTolerance = 2
+	require.Equal(t, 2, Check(*input).ViolationCount, "one for each side of the copy")
+	input.ClockTolerance = 3
+	require.Empty(t, Check(*input).Problems)
+}
+
+func TestArchivesGiveTheSameVerdict(t *testing.T) {
+	input := newCorrectRestart()
+	input.Files[reportedFile].Layouts[1].Start = 122
+	expected := Check(*input)
+	var paths []string
+	for id, file := range input.Files {
+		paths = append(paths, filepath.Join(t.TempDir(), "history"))
+		require.NoError(t, Archive{Files: Files{id: file}}.Save(paths[len(paths)-1]))
+	}
+	require.NoError(t, input.LoadArchives(paths))
+	require.Equal(t, expected, Check(*input))
+}
+
+func TestMissingEventLogIsAnError(t *testing.T) {
+	input := Input{After: admin.Status{DataServers: []admin.DataServer{{Name: "ds7"}}}}
+	require.ErrorContains(t, input.LoadEventLogs(t.TempDir()), "ds7")
 }

@@ -1,7 +1,7 @@
 // Package history records what clients observe of layouts, reclaims and error
 // reports, and checks it against the event logs of the data servers. The checks
 // do not depend on the metadata server's (MDS) own account. All times are Unix
-// wall times in nanoseconds, so every process must run on one machine.
+// wall times in nanoseconds, so the clocks must agree within Input.ClockTolerance.
 package history
 
 import (
