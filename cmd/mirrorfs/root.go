@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Nodes",
 		newMDSCommand(global),
+		newGatewayCommand(global),
 		newDSCommand(global),
 		newMountCommand(global),
 	)

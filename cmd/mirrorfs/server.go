@@ -28,26 +28,39 @@ import (
 
 // serverFlags are the flags that the mds and ds commands share.
 type serverFlags struct {
-	directory              string
+	listenerFlags
+	directory string
+}
+
+func (s *serverFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
+	flags.StringVar(&s.directory, "directory", "", "keep the server's disk state in `DIRECTORY` (required)")
+	s.listenerFlags.register(flags, defaultNFSAddress)
+}
+
+func (s *serverFlags) prepare(ctx context.Context, global *globalFlags, logger *slog.Logger) (clusterkey.Key, error) {
+	if s.directory == "" {
+		return clusterkey.Key{}, errors.New("--directory is required")
+	}
+	return s.listenerFlags.prepare(ctx, global, logger)
+}
+
+// listenerFlags are the flags that the gateway command has too.
+type listenerFlags struct {
 	nfsAddress             string
 	pprofAddress           string
 	maxHostConnectionCount uint32
 	metricsAddress         string
 }
 
-func (s *serverFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
-	flags.StringVar(&s.directory, "directory", "", "keep the server's disk state in `DIRECTORY` (required)")
+func (s *listenerFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
 	flags.StringVar(&s.nfsAddress, "nfs-listen", defaultNFSAddress, "serve NFS on `HOST:PORT`")
 	flags.Uint32Var(&s.maxHostConnectionCount, "max-host-connections", connlimit.DefaultMaxHostConnectionCount, "`COUNT` of NFS clients that one address may have")
 	flags.StringVar(&s.metricsAddress, "metrics-listen", "", "serve /metrics, /healthz and /readyz, without authentication, on `HOST:PORT`")
 	flags.StringVar(&s.pprofAddress, "pprof-listen", "", "serve Go profiles, without authentication, on `HOST:PORT`")
 }
 
-// prepare checks the shared flags, loads the key, and starts the pprof listener if there is one.
-func (s *serverFlags) prepare(ctx context.Context, global *globalFlags, logger *slog.Logger) (clusterkey.Key, error) {
-	if s.directory == "" {
-		return clusterkey.Key{}, errors.New("--directory is required")
-	}
+// prepare loads the key, and starts the pprof listener if there is one.
+func (s *listenerFlags) prepare(ctx context.Context, global *globalFlags, logger *slog.Logger) (clusterkey.Key, error) {
 	key, err := global.loadServerKey(ctx, logger)
 	if err != nil || s.pprofAddress == "" {
 		return key, err

@@ -20,7 +20,7 @@ const (
 	acceptRetryDelay  = 20 * time.Millisecond
 )
 
-func (n *node) acceptConnections(ctx context.Context, listener net.Listener, service *port) {
+func (p *port) acceptConnections(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -29,14 +29,14 @@ func (n *node) acceptConnections(ctx context.Context, listener net.Listener, ser
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			n.config.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			p.logger.Warn("accept failed", "address", listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if permit := service.admitConnection(connection); permit != nil {
+		if permit := p.admitConnection(connection); permit != nil {
 			connections.Go(func() {
 				defer permit.Release()
-				service.route(ctx, connection, permit)
+				p.route(ctx, connection, permit)
 			})
 		}
 	}
@@ -54,7 +54,7 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 		leaderID, leaderChanged := n.store.WatchLeaderID()
 		leader, found := n.config.findMember(leaderID)
 		isForwarded := found && leader.ID != n.config.MemberID
-		if isForwarded && forwardConnection(ctx, connection, permit, leader, target, leaderChanged) {
+		if isForwarded && forwardConnection(ctx, connection, permit, leader.AdminAddress, target, leaderChanged) {
 			break
 		}
 		if reason := n.store.GetStatus().WaitReason; reason != "" && target.refuse != nil && time.Until(deadline) < leaderTimeout-refusalDelay {
@@ -76,10 +76,10 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 	connection.Close()
 }
 
-// forwardConnection relays connection to leader until leaderChanged is closed.
+// forwardConnection relays connection to leaderAddress until leaderChanged is closed.
 // It returns false, having relayed nothing, if it cannot reach that member.
 func forwardConnection(
-	ctx context.Context, connection net.Conn, permit *connlimit.Permit, leader Member, service *port, leaderChanged <-chan struct{},
+	ctx context.Context, connection net.Conn, permit *connlimit.Permit, leaderAddress string, service *port, leaderChanged <-chan struct{},
 ) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -90,7 +90,7 @@ func forwardConnection(
 		case <-ctx.Done():
 		}
 	}()
-	upstream, err := service.dialLeader(ctx, leader, connection)
+	upstream, err := service.dialLeader(ctx, leaderAddress, connection)
 	if err != nil {
 		return false
 	}

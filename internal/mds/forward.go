@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -14,10 +15,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 )
 
-// forwardProtocol is the ALPN name with which a member forwards NFS connections to
+// forwardProtocol is the ALPN name with which a member or gateway forwards NFS connections to
 // the leader's operator port. Each is one multiplexed stream, which starts with a
 // forwardHeader. Only a holder of the cluster key can thus state a client's
 // address; the NFS port takes it from the socket alone.
@@ -34,7 +36,7 @@ type forwardHeader struct {
 	IsPrivileged bool
 }
 
-// forwardedConnection is a stream between two members. It stands for the client's connection.
+// forwardedConnection is a stream to the leader. It stands for the client's connection.
 type forwardedConnection struct {
 	net.Conn
 	client       net.Addr
@@ -43,16 +45,14 @@ type forwardedConnection struct {
 
 func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
 
-// dialNFSForward opens the stream for the NFS connection of client.
-func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Conn) (net.Conn, error) {
+// dialForward opens the stream for the NFS connection of client.
+func (p *nfsPort) dialForward(ctx context.Context, leaderAddress string, client net.Conn) (net.Conn, error) {
 	address, err := netip.ParseAddrPort(client.RemoteAddr().String())
 	if err != nil {
 		return nil, err
 	}
-	upstream, err := n.forwardDialer.OpenStream(ctx, leader.AdminAddress, func(ctx context.Context) (net.Conn, error) {
-		dialer := tls.Dialer{Config: n.config.Key.ClientTLSConfig(), NetDialer: &net.Dialer{Control: setForwardTimeout}}
-		dialer.Config.NextProtos = []string{forwardProtocol}
-		return dialer.DialContext(ctx, "tcp", leader.AdminAddress)
+	upstream, err := p.forwardDialer.OpenStream(ctx, leaderAddress, func(ctx context.Context) (net.Conn, error) {
+		return dialOperatorPort(ctx, p.key, leaderAddress, forwardProtocol)
 	})
 	if err != nil {
 		return nil, err
@@ -66,6 +66,22 @@ func (n *node) dialNFSForward(ctx context.Context, leader Member, client net.Con
 	return upstream, nil
 }
 
+// dialOperatorPort returns a connection on which the leader has agreed to protocol.
+func dialOperatorPort(ctx context.Context, key clusterkey.Key, address, protocol string) (*tls.Conn, error) {
+	dialer := tls.Dialer{Config: key.ClientTLSConfig(), NetDialer: &net.Dialer{Control: setForwardTimeout}}
+	dialer.Config.NextProtos = []string{protocol}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	encrypted := connection.(*tls.Conn)
+	if encrypted.ConnectionState().NegotiatedProtocol != protocol {
+		encrypted.NetConn().Close()
+		return nil, fmt.Errorf("the leader at %s does not support protocol %s", address, protocol)
+	}
+	return encrypted, nil
+}
+
 func setForwardTimeout(_, _ string, socket syscall.RawConn) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(forwardTimeout.Milliseconds()))
@@ -74,8 +90,8 @@ func setForwardTimeout(_, _ string, socket syscall.RawConn) (err error) {
 }
 
 // dialOperatorForward opens a plain stream, because the operator's TLS session ends at the leader.
-func dialOperatorForward(ctx context.Context, leader Member, _ net.Conn) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", leader.AdminAddress)
+func dialOperatorForward(ctx context.Context, leaderAddress string, _ net.Conn) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", leaderAddress)
 }
 
 // acceptTLS authenticates a connection to the operator port.
@@ -84,8 +100,10 @@ func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, e
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// An operator's client may offer other protocols, which must not end the handshake.
 		selected := n.config.Key.ServerTLSConfig()
-		if slices.Contains(hello.SupportedProtos, forwardProtocol) {
-			selected.NextProtos = []string{forwardProtocol}
+		for _, protocol := range []string{forwardProtocol, announcementProtocol} {
+			if slices.Contains(hello.SupportedProtos, protocol) {
+				selected.NextProtos = []string{protocol}
+			}
 		}
 		return selected, nil
 	}
@@ -108,7 +126,7 @@ func (n *node) serveForwardedStream(s *service, stream net.Conn) {
 	connection := forwardedConnection{Conn: stream, client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged}
 	if permit := n.nfsPort.admitConnection(connection); permit != nil {
 		defer permit.Release()
-		if access, isAllowed := n.findAccess(s.ctx, connection, permit); isAllowed {
+		if access, isAllowed := n.nfsPort.findAccess(s.ctx, connection, permit); isAllowed {
 			s.serveNFS(connection, access, permit)
 		}
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
 )
@@ -80,9 +79,6 @@ func (c *Config) applyDefaults() {
 	c.DeadServerTimeout = cmp.Or(c.DeadServerTimeout, DefaultDeadServerTimeout)
 	c.ExtraMirrorTimeout = cmp.Or(c.ExtraMirrorTimeout, DefaultExtraMirrorTimeout)
 	c.MaxHostConnectionCount = cmp.Or(c.MaxHostConnectionCount, connlimit.DefaultMaxHostConnectionCount)
-	if c.Exports == nil {
-		c.Exports = export.GetDefaultRules()
-	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
 
@@ -106,10 +102,8 @@ func (c *Config) findMember(id uint64) (Member, bool) {
 type node struct {
 	config Config
 	store  *metastore.Store
-	// nfsPort also admits the connections that other members forward.
-	nfsPort *port
-	// forwardDialer carries the NFS connections that this member forwards.
-	forwardDialer multiplex.Dialer
+	// nfsPort also admits the connections that other members and gateways forward.
+	nfsPort *nfsPort
 	// service is nil unless this member leads.
 	service atomic.Pointer[service]
 	// serviceStarted holds a channel that is closed when service is next set.
@@ -139,14 +133,15 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := &node{config: config, store: store}
-	n.nfsPort = n.newNFSPort()
+	n.nfsPort = newNFSPort(config.Key, config.Exports, config.MaxHostConnectionCount, config.Logger)
+	n.nfsPort.route = n.routeNFSConnection
 	n.serviceStarted.Store(new(make(chan struct{})))
 	defer config.Monitoring.Register(n)()
 
 	runCtx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { n.acceptConnections(runCtx, config.NFSListener, n.nfsPort) })
-	tasks.Go(func() { n.acceptConnections(runCtx, config.AdminListener, n.newOperatorPort()) })
+	tasks.Go(func() { n.nfsPort.acceptConnections(runCtx, config.NFSListener) })
+	tasks.Go(func() { n.newOperatorPort().acceptConnections(runCtx, config.AdminListener) })
 	for err == nil && ctx.Err() == nil {
 		err = n.serveNextTerm(runCtx)
 	}

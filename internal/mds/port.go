@@ -8,8 +8,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
 	"github.com/marrick-sequencing/mirrorfs/internal/privilege"
 )
@@ -22,7 +24,7 @@ type port struct {
 	limiter *connlimit.Limiter
 	// route handles an admitted connection on any member.
 	route      func(context.Context, net.Conn, *connlimit.Permit)
-	dialLeader func(ctx context.Context, leader Member, client net.Conn) (net.Conn, error)
+	dialLeader func(ctx context.Context, leaderAddress string, client net.Conn) (net.Conn, error)
 	// refuse, if not nil, tells a caller why this member has not joined the others.
 	refuse func(connection net.Conn, reason string)
 
@@ -30,8 +32,8 @@ type port struct {
 	refusalLogLimit rate.Sometimes
 }
 
-func (n *node) newPort(limits connlimit.Config) *port {
-	return &port{limiter: connlimit.New(limits), logger: n.config.Logger, refusalLogLimit: rate.Sometimes{Interval: refusalLogInterval}}
+func newPort(limits connlimit.Config, logger *slog.Logger) *port {
+	return &port{limiter: connlimit.New(limits), logger: logger, refusalLogLimit: rate.Sometimes{Interval: refusalLogInterval}}
 }
 
 // admitConnection returns nil if it has closed connection.
@@ -49,32 +51,45 @@ func (p *port) logRefusal(connection net.Conn, reason string) {
 	})
 }
 
-// newNFSPort returns the port that applies the export rules. The member that a
+// nfsPort is the port that applies the export rules. The member or gateway that a
 // client connects to must admit it, and the leader's rule decides its access.
-func (n *node) newNFSPort() *port {
-	p := n.newPort(connlimit.NewNFSConfig(n.config.MaxHostConnectionCount))
-	p.dialLeader = n.dialNFSForward
-	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-		if access, isAllowed := n.findAccess(ctx, connection, permit); isAllowed {
-			n.routeConnection(ctx, connection, permit, p, func(s *service) { s.serveNFS(connection, access, permit) })
-		}
+type nfsPort struct {
+	*port
+	key     clusterkey.Key
+	exports export.Rules
+	// forwardDialer carries the connections that are forwarded to the leader.
+	forwardDialer multiplex.Dialer
+}
+
+// newNFSPort returns a port without a route. Nil exports select export.GetDefaultRules.
+func newNFSPort(key clusterkey.Key, exports export.Rules, maxHostConnectionCount int, logger *slog.Logger) *nfsPort {
+	if exports == nil {
+		exports = export.GetDefaultRules()
 	}
+	p := &nfsPort{port: newPort(connlimit.NewNFSConfig(maxHostConnectionCount), logger), key: key, exports: exports}
+	p.dialLeader = p.dialForward
 	return p
 }
 
+func (n *node) routeNFSConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+	if access, isAllowed := n.nfsPort.findAccess(ctx, connection, permit); isAllowed {
+		n.routeConnection(ctx, connection, permit, n.nfsPort.port, func(s *service) { s.serveNFS(connection, access, permit) })
+	}
+}
+
 // findAccess applies the export rules. It returns false once it has refused connection.
-func (n *node) findAccess(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
+func (p *nfsPort) findAccess(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
 	isPrivileged, err := isClientPrivileged(connection)
-	access, refusal := n.config.Exports.FindAccess(connection.RemoteAddr(), isPrivileged)
+	access, refusal := p.exports.FindAccess(connection.RemoteAddr(), isPrivileged)
 	switch {
 	case refusal == nil:
 		return access, true
 	case err != nil:
 		// The cause may be transient, and a client retries a closed connection.
-		n.nfsPort.logRefusal(connection, err.Error())
+		p.logRefusal(connection, err.Error())
 		connection.Close()
 	default:
-		nfsserver.RefuseConnection(ctx, connection, permit, func() { n.nfsPort.logRefusal(connection, refusal.Error()) })
+		nfsserver.RefuseConnection(ctx, connection, permit, func() { p.logRefusal(connection, refusal.Error()) })
 	}
 	return export.Access{}, false
 }
@@ -98,7 +113,7 @@ func isClientPrivileged(connection net.Conn) (bool, error) {
 
 // newOperatorPort returns the port that requires the cluster key.
 func (n *node) newOperatorPort() *port {
-	p := n.newPort(connlimit.NewTLSConfig())
+	p := newPort(connlimit.NewTLSConfig(), n.config.Logger)
 	p.dialLeader, p.refuse = dialOperatorForward, n.refuseOperator
 	serve := func(s *service, connection net.Conn, permit *connlimit.Permit) {
 		stream, err := n.acceptTLS(s.ctx, connection)
@@ -108,9 +123,12 @@ func (n *node) newOperatorPort() *port {
 			return
 		}
 		permit.MarkAuthenticated()
-		if stream.ConnectionState().NegotiatedProtocol == forwardProtocol {
+		switch stream.ConnectionState().NegotiatedProtocol {
+		case forwardProtocol:
 			n.serveNFSForward(s, stream)
-		} else {
+		case announcementProtocol:
+			s.announceLeader(stream)
+		default:
 			s.operator.serveConnection(stream)
 		}
 	}

@@ -1,4 +1,4 @@
-// Package multiplex carries many streams over one connection between two members,
+// Package multiplex carries many streams over one connection to the leader,
 // so that their small messages share packets and system calls (journal/scale-run.md).
 // Each stream has its own flow control, so a stalled one delays no other.
 package multiplex

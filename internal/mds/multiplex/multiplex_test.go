@@ -206,7 +206,6 @@ func TestOnlyManyActiveStreamsDelayAFlush(t *testing.T) {
 		return measured.getFlushDelay(now)
 	}
 	assert.Zero(t, getDelayAfter(minBusyStreamCount-1, 1000, activityPeriod))
-	assert.Equal(t, 300*delayPerStream, getDelayAfter(300, 2, activityPeriod))
-	assert.Equal(t, maxFlushDelay, getDelayAfter(6000, 1, activityPeriod))
+	assert.Equal(t, flushDelay, getDelayAfter(minBusyStreamCount, 1, activityPeriod))
 	assert.Zero(t, getDelayAfter(6000, 1, 2*activityPeriod), "the streams have been idle for a period")
 }

@@ -12,13 +12,12 @@ const (
 	// end the link at twice that size.
 	maxPendingSize = 1 << 20
 
-	// A stream is active if it has sent data in the previous activityPeriod. With at
-	// least minBusyStreamCount of them, a flush of under fullBatchSize bytes waits for
-	// delayPerStream times their number. A few busy clients are therefore never delayed.
+	// A stream is active if it has sent data in the previous activityPeriod. With at least
+	// minBusyStreamCount of them, a flush of under fullBatchSize bytes waits for flushDelay.
+	// A few busy clients are therefore never delayed.
 	activityPeriod     = 50 * time.Millisecond
-	minBusyStreamCount = 100
-	delayPerStream     = time.Microsecond
-	maxFlushDelay      = time.Millisecond
+	minBusyStreamCount = 32
+	flushDelay         = 500 * time.Microsecond
 	fullBatchSize      = 16 << 10
 )
 
@@ -55,7 +54,7 @@ func (a *activity) getFlushDelay(now time.Time) time.Duration {
 	if a.previousCount < minBusyStreamCount {
 		return 0
 	}
-	return min(time.Duration(a.previousCount)*delayPerStream, maxFlushDelay)
+	return flushDelay
 }
 
 func newOutbox() *outbox {

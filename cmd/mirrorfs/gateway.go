@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/gctuning"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+)
+
+// gatewayHeapHeadroom is the allocation between two garbage collections, in bytes.
+const gatewayHeapHeadroom = 64 << 20
+
+type gatewayFlags struct {
+	listenerFlags
+	exports exportFlag
+}
+
+func newGatewayCommand(global *globalFlags) *cobra.Command {
+	var options gatewayFlags
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Forward NFS clients to the active metadata server",
+		Long: `Forward NFS clients to the active metadata server until SIGINT or SIGTERM.
+
+A gateway stores nothing. It joins the packets of many clients, for members whose network limits the packet rate.
+Give clients the gateways as --mds-address. Both the gateway and the active member must admit a client with --export.`,
+		Example: `  mirrorfs gateway --key-file cluster.key --admin-address 192.0.2.1:7401 \
+    --nfs-listen 192.0.2.20:2049 --export 192.0.2.0/24`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
+	}
+	options.register(command.Flags(), "127.0.0.1:2049")
+	options.exports.register(command.Flags())
+	return command
+}
+
+func (f *gatewayFlags) runServer(ctx context.Context, global *globalFlags) (err error) {
+	if len(global.adminAddresses) == 0 {
+		return errors.New("--admin-address is required")
+	}
+	if err := validateAddresses("--admin-address", global.adminAddresses); err != nil {
+		return err
+	}
+	config := mds.GatewayConfig{
+		AdminAddresses: global.adminAddresses, Exports: f.exports.rules,
+		MaxHostConnectionCount: int(f.maxHostConnectionCount), Logger: global.newLogger(),
+	}
+	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
+		return err
+	}
+	if config.Monitoring, err = startMonitoring(f.metricsAddress, config.Logger); err != nil {
+		return err
+	}
+	if config.NFSListener, err = listenTCP("--nfs-listen", f.nfsAddress); err != nil {
+		return err
+	}
+	gctuning.SetMinimumHeadroom(gatewayHeapHeadroom)
+	mds.RunGateway(ctx, config)
+	return nil
+}

@@ -1,0 +1,81 @@
+package mds
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+)
+
+// GatewayConfig describes a gateway. Its fields have the meaning and the defaults of those in Config.
+type GatewayConfig struct {
+	Key clusterkey.Key
+	// AdminAddresses has the operator address of each member.
+	AdminAddresses         []string
+	NFSListener            net.Listener
+	Exports                export.Rules
+	MaxHostConnectionCount int
+	Monitoring             *monitoring.Endpoint
+	Logger                 *slog.Logger
+}
+
+// gateway forwards NFS connections to the leader as a follower does, but stores nothing
+// and does not vote. Gateways take the clients' packets off the members' network
+// interfaces; see journal/scale-run.md.
+type gateway struct {
+	port    *nfsPort
+	tracker *leaderTracker
+}
+
+// RunGateway serves until ctx ends, and closes the listener.
+func RunGateway(ctx context.Context, config GatewayConfig) {
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	g := &gateway{port: newNFSPort(config.Key, config.Exports, config.MaxHostConnectionCount, logger), tracker: newLeaderTracker(logger)}
+	g.port.route = g.routeConnection
+	defer config.Monitoring.Register(g)()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for _, address := range config.AdminAddresses {
+		tasks.Go(func() { g.tracker.followMember(ctx, config.Key, address) })
+	}
+	g.port.acceptConnections(ctx, config.NFSListener)
+}
+
+func (g *gateway) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
+	if _, isAllowed := g.port.findAccess(ctx, connection, permit); !isAllowed {
+		return
+	}
+	defer connection.Close()
+	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
+		address, changed := g.tracker.watchAddress()
+		if address != "" && forwardConnection(ctx, connection, permit, address, g.port.port, changed) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-time.After(forwardRetryDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// CheckReadiness implements monitoring.Component.
+func (g *gateway) CheckReadiness(context.Context) error {
+	if g.tracker.getTerm() == 0 {
+		return errors.New("no active member is reachable")
+	}
+	return nil
+}
+
+// WriteMetrics implements monitoring.Component.
+func (g *gateway) WriteMetrics(_ context.Context, writer monitoring.Writer) {
+	writer.WriteGauge("gateway_term", "Raft term of the active member, or 0 if none is reachable.", float64(g.tracker.getTerm()))
+}
