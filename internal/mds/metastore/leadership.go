@@ -4,8 +4,17 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
+)
+
+// An entry of at least busyEntryBytes is a sign of load. While it is uncommitted, the next
+// one follows after busyEntryInterval, so that the members sync and send less often
+// (journal/scale-run.md).
+const (
+	busyEntryBytes    = 4 << 10
+	busyEntryInterval = 3 * time.Millisecond
 )
 
 // leadership is the node's state for one term in which raft is the leader.
@@ -13,6 +22,9 @@ type leadership struct {
 	term uint64
 	// proposedIndex is the last entry of the term; initially the empty entry that raft appends.
 	proposedIndex uint64
+	// nextProposalTime applies while proposedIndex is uncommitted. proposalTimer, which may be nil, ends that wait.
+	nextProposalTime time.Time
+	proposalTimer    *time.Timer
 	// leader is nil until that empty entry, and thus every earlier one, is applied.
 	leader *Leader
 	// finishedIndex is the entry of the last finished group. Each later one up to proposedIndex is a sealed group.
@@ -89,14 +101,27 @@ func (n *node) advanceLeadership() {
 		}
 	}
 	// The next group grows for as long as the previous one is being synced.
-	if current.proposedIndex > n.state.Commit && n.pendingRequestCount > 0 {
+	if current.proposedIndex > n.state.Commit && (n.pendingRequestCount > 0 || time.Now().Before(current.nextProposalTime)) {
 		return
 	}
 	if sealed := queue.sealGroup(current.proposedIndex + 1); sealed != nil {
 		current.proposedIndex++
-		if err := n.raft.Propose(bytes.Join(sealed.batches, nil)); err != nil {
+		data := bytes.Join(sealed.batches, nil)
+		if len(data) >= busyEntryBytes && n.config.isReplicated() {
+			current.delayNextProposal(n.wakeup)
+		}
+		if err := n.raft.Propose(data); err != nil {
 			panic(fmt.Sprintf("metastore: leader of term %d cannot propose entry %d: %v", current.term, current.proposedIndex, err))
 		}
+	}
+}
+
+func (l *leadership) delayNextProposal(wakeup chan struct{}) {
+	l.nextProposalTime = time.Now().Add(busyEntryInterval)
+	if l.proposalTimer == nil {
+		l.proposalTimer = time.AfterFunc(busyEntryInterval, func() { sendSignal(wakeup) })
+	} else {
+		l.proposalTimer.Reset(busyEntryInterval)
 	}
 }
 
