@@ -51,6 +51,7 @@ type Figures struct {
 	CreateP99MS          float64 `json:"create_p99_ms"`
 	ReadP99MS            float64 `json:"read_p99_ms"`
 	LongestStallMS       float64 `json:"longest_stall_ms"`
+	LongestOperationMS   float64 `json:"longest_operation_ms"`
 	UnissuedCount        uint64  `json:"unissued_operation_count"`
 }
 
@@ -92,6 +93,7 @@ func (r *Report) deriveFigures() {
 		CreateP99MS:          getQuantileMS(latencies.Creates, 0.99),
 		ReadP99MS:            getQuantileMS(latencies.Reads, 0.99),
 		LongestStallMS:       histogram.ToMilliseconds(max(writes.Maximum, latencies.Creates.Maximum, latencies.Reads.Maximum)),
+		LongestOperationMS:   histogram.ToMilliseconds(latencies.LongestOperation),
 		UnissuedCount:        latencies.Unissued.GetCount(),
 	}
 	r.Timeline = make([]Second, len(latencies.Writes))

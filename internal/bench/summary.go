@@ -23,7 +23,7 @@ func (r *Report) PrintSummary(output io.Writer) {
 	printRow("Write latency", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms", r.P50MS, r.P99MS, r.P999MS)
 	printRow("Creates", "%.0f/s, p99 %.1f ms, with %.0f deletes/s", r.CreatesPerSecond, r.CreateP99MS, r.DeletesPerSecond)
 	printRow("Reads", "%.0f/s, p99 %.1f ms", r.ReadsPerSecond, r.ReadP99MS)
-	printRow("Longest stall", "%.0f ms", r.LongestStallMS)
+	printRow("Longest stall", "%.0f ms, or %.0f ms without the wait behind earlier operations", r.LongestStallMS, r.LongestOperationMS)
 	printRow("Queued at the end", "%d operations", r.UnissuedCount)
 
 	if restart := r.MDSRestart; restart != nil {

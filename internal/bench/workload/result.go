@@ -58,6 +58,8 @@ type Latencies struct {
 	// Unissued has the wait of the operations that were due but still queued when the run ended.
 	Unissued    histogram.Histogram `json:"unissued"`
 	DeleteCount uint64              `json:"delete_count"`
+	// LongestOperation counts from the actual start of an operation, so it omits the wait behind earlier ones.
+	LongestOperation time.Duration `json:"longest_operation_ns"`
 }
 
 // Merge adds the latencies of other, whose run started at the same time.
@@ -68,6 +70,7 @@ func (l *Latencies) Merge(other Latencies) {
 	l.Reads.Merge(other.Reads)
 	l.Unissued.Merge(other.Unissued)
 	l.DeleteCount += other.DeleteCount
+	l.LongestOperation = max(l.LongestOperation, other.LongestOperation)
 }
 
 // Progress is the state of a running load.

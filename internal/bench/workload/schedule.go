@@ -20,6 +20,16 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 	}
 }
 
+func (l *Load) runOperation(ctx context.Context, s *stream, scheduledAt time.Time) error {
+	startedAt := time.Now()
+	err := s.run(ctx, scheduledAt)
+	if duration := time.Since(startedAt); duration > s.longestOperation {
+		s.longestOperation = duration
+		l.update(func() { l.latencies.LongestOperation = max(l.latencies.LongestOperation, duration) })
+	}
+	return err
+}
+
 // runOpenLoop runs a stream as a Poisson process. Its schedule does not depend
 // on latencies, so an operation that starts late includes that wait.
 func (l *Load) runOpenLoop(ctx context.Context, s *stream, operationsPerSecond float64) {
@@ -36,7 +46,7 @@ func (l *Load) runOpenLoop(ctx context.Context, s *stream, operationsPerSecond f
 		}
 		// Unlike a select on ctx, Sleep takes no lock that all streams share.
 		time.Sleep(scheduledAt.Sub(now))
-		if err := s.run(ctx, scheduledAt); err != nil {
+		if err := l.runOperation(ctx, s, scheduledAt); err != nil {
 			l.addError(s.name, err)
 			return
 		}
@@ -56,7 +66,7 @@ func (l *Load) runClosedLoop(ctx context.Context, streams []*stream, random *ran
 	for now := time.Now(); now.Sub(l.start) < l.config.Duration; now = time.Now() {
 		s := streams[sort.SearchFloat64s(cumulativeShares, random.Float64()*total)]
 		s.mutex.Lock()
-		err := s.run(ctx, now)
+		err := l.runOperation(ctx, s, now)
 		s.mutex.Unlock()
 		if err != nil {
 			l.addError(s.name, err)

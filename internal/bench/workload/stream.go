@@ -45,6 +45,8 @@ type stream struct {
 	arrivals *rand.Rand
 	name     string
 	run      operation
+	// longestOperation spares most operations the lock of the Load.
+	longestOperation time.Duration
 	// mutex serializes the stream in a closed loop.
 	mutex sync.Mutex
 }
