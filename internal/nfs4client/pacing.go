@@ -58,5 +58,5 @@ func (p *pacing) getHoldTimeout(queue []Task) time.Duration {
 	if len(queue) == 0 || len(queue) >= longQueueLength || !slices.ContainsFunc(p.recurring, isMissing) {
 		return 0
 	}
-	return p.latency * time.Duration(holdPercent) / 100
+	return p.latency * holdPercent / 100
 }
