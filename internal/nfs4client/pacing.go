@@ -14,6 +14,8 @@ const (
 	latencyWeight = 8
 	// A queue of longQueueLength tasks fills a packet, and is never delayed for more.
 	longQueueLength = 8
+	// A task recurs if it was in minRecurrenceCount of the previous historyLength batches.
+	historyLength, minRecurrenceCount = 4, 2
 	// holdPercent limits the wait for recurring tasks, as a share of the mean latency.
 	holdPercent = 60
 )
@@ -26,22 +28,29 @@ const (
 // That batch therefore waits for the recurring tasks of the last one. See journal/scale-run.md.
 type pacing struct {
 	latency time.Duration
-	// history has the tasks of the two latest batches, if the server was congested.
-	history [2][]Task
-	// recurring has the tasks of the latest batch that were in one of the two before it.
+	// history has the tasks of the latest batches, if the server was congested.
+	history [historyLength][]Task
+	// recurring has the recurring tasks of the latest batch.
 	recurring []Task
 }
 
 func (p *pacing) recordReply(tasks []Task, latency time.Duration) {
 	p.latency += (min(latency, maxLatencySample) - p.latency) / latencyWeight
 	if p.latency < congestedLatency {
-		p.history, p.recurring = [2][]Task{}, nil
+		p.history, p.recurring = [historyLength][]Task{}, nil
 		return
 	}
 	p.recurring = slices.DeleteFunc(slices.Clone(tasks), func(task Task) bool {
-		return !slices.Contains(p.history[0], task) && !slices.Contains(p.history[1], task)
+		count := 0
+		for _, earlier := range p.history {
+			if slices.Contains(earlier, task) {
+				count++
+			}
+		}
+		return count < minRecurrenceCount
 	})
-	p.history = [2][]Task{slices.Clone(tasks), p.history[0]}
+	copy(p.history[1:], p.history[:])
+	p.history[0] = slices.Clone(tasks)
 }
 
 // getWindow returns the number of batches that may be in flight.

@@ -51,8 +51,8 @@ func TestBatchWaitsOnlyForRecurringTasks(t *testing.T) {
 	recordReplies(&p, latency, makeTasks(1))
 	p.recordReply(makeTasks(2), latency)
 	require.Zero(t, p.getHoldTimeout(makeTasks(4)), "task 2 is new")
-	p.recordReply(makeTasks(1, 3), latency)
+	p.recordReply(makeTasks(1, 2), latency)
 	require.InEpsilon(t, latency*holdPercent/100, p.getHoldTimeout(makeTasks(4)), 0.01)
-	require.Zero(t, p.getHoldTimeout(makeTasks(4, 1)), "task 1 is back, and task 3 is new")
+	require.Zero(t, p.getHoldTimeout(makeTasks(4, 1)), "task 1 is back, and task 2 has recurred only once")
 	require.Zero(t, p.getHoldTimeout(nil), "an empty queue ends the worker")
 }
