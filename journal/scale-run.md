@@ -7,7 +7,7 @@ with a growing queue. The data servers used half of their 2 cores, and the metad
 single thread of the leader's network tunnel was at 94%. [docs/scaling.md](../docs/scaling.md#separate-machines) has the
 final figures.
 
-## Attempts
+## First attempts
 
 Each row is one run of 10 to 30 s; there was no time to repeat them. Steal is CPU time that the host gave to others.
 
@@ -36,14 +36,90 @@ With multiplexing at 22,800 writes/s, a TCP connect to the leader took 8 to 10 m
 Between other machines the median was 2 ms, and `fdatasync` took about 1 ms. Every commit crosses the leader's network
 twice: to the client, and to a follower.
 
-## Wrong guesses
+## Wrong guesses in the first attempts
 
 - **Direct connections to the leader are faster than forwarding.** They were 23% slower. A likely reason is that the
   leader's tunnel batches packets for two followers better than for 120 hosts.
 - **A rate that holds for 12 s holds through a failover.** After the first one, 30,000/s fell to 26,000/s for good. A
   later run counted the connections after a failover: 1,300 on the new leader and 20 on the follower, which is the slow
   case above. Clients try the members in one fixed cyclic order. Commit f2c7221 also has a random order, whose effect
-  was not measured. That order, and moving clients back to a member that returns, are the next things to try.
+  was not measured.
 - **Declaring a running server dead measures a rebuild.** It took 4.9 to 6.0 s at 10, 30 and 90 servers alike, which is
   the time in which one capped disk reads half of the lost data. The server apparently remained a copy source. The
   published figures kill it first.
+
+## The roofline is a latency
+
+Each client's busiest file is offered 13.4 writes/s, and its writes cannot overlap. One write therefore has 74 ms for
+the data servers (about 10 ms for the slower of two), the wait for a commit batch, the commit, and its share of the
+four requests that replace a file. A simulation of one client, with the measured spread of latencies, gave:
+
+| Commit batches in flight | Batches/s at a request latency of 30 ms | p99 at 30 ms | p99 at 40 ms |
+|---|---|---|---|
+| 4 | 48.8 | 291 ms | 668 ms |
+| 2 | 43.5 | 345 ms | 1,123 ms |
+| 1 | 30.1 | 816 ms | The queue grows without limit |
+| 1, held for tasks that were in one of the last 2 batches | 25.0 | 544 ms | 3,072 ms |
+| 1, held for tasks that were in 2 of the last 4 batches | 26.4 | 480 ms | 1,704 ms |
+
+With one batch in flight, the busiest file misses every other batch: its next commit is ready one data server write
+after the reply, when the next batch has just left. Holding that batch for it gives fewer packets and a shorter cycle.
+
+So the load needs a request latency under about 40 ms. A virtual machine's round trip grows from 2 ms to between 7 and
+30 ms once it handles 10,000 requests/s from 120 hosts, long before its tunnel thread is fully busy (0.5 to 0.65 of a
+core). Three members can thus take about 30,000 requests/s. The load needs 14,000 for names and at least 25,000 for
+commits, however well the clients batch.
+
+## Second attempts
+
+All rows offer 60,000 writes/s for 14 to 18 s. Most are single runs, and the same variant differs by 3,000/s with the
+member that leads, so only the larger steps are certain. Latency is the mean of an MDS request at the client.
+
+On 57 to 63 machines, with 3 data servers or 40 to 50 clients on each:
+
+| Variant | Saved writes/s | Latency | Leader's TCP segments/s |
+|---|---|---|---|
+| Unchanged | 46,226 | | 230,000 |
+| Multiplexed forwarding | 46,236 | | 156,000 |
+| and 1 batch in flight | 54,599 and 57,270 | 40 ms | 149,000 |
+| and no client on the leader | 56,166 to 58,833 (3 runs) | 32 to 41 ms | 67,000 to 70,000 |
+| The same with 4 batches in flight | 54,700 (29 of 30 hosts, scaled) | | 65,000 |
+| The same with 1, without the flush delay | 56,068 | 42 ms | 104,000 |
+| The same with the delay, and Raft entries 3 ms apart | 58,299 and 59,159 | 26 to 32 ms | 72,000 |
+| and batches held for recurring tasks | 58,501 | 33 ms | 71,000 |
+
+On 216 to 228 machines, with all of those changes unless stated:
+
+| Variant | Saved writes/s | Latency | p99 of a write |
+|---|---|---|---|
+| Clients on all members | 55,127 | 60 ms | 6.9 s |
+| without the hold | 48,800 | 95 ms (the leader had 1 core of steal) | 9.3 s |
+| with 2 Raft entries in flight instead of the 3 ms | 54,334 | 66 ms | 6.8 s |
+| No client on the leader | 55,533 | 55 ms | 7.6 s |
+| **12 gateways** | 59,494 | 29 ms | 0.54 s |
+
+The design that resulted:
+
+- **Multiplexed forwarding** (`internal/mds/multiplex`) replaces the library of commit f2c7221, which passes each write
+  through two goroutines and has no hook for a delay. The two were not timed against each other. A flush waits 0.5 ms
+  once 32 streams are active, which cut the packets on the leader's links from 32,000/s to 3,600/s.
+- **A random order of preference** for each client, with a return to the preferred member, keeps the spread even after
+  any sequence of failures.
+- **Pacing** (`internal/nfs4client/pacing.go`) applies one batch in flight and the hold, only to a congested server.
+- **Raft entries** of 4 KiB and more are 3 ms apart while the previous one is uncommitted: 270 syncs/s instead of 350 to 900.
+- **Gateways** forward as followers do, on other machines. They are optional. This is the step that reaches the target.
+
+## Wrong guesses in the second attempts
+
+- **The leader's packets are the limit.** Multiplexing removed a third of them and gained nothing by itself: the
+  followers receive the same packets from the clients, and every commit waits for a follower.
+- **Clients should avoid the leader.** At full size that moved the queue to the slower follower, whose round trip rose to
+  22 ms, and gained 0.7%. It was not built.
+- **A small cluster reproduces the limit.** With 24 to 30 client hosts a follower took 20,000 requests/s at a round trip
+  of 4 to 7 ms. With 120 hosts, two of three members were slower at half that rate, probably because fewer packets share
+  one of the tunnel's.
+- **The members' disk syncs delay their network.** With the metadata on tmpfs, as a diagnosis only, the round trips stayed the same.
+- **Bare acknowledgments, keep-alives and control calls matter.** Bare acknowledgments are 15 to 30% of a member's client
+  packets, and all calls to 90 data servers are 1,900/s. Neither was changed.
+- **The clocks agree well enough for the repair order.** With the machines' own clocks, 51 copies seemed to overlap a
+  layout, all by less than 30 ms. The final run therefore synchronized the clocks and logged their offsets.
