@@ -47,8 +47,10 @@ func (s *databaseSet) buildOptions() *pebble.Options {
 		L0CompactionThreshold:       8,
 		// The applier slows down long before this hard stop, which would also block a restart.
 		L0StopWritesThreshold: 1000,
-		LBaseMaxBytes:         256 << 20,
-		MaxOpenFiles:          4096,
+		// Every compaction of level 0 rewrites the base level, and every read probes the sublevels that
+		// accumulate meanwhile.
+		LBaseMaxBytes: 64 << 20,
+		MaxOpenFiles:  4096,
 		// Open replays the manifest, so its size is part of the restart time.
 		MaxManifestFileSize:        1 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
