@@ -108,7 +108,13 @@ func tuneMDSProcess(logger *slog.Logger) {
 			logger.Info("the descriptor table grows on demand", "error", err)
 		}
 	}()
-	gctuning.ConfigureHeap(mdsHeapHeadroom, logger)
+	// Without cgo the block cache is in the heap too. A small host refuses that much address space.
+	const fullHeapBytes = 3 << 30
+	if gctuning.RequestHugePages(fullHeapBytes) == nil {
+		gctuning.SetMinimumHeadroom(mdsHeapHeadroom)
+	} else {
+		gctuning.ConfigureHeap(mdsHeapHeadroom, logger)
+	}
 }
 
 type mdsFlags struct {
