@@ -85,8 +85,8 @@ quorum confirmation in `WaitDurable`.
 ## Leadership confirmation
 
 A lease would depend on clocks. A `WaitDurable` caller instead joins the open group, whose entry is
-proposed after the call, so its commit proves leadership. A group without data becomes one ReadIndex
-round. With 1,200 callers and nothing pending, that gave 827,000 calls/s at a median of 1.4 ms. With
+proposed after the call, so its commit proves leadership. Without an open group it joins one ReadIndex
+round ([read-only-replies.md](read-only-replies.md)). With 1,200 callers and nothing pending, that gave 827,000 calls/s at a median of 1.4 ms. With
 one member the call is two atomic loads.
 
 ## A caught-up member that lost its vote

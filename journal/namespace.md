@@ -23,8 +23,8 @@ a listing of names, although up to 8 goroutines read each page. Entries therefor
 type, and a READDIR that asks only for type and file ID reads no inode. Listings do not fill the
 inode cache.
 
-A create writes four keys: the inode (96 bytes for a regular file), the entry, the directory's inode
-and one of 32 file counters. An update writes one. An inode stores the position of one of its links,
+A create writes three keys: the inode (96 bytes for a regular file), the entry and the directory's
+inode. The file count is written once for each log entry ([metadata-speed.md](metadata-speed.md)). An update writes one. An inode stores the position of one of its links,
 and only further hard links cost a key, so a path can be found from an ID without a scan.
 
 ## Locking
