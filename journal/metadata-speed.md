@@ -82,7 +82,8 @@ that the transport received meanwhile.
 | Unbatched commits/s | 112,243 (103,375 to 117,227) | 111,311 (102,793 to 118,115) |
 | CPU for each unbatched commit, µs | 61 (58 to 63) | 54 (52 to 57) |
 
-No run with one create in each compound reached 100,000/s. Single runs gave 174,000 creates/s with 4 in
+In a quieter period the final version gave 90,310 and 95,261 creates/s, at 80 and 75 µs. No run with one
+create in each compound reached 100,000/s. Single runs gave 174,000 creates/s with 4 in
 each compound, and 406,000 commits/s with 16.
 
 - **Name filter.** One Bloom filter of 16 MiB serves all directories, so nothing is resized and memory
