@@ -71,9 +71,6 @@ func (e *Entry) WatchChanges() <-chan struct{} {
 	return e.changed
 }
 
-// HasWaiters reports whether a request has called WatchChanges since the latest WakeWaiters.
-func (e *Entry) HasWaiters() bool { return e.changed != nil }
-
 // WakeWaiters makes waiting requests try again.
 func (e *Entry) WakeWaiters() {
 	if e.changed != nil {

@@ -22,10 +22,14 @@ type driver struct {
 	reservation *reservation
 }
 
-// startDriver starts the driver of a locked entry. It calls onExit when that
-// driver exits, or at once if one is running already.
+// startDriver starts or wakes the driver of a locked entry. It calls onExit,
+// which may be nil, when a new driver exits, or at once if one is running.
 func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
+	if onExit == nil {
+		onExit = func() {}
+	}
 	if entry.Driver != nil {
+		signal(entry.Driver)
 		onExit()
 		return
 	}
@@ -115,17 +119,7 @@ func (d *driver) sync(action recovery.Action) (err error) {
 	return err
 }
 
-// canPostponeFence reports whether the file is one of those that were open when a
-// server failed, and nobody needs it yet. They all become due at the same moment.
-func (d *driver) canPostponeFence() bool {
-	file := d.entry.File
-	return d.entry.GetPriority() == filestate.PriorityLastCopy && file.IsUnverified && !file.HasIntent() && !d.entry.HasWaiters()
-}
-
 func (d *driver) fence(action recovery.Action) (err error) {
-	if d.canPostponeFence() && d.waitForStart(action.Fences[0].Store, d.entry.File.Length) {
-		return nil
-	}
 	var results []recovery.FenceResult
 	d.runUnlocked(func() { results, err = d.Fleet.Fence(action.Fences) })
 	if err != nil {
@@ -151,8 +145,11 @@ func (d *driver) copy(planned recovery.Copy) error {
 		})
 		return nil
 	}
-	if !planned.IsUrgent && d.waitForStart(planned.Target.Store, planned.Length) {
-		return nil
+	if !planned.IsUrgent {
+		if delay := d.getStartDelay(planned.Target.Store, planned.Length); delay > 0 {
+			d.wait(time.Now().Add(delay))
+			return nil
+		}
 	}
 	d.endReservation()
 	file := d.entry.File
@@ -178,15 +175,6 @@ func (d *driver) getStartDelay(store object.StoreID, length uint64) time.Duratio
 		d.reservation = d.getPacer(store).reserveStart(length, rand.Float64(), time.Now())
 	}
 	return d.reservation.getDelay(time.Now())
-}
-
-// waitForStart waits for getStartDelay. After a wait, the caller must plan again.
-func (d *driver) waitForStart(store object.StoreID, length uint64) (hasWaited bool) {
-	delay := d.getStartDelay(store, length)
-	if delay > 0 {
-		d.wait(time.Now().Add(delay))
-	}
-	return delay > 0
 }
 
 func (d *driver) endReservation() {

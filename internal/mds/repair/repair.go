@@ -82,10 +82,8 @@ func (s *Scheduler) Run() {
 
 // Schedule runs the plan of a locked entry, if it has anything to do.
 func (s *Scheduler) Schedule(entry *filestate.Entry) {
-	if entry.Driver != nil {
-		signal(entry.Driver)
-	} else if entry.File.NeedsPlan() {
-		s.startDriver(entry, func() {})
+	if entry.Driver != nil || entry.File.NeedsPlan() {
+		s.startDriver(entry, nil)
 	}
 }
 
