@@ -111,7 +111,7 @@ func (s *Service) ReadDifferences(ctx context.Context, request control.CompareRe
 	for _, extent := range extents {
 		if extent.IsHole {
 			reply.Extents = append(reply.Extents, extent)
-		} else if err := s.appendData(&reply, request, extent.Range); err != nil {
+		} else if err := s.appendData(&reply, request.Source, extent.Range); err != nil {
 			return control.CompareReply{}, err
 		}
 	}
@@ -160,12 +160,9 @@ func (s *Service) listChunkDifferences(request control.CompareRequest) ([]contro
 
 // appendData adds the bytes of byteRange to reply, up to the length of the
 // source and without its damaged blocks.
-func (s *Service) appendData(reply *control.CompareReply, request control.CompareRequest, byteRange object.Range) error {
-	source, start, read := request.Source, len(reply.Data), s.config.Store.ReadOnce
-	if request.Priority == object.CopyForReaders {
-		read = s.config.Store.Read // Its readers keep the object in the page cache.
-	}
-	count, _, err := read(source.Object, newCopyAccess(source.Epoch), byteRange.Offset, reply.Data[start:start+int(byteRange.Length)])
+func (s *Service) appendData(reply *control.CompareReply, source control.CopySource, byteRange object.Range) error {
+	start := len(reply.Data)
+	count, _, err := s.config.Store.Read(source.Object, newCopyAccess(source.Epoch), byteRange.Offset, reply.Data[start:start+int(byteRange.Length)])
 	if !errors.Is(err, objectstore.ErrDamaged) {
 		if err == nil && count > 0 {
 			reply.Data = reply.Data[:start+count]
@@ -180,7 +177,7 @@ func (s *Service) appendData(reply *control.CompareReply, request control.Compar
 	}
 	for offset := byteRange.Offset; offset < end; offset = roundUpToBlock(offset + 1) {
 		block := object.Range{Offset: offset, Length: min(roundUpToBlock(offset+1), end) - offset}
-		if err := s.appendData(reply, request, block); err != nil {
+		if err := s.appendData(reply, source, block); err != nil {
 			return err
 		}
 	}

@@ -10,12 +10,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/object"
 )
 
-const (
-	// minPrefetchBlocks spares small reads the system calls of a prefetch.
-	minPrefetchBlocks = 8
-	// minUncachedBlocks is the shortest extent that ReadOnce reads from the disk itself.
-	minUncachedBlocks = 64
-)
+// minPrefetchBlocks spares small reads the system calls of a prefetch.
+const minPrefetchBlocks = 8
 
 // blockFailure is a block whose content at location could not be read correctly.
 type blockFailure struct {
@@ -30,24 +26,13 @@ func newDamagedError(id object.ID, failures []blockFailure) error {
 // Read fills buffer from offset, up to the object's length, which it also
 // returns. It verifies every block, and durably marks those that fail.
 func (s *Store) Read(id object.ID, access fencing.Access, offset uint64, buffer []byte) (count int, length uint64, err error) {
-	return s.readObject(id, access, offset, buffer, pageBlocks)
-}
-
-// ReadOnce is Read for data that is unlikely to be read again. Long extents bypass the
-// page cache, where they would evict hot blocks and start the readahead of other objects.
-func (s *Store) ReadOnce(id object.ID, access fencing.Access, offset uint64, buffer []byte) (count int, length uint64, err error) {
-	return s.readObject(id, access, offset, buffer, minUncachedBlocks-1)
-}
-
-// readObject reads extents of up to maxCachedBlocks through the page cache.
-func (s *Store) readObject(id object.ID, access fencing.Access, offset uint64, buffer []byte, maxCachedBlocks int) (count int, length uint64, err error) {
 	o, err := s.admitAccess(id, access, lockShared)
 	if err != nil {
 		return 0, 0, err
 	}
 	length = o.entry.header.Length
 	buffer = buffer[:min(uint64(len(buffer)), subtractSaturating(length, offset))]
-	failures, err := o.readBytes(offset, buffer, maxCachedBlocks)
+	failures, err := o.readBytes(offset, buffer)
 	o.unlock()
 	if err != nil {
 		return 0, length, err
@@ -59,13 +44,7 @@ func (s *Store) readObject(id object.ID, access fencing.Access, offset uint64, b
 }
 
 // readBytes stops at the first page that has a failure.
-func (o *lockedObject) readBytes(offset uint64, buffer []byte, maxCachedBlocks int) (failures []blockFailure, err error) {
-	readFile := func(start location, extent []byte) error {
-		if len(extent) > maxCachedBlocks*blockSize {
-			return o.store.files.readDirect(start, extent)
-		}
-		return o.store.files.readCached(start, extent)
-	}
+func (o *lockedObject) readBytes(offset uint64, buffer []byte) (failures []blockFailure, err error) {
 	var current *page
 	for isFirst := true; len(buffer) > 0 && len(failures) == 0 && err == nil; isFirst = false {
 		if isFirst || offset%pageBytes == 0 {
@@ -76,11 +55,11 @@ func (o *lockedObject) readBytes(offset uint64, buffer []byte, maxCachedBlocks i
 		count := int(min(uint64(len(buffer)), pageBytes-offset%pageBytes))
 		if offset%blockSize == 0 && count >= blockSize {
 			count -= count % blockSize
-			o.store.prefetchExtents(current, offset/blockSize, count/blockSize, maxCachedBlocks)
-			failures, err = o.store.readPageBlocks(current, offset/blockSize, buffer[:count], readFile)
+			o.store.prefetchExtents(current, offset/blockSize, count/blockSize)
+			failures, err = o.store.readPageBlocks(current, offset/blockSize, buffer[:count], o.store.files.readCached)
 		} else {
 			block := make([]byte, blockSize)
-			failures, err = o.store.readPageBlocks(current, offset/blockSize, block, readFile)
+			failures, err = o.store.readPageBlocks(current, offset/blockSize, block, o.store.files.readCached)
 			count = copy(buffer, block[offset%blockSize:])
 		}
 		buffer, offset = buffer[count:], offset+uint64(count)
@@ -99,14 +78,14 @@ func (p *page) measureExtent(firstBlock uint64, maxCount int) int {
 
 // prefetchExtents starts the disk reads of all extents but the first, so that
 // a file of small interleaved appends does not cost one disk latency per block.
-func (s *Store) prefetchExtents(current *page, firstBlock uint64, blockCount, maxCachedBlocks int) {
+func (s *Store) prefetchExtents(current *page, firstBlock uint64, blockCount int) {
 	if blockCount < minPrefetchBlocks {
 		return
 	}
 	writtenEnd := location(s.log.writtenEnd.Load())
 	for i := current.measureExtent(firstBlock, blockCount); i < blockCount; {
 		pointer, count := current.getPointer(firstBlock+uint64(i)), current.measureExtent(firstBlock+uint64(i), blockCount-i)
-		if pointer.isStored() && pointer.location < writtenEnd && count <= maxCachedBlocks {
+		if pointer.isStored() && pointer.location < writtenEnd {
 			s.files.prefetchBlocks(pointer.location, count)
 		}
 		i += count

@@ -38,20 +38,3 @@ func TestReadPrefetchesScatteredBlocks(t *testing.T) {
 	requireContent(t, store, objectA, 0, data)
 	require.Equal(t, expected[1:], recorder.offsets)
 }
-
-func TestReadOnceBypassesTheCacheAndVerifiesBlocks(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	store := openStore(t, makeConfig(fileSystem))
-	stopBackgroundTasks(store)
-	data := generateData(1, minUncachedBlocks*blockSize)
-	writeStable(t, store, objectA, 0, data)
-	buffer := make([]byte, len(data))
-	count, _, err := store.ReadOnce(objectA, readAccess, 0, buffer)
-	require.NoError(t, err)
-	require.Equal(t, data, buffer[:count])
-	require.Empty(t, store.files.readerBySegment)
-
-	corruptBlock(t, fileSystem, store, getBlockLocation(t, store, objectA, 1))
-	_, _, err = store.ReadOnce(objectA, readAccess, 0, buffer)
-	require.ErrorIs(t, err, ErrDamaged)
-}
