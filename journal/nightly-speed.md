@@ -49,12 +49,51 @@ Later changes to the MDS are in `metadata-speed.md`.
 - Profiles taken beside other jobs pointed at the wrong process three times. The execution trace was the first tool
   that separated waiting for a lock from waiting for a core.
 
+## Fewer wake-ups
+
+After those changes a saved write cost about 500 µs of CPU time, and the profiles were flat. A data server spent 160 µs
+on a write that takes 17 µs in the store's own benchmark. The difference is cold caches and wake-ups: 90 processes each
+woke for every request, 130,000 to 140,000 times a second in total.
+
+Each row is one 12 s run that offers 60,000/s. Stolen time moves a run by more than most changes do, so rows are
+comparable only at similar steal. Runs with more than 4 stolen cores are left out.
+
+| Variant | Saved/s | p99, s | Data server cores, context switches/s | Stolen cores |
+|---|---|---|---|---|
+| Before; 5 runs | 49,700 to 53,700 | 4.7 to 6.5 | 11.0 to 11.2, 139,000 | 0 to 0.5 |
+| Huge pages for all heaps | 51,400 | 6.0 | 11.3, 143,000 | 0.2 |
+| One early stack growth for each request | 50,300 | 6.3 | 11.0, 137,000 | 0.5 |
+| Both | 53,900 | 4.5 | 10.8, 141,000 | 0.1 |
+| Neither, but no socket polling during a sync and its pause (raw system calls) | 55,700 | 3.6 | 9.2, 55,000 | 0.1 |
+| All three | 58,700 | 0.5 | 8.8, 57,000 | 0 |
+| Both, with heap headroom and preallocation in two steps; 2 runs | 53,400 and 54,900 | 5.6 and 4.4 | 11.1, 136,000 | 0.2 and 0.7 |
+| The same, and no polling during the pause only | 53,000 | 5.4 | 9.7, 95,000 | 1.2 |
+| **The same, with 5 ms of timer slack**; 2 runs | 59,400 and 56,100 | 0.9 and 3.2 | 8.1 and 8.7, 42,000 | 0.1 and 1.4 |
+
+Huge pages and stack growth are within the noise alone. They stay because the user-mode time of the data servers
+fell from 5.1 to 4.4 cores with both. Preallocation in two steps keeps a file's extents in its inode; its gain was not
+isolated either.
+
+- **Raw system calls for the write and the sync** gave the first clear gain, but a hung
+  disk would then stop the whole process, probes included. The timer slack gives the same batching with a bound: the
+  runtime's monitor thread takes the processor away from a sync that outlasts it.
+- **The first version of that collapsed to 23,000/s** with idle cores. A request that was ready ran, woke the log's
+  goroutine, and got a sync of its own while the other ready requests waited: 3 writes for each sync, at the disk's
+  limit of 55,000 operations a second. The log now yields until its group stops growing.
+- **A fixed period of 8 ms** between syncs was no better than the pacer.
+
+The batching applies to a data server with one thread, as in a local cluster with more servers than cores. A server
+with its own cores is not short of them.
+
 ## What is left
 
-At the maximum, the data servers use 10 to 11 cores, the clients 8 to 9, the MDS 4, and the kernel's interrupt work 3.
-The profiles are flat: socket calls and thread wake-ups are about half, and no function of ours exceeds 5%. Untried:
-io_uring for sockets and syncs, which would remove the wake-ups; zero-filled log segments, which would turn three disk
-operations for each sync into two; and sending both mirrors' writes from one goroutine.
+At 59,000/s the clients use 10 cores, the data servers 8, the MDS 5, and the kernel's interrupt work about 3.5. Socket
+calls are 40% of the clients' time. The p99 is 40 ms at 15,000/s, 61 ms at 30,000/s and about 80 ms at 45,000/s. Even at
+15,000/s the 91 logs put 39,000 operations a second on a disk that takes 55,000, and a write waits for the slower of two
+data syncs and then for the MDS's. A p99 of 25 ms at 60,000/s needs more disks and more cores.
+
+Not built: io_uring, which this kernel has turned off; zero-filled segments, which double the bytes on a disk whose
+sustained bandwidth is the limit (below); and one goroutine for both mirrors' writes, worth about 3% of the clients' time.
 
 ## Alternating comparison with the baseline
 
@@ -71,22 +110,20 @@ The command and the machine are in [baseline.md](baseline.md). The runs are in o
 
 The medians differ by a factor of 3.7. Both versions are overloaded, so the latencies measure the backlog.
 
-## Below saturation
-
-Commit 11e8994 at 23,000 writes/s, half of its median maximum. All check counters were 0.
-
-| Fault | Longest wait, ms | Details |
-|---|---|---|
-| `mds-restart` | 1,257, 1,195, 1,113 | Reclaim in 498, 540 and 445 ms |
-| `mds-restart`, 3 members | 2,012 | Reclaim in 652 ms; the members used 6.2 cores instead of 3.1 |
-| `ds-kill` | 473, 404 | Other files' p99 before, during and after the repair: 79, 180, 124 ms and 54, 119, 77 ms |
-
-Half the rate still takes 19 cores in processes, against 23 to 25 at the maximum.
-
 ## Sustained load
 
-Wrong guess: that 75% of the 20 s maximum would hold. In one 5-minute run at 34,000/s without faults, the longest write
-took 12.4 s. In the last seconds the cluster saved 42,500 to 44,900/s, so it was working off a backlog. Disk use
-peaked at 43 GiB of about 92, of which about 13 were in use before. The time limit of the measuring script ended the run during
-the final check, so there is no mean rate, no p99 and no verdict on the bytes. The cause of the backlog is unknown;
-segment cleaning and compaction are the first suspects. No 10-minute run was made on one machine.
+Wrong guess: that 75% of the 20 s maximum would hold. At commit 11e8994, a 5-minute run at 34,000/s fell 12 s behind.
+
+A 100 s run that offered 60,000/s then alternated between 70,000/s and 30,000/s. Samples of the disk showed two causes.
+
+- **The cleaner.** All 90 stores reach the cleaning threshold together, and read up to 1 GB/s. It locked the object and
+  searched the index for each of a segment's 16,000 records. It now looks up each page once. It also waits until a
+  segment is 10% live instead of 40% while the disk has room, which by arithmetic rewrites 0.11 bytes for each byte
+  freed instead of 0.67. The two gains were not measured apart.
+- **The disk itself.** In the deepest dips nothing was read or discarded, and yet a write took 8 to 20 ms instead of 1, at
+  310 to 380 MiB/s. fio alone shows the same (90 jobs, 64 KiB direct writes with `fdatasync`, 80 s): 750 to 1,400 MiB/s
+  in bursts, 335 to 440 MiB/s for the other 60% of the time, and 556 MiB/s on average.
+
+A saved write puts about 10 KiB on the disk. So the average allows 57,000/s with no cleaning at all, and the slow
+periods allow 34,000 to 45,000/s. **60,000/s cannot be sustained on this disk.** With the changes above, 36,000/s held for
+250 s: p50 28 ms, p99 319 ms, longest write 4.1 s, no wrong byte. The stores wrote 340 to 420 MiB/s and read up to 680.

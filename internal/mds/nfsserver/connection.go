@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
@@ -70,20 +69,7 @@ func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Re
 		request.Reject(rpc.ErrGarbageArgs)
 		return
 	}
-	growStack(false)
 	s.executeCompound(ctx, client, request, decoder)
-}
-
-// growStack makes the runtime enlarge the stack to 8 KiB in one step, while it
-// has few frames to copy. isUsed is always false; it keeps the array in the frame
-// without the cost of clearing it.
-//
-//go:noinline
-func growStack(isUsed bool) {
-	if isUsed {
-		var frame [5 << 10]byte
-		runtime.KeepAlive(&frame)
-	}
 }
 
 // connection adapts an RPC connection to session.Connection.
