@@ -3,6 +3,7 @@ package multiplex
 import (
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"time"
 )
@@ -66,8 +67,11 @@ func newOutbox() *outbox {
 func (o *outbox) sendData(sender *stream, data []byte) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for o.err == nil && len(o.pending) >= maxPendingSize {
+	for o.err == nil && len(o.pending) >= maxPendingSize && !sender.isClosed.Load() {
 		o.hasRoom.Wait()
+	}
+	if sender.isClosed.Load() {
+		return net.ErrClosed
 	}
 	if o.err == nil {
 		o.pending = append(appendFrameHeader(o.pending, frameData, sender.id, len(data)), data...)
@@ -86,6 +90,12 @@ func (o *outbox) sendControl(kind frameKind, id uint64, length int) {
 		o.pending = appendFrameHeader(o.pending, kind, id, length)
 		o.nonempty.Signal()
 	}
+}
+
+// sendClose also wakes the sendData call of the closed stream id.
+func (o *outbox) sendClose(id uint64) {
+	o.sendControl(frameClose, id, 0)
+	o.hasRoom.Broadcast()
 }
 
 // stop discards the unsent frames.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,15 +17,15 @@ const (
 	maxIdleBufferSize = 4 << 10
 )
 
-// stream is a net.Conn without deadlines, whose Close never waits for the peer.
+// stream is a net.Conn whose Close never waits for the peer, and ends every Read and Write.
 //
 // Invariant: input.Len() + consumedCount + the peer's credit + the bytes and credits in transit = windowSize.
 type stream struct {
 	link *link
 	id   uint64
 	// onClose may be nil.
-	onClose   func()
-	closeOnce sync.Once
+	onClose  func()
+	isClosed atomic.Bool
 	// writeMutex keeps the frames of one Write together. activePeriod belongs to the outbox.
 	writeMutex   sync.Mutex
 	activePeriod uint64
@@ -48,11 +49,13 @@ func newStream(l *link, id uint64) *stream {
 func (s *stream) Read(buffer []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.input.Len() == 0 {
-		if s.err != nil {
-			return 0, s.err
-		}
+	for s.input.Len() == 0 && s.err == nil {
 		s.readable.Wait()
+	}
+	if s.isClosed.Load() {
+		return 0, net.ErrClosed
+	} else if s.input.Len() == 0 {
+		return 0, s.err
 	}
 	count := copy(buffer, s.input.Next(len(buffer)))
 	if s.input.Len() == 0 && s.input.Cap() > maxIdleBufferSize {
@@ -127,19 +130,31 @@ func (s *stream) end(cause error) {
 }
 
 func (s *stream) Close() error {
-	s.closeOnce.Do(func() {
-		s.end(net.ErrClosed)
-		s.link.removeStream(s.id)
-		s.link.outbox.sendControl(frameClose, s.id, 0)
-		if s.onClose != nil {
-			s.onClose()
-		}
-	})
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	s.end(net.ErrClosed)
+	s.link.removeStream(s.id)
+	s.link.outbox.sendClose(s.id)
+	if s.onClose != nil {
+		s.onClose()
+	}
 	return nil
 }
 
-func (s *stream) LocalAddr() net.Addr            { return s.link.connection.LocalAddr() }
-func (s *stream) RemoteAddr() net.Addr           { return s.link.connection.RemoteAddr() }
-func (*stream) SetDeadline(time.Time) error      { return errors.ErrUnsupported }
-func (*stream) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }
-func (*stream) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }
+func (s *stream) LocalAddr() net.Addr  { return s.link.connection.LocalAddr() }
+func (s *stream) RemoteAddr() net.Addr { return s.link.connection.RemoteAddr() }
+
+// SetDeadline supports only the zero deadline, with which package rpc tests for a closed transport.
+func (s *stream) SetDeadline(deadline time.Time) error {
+	switch {
+	case s.isClosed.Load():
+		return net.ErrClosed
+	case !deadline.IsZero():
+		return fmt.Errorf("deadline %v on stream %d: %w", deadline, s.id, errors.ErrUnsupported)
+	}
+	return nil
+}
+
+func (s *stream) SetReadDeadline(deadline time.Time) error  { return s.SetDeadline(deadline) }
+func (s *stream) SetWriteDeadline(deadline time.Time) error { return s.SetDeadline(deadline) }

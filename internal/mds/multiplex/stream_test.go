@@ -1,0 +1,83 @@
+package multiplex
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+)
+
+type zeroArguments struct{ length int }
+
+func (a zeroArguments) CodeXDR(c *xdr.Codec) { xdr.FixedOpaque(c, make([]byte, a.length)) }
+
+// A client that reconnects first repeats its pending call, which can be a WRITE.
+func TestLargeFirstCallIsAnswered(t *testing.T) {
+	const program, version, argumentLength = 1, 1, 1 << 20
+	limiter := connlimit.New(connlimit.NewNFSConfig(0))
+	p := &peer{t: t, handle: func(served net.Conn) {
+		permit, err := limiter.Admit(served)
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer permit.Release()
+		sendEmptyReply := func(_ context.Context, request *rpc.Request) {
+			request.BeginReply()
+			request.SendReply()
+		}
+		_ = rpc.NewConn(served, rpc.Config{
+			Programs:       []rpc.Program{{Number: program, Version: version, Handler: sendEmptyReply}},
+			MaxMessageSize: 2 * argumentLength,
+			Limiter:        permit,
+		}).Serve(t.Context()) // Every connection ends with an error.
+	}}
+	client := rpc.Start(p.requireStream(), rpc.Config{MaxMessageSize: 2 * argumentLength})
+	defer client.Close()
+	require.NoError(t, client.Call(t.Context(), rpc.Call{Program: program, Version: version, Procedure: 1, Args: zeroArguments{argumentLength}}))
+}
+
+func TestClosedStreamReturnsNoBufferedInput(t *testing.T) {
+	p := &peer{t: t, handle: func(served net.Conn) { _, _ = served.Write([]byte{1, 2}) }}
+	opened, buffer := p.requireStream(), make([]byte, 1)
+	_, err := io.ReadFull(opened, buffer)
+	require.NoError(t, err)
+	require.NoError(t, opened.Close())
+	_, err = opened.Read(buffer)
+	require.ErrorIs(t, err, net.ErrClosed)
+	require.ErrorIs(t, opened.SetReadDeadline(time.Time{}), net.ErrClosed)
+}
+
+func TestCloseEndsAWriteThatWaitsForAPausedPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		defer remote.Close()
+		paused := startLink(local)
+		defer paused.fail(net.ErrClosed)
+		var writers sync.WaitGroup
+		var streams []*stream
+		for range 4 * maxPendingSize / windowSize {
+			opened, err := paused.openStream()
+			require.NoError(t, err)
+			streams = append(streams, opened)
+			writers.Go(func() {
+				_, err := opened.Write(make([]byte, 2*windowSize))
+				assert.ErrorIs(t, err, net.ErrClosed)
+			})
+		}
+		synctest.Wait()
+		for _, opened := range streams {
+			require.NoError(t, opened.Close())
+		}
+		writers.Wait()
+	})
+}
