@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/control"
@@ -121,12 +122,13 @@ func (f *Fleet) makeProbe(header control.Header) control.ProbeRequest {
 	return control.ProbeRequest{Header: header, History: f.history.getPosition(), Watermark: object.Epoch(f.watermark.Load())}
 }
 
-// reportPositions sends each new log position to one data server, in rotation. No
-// commit waits for that. See journal/metadata-rollback.md.
+// reportPositions sends each new log position to one data server, in rotation, until one
+// has answered. No commit waits for that. See journal/metadata-rollback.md.
 func (f *Fleet) reportPositions() {
 	ticker := time.NewTicker(positionInterval)
 	defer ticker.Stop()
-	var reportedIndex uint64
+	// A late answer can lower reportedIndex, which only causes another report.
+	var reportedIndex atomic.Uint64
 	for serverIndex := 0; ; {
 		select {
 		case <-f.ctx.Done():
@@ -134,17 +136,30 @@ func (f *Fleet) reportPositions() {
 		case <-ticker.C:
 		}
 		servers := f.servers.Load().list
-		for remainingCount := len(servers); remainingCount > 0 && f.config.Leader.GetCommittedIndex() > reportedIndex; remainingCount-- {
+		for remainingCount := len(servers); remainingCount > 0 && f.config.Leader.GetCommittedIndex() > reportedIndex.Load(); remainingCount-- {
 			serverIndex = (serverIndex + 1) % len(servers)
-			if current := servers[serverIndex].view.Load().connection; current != nil {
-				probe := f.makeProbe(current.header)
-				if _, err := current.Probe(f.ctx, probe); err == nil {
-					reportedIndex = probe.History.Index
-				}
+			if servers[serverIndex].startPositionReport(&reportedIndex) {
 				break
 			}
 		}
 	}
+}
+
+// startPositionReport returns false if the server is unreachable or has not answered the
+// previous report. It stores the index that the server has received in reportedIndex.
+func (s *server) startPositionReport(reportedIndex *atomic.Uint64) bool {
+	current := s.view.Load().connection
+	if current == nil || s.isReportPending.Swap(true) {
+		return false
+	}
+	s.fleet.tasks.Go(func() {
+		defer s.isReportPending.Store(false)
+		probe := s.fleet.makeProbe(current.header)
+		if _, err := current.Probe(s.fleet.ctx, probe); err == nil {
+			reportedIndex.Store(probe.History.Index)
+		}
+	})
+	return true
 }
 
 // PrecedesRestore reports whether epoch was allocated before the latest restore of the metadata.

@@ -27,38 +27,49 @@ func TestHistoryLacksPositionsOfDivergedLog(t *testing.T) {
 	require.False(t, h.contains(control.HistoryPosition{Term: 3, Nonce: 33, Index: 100}), "later term")
 }
 
-// positionRecorder is a data server that answers only probes.
+// positionRecorder is a data server that answers only probes, unless it is paused.
 type positionRecorder struct {
 	control.Service
-	index atomic.Uint64
+	isPaused bool
+	index    atomic.Uint64
 }
 
-func (r *positionRecorder) Probe(_ context.Context, request control.ProbeRequest) (control.ProbeReply, error) {
+func (r *positionRecorder) Probe(ctx context.Context, request control.ProbeRequest) (control.ProbeReply, error) {
+	if r.isPaused {
+		<-ctx.Done()
+	}
 	r.index.Store(request.History.Index)
 	return control.ProbeReply{}, nil
 }
 
-func TestNewPositionReachesADataServerWithoutItsMonitor(t *testing.T) {
-	ctx, key, leader := t.Context(), clusterkey.Generate(), metastoretest.NewLeader(t)
+// newConnectedServer returns a server without a monitor, whose connection leads to recorder.
+func newConnectedServer(t *testing.T, fleet *Fleet, store object.StoreID, recorder *positionRecorder) *server {
+	ctx, key := t.Context(), clusterkey.Generate()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	var recorder positionRecorder
 	go func() {
 		if transport, err := listener.Accept(); err == nil {
-			_ = control.ServeConnection(ctx, transport, key.ServerTLSConfig(), &recorder, func() {}) // It ends with ctx.
+			_ = control.ServeConnection(ctx, transport, key.ServerTLSConfig(), recorder, func() {}) // It ends with ctx.
 		}
 	}()
 	client, err := control.Dial(ctx, listener.Addr().String(), key.ClientTLSConfig())
 	require.NoError(t, err)
-	defer client.Close()
+	t.Cleanup(func() { client.Close() })
+	connected := newServer(fleet, serverRecord{Store: store})
+	connected.update(func() { connected.connection = &connection{Client: client} })
+	return connected
+}
 
+func TestNewPositionReachesADataServerWithoutItsMonitor(t *testing.T) {
+	ctx, leader := t.Context(), metastoretest.NewLeader(t)
 	fleet, err := Start(ctx, Config{Leader: leader})
 	require.NoError(t, err)
 	t.Cleanup(fleet.Wait)
-	down, up := newServer(fleet, serverRecord{Store: 1}), newServer(fleet, serverRecord{Store: 2})
-	up.update(func() { up.connection = &connection{Client: client} })
-	fleet.servers.Store(&serverSet{byStore: map[object.StoreID]*server{1: down, 2: up}, list: []*server{down, up}})
+	var recorder positionRecorder
+	down, up := newServer(fleet, serverRecord{Store: 1}), newConnectedServer(t, fleet, 2, &recorder)
+	paused := newConnectedServer(t, fleet, 3, &positionRecorder{isPaused: true})
+	fleet.servers.Store(&serverSet{byStore: map[object.StoreID]*server{1: down, 2: up, 3: paused}, list: []*server{down, up, paused}})
 	for file := range object.FileID(3) {
 		fleet.DeleteOrphan(1, object.ID{File: file})
 		require.NoError(t, leader.WaitDurable(ctx))

@@ -101,10 +101,12 @@ type server struct {
 	// recentPlacementCount decays; it stands for the load of new files.
 	recentPlacementCount atomic.Int64
 	// isOverdue is set while the monitor's call is late.
-	isOverdue     atomic.Bool
-	announcements chan struct{}
-	fences        chan *pendingFence
-	deletions     deletionQueue
+	isOverdue atomic.Bool
+	// isReportPending is set while a call of startPositionReport awaits its reply.
+	isReportPending atomic.Bool
+	announcements   chan struct{}
+	fences          chan *pendingFence
+	deletions       deletionQueue
 
 	mutex      sync.Mutex
 	record     serverRecord
