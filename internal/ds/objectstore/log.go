@@ -262,7 +262,7 @@ func (l *writeLog) runWriter() {
 			continue
 		}
 		pause := pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
-		// A lone writer has nothing to share a sync with.
+		// A single writer has nothing to share a sync with.
 		if isShared := group.waiterCount > 1 || l.nextSync != nil; pause > 0 && isShared && len(l.queued) == 0 {
 			l.mutex.Unlock()
 			collectWrites(pause)

@@ -40,10 +40,10 @@ var errProtocol = errors.New("multiplex: protocol violation")
 
 // link is one end of a connection. Its receiving goroutine never waits for a stream.
 //
-// Lock order: mutex, then stream.mutex, then outbox.mutex.
+// Lock order: mutex, then stream.mutex, then sendQueue.mutex.
 type link struct {
 	connection net.Conn
-	outbox     *outbox
+	sendQueue  *sendQueue
 
 	mutex sync.Mutex
 	// streamsByID is nil once the link has failed with err.
@@ -53,8 +53,8 @@ type link struct {
 }
 
 func startLink(connection net.Conn) *link {
-	l := &link{connection: connection, outbox: newOutbox(), streamsByID: map[uint64]*stream{}}
-	go func() { l.fail(l.outbox.flushUntilFailure(connection)) }()
+	l := &link{connection: connection, sendQueue: newSendQueue(), streamsByID: map[uint64]*stream{}}
+	go func() { l.fail(l.sendQueue.flushUntilFailure(connection)) }()
 	return l
 }
 
@@ -81,7 +81,7 @@ func (l *link) fail(cause error) {
 		return
 	}
 	l.err = fmt.Errorf("multiplexed connection to %s: %w", l.connection.RemoteAddr(), cause)
-	l.outbox.stop(l.err)
+	l.sendQueue.stop(l.err)
 	for _, ended := range l.streamsByID {
 		ended.end(l.err)
 	}
@@ -100,7 +100,7 @@ func (l *link) openStream() (*stream, error) {
 	defer l.mutex.Unlock()
 	opened, err := l.addStreamLocked(l.lastStreamID + 1)
 	if err == nil {
-		l.outbox.sendControl(frameOpen, opened.id, 0)
+		l.sendQueue.sendControl(frameOpen, opened.id, 0)
 	}
 	return opened, err
 }

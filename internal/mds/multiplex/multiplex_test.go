@@ -182,7 +182,7 @@ func TestInvalidFrameEndsTheConnection(t *testing.T) {
 
 func TestQueuedFramesShareOneWrite(t *testing.T) {
 	const frameCount = 100
-	queue := newOutbox()
+	queue := newSendQueue()
 	for id := range uint64(frameCount) {
 		require.NoError(t, queue.sendData(&stream{id: id}, []byte{1}))
 	}

@@ -26,7 +26,7 @@ type stream struct {
 	// onClose may be nil.
 	onClose  func()
 	isClosed atomic.Bool
-	// writeMutex keeps the frames of one Write together. activePeriod belongs to the outbox.
+	// writeMutex keeps the frames of one Write together. activePeriod belongs to the sendQueue.
 	writeMutex   sync.Mutex
 	activePeriod uint64
 
@@ -62,7 +62,7 @@ func (s *stream) Read(buffer []byte) (int, error) {
 		s.input = bytes.Buffer{}
 	}
 	if s.consumedCount += count; s.consumedCount >= windowSize/2 {
-		s.link.outbox.sendControl(frameCredit, s.id, s.consumedCount)
+		s.link.sendQueue.sendControl(frameCredit, s.id, s.consumedCount)
 		s.consumedCount = 0
 	}
 	return count, nil
@@ -74,7 +74,7 @@ func (s *stream) Write(data []byte) (writtenCount int, err error) {
 	for writtenCount < len(data) {
 		count, err := s.takeCredit(min(len(data)-writtenCount, maxFrameLength))
 		if err == nil {
-			err = s.link.outbox.sendData(s, data[writtenCount:writtenCount+count])
+			err = s.link.sendQueue.sendData(s, data[writtenCount:writtenCount+count])
 		}
 		if err != nil {
 			return writtenCount, err
@@ -135,7 +135,7 @@ func (s *stream) Close() error {
 	}
 	s.end(net.ErrClosed)
 	s.link.removeStream(s.id)
-	s.link.outbox.sendClose(s.id)
+	s.link.sendQueue.sendClose(s.id)
 	if s.onClose != nil {
 		s.onClose()
 	}

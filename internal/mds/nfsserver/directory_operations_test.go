@@ -181,7 +181,7 @@ func TestFileInPrivateDirectoryCannotBeReachedByItsNumber(t *testing.T) {
 }
 
 // A RENAME in the compound stands for another client's change between the comparison and the REMOVE.
-func TestRemoveKeepsToTheVerifiedType(t *testing.T) {
+func TestRemoveRequiresTheVerifiedType(t *testing.T) {
 	const root = namespace.RootID
 	directoryType := nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}
 	isDirectory, isNoDirectory := &nfs4.VerifyArgs{Attributes: directoryType}, &nfs4.NVerifyArgs{Attributes: directoryType}
@@ -191,8 +191,8 @@ func TestRemoveKeepsToTheVerifiedType(t *testing.T) {
 		removedName      string
 		expected         nfs4.Status
 	}{
-		"rmdir spares a file":        {isDirectory, namespace.TypeDirectory, namespace.TypeRegular, "name", nfs4.ErrDelay},
-		"unlink spares a directory":  {isNoDirectory, namespace.TypeRegular, namespace.TypeDirectory, "name", nfs4.ErrDelay},
+		"rmdir keeps a file":         {isDirectory, namespace.TypeDirectory, namespace.TypeRegular, "name", nfs4.ErrDelay},
+		"unlink keeps a directory":   {isNoDirectory, namespace.TypeRegular, namespace.TypeDirectory, "name", nfs4.ErrDelay},
 		"unlink removes a new file":  {isNoDirectory, namespace.TypeRegular, namespace.TypeRegular, "name", nfs4.OK},
 		"another name is not tested": {isDirectory, namespace.TypeDirectory, namespace.TypeRegular, "other", nfs4.OK},
 	} {

@@ -109,8 +109,8 @@ func (c *compound) computeCreateHash() (hash uint64, found bool) {
 	return 0, false
 }
 
-// noteInterruptedCreate runs for a compound on a lost session, and reports whether it has created a file.
-func (c *compound) noteInterruptedCreate() (isNoted bool, err error) {
+// recordInterruptedCreate runs for a compound on a lost session, and reports whether it has created a file.
+func (c *compound) recordInterruptedCreate() (isRecorded bool, err error) {
 	hash, isCreate := c.computeCreateHash()
 	if !isCreate {
 		return false, nil

@@ -109,7 +109,7 @@ func (c *compound) readReplayRecord() (*replayRecord, error) {
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
 	var record *replayRecord
-	isCreateNoted, err := c.noteInterruptedCreate()
+	isCreateRecorded, err := c.recordInterruptedCreate()
 	if err == nil && c.isReplayable() {
 		record, err = c.readReplayRecord()
 	}
@@ -117,7 +117,7 @@ func (c *compound) handleLostSession() {
 		if err == nil {
 			err = nfs4.ErrBadSession
 		}
-		if hasReports := c.recordLostReports(); !hasReports && !isCreateNoted {
+		if hasReports := c.recordLostReports(); !hasReports && !isCreateRecorded {
 			c.skipCommitWait()
 		}
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)
