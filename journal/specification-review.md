@@ -49,6 +49,26 @@ Each test failed without its fix. The one exception is marked.
 With the protocol fixes, pynfs at minor version 2 passes 183 of 197 tests of `all` and 27 of 27 of `flex`, with the same
 failures as before. The kernel tests of POSIX semantics, small files and the RFC 9737 exchange pass.
 
+## Review of the servers' later changes
+
+A third reader compared the servers' changes from `8f77b5c` to `93da5ba` with the design's invariants: replies that wait
+for no commit, the commit queue and the inline log write, the name filter and the inode cache, preloading, forwarding and
+the gateway, revoked writes, delayed locks, the data server's batching and cleaner, and the pacing of repairs. Directory
+delegations and most of the restore were not read. Each test failed without its fix.
+
+| Fault | Cause | Test |
+|---|---|---|
+| **A call above 16 KiB was never answered** if it was the first on a connection through a follower or a gateway. A client that repeats a WRITE after each reconnection would hang. | `rpc` tests for a closed transport by clearing its deadline, which a stream refused. | `TestLargeFirstCallIsAnswered` |
+| A closed stream still delivered buffered calls, and its writer waited for a paused peer. | `Close` did not follow `net.Conn`. | `TestClosedStreamReturnsNoBufferedInput`, `TestCloseEndsAWriteThatWaitsForAPausedPeer` |
+| While a data server was paused and not yet down, an MDS rollback of up to 200 ms was undetectable, not 10 ms. | Its unanswered report of the log position stopped the rotation. | `TestNewPositionReachesADataServerWithoutItsMonitor` |
+
+Two suspicions were wrong. A second revocation cannot replace a mirror's baseline, because an exposed mirror is suspect
+and joins no layout. Unthrottled copies cannot build up an unbounded debt, because each window limits it to a second.
+
+From reading only: a forwarded connection that waits for admission can buffer 256 KiB on the leader, and only the
+connection limits bound the sum. A restore prefers the object with the latest write, even if the backup marks it as
+exposed to a revoked writer; it reports a conflict and keeps the other object as an orphan.
+
 ## Deliberate deviations from the libraries' contracts
 
 | Contract | What the store does | Why it is safe |
@@ -103,7 +123,7 @@ These come from reading. None was reproduced.
   to the same range. Locks and appends are not affected. Since [fixed](lost-commit-reply.md).
 - The type check of `rmdir` and its REMOVE are two operations of one compound, so a replacement between them is still
   removed. `unlink` has no such check, and can remove an empty directory that has replaced the file. Since fixed: REMOVE
-  keeps to the type that its compound has verified (`TestRemoveKeepsToTheVerifiedType`). A saved filehandle as the
+  keeps to the type that its compound has verified (`TestRemoveRequiresTheVerifiedType`). A saved filehandle as the
   condition was rejected, because an unlink would then be repeated whenever a rename replaces the file.
 - When a lease expires, the client's locks are free before its fence is complete. In that interval, the next holder
   can read bytes that a late, unsaved write of the old holder then changes. Since reproduced and
