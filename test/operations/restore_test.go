@@ -263,6 +263,7 @@ func TestUnavailableFileIsRepairedFromEitherSkippedServer(t *testing.T) {
 			c.requireContent("/file", []byte("content"))
 
 			c.runCommand("node", "start", servers[1-returningIndex])
+			require.NoError(t, c.WaitUntilReady(harness.NewContext(t)))
 			c.waitForDeletions()
 			c.runCommand("verify", "/")
 			require.Contains(t, c.runCommand("orphans", "list"), servers[1-returningIndex])
