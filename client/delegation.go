@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"syscall"
 
@@ -22,28 +21,20 @@ func (c *Client) callSession(ctx context.Context, request nfs4client.Request) er
 	}
 	var changed []subject
 	var change nfs4.Operation
-	build, apply := request.Build, request.Apply
+	build := request.Build
 	request.Build = func(compound *nfs4client.Compound) {
 		build(compound)
-		c.directories.adjustChangeCounts(changed, -1)
 		changed, change = findChange(compound.Operations)
 		c.directories.adjustChangeCounts(changed, 1)
 	}
-	request.Apply = func(compound *nfs4client.Compound) {
-		if apply != nil {
-			apply(compound)
-		}
+	request.Finish = func(compound *nfs4client.Compound) {
 		if len(changed) > 0 {
 			info, addedName := describeChange(compound, change)
 			c.directories.applyChange(changed, info, addedName)
 		}
+		c.directories.adjustChangeCounts(changed, -1)
 	}
-	err := c.session.Call(ctx, request)
-	if errors.Is(err, rpc.ErrMalformed) {
-		c.directories.applyChange(changed, nfs4.ChangeInfo{}, "")
-	}
-	c.directories.adjustChangeCounts(changed, -1)
-	return err
+	return c.session.Call(ctx, request)
 }
 
 // findChange returns the operation that can change a directory, if there is one.
@@ -132,16 +123,19 @@ func (c *Client) lookupWithCache(ctx context.Context, key subject) (attributes A
 }
 
 func (c *Client) lookupAndDelegate(ctx context.Context, key subject, expectedChild Handle) (Attributes, error) {
-	var entryRequest, childRequest delegationRequest
+	var permissionsRequest, entryRequest, childRequest delegationRequest
 	attributes, err := c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
 		location{base: key.directory}.appendTo(compound)
+		compound.Add(c.directories.prepareRequest(&permissionsRequest, key.getPermissionsSubject()))
 		compound.Add(c.directories.prepareRequest(&entryRequest, key))
 		appendLookup(compound, key.name)
 		compound.Add(c.directories.prepareRequest(&childRequest, subject{directory: expectedChild}))
 	})
 	if err == nil && attributes.Handle == expectedChild {
-		c.directories.installEntry(&entryRequest, expectedChild, c.getCredential(ctx))
+		// The attributes come first, because a rename may have outdated the cached ones.
 		c.directories.installAttributes(&childRequest, &attributes)
+		c.directories.installEntry(&entryRequest, expectedChild)
+		c.directories.installCaller(&permissionsRequest, c.getCredential(ctx))
 	}
 	return attributes, err
 }

@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -137,4 +140,48 @@ func TestCachedEntryIsNotServedToAnotherUser(t *testing.T) {
 		_, err := files.Lookup(otherUser, private, name)
 		require.ErrorIs(t, err, syscall.EACCES, name)
 	}
+}
+
+func TestChangeOfPermissionsEndsCachedLookups(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	ctx, cached := t.Context(), cluster.NewClient(client.Options{CachesDirectories: true})
+	user := client.WithCredentials(ctx, client.Credentials{UID: 54321, GID: 54321})
+	for name, writer := range map[string]*client.Client{"own": cached, "other": cluster.NewClient(client.Options{})} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, writer.MkdirAll(ctx, name+"/nested", 0o755))
+			parent := warmCache(t, cached, name).Handle
+			for range 2 {
+				_, err := cached.Lookup(user, parent, "nested")
+				require.NoError(t, err)
+			}
+			require.NoError(t, writer.Chmod(ctx, name, 0o700))
+			_, err := cached.Lookup(user, parent, "nested")
+			require.ErrorIs(t, err, syscall.EACCES)
+		})
+	}
+}
+
+// The server recalls nothing from the client that makes a change.
+func TestAbandonedChangeSuspendsCachedLookupsUntilItsReply(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	network := newFaultyNetwork()
+	ctx, files := t.Context(), cluster.NewClient(client.Options{CachesDirectories: true, DialContext: network.dial})
+	require.NoError(t, files.Mkdir(ctx, "marker", 0o755))
+	warmCache(t, files, "marker")
+	removeCtx, abandonRemove := context.WithCancel(ctx)
+	replyCtx, releaseReply := context.WithCancel(ctx)
+	defer releaseReply()
+	network.getConnection(cluster.MDSAddresses()[0]).loseReplyTo("marker", sync.OnceFunc(func() {
+		abandonRemove()
+		<-replyCtx.Done()
+	}))
+	require.ErrorIs(t, files.RmdirAt(removeCtx, files.Root(), "marker"), context.Canceled)
+
+	lookupCtx, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
+	defer cancel()
+	_, err := files.Lookup(lookupCtx, files.Root(), "marker")
+	require.Error(t, err, "the server has removed the directory")
+	releaseReply()
+	_, err = files.Lookup(ctx, files.Root(), "marker")
+	require.ErrorIs(t, err, syscall.ENOENT)
 }

@@ -16,7 +16,7 @@ const (
 	// nameSet weighs 1, which is about 16 bytes.
 	maxCacheWeight = 1 << 20
 	recordWeight   = 32
-	// maxCachedCallerCount bounds the identities that may use one cached entry.
+	// maxCachedCallerCount bounds the identities that may use the cached entries of one directory.
 	maxCachedCallerCount = 8
 	// clockRateMargin is the fraction of a delegation that the client leaves unused.
 	clockRateMargin = 10
@@ -29,12 +29,18 @@ type subject struct {
 	name      string
 }
 
+// getPermissionsSubject returns the subject that decides who may search s.directory.
+func (s subject) getPermissionsSubject() subject {
+	return subject{s.directory, nfs4.PermissionsSubjectName}
+}
+
 // directoryCache answers lookups of subdirectories, and of missing names, under
 // the server's delegations. The zero value is ready for use.
 //
 // Invariant: an answer equals the one that the server would give now. The server
 // recalls a delegation before another client's change. The client's own change
-// suspends the record when it is sent, and revokes it when it is answered.
+// suspends the record when it is sent, and revokes it when it has ended, even
+// if its caller has left.
 type directoryCache struct {
 	mutex           sync.Mutex
 	recordBySubject map[subject]*cacheRecord
@@ -47,27 +53,40 @@ type cacheRecord struct {
 	generation  uint64
 	changeCount int
 
-	// For an entry: the subdirectory that it named last, and who may look it up.
-	child   Handle
-	callers []*rpc.Credential
+	// For an entry: the subdirectory that it named last.
+	child Handle
+	// For permissions: who may search the directory.
+	callers []permittedCaller
 	// For attributes. wasListed means that names was requested.
 	attributes Attributes
 	names      *nameSet
 	wasListed  bool
 }
 
+// permittedCaller expires with the grant under which the server checked it.
+type permittedCaller struct {
+	credential *rpc.Credential
+	expiresAt  time.Time
+}
+
+// isUnexpired also compares the wall clock, because the monotonic clock stops while the host is suspended.
+func isUnexpired(expiresAt, now time.Time) bool {
+	return now.Before(expiresAt) && now.UnixNano() < expiresAt.UnixNano()
+}
+
 func (r *cacheRecord) revoke() {
-	r.expiresAt = time.Time{}
+	r.expiresAt, r.callers = time.Time{}, nil
 	r.generation++
 }
 
 func (r *cacheRecord) isValid(now time.Time) bool {
-	// The monotonic clock stops while the host is suspended, so the wall clock must agree.
-	return r != nil && r.changeCount == 0 && now.Before(r.expiresAt) && now.UnixNano() < r.expiresAt.UnixNano()
+	return r != nil && r.changeCount == 0 && isUnexpired(r.expiresAt, now)
 }
 
-func (r *cacheRecord) permitsCaller(caller *rpc.Credential) bool {
-	return slices.ContainsFunc(r.callers, func(permitted *rpc.Credential) bool { return isSameIdentity(permitted, caller) })
+func (r *cacheRecord) permitsCaller(caller *rpc.Credential, now time.Time) bool {
+	return r.isValid(now) && slices.ContainsFunc(r.callers, func(permitted permittedCaller) bool {
+		return isSameIdentity(permitted.credential, caller) && isUnexpired(permitted.expiresAt, now)
+	})
 }
 
 // nameSet includes every name that a directory has while its change attribute is change.
@@ -129,7 +148,8 @@ func (d *directoryCache) findEntry(key subject, caller *rpc.Credential) cachedLo
 	}
 	now := time.Now()
 	if entry := d.recordBySubject[key]; entry != nil && entry.child != "" {
-		if child := d.recordBySubject[subject{directory: entry.child}]; entry.isValid(now) && child.isValid(now) && entry.permitsCaller(caller) {
+		child, permissions := d.recordBySubject[subject{directory: entry.child}], d.recordBySubject[key.getPermissionsSubject()]
+		if entry.isValid(now) && child.isValid(now) && permissions.permitsCaller(caller, now) {
 			return cachedLookup{child: entry.child, isCurrent: true, attributes: child.attributes}
 		}
 		return cachedLookup{child: entry.child}
@@ -148,7 +168,7 @@ func (d *directoryCache) noteChild(key subject, child Handle) {
 	defer d.mutex.Unlock()
 	if record := d.getRecord(key); record.child != child {
 		record.revoke()
-		record.child, record.callers = child, nil
+		record.child = child
 	}
 }
 
@@ -181,16 +201,21 @@ func (r *delegationRequest) acceptGrant() bool {
 	return true
 }
 
-func (d *directoryCache) installEntry(request *delegationRequest, child Handle, caller *rpc.Credential) {
+func (d *directoryCache) installEntry(request *delegationRequest, child Handle) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	record := request.record
-	if !time.Now().Before(record.expiresAt) {
-		// A permission is thereby checked again within two delegations.
-		record.callers = nil
+	if request.record.child == child {
+		request.acceptGrant()
 	}
-	if record.child == child && request.acceptGrant() && !record.permitsCaller(caller) {
-		record.callers = append(record.callers[max(len(record.callers)+1-maxCachedCallerCount, 0):], caller)
+}
+
+// installCaller follows a successful LOOKUP by caller.
+func (d *directoryCache) installCaller(request *delegationRequest, caller *rpc.Credential) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if record := request.record; request.acceptGrant() {
+		others := slices.DeleteFunc(record.callers, func(permitted permittedCaller) bool { return isSameIdentity(permitted.credential, caller) })
+		record.callers = append(others[max(len(others)+1-maxCachedCallerCount, 0):], permittedCaller{caller, record.expiresAt})
 	}
 }
 
@@ -243,7 +268,7 @@ func (d *directoryCache) adjustChangeCounts(keys []subject, delta int) {
 	}
 }
 
-// applyChange follows the reply to the client's own change of keys. A successful
+// applyChange follows the client's own change of keys, whatever its outcome. A successful
 // change of one directory's entries also has info, and can have an addedName.
 func (d *directoryCache) applyChange(keys []subject, info nfs4.ChangeInfo, addedName string) {
 	d.mutex.Lock()

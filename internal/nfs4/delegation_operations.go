@@ -19,9 +19,12 @@ var (
 	}
 )
 
+// PermissionsSubjectName is the name, which no entry has, that stands for a directory's mode and owner.
+const PermissionsSubjectName = "."
+
 // DelegateDirectoryArgs asks for a recall before another client removes or
 // replaces the entry Name of the current directory. An empty Name stands for the
-// directory's attributes, which change with each of its entries.
+// directory's attributes, which change with each of its entries. See also PermissionsSubjectName.
 type DelegateDirectoryArgs struct {
 	Name string
 }
@@ -69,7 +72,9 @@ func AppendChangedSubjects[S any](subjects []S, arguments Args, makeSubject func
 		subjects = append(subjects, makeSubject(false, args.Name))
 	case *RenameArgs:
 		subjects = append(subjects, makeSubject(true, args.OldName), makeSubject(true, ""), makeSubject(false, args.NewName))
-	case *CreateArgs, *LinkArgs, *SetAttrArgs, *SetXattrArgs, *RemoveXattrArgs:
+	case *SetAttrArgs:
+		subjects = append(subjects, makeSubject(false, PermissionsSubjectName))
+	case *CreateArgs, *LinkArgs, *SetXattrArgs, *RemoveXattrArgs:
 	default:
 		return subjects
 	}

@@ -31,6 +31,9 @@ type Request struct {
 	Apply func(*Compound)
 	// Undo, if not nil, runs after an Apply whose caller has already left.
 	Undo func()
+	// Finish, if not nil, runs once for each Build, after any Apply, when the server
+	// can no longer execute that compound. The caller may have left by then.
+	Finish func(*Compound)
 
 	isUrgent bool
 }
@@ -131,7 +134,7 @@ func (s *Session) sendOn(ctx context.Context, table *slotTable, request *Request
 			go e.completeInBackground()
 			return nil, err
 		}
-		table.release(acquired)
+		e.finish()
 		if !errors.Is(err, errReplyNotCached) {
 			return &e.compound, err
 		}
@@ -203,8 +206,15 @@ func (e *exchange) apply() {
 	}
 }
 
+func (e *exchange) finish() {
+	if e.request.Finish != nil {
+		e.request.Finish(&e.compound)
+	}
+	e.table.release(e.slot)
+}
+
 func (e *exchange) completeInBackground() {
-	defer e.table.release(e.slot)
+	defer e.finish()
 	if err := e.complete(e.session.lifetime); !IsAbandoned(err) && e.request.Undo != nil {
 		e.request.Undo()
 	}

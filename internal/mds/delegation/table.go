@@ -29,7 +29,7 @@ const (
 )
 
 // Subject is what a delegation covers: the entry Name of Directory, or the
-// attributes of Directory if Name is empty.
+// attributes of Directory if Name is empty. The name "." stands for its permissions.
 type Subject struct {
 	Directory object.FileID
 	Name      string
