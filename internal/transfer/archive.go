@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"sync"
 	"syscall"
 )
@@ -33,26 +34,49 @@ type firstCopy struct {
 type linkTable struct {
 	mutex       sync.Mutex
 	copyByInode map[inodeKey]*firstCopy
+	// inodeByPath indexes copyByInode by the cleaned path of each copy.
+	inodeByPath map[string]inodeKey
 }
 
-// claimCopy returns the first copy of source. If isFirst is set, the caller must make it at path.
-func (t *linkTable) claimCopy(source entry, path string) (first *firstCopy, isFirst bool) {
+func newLinkTable() *linkTable {
+	return &linkTable{copyByInode: make(map[inodeKey]*firstCopy), inodeByPath: make(map[string]inodeKey)}
+}
+
+// forgetCopy precedes a replacement of targetPath, which an earlier source of a merge may have been copied to.
+func (t *linkTable) forgetCopy(targetPath string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeCopy(targetPath)
+}
+
+// removeCopy requires the mutex.
+func (t *linkTable) removeCopy(targetPath string) {
+	cleanPath := path.Clean(targetPath)
+	delete(t.copyByInode, t.inodeByPath[cleanPath])
+	delete(t.inodeByPath, cleanPath)
+}
+
+// claimCopy returns the first copy of source. If isFirst is set, the caller must make it at targetPath.
+func (t *linkTable) claimCopy(source entry, targetPath string) (first *firstCopy, isFirst bool) {
 	identity := source.getIdentity()
 	key := inodeKey{source.FileSystem, identity.Device, identity.Inode}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if first = t.copyByInode[key]; first == nil {
-		first, isFirst = &firstCopy{path: path, remainingLinkCount: identity.LinkCount, done: make(chan struct{})}, true
-		t.copyByInode[key] = first
+		first, isFirst = &firstCopy{path: targetPath, remainingLinkCount: identity.LinkCount, done: make(chan struct{})}, true
+		t.copyByInode[key], t.inodeByPath[path.Clean(targetPath)] = first, key
 	}
 	if first.remainingLinkCount--; first.remainingLinkCount == 0 {
-		delete(t.copyByInode, key)
+		t.removeCopy(first.path)
 	}
 	return first, isFirst
 }
 
 // copyOrLinkFile is copyFile, but an archive copy writes a file with several names only once.
 func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error {
+	if target.info != nil {
+		c.links.forgetCopy(target.Path)
+	}
 	if !c.options.IsArchive || source.getIdentity().LinkCount < 2 {
 		return c.copyFile(ctx, source, target)
 	}
@@ -76,6 +100,12 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 	}
 	c.updateSummary(func(summary *Summary) { summary.FileCount++ })
 	return nil
+}
+
+// mustSeparateLinks reports whether the existing target is replaced instead of overwritten, as
+// in cp(1). Its other names may be the targets of other files, or belong to a snapshot.
+func (c *copier) mustSeparateLinks(source, target entry) bool {
+	return c.options.IsArchive && target.info.Mode().IsRegular() && target.getIdentity().LinkCount > 1 && !source.mayBeSameFile(target)
 }
 
 // copyXattrs skips the file types that cannot have user attributes.

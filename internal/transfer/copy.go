@@ -47,7 +47,7 @@ type Summary struct {
 type copier struct {
 	options Options
 	workers errgroup.Group
-	links   linkTable
+	links   *linkTable
 
 	summaryMutex sync.Mutex
 	summary      Summary
@@ -75,7 +75,7 @@ func Copy(ctx context.Context, sources []Location, destination Location, options
 	if err != nil {
 		return Summary{}, err
 	}
-	c := &copier{options: options, links: linkTable{copyByInode: make(map[inodeKey]*firstCopy)}}
+	c := &copier{options: options, links: newLinkTable()}
 	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
 	isTargetUsed := make(map[string]bool)
 	for _, source := range sources {
@@ -106,11 +106,12 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 		return fmt.Errorf("%s would overwrite %s, which is the copy of another source", source.Path, target.Path)
 	}
 	isTargetUsed[target.Path] = true
-	c.copyEntry(ctx, source, target, nil)
 	if source.info.IsDir() {
-		// A later source may be merged into the same directory.
+		// An earlier or a later source may be merged into the same directory.
 		c.waitForWorkers()
+		defer c.waitForWorkers()
 	}
+	c.copyEntry(ctx, source, target, nil)
 	return nil
 }
 

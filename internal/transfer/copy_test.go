@@ -18,12 +18,16 @@ type aliasFileSystem struct{ Local }
 
 // copyPaths copies within the working directory. The last path is the destination.
 func copyPaths(t *testing.T, destinationFileSystem FileSystem, isRecursive bool, paths ...string) error {
+	return copyWithOptions(t, destinationFileSystem, Options{IsRecursive: isRecursive}, paths...)
+}
+
+func copyWithOptions(t *testing.T, destinationFileSystem FileSystem, options Options, paths ...string) error {
 	var sources []Location
 	for _, path := range paths[:len(paths)-1] {
 		sources = append(sources, Location{Local{}, path})
 	}
 	var pathErrors []error
-	options := Options{IsRecursive: isRecursive, ReportError: func(err error) { pathErrors = append(pathErrors, err) }}
+	options.ReportError = func(err error) { pathErrors = append(pathErrors, err) }
 	summary, err := Copy(t.Context(), sources, Location{destinationFileSystem, paths[len(paths)-1]}, options)
 	require.EqualValues(t, len(pathErrors), summary.ErrorCount)
 	return errors.Join(append(pathErrors, err)...)

@@ -85,7 +85,7 @@ func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, 
 		return 0, err
 	}
 	defer input.Close()
-	output, mode, err := openTarget(ctx, source, target)
+	output, mode, err := c.openTarget(ctx, source, target)
 	if err != nil {
 		return 0, err
 	}
@@ -100,7 +100,7 @@ func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, 
 	return byteCount, c.copyAttributes(ctx, source, target.Location)
 }
 
-func openTarget(ctx context.Context, source, target entry) (File, writeMode, error) {
+func (c *copier) openTarget(ctx context.Context, source, target entry) (File, writeMode, error) {
 	const streamPermissions, ownerPermissions = 0o644, 0o600
 	permissions := source.info.Mode().Perm() | ownerPermissions
 	if !source.info.Mode().IsRegular() {
@@ -109,7 +109,7 @@ func openTarget(ctx context.Context, source, target entry) (File, writeMode, err
 	flag, mode := os.O_WRONLY|os.O_CREATE|os.O_EXCL, writeSparse
 	switch {
 	case target.info == nil:
-	case target.info.Mode().Type() == fs.ModeSymlink:
+	case target.info.Mode().Type() == fs.ModeSymlink, c.mustSeparateLinks(source, target):
 		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
 			return nil, mode, err
 		}
