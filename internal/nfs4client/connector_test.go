@@ -15,7 +15,19 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
 
-// fakeMembers answers NULL calls at every address but stoppedAddress.
+// startMember answers NULL calls on transport. Like a real member, it does so even if it admits no other call.
+func startMember(transport net.Conn, isAdmitting bool) *rpc.Conn {
+	handler := func(_ context.Context, request *rpc.Request) {
+		if isAdmitting {
+			request.Reject(rpc.ErrProcedureUnavailable)
+		} else {
+			request.Deny(rpc.ErrAuthTooWeak)
+		}
+	}
+	return rpc.Start(transport, rpc.Config{Programs: []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}}})
+}
+
+// fakeMembers answers calls at every address but stoppedAddress.
 type fakeMembers struct {
 	mutex                sync.Mutex
 	stoppedAddress       string
@@ -29,7 +41,7 @@ func (m *fakeMembers) dialContext(_ context.Context, _, address string) (net.Con
 		return nil, syscall.ECONNREFUSED
 	}
 	local, remote := net.Pipe()
-	served := rpc.Start(remote, rpc.Config{Programs: []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version}}})
+	served := startMember(remote, true)
 	m.connectionsByAddress[address] = append(m.connectionsByAddress[address], served)
 	return local, nil
 }

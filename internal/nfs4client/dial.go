@@ -2,6 +2,7 @@ package nfs4client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -23,13 +24,17 @@ const (
 	hedgeDelay = 150 * time.Millisecond
 )
 
+// admissionProbe calls a procedure that NFSv4 does not define. A member that admits the
+// connection rejects it at once, and any other denies it. Both would answer a NULL call.
+var admissionProbe = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound + 1}
+
 // dialResult is the outcome of one attempt.
 type dialResult struct {
 	connection *connection
 	err        error
 }
 
-// connect returns a connection that has answered a call. It returns nil if ctx
+// connect returns a connection that a member has admitted. It returns nil if ctx
 // ends, or if old, which may be nil, answers first.
 //
 // It adds the members in the order of preference, each after a failure or hedgeDelay.
@@ -108,7 +113,7 @@ func (c *connector) dialUntilAnswered(ctx context.Context, rank int, delay time.
 	}
 }
 
-// dial connects within connectTimeout, and then waits up to replyTimeout for the reply to a NULL call.
+// dial connects within connectTimeout, and then waits up to replyTimeout for the reply to admissionProbe.
 func (c *connector) dial(ctx context.Context, rank int, connectTimeout, replyTimeout time.Duration) (*connection, error) {
 	connectCtx, cancelConnect := context.WithTimeout(ctx, connectTimeout)
 	defer cancelConnect()
@@ -121,9 +126,9 @@ func (c *connector) dial(ctx context.Context, rank int, connectTimeout, replyTim
 	defer cancelReply()
 	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
 	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), rank: rank}
-	if err := dialed.call(replyCtx, nullCall); err != nil {
+	if err := dialed.call(replyCtx, admissionProbe); err != nil && !errors.Is(err, rpc.ErrProcedureUnavailable) {
 		dialed.Close()
-		return nil, fmt.Errorf("NULL call to %s: %w", address, err)
+		return nil, fmt.Errorf("first call to %s: %w", address, err)
 	}
 	return dialed, nil
 }

@@ -12,9 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
 )
 
 // These tests run on the simulated clock of package synctest.
@@ -24,16 +21,14 @@ func newTestConnector(dial func(ctx context.Context, address string) (net.Conn, 
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
 		Logger:      slog.New(slog.DiscardHandler),
 	})
-	session.connector.addresses = addresses
+	session.connector.addresses, session.abortStart = addresses, func() {}
 	return &session.connector
 }
 
-// serveAfter returns a connection whose server answers NULL calls after delay.
+// serveAfter returns a connection whose server answers calls after delay.
 func serveAfter(delay time.Duration) net.Conn {
 	local, remote := net.Pipe()
-	time.AfterFunc(delay, func() {
-		rpc.Start(remote, rpc.Config{Programs: []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version}}})
-	})
+	time.AfterFunc(delay, func() { startMember(remote, true) })
 	return local
 }
 
@@ -103,5 +98,27 @@ func TestAttemptsOnARefusingServerBackOff(t *testing.T) {
 		defer cancel()
 		require.Nil(t, c.connect(ctx, nil))
 		require.InDelta(t, 9, dialCount.Load(), 4)
+	})
+}
+
+func TestConnectionThatIsNotAdmittedIsNeverUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isAdmitting atomic.Bool
+		c := newTestConnector(func(_ context.Context, address string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			startMember(remote, address == "serving" || isAdmitting.Load())
+			return local, nil
+		}, "preferred", "serving")
+		connected := c.connect(t.Context(), nil)
+		defer connected.Close()
+		require.Equal(t, 1, connected.rank)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 10*returnInterval)
+		defer cancel()
+		require.Nil(t, c.watch(ctx, connected), "the client stays on the member that admits it")
+		isAdmitting.Store(true)
+		preferred := c.watch(t.Context(), connected)
+		defer preferred.Close()
+		require.Zero(t, preferred.rank)
 	})
 }

@@ -135,11 +135,14 @@ func (s *Session) recordFailure(err error) {
 	s.config.Logger.Debug("metadata server is not available", "error", err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !errors.Is(s.lastErr, rpc.ErrAuthTooWeak) {
-		s.lastErr = err
+	if errors.Is(s.lastErr, rpc.ErrAuthTooWeak) {
+		return
 	}
-	if errors.Is(err, rpc.ErrAuthTooWeak) {
+	if s.lastErr = err; errors.Is(err, rpc.ErrAuthTooWeak) {
 		s.abortStart()
+		if s.current.Load() != nil {
+			s.config.Logger.Warn("an export rule refuses this client; requests wait until a member admits it", "error", err)
+		}
 	}
 }
 
