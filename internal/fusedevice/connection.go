@@ -14,9 +14,11 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mountpoint"
 )
 
-// requestOverhead is the room for the headers of the largest WRITE, in bytes.
+// requestOverhead bounds the size of the headers of a WRITE, in bytes.
 const requestOverhead = 4096
 
 // Connection serves one mount.
@@ -31,7 +33,7 @@ type Connection struct {
 	reader   deviceReader
 	protocol *fuse.ProtocolServer
 	logger   *log.Logger
-	// readBuffers holds *[]byte. The kernel requires room for the largest request in each read.
+	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
 	readBuffers sync.Pool
 	// inlineID is the ID of the request that the reader is serving, or 0.
 	inlineID atomic.Uint64
@@ -63,7 +65,7 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 		err = c.serveInit()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("initialize the FUSE connection: %w", err), c.closeFiles())
+		return nil, errors.Join(fmt.Errorf("initialize the FUSE connection: %w", err), c.closeFiles(), mountpoint.Detach(mountPoint))
 	}
 	return c, nil
 }

@@ -80,3 +80,12 @@ func TestHelperReturnsDescriptorOrItsMessage(t *testing.T) {
 	_, err = mountWithHelper(filepath.Join(directory, "missing"), []string{"ro"})
 	require.ErrorContains(t, err, "missing")
 }
+
+func TestFailedInitializationLeavesNoMount(t *testing.T) {
+	requireFUSE(t)
+	directory := t.TempDir()
+	// The kernel refuses a read buffer of less than 8 KiB.
+	_, err := Mount(fuse.NewDefaultRawFileSystem(), directory, &fuse.MountOptions{Name: "test", FsName: "test", MaxWrite: 1, Logger: log.New(io.Discard, "", 0)})
+	require.ErrorIs(t, err, syscall.EINVAL)
+	require.Error(t, mountpoint.Detach(directory), "nothing is mounted")
+}
