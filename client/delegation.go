@@ -38,7 +38,7 @@ func (c *Client) callSession(ctx context.Context, request nfs4client.Request) er
 }
 
 // findChange returns the operation that can change a directory, if there is one.
-// A change of a directory that the compound reaches by name changes everything.
+// A change of a directory that the compound reaches by name has the wildcard subject.
 func findChange(operations []nfs4.Operation) (changed []subject, change nfs4.Operation) {
 	var current, saved Handle
 	makeSubject := func(isSaved bool, name string) subject {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// The cache starts afresh after it has added maxCacheWeight. A name in a
+	// The cache is cleared after it has added maxCacheWeight. A name in a
 	// nameSet weighs 1, which is about 16 bytes.
 	maxCacheWeight = 1 << 20
 	recordWeight   = 32
@@ -23,7 +23,7 @@ const (
 )
 
 // subject is what a delegation covers: the entry name of directory, or the
-// attributes of directory if name is empty. The zero value stands for everything.
+// attributes of directory if name is empty. The zero value is a wildcard.
 type subject struct {
 	directory Handle
 	name      string
@@ -49,7 +49,7 @@ type directoryCache struct {
 
 type cacheRecord struct {
 	expiresAt time.Time
-	// generation increases at each revocation, which makes the grants in transit void.
+	// generation increases at each revocation, which invalidates the grants in transit.
 	generation  uint64
 	changeCount int
 
@@ -143,7 +143,7 @@ type cachedLookup struct {
 func (d *directoryCache) findEntry(key subject, caller *rpc.Credential) cachedLookup {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if everything := d.recordBySubject[subject{}]; everything != nil && everything.changeCount > 0 {
+	if wildcard := d.recordBySubject[subject{}]; wildcard != nil && wildcard.changeCount > 0 {
 		return cachedLookup{}
 	}
 	now := time.Now()

@@ -48,8 +48,9 @@ file. A delegation covers one entry, or one directory's attributes, for 100 ms.
   the previous one. A name without a hash is missing.
 - A subject is refused for 250 ms after a recall. The first value, 2 s, left the top directory of the
   create workload uncached for most of a run, because four mounts had just made subdirectories in it.
-- A change of a parent's mode recalls no entry. The MDS checks the caller again within 200 ms, and the
-  kernel checks the mode that it knows.
+- A third subject, the name `.`, covers a directory's permissions, and each SETATTR recalls it. The first
+  version had none, and meant to check each caller again within 200 ms. The attributes cannot serve, because
+  every create changes them.
 
 ## Data
 

@@ -1,12 +1,12 @@
 # Review against the specifications
 
-Two model reviews, each by a reader who had not written the code. The first applied the rules from memory. The
+Model reviews, each by a reader who had not written the code. The first applied the rules from memory. The
 second compared the code with the texts. Deliberate deviations are in
 [docs/protocol-deviations.md](../docs/protocol-deviations.md).
 
 ## Coverage of the second review
 
-The code was read at commit `8f77b5c`. Later changes are not covered.
+The code was read at commit `8f77b5c`. Later changes have their own sections below.
 
 | Text | Part read | Compared with |
 |---|---|---|
@@ -68,6 +68,29 @@ and joins no layout. Unthrottled copies cannot build up an unbounded debt, becau
 From reading only: a forwarded connection that waits for admission can buffer 256 KiB on the leader, and only the
 connection limits bound the sum. A restore prefers the object with the latest write, even if the backup marks it as
 exposed to a revoked writer; it reports a conflict and keeps the other object as an orphan.
+
+## Review of the client's later changes
+
+Another reader examined the changes after `8f77b5c` in `client`, `fusefs`, `fusedevice`, `nfs4client`, `transfer`,
+`mirrorio` and `mds/delegation`. It compared them with the design's invariants, the guarantees and the source of go-fuse's
+`ProtocolServer`; RFC 8881, the kernel's side of FUSE and cp(1) were applied from memory. Each test failed without its fix.
+
+| Fault | Test |
+|---|---|
+| **`cp -a` left wrong content** if two targets were linked and their sources no longer were. It also changed the targets' other names, as in a snapshot. | `TestArchiveCopySeparatesTargetsWhoseSourcesAreNoLongerLinked` |
+| **`cp -a` of several sources into one tree linked to an overwritten target**, or removed a target to link it to itself. | `TestArchiveCopyDoesNotLinkToAnOverwrittenTarget`, `TestArchiveCopyMergesTwoNamesOfOneFileIntoOneTarget` |
+| **A running client moved to a connection that the export rules refuse**, because NULL is answered there, and stayed on it. The cause can be one member's rules, or a lack of privileged ports. | `TestConnectionThatIsNotAdmittedIsNeverUsed` |
+| A cached lookup succeeded after a chmod had forbidden it. | `TestChangeOfPermissionsEndsCachedLookups` |
+| A canceled change resumed the directory cache before its reply, so a removed directory was still found. | `TestAbandonedChangeSuspendsCachedLookupsUntilItsReply` |
+| A failed FUSE initialization left a dead mount. | `TestFailedInitializationLeavesNoMount` |
+
+Reading found no fault in the hand-over of the FUSE reader, delayed closes, the prefetch at open, the repeated commit,
+pacing, `Unlink`, `Rmdir`, or delegations across a failover, a pause or a clock step. No new test covers those, except
+`TestLargestMessagesArriveWhole`. Two weaknesses remain, neither reproduced:
+
+- An operation recalls its subjects one after another. A holder that renews them but receives no callback can delay
+  a rename by 100 ms for each of its four.
+- A restore between a refused, repeated commit and the next layout can lose those writes without an error.
 
 ## Deliberate deviations from the libraries' contracts
 

@@ -14,7 +14,8 @@ const (
 )
 
 // closeQueue closes released files together, so that they share a request and a
-// commit. FLUSH has already saved them. The zero value is ready for use.
+// commit. FLUSH has already saved them, except for pages that a mapping dirtied after
+// it. The zero value is ready for use.
 type closeQueue struct {
 	mutex sync.Mutex
 	files []*client.File

@@ -90,7 +90,7 @@ func (t *Table) Grant(client clientstate.Key, subject Subject) bool {
 	if state.changeCount > 0 || now.Before(state.refusedUntil) || (!exists && len(s.stateBySubject) >= maxSubjectsPerShard) {
 		return false
 	}
-	// A full list has lost no holder here, so a refusal leaves it as it was.
+	// If holders stays full, DeleteFunc has not modified it, so a refusal need not store it.
 	state.holders = slices.DeleteFunc(state.holders, func(h holder) bool { return h.client == client || now.After(h.expiresAt) })
 	if len(state.holders) == maxHolderCount {
 		return false
