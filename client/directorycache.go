@@ -214,8 +214,8 @@ func (d *directoryCache) installCaller(request *delegationRequest, caller *rpc.C
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if record := request.record; request.acceptGrant() {
-		others := slices.DeleteFunc(record.callers, func(permitted permittedCaller) bool { return isSameIdentity(permitted.credential, caller) })
-		record.callers = append(others[max(len(others)+1-maxCachedCallerCount, 0):], permittedCaller{caller, record.expiresAt})
+		record.callers = slices.DeleteFunc(record.callers, func(permitted permittedCaller) bool { return isSameIdentity(permitted.credential, caller) })
+		record.callers = append(record.callers[max(len(record.callers)+1-maxCachedCallerCount, 0):], permittedCaller{caller, record.expiresAt})
 	}
 }
 
