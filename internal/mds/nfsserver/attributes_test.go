@@ -1,8 +1,10 @@
 package nfsserver
 
 import (
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -119,6 +121,21 @@ func TestSizeAndChangeAreWithheldFromHolderOfStaleLayout(t *testing.T) {
 	client.mustCallOnFile(file, &nfs4.SetXattrArgs{Name: "x"}, &result)
 	require.Zero(t, result.ChangeInfo)
 	require.EqualValues(t, 0o644, client.readAttributes(file, nfs4.AttrMode).Mode)
+}
+
+func TestLookupSucceedsIfFileIsReplacedWhileItsAttributesAreRefreshed(t *testing.T) {
+	server := newTestServer(t)
+	reader, renamer := server.connect("reader"), server.connect("renamer")
+	oldFile := server.createInode(namespace.RootID, "file", namespace.TypeRegular, 0o644)
+	server.createInode(namespace.RootID, "new", namespace.TypeRegular, 0o644)
+	server.fake.refreshAttributes = func() error {
+		assert.Equal(t, nfs4.OK, renamer.callOnFile(namespace.RootID, &nfs4.RenameArgs{OldName: "new", NewName: "file"}, new(nfs4.RenameResult)))
+		return syscall.ESTALE
+	}
+	var result nfs4.GetAttrResult
+	reader.mustCall(putFile(namespace.RootID), newOperation(&nfs4.LookupArgs{Name: "file"}, nil),
+		newOperation(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrFileID)}, &result))
+	require.EqualValues(t, oldFile, result.Attributes.FileID)
 }
 
 func TestAccessReportsPermissionsByFileType(t *testing.T) {

@@ -2,7 +2,9 @@ package nfsserver
 
 import (
 	"bytes"
+	"errors"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -126,7 +128,8 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err == nil && !args.Mask.Intersect(contentAttributes).IsEmpty() {
 		err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
-	if err != nil {
+	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
 		return nil, err
 	}
 	inode, err := c.getCurrentInode()

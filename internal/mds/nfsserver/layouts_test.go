@@ -29,6 +29,8 @@ type fakeLayouts struct {
 	namespace *namespace.Namespace
 	// attributeError is the result of CheckAttributeAccess.
 	attributeError error
+	// refreshAttributes, if not nil, implements RefreshAttributes.
+	refreshAttributes func() error
 	// discardsCalls keeps the mutex out of benchmarks.
 	discardsCalls bool
 
@@ -126,8 +128,11 @@ func (f *fakeLayouts) SetAttributes(_ context.Context, client clientstate.Key, f
 	})
 }
 
-func (*fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object.FileID) error {
-	return nil
+func (f *fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object.FileID) error {
+	if f.refreshAttributes == nil {
+		return nil
+	}
+	return f.refreshAttributes()
 }
 
 func (f *fakeLayouts) CheckAttributeAccess(clientstate.Key, object.FileID) error {
