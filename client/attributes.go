@@ -130,6 +130,11 @@ var getAttributesArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(
 	nfs4.AttrSpaceUsed, nfs4.AttrTimeAccess, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify,
 )}
 
+// getIdentityArgs requests enough to describe a deleted file. The server never delays these attributes.
+var getIdentityArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(
+	nfs4.AttrType, nfs4.AttrFileHandle, nfs4.AttrFileID, nfs4.AttrMode, nfs4.AttrOwner, nfs4.AttrOwnerGroup,
+)}
+
 func decodeAttributes(wire *nfs4.Attributes) Attributes {
 	return Attributes{
 		Handle:      Handle(wire.FileHandle),

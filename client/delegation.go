@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"syscall"
 
@@ -131,6 +132,9 @@ func (c *Client) lookupAndDelegate(ctx context.Context, key subject, expectedChi
 		appendLookup(compound, key.name)
 		compound.Add(c.directories.prepareRequest(&childRequest, subject{directory: expectedChild}))
 	})
+	if errors.Is(err, errDeletedAfterRequest) {
+		return c.lookup(ctx, location{base: key.directory}, key.name)
+	}
 	if err == nil && attributes.Handle == expectedChild {
 		// The attributes come first, because a rename may have outdated the cached ones.
 		c.directories.installAttributes(&childRequest, &attributes)

@@ -75,13 +75,18 @@ func (c *Client) link(ctx context.Context, file Handle, parent location, name st
 	if isDotName(name) {
 		return Attributes{}, syscall.EEXIST
 	}
+	var identity nfs4.GetAttrResult
 	attributes, err := c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
 		location{base: file}.appendTo(compound)
 		compound.Add(&nfs4.SaveFHArgs{}, nil)
 		parent.appendTo(compound)
 		compound.Add(&nfs4.LinkArgs{Name: name}, &nfs4.LinkResult{})
 		compound.Add(&nfs4.RestoreFHArgs{}, nil)
+		compound.Add(getIdentityArgs, &identity)
 	})
+	if errors.Is(err, errDeletedAfterRequest) {
+		return decodeAttributes(&identity.Attributes), nil
+	}
 	if errors.Is(err, syscall.EISDIR) {
 		err = syscall.EPERM // The errno of link(2) for a directory.
 	}

@@ -2,11 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
 )
+
+// errDeletedAfterRequest means that a request succeeded, and that its file was deleted before the
+// client had valid attributes.
+var errDeletedAfterRequest = fmt.Errorf("file was deleted after the request succeeded: %w", syscall.ESTALE)
 
 // Root returns the handle of the root directory.
 func (c *Client) Root() Handle { return c.root }
@@ -28,14 +34,21 @@ func (c *Client) lookup(ctx context.Context, parent location, name string) (Attr
 	if name == ".." && parent.base == c.root && len(parent.components) == 0 {
 		name = "."
 	}
-	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
-		parent.appendTo(compound)
-		appendLookup(compound, name)
-	})
+	for {
+		attributes, err := c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
+			parent.appendTo(compound)
+			appendLookup(compound, name)
+		})
+		// After a deletion, name can refer to another file.
+		if !errors.Is(err, errDeletedAfterRequest) {
+			return attributes, err
+		}
+	}
 }
 
 // callForAttributes runs the operations that build appends, and returns the
-// attributes of the resulting current filehandle as this client sees them.
+// attributes of the resulting current filehandle as this client sees them. That can
+// take a second request, and therefore fail with errDeletedAfterRequest.
 func (c *Client) callForAttributes(ctx context.Context, build func(*nfs4client.Compound)) (Attributes, error) {
 	for isRepeated := false; ; isRepeated = true {
 		var reply struct {
@@ -53,6 +66,9 @@ func (c *Client) callForAttributes(ctx context.Context, build func(*nfs4client.C
 			},
 			Apply: func(compound *nfs4client.Compound) { reply.isComplete = compound.HasSucceeded(nfs4.OpGetFH) },
 		})
+		if isRepeated && nfs4.ToStatus(err) == nfs4.ErrStale {
+			return Attributes{}, errDeletedAfterRequest
+		}
 		// After a change, Call leaves a delayed GETATTR to its caller.
 		isDelayed := nfs4client.IsTemporary(err) && reply.isComplete
 		if err != nil && !isDelayed {
