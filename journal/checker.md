@@ -154,7 +154,8 @@ other truncated the file 47 s later, and the first then opened it and saw 19,230
 
 The first run's own trace did not reach back far enough to confirm that it had this cause. The close sends no request that the
 MDS could hold. The documentation had promised too much and now states the limit, and the checker calls `fsync` before it
-closes a file on a Linux mount. The three failing seeds then passed, with 100 s of faults each.
+closes a file on a Linux mount. The three failing seeds then passed, with 100 s of faults each. [The mount option `sync`](linux-close.md)
+has since replaced that `fsync`.
 
 ## Review of the quiet period
 

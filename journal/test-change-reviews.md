@@ -37,3 +37,10 @@ The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 | Test | Change | Was the old test wrong? | As strict? | Action |
 |---|---|---|---|---|
 | Every test in `test/kernel` (commit `8f77b5c`) | A boot is repeated if QEMU exits with status 139 before the guest connects. That happened once in CI. | Yes. It blamed the product for a segmentation fault of the emulator. | Yes. The error arises only if the guest's first connection is never accepted, and that guest mounts nothing before it. A crash of the test program in the guest gives its own exit status, without the QEMU message; one with status 127 was seen to fail at once. A later crash of QEMU still fails the test. The limit of three boots is unchanged, and each failure is logged. | None. |
+
+## Fourth review
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| The checker on Linux mounts (commit `545591b`) | It calls `fsync` before each `close`. | No. `close` must mean saved, and the violations were real. | No. It changed the workload after a failure, so that no Linux `close` had anything left to save. The limit was documented, but the documented mount line still broke the requirement. | Rejected and reverted. The checker uses a plain `close` on the documented mount line, which [now has `sync`](linux-close.md). `TestCheckerPassesWithFsyncOnAsyncMounts` keeps the coverage of dirty pages. The reviewer wrote both, so they still need a review. |
+| `TestHolderOfAStalledRecallGetsANewLayout` (commit `a3510c4`) | Its setup moved into `startStalledClient`. | No, and the change did not follow a failure: a second test needed the setup. | Yes. The requests, the read-write mode, the assertions, their order and the timeouts are the same. The session closes in a cleanup, still before the cluster stops. | None. |

@@ -23,8 +23,10 @@ const (
 	kibibyte = 1 << 10
 	mebibyte = 1 << 20
 
-	// mountOptions are the options that docs/linux-client.md recommends, without actimeo,
+	// syncMountOptions are the options that docs/linux-client.md recommends, without actimeo,
 	// which would hide a missing revalidation.
+	syncMountOptions = mountOptions + ",sync"
+	// mountOptions lacks sync, so that a test can hold dirty pages across a fault.
 	mountOptions = "hard,lookupcache=positive"
 
 	waitTimeout           = 2 * time.Minute
@@ -48,14 +50,19 @@ func (g *guest) mountNewCluster(t *testing.T, options clustertest.Options) *moun
 	return g.mountCluster(t, cluster, cluster.MDSAddresses()[0])
 }
 
-// mountCluster mounts cluster through the member at address until the test ends, and clears the trace.
 func (g *guest) mountCluster(t *testing.T, cluster *clustertest.Cluster, address string) *mount {
+	t.Helper()
+	return g.mountWithOptions(t, cluster, address, mountOptions)
+}
+
+// mountWithOptions mounts cluster through the member at address until the test ends, and clears the trace.
+func (g *guest) mountWithOptions(t *testing.T, cluster *clustertest.Cluster, address, options string) *mount {
 	t.Helper()
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	m := &mount{t: t, guest: g, cluster: cluster, directory: "/run/mount-" + port}
 	_, err = g.runScript("/", fmt.Sprintf("mkdir -p %[1]s; mount -t nfs -o vers=%s,port=%s,%s %s:/ %[1]s",
-		m.directory, g.version.protocol, port, mountOptions, host))
+		m.directory, g.version.protocol, port, options, host))
 	require.NoError(t, err)
 	g.clearTrace(t)
 	t.Cleanup(m.unmount)

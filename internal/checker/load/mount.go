@@ -93,7 +93,7 @@ func (c mountClient) OpenAt(ctx context.Context, parent client.Handle, name stri
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		return mountFile{file, toAttributes(status), c.mount.IsNFS}, nil
+		return mountFile{file, toAttributes(status)}, nil
 	})
 }
 

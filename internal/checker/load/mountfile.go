@@ -67,8 +67,6 @@ func toAttributes(status unix.Stat_t) client.Attributes {
 type mountFile struct {
 	descriptor       Descriptor
 	attributesAtOpen client.Attributes
-	// needsSyncAtClose is set for Linux, whose close does not wait for the writes that it must repeat. See docs/linux-client.md.
-	needsSyncAtClose bool
 }
 
 func (f mountFile) AttributesAtOpen() client.Attributes { return f.attributesAtOpen }
@@ -101,12 +99,7 @@ func (f mountFile) SyncContext(ctx context.Context) error {
 }
 
 func (f mountFile) CloseContext(ctx context.Context) error {
-	return runSystemAction(ctx, func() (err error) {
-		if f.needsSyncAtClose {
-			err = f.descriptor.Sync()
-		}
-		return errors.Join(err, f.descriptor.Close())
-	})
+	return runSystemAction(ctx, f.descriptor.Close)
 }
 
 // Lock polls, because Linux's own intervals grow to 30 s.

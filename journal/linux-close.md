@@ -1,0 +1,64 @@
+# Making close mean saved on Linux
+
+[The checker found](checker.md#linux-closes-a-file-with-unsaved-writes) that `close` can succeed with unsaved data. No
+change to a server fixes it, so the documented mount line has `sync`.
+
+## The kernel path
+
+From Debian's sources of 6.1.197 and 6.12.124, which agree on every step.
+
+1. `nfs4_file_flush` calls `nfs_wb_all`, which writes the dirty pages once, commits once, and does not look again.
+2. A failed WRITE to an NFSv3 data server (DS) ends as `RESET_TO_PNFS` in `ff_layout_async_handle_error`. `ff_layout_reset_write`
+   then calls `nfs_redirty_request`, which ends the page's writeback and records no error. A failed COMMIT ends as a
+   verifier mismatch in `nfs_commit_release_pages`, with the same effect.
+3. A recall needs no failed server. It cancels the requests in flight, and `ff_layout_write_prepare_common` and
+   `ff_layout_commit_prepare_common` fail those that start later.
+4. Each dirty page references the open context, so `close` does not release it and sends no CLOSE. The LAYOUTERROR,
+   LAYOUTCOMMIT and LAYOUTRETURN are asynchronous.
+
+Only `nfs_file_fsync` loops until `redirtied_pages` stops changing. With `sync`, every `write` calls it.
+
+## Options
+
+"Fails" means that `TestCloseSavesDataAfterAFailedWrite` failed on 6.1 and 6.12. The other verdicts come from the source.
+
+| Option | Verdict |
+|---|---|
+| No change | Fails with a killed, a restarted and a paused DS, and with recalls alone. Under a busy second writer, one guest had not sent its CLOSE after 2 minutes. |
+| `FF_FLAGS_NO_IO_THRU_MDS` | Fails with a killed DS. The flag only removes paths to the metadata server (MDS). |
+| A DS status that resends through the MDS | The NFSv3 handler never returns `RESET_TO_MDS`. An NFSv4 DS would not help: an error status or a refused connection first invalidates the segment, and an invalid segment gives `RESET_TO_PNFS` before either handler runs. |
+| `NFS3ERR_JUKEBOX` or `NFS3ERR_PERM` for a fenced or stale handle | Linux repeats the request synchronously, but with the same handle, which must stay refused. After a recall it does not repeat it at all. |
+| Handles and a listening socket that survive a DS restart | Unstable writes still end in a verifier mismatch. It also does nothing for a dead DS or a recall, and breaks the rule that a handle is valid for one run. |
+| Recall with `clora_changed` false | Fails with recalls. 6.1 ignores the flag, and 6.12 still fails the COMMIT of the recalled segment. |
+| Hold or fail the LAYOUTRETURN or the CLOSE | `close` waits for neither (step 4). |
+| Make the client flush by a callback | No callback writes dirty pages. |
+| A WRITE reply with a count of 0, which gives `EIO` | Linux then discards the data, so a routine recall would become an application error. A dead DS sends no reply. |
+| Delay other hosts until the writer has repeated its writes | It saves nothing, stalls them for 30 s, and misses recalls, whose canceled writes Linux does not report. |
+| No write layouts for Linux | The MDS would carry every byte, and clients must write directly to the mirrors. Not built. |
+| Mount option `write=wait` | Passes with a killed DS, because `close` is then a second attempt. Fails with recalls. |
+| Mount option `sync` | Passes all four cases on both kernels, with NFS 4.1 and 4.2. Chosen. |
+
+## Cost of sync
+
+Seconds without and with `sync`, alternately, on 6.12 with 4.2 under emulation. The load average of the 32 cores exceeded 50.
+
+| Workload | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `dd bs=4k`, 4 MiB | 1.49, 17.91 | 0.50, 5.04 | 0.65, 10.46 |
+| `dd bs=64k`, 32 MiB | 7.83, 13.54 | 2.46, 6.33 | 4.31, 10.67 |
+| `dd bs=1M`, 32 MiB | 7.85, 6.81 | 2.72, 2.73 | 4.72, 5.02 |
+| `cp`, 32 MiB | 6.50, 7.30 | 2.50, 2.73 | 7.72, 5.18 |
+| `tar x`, 100 files | 8.14, 10.94 | 3.08, 3.71 | 8.05, 7.96 |
+| The genomics pipeline | 22.82, 21.77 | 14.28, 21.97 | 18.34, 25.36 |
+
+## The checker without its fsync
+
+With `sync` and a plain `close`, seed 5006 passed with 120 s of faults. The directed load was rebuilt from its description: only
+`large` episodes, of at most 1 MiB, with five times as many truncates. Without `sync`, seeds 11 and 12 failed within 14 s.
+With it, seeds 11, 12 and 13 passed with 100 s of faults each. The first run of seed 11 with `sync` never started its cluster: the 6.1
+guest spun while it enabled its tracepoints.
+
+## Wrong guess
+
+The first version of the test required a CLOSE in the trace when `close` returned. A finished request can hold the open context
+a little longer, so that could blame a saved file. The test now requires that no WRITE or COMMIT follows the return.
