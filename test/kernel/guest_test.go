@@ -54,7 +54,6 @@ func startGuest(t *testing.T, version clientVersion) *guest {
 		g, err = bootGuest(t, version)
 	}
 	require.NoError(t, err)
-	g.enableTracepoints(t)
 	return g
 }
 

@@ -1,12 +1,11 @@
 package kernel
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -19,14 +18,19 @@ const (
 	dataServerErrorPattern = `ff_layout_\w+_error`
 )
 
-func (g *guest) enableTracepoints(t *testing.T) {
-	t.Helper()
-	_, err := g.runScript(tracingDirectory, `
+// enableTracepoints runs in the guest before it connects. It patches the kernel's
+// code, which can hang an emulated guest, and that then counts as a failed boot.
+func enableTracepoints() error {
+	var reply Reply
+	err := SystemCalls{}.RunScript(Request{Path: tracingDirectory, Script: `
 		echo 8192 >buffer_size_kb
 		for event in events/nfs4/*{layout,pnfs,deviceinfo,reclaim,setattr}* events/nfs4/nfs4_{read,write,commit,open_file,close}; do
 			echo 1 >"$event/enable"
-		done`)
-	require.NoError(t, err)
+		done`}, &reply)
+	if err == nil && reply.ExitCode != 0 {
+		err = fmt.Errorf("enable tracepoints: exit code %d, output:\n%s", reply.ExitCode, reply.Data)
+	}
+	return err
 }
 
 func (g *guest) clearTrace(t *testing.T) {
