@@ -71,10 +71,26 @@ func (s *fileState) recordAppendOutcome(current *layout, record *writelog.Record
 	s.appends.reachedEnd = max(s.appends.reachedEnd, record.Offset+uint64(len(record.Data)))
 	if err != nil && len(failures) == 0 {
 		// A recall canceled the write, which is no mirror's fault.
-		s.reportFailures(current, []mirrorio.Failure{{
-			MirrorIndex: len(current.mirrors) - 1, Operation: mirrorio.OperationWrite,
-			Offset: record.Offset, Length: uint64(len(record.Data)), Err: nfs3.ErrJukebox,
-		}})
+		s.reserveNextTurn(current, record.Offset, uint64(len(record.Data)))
+	}
+}
+
+// reserveNextTurn reports an unfinished write under current, so that no other writer precedes its repetition.
+func (s *fileState) reserveNextTurn(current *layout, offset, length uint64) {
+	s.reportFailures(current, []mirrorio.Failure{{
+		MirrorIndex: len(current.mirrors) - 1, Operation: mirrorio.OperationWrite,
+		Offset: offset, Length: length, Err: nfs3.ErrJukebox,
+	}})
+}
+
+// renewUnusedTurn runs at the release of a read-write layout that never became usable. If that
+// was the reserved turn of an interrupted append, the append needs another.
+func (s *fileState) renewUnusedTurn(unused *layout) {
+	if !s.hasMovableWrites() {
+		return
+	}
+	if start := s.writes.log.FindOffset(s.appends.writtenEnd); s.appends.reachedEnd > start {
+		s.reserveNextTurn(unused, start, s.appends.reachedEnd-start)
 	}
 }
 

@@ -192,6 +192,9 @@ func (s *fileState) dropReadLayout() {
 // beginRelease stops new I/O. Writes in flight are canceled after timeout, unless it is 0.
 func (s *fileState) beginRelease(timeout time.Duration) {
 	l := &s.layouts
+	if l.write != nil && !l.write.isResolved && !l.isReleasing {
+		s.renewUnusedTurn(l.write)
+	}
 	l.isReleasing = true
 	s.dropReadLayout()
 	if l.write != nil && timeout > 0 && s.writes.log.GetInFlightCount() > 0 {
@@ -254,7 +257,7 @@ func (c *Client) recallLayout(handle Handle, stateID nfs4.StateID) nfs4.Status {
 	// Contending writers take turns, and each turn must write something.
 	ctx, cancel := context.WithTimeout(c.lifetime, firstUseTimeout)
 	defer cancel()
-	if s.waitUntil(ctx, func() bool { return !s.layouts.isAboutToWrite() }) != nil && s.layouts.write == nil && len(s.reports) == 0 {
+	if s.waitUntil(ctx, func() bool { return !s.layouts.isAboutToWrite() }) != nil && s.layouts.getUsable(nfs4.IOModeReadWrite) == nil && len(s.reports) == 0 {
 		s.dropReadLayout()
 		return nfs4.ErrDelay
 	}
