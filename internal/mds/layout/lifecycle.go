@@ -117,7 +117,7 @@ func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
 		m.recallUnlessUsed(client, file, layout)
 	}
 	if entry.File.IsHeldBy(client) && (layout == nil || !layout.HasWrite) {
-		entry.File.AbandonIntent(client)
+		entry.File.CloseIntent(client)
 		m.Scheduler.Schedule(entry)
 	}
 	m.Files.Unlock(entry)

@@ -83,6 +83,8 @@ type File struct {
 	version, durableVersion uint64
 
 	holder holderState
+	// hasHolderClosed means that the latest grant was revoked by its holder's close.
+	hasHolderClosed bool
 	// holderTime is the time of the grant, or the deadline of the recall.
 	holderTime time.Time
 	// extendedHold is how long after the grant no waiter causes a recall, beyond Timing.MinimumHold.

@@ -70,7 +70,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	}
 	f.beginTurn(intent.Client)
 	f.IsUnverified, f.extendedHold = true, 0
-	f.holder, f.holderTime, f.hasSeenOutage = holderActive, now, false
+	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion
 	f.isPauseOptional = f.Evidence != 0
 	f.markChanged()

@@ -78,7 +78,8 @@ func (f *File) LoseClient(client clientstate.Key) (wasUnreclaimed bool) {
 	if f.InterruptedWriter == client {
 		f.cancelReservedTurn()
 	}
-	if !f.IsHeldBy(client) {
+	// After a close, the pending fence and comparison do not depend on the client.
+	if !f.IsHeldBy(client) || f.hasHolderClosed {
 		return false
 	}
 	if f.holder == holderUnreclaimed || f.holder == holderReclaiming {
@@ -107,6 +108,15 @@ func (f *File) ReturnIntent(client clientstate.Key) {
 func (f *File) AbandonIntent(client clientstate.Key) {
 	if f.IsHeldBy(client) && f.holder >= holderReclaimed {
 		f.holder = holderRevoked
+	}
+}
+
+// CloseIntent is AbandonIntent for a client that has closed the file. If that client then
+// ends before the fence, the file needs no repair.
+func (f *File) CloseIntent(client clientstate.Key) {
+	f.AbandonIntent(client)
+	if f.IsHeldBy(client) && f.holder == holderRevoked {
+		f.hasHolderClosed = true
 	}
 }
 

@@ -61,6 +61,25 @@ func TestCopyReplyWithOldEpochIsIgnored(t *testing.T) {
 	require.Equal(t, expected, f.Mirrors, "mirror state after the reply")
 }
 
+func TestClientThatEndsAfterItsCloseCausesNoRepair(t *testing.T) {
+	f := newSettledFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.restartMetadataServer()
+	f.ReclaimOpen(writer)
+	f.CompleteReclaim(writer)
+	f.CloseIntent(writer)
+	f.LoseClient(writer)
+	require.True(t, f.HasIntent(), "the intent lasts until the fence")
+	f.planPastFences()
+	require.False(t, f.HasIntent())
+	require.Zero(t, f.Evidence)
+
+	f.requireGrant(writer)
+	f.LoseClient(writer)
+	require.Equal(t, EvidenceClientLost, f.Evidence, "the close does not cover the next intent")
+}
+
 func TestEndOfIntentRecoversUncommittedSize(t *testing.T) {
 	for name, endIntent := range map[string]func(*fixture){
 		"return": func(f *fixture) { f.ReturnIntent(writer) },
