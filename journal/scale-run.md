@@ -123,3 +123,36 @@ The design that resulted:
   packets, and all calls to 90 data servers are 1,900/s. Neither was changed.
 - **The clocks agree well enough for the repair order.** With the machines' own clocks, 51 copies seemed to overlap a
   layout, all by less than 30 ms. The final run therefore synchronized the clocks and logged their offsets.
+
+## The final cluster
+
+Pacing also pays behind gateways, where it saves the leader's CPU rather than its packets. Alternating runs of 15 s on one leader:
+
+| Pacing | p50 | p99 | Longest stall | MDS request latency |
+|---|---|---|---|---|
+| On | 45 and 40 ms | 287 and 217 ms | 0.95 and 0.67 s | 21 and 19 ms |
+| Off | 38 and 53 ms | 500 and 614 ms | 1.75 and 1.75 s | 28 and 40 ms |
+
+Before their synchronization the clocks were spread over 37 ms, which explains the 51 overlaps above. Afterwards the
+10-minute run had none, without a tolerance. That run was made once. A rehearsal of 70 s on other machines held 59,980/s
+too, but with a request latency of 30 to 47 ms its busiest files needed 25 s to drain after the power loss, and waited up to 10.5 s.
+
+A closed loop of 4 operations for each client saved only 44,041 writes/s of 4 KiB. Its operations wait for each other on the
+busiest files, so it does not measure the capacity.
+
+The next limit is the leader's CPU, about 70 µs for each saved write with its share of creates and deletes. Its profile is flat, apart
+from Pebble's memtable inserts and reads (17%).
+
+## Cost on one machine
+
+Three members and three data servers on a shared machine, clients on a follower, closed loop, three alternating runs of 2 s:
+
+| Change | Load | Saved writes/s without | With |
+|---|---|---|---|
+| Multiplexed forwarding | 1 client, 1 file | 368, 350, 324 | 308, 326, 313 |
+| Pacing, the flush delay and the spacing of Raft entries | 1 client, 20 files | 925, 1,052, 971 | 1,196, 1,045, 1,178 |
+| The same | 64 clients | 16,175, 16,302, 16,094 | 15,514, 17,744, 16,068 |
+
+Multiplexing costs a lone sequential writer on a follower about 9%, probably for two more goroutine switches in each
+direction. Clients of the leader, and of a single member, do not use it. The three delays apply only under load, and their
+differences here are noise. A gateway adds the same hop as a follower.
