@@ -38,7 +38,8 @@ func extractPackage(t *testing.T) string {
 func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 	t.Parallel()
 	root := extractPackage(t)
-	for _, path := range []string{"lib/systemd/system/mirrorfs-mds.service", "lib/systemd/system/mirrorfs-ds.service", "share/bash-completion/completions/mirrorfs"} {
+	for _, path := range []string{"lib/systemd/system/mirrorfs-mds.service", "lib/systemd/system/mirrorfs-ds.service", "lib/systemd/system/mirrorfs-gateway.service",
+		"share/bash-completion/completions/mirrorfs"} {
 		require.FileExists(t, filepath.Join(root, "usr", path))
 	}
 	s := startSite(t, 1)
@@ -66,6 +67,6 @@ func TestPackageRemovalDisablesServicesWithoutRunningSystemd(t *testing.T) {
 	t.Parallel()
 	// The mock prints its arguments, and rejects --now as systemctl does without a bus.
 	const mock = `systemctl() { echo "$*"; case $* in *--now*) return 1 ;; esac; }; . ../../packaging/debian/prerm`
-	require.Contains(t, runProgram(t, "sh", "-c", mock, "prerm", "remove"), "disable mirrorfs-mds.service mirrorfs-ds.service\n")
+	require.Contains(t, runProgram(t, "sh", "-c", mock, "prerm", "remove"), "disable mirrorfs-mds.service mirrorfs-ds.service mirrorfs-gateway.service\n")
 	require.Empty(t, runProgram(t, "sh", "-c", mock, "prerm", "upgrade"))
 }
