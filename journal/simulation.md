@@ -88,6 +88,9 @@ A is replaced, declared dead or times out.
   A reader's layout from before the grant names every mirror, and the source can change during a copy.
 - Two failures were in the model. It allowed a second loss before the MDS had noticed the first, and it never
   scrubbed corruption that a rollback had brought back.
+- Seed 20959325 at `2a57de9` reported a read of a revoked write. The read had timed out 8.6 s earlier, and its delayed
+  request reached a dropped mirror, so no client got those bytes. That rule now applies to the reads that a client
+  still awaits, and as before to the content of every settled file. Its planted fault is still detected.
 - The first run cost 3.3 ms of CPU for each schedule, much of it garbage collection on a tiny heap and the encoding
   of the history. A fixed heap limit, and encoding only when the file is loaded, together gave 1.0 ms.
 - The first Spin model had its properties in a process of their own and five epochs, and needed over three million

@@ -159,7 +159,7 @@ func (c *client) readBlock() {
 			}
 			return err
 		}, func(results []error) {
-			c.hasFailed = results[0] != nil
+			read.hasEnded, c.hasFailed = true, results[0] != nil
 			c.continueWork()
 		})
 	})

@@ -33,6 +33,8 @@ type write struct {
 type observedRead struct {
 	block, change uint64
 	floor         version
+	// hasEnded means that the client has a reply or a timeout, and discards any further reply.
+	hasEnded bool
 }
 
 // cachedBlock is the newest write that a reader has seen under one change attribute.
@@ -123,7 +125,10 @@ func (w *world) checkRead(read observedRead, location recovery.Location, id writ
 		}
 		w.fail(invariant, "block %d on store %d has version %v, expected at least %v", read.block, location.Store, actual, read.floor)
 	}
-	w.checkNotLate(id)
+	// A delayed request can follow a late write to a mirror that the metadata server cannot reach.
+	if !read.hasEnded {
+		w.checkNotLate(id)
+	}
 	cached := &w.oracle.cached[read.block]
 	if id != 0 && (read.change > cached.change || read.change == cached.change && cached.isBefore(actual)) {
 		*cached = cachedBlock{actual, read.change}
