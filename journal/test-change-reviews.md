@@ -44,3 +44,12 @@ The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 |---|---|---|---|---|
 | The checker on Linux mounts (commit `545591b`) | It calls `fsync` before each `close`. | No. `close` must mean saved, and the violations were real. | No. It changed the workload after a failure, so that no Linux `close` had anything left to save. The limit was documented, but the documented mount line still broke the requirement. | Rejected and reverted. The checker uses a plain `close` on the documented mount line, which [now has `sync`](linux-close.md). `TestCheckerPassesWithFsyncOnAsyncMounts` keeps the coverage of dirty pages. The reviewer wrote both, so they still need a review. |
 | `TestHolderOfAStalledRecallGetsANewLayout` (commit `a3510c4`) | Its setup moved into `startStalledClient`. | No, and the change did not follow a failure: a second test needed the setup. | Yes. The requests, the read-write mode, the assertions, their order and the timeouts are the same. The session closes in a cleanup, still before the cluster stops. | None. |
+
+## Fourth review
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `TestUnavailableFileIsRepairedFromEitherSkippedServer` | It waits until the second server is admitted. | Yes. `orphans list` skips an offline server, with a warning. Without the wait, 1 of 50 runs listed nothing, and a second list after the admission showed the object in all 50. No object was lost. | Stricter. The wait for deletions now follows the admission, so a wrong deletion of the orphan cannot escape it. | None. |
+| `TestNewPositionReachesADataServerWithoutItsMonitor` | A paused server joins the rotation. | No. It lacked that case. | Stricter. The unreachable server, the assertion and the timeout are unchanged. It fails on the code before `b8fe2df`, and passed 30 of 30 runs after it. | None. |
+| `TestCheckerPassesThroughMounts` (commit `4d14f63`) | The guests mount with `sync`, and the checker no longer calls `fsync` before `close`. | No. The documented mount options changed. | Yes. The previous case, with its options and its `fsync`, remains as `TestCheckerPassesWithFsyncOnAsyncMounts`. Both use the same faults and checks. Neither covers a `close` without `fsync` on a mount without `sync`, which is the documented limit. | None. |
+| Every test in `test/kernel` (commit `6f6d537`) | Tracepoints are enabled before the guest connects, so a hang there repeats the boot. | Yes. Nothing is mounted by then. | Yes. The same tracepoints are enabled, and a script that fails still fails the test, because the guest then exits without a panic or a timeout. | None. |
