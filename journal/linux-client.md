@@ -121,7 +121,7 @@ under systemd, which includes `RestartSec=1`, was not measured.
 
 ## Review of the layout changes
 
-By a reviewer who did not write them.
+This review was independent of the work on the changes.
 
 | Change | Verdict |
 |---|---|

@@ -48,6 +48,10 @@ server revoked the client halfway through. An idle Linux client can notice a res
 this can happen in production. Each reclaim now moves that client's own deadline to at least 5 s
 ahead, up to two periods in total. Lease renewals do not, so a stalled client still expires.
 
+REBT5 later hung with a Python `ValueError`, twice. The first guess was a race in pynfs. In fact the test
+leaves a connection without a session idle for 85 s, and the connection limits close it after 30 s. That
+limit stays, because Linux and the Go client reconnect. With a reconnection after its sleep, REBT5 passes.
+
 ## Measurements
 
 `go test -bench ReclaimStorm ./internal/mds/nfsserver`: every client reconnects, reclaims 21 opens

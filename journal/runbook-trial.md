@@ -1,6 +1,6 @@
 # Trial of the runbook
 
-Someone who wrote none of the procedures followed `docs/operations.md`, `docs/monitoring.md` and `docs/security.md`
+An independent trial followed `docs/operations.md`, `docs/monitoring.md` and `docs/security.md`
 with the real commands. The clusters were local, on tmpfs, on a machine with a load average near 80. The load was
 `bench nightly --clients 20 --open-files 100 --rate 200 --live-data 40MiB`, beside at least 60 idle files of 2 MiB.
 `wait` and `verify /` ended each series. Each ran once, so the stalls are observations and no benchmark.
