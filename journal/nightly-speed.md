@@ -97,18 +97,21 @@ sustained bandwidth is the limit (below); and one goroutine for both mirrors' wr
 
 ## Alternating comparison with the baseline
 
-The command and the machine are in [baseline.md](baseline.md). The runs are in order. All check counters were 0.
+The command and the machine are in [baseline.md](baseline.md). The runs are in order. Stolen time covers the load, and
+was unusually high and falling, which favors the later run of each pair.
 
-| Version | Saved writes/s | p50 | p99 | Longest stall | Reclaim | Stolen | Cores: data servers, clients, MDS |
+| Version | Saved writes/s | p50 | p99 | Longest stall | Reclaim | Stolen | Checks |
 |---|---|---|---|---|---|---|---|
-| `baseline` | 10,117 | 8.5 s | 19.7 s | 21.5 s | 3.28 s | 20% | 14.3, 6.0, 2.1 |
-| 11e8994 | 45,564 | 0.8 s | 13.0 s | 15.7 s | 0.66 s | 9% | 10.5, 9.0, 3.8 |
-| `baseline` | 13,112 | 7.3 s | 18.9 s | 20.6 s | 2.55 s | 11% | 14.0, 5.7, 1.9 |
-| 11e8994 | 48,252 | 0.5 s | 11.7 s | 14.1 s | 0.49 s | 4% | 10.9, 9.5, 4.3 |
-| `baseline` | 12,365 | 7.7 s | 19.7 s | 21.7 s | 3.31 s | 7% | 14.4, 5.5, 1.8 |
-| 11e8994 | 32,548 | 3.3 s | 16.5 s | 18.6 s | 0.95 s | 29% | 9.1, 7.5, 2.9 |
+| `baseline` | No report | | | | | 48% | Failed: the overload delayed the kill past the end of the load |
+| 4d14f63 | 26,842 | 3.9 s | 17.3 s | 19.2 s | 0.84 s | 41% | Passed |
+| `baseline` | 7,848 | 10.1 s | 22.0 s | 23.8 s | 2.52 s | 37% | Failed: 60 repair-order violations and 2 accounting errors, with the kill at 19.99 s |
+| 4d14f63 | 39,842 | 1.6 s | 15.1 s | 17.0 s | 0.62 s | 30% | Passed |
+| `baseline` | 9,781 | 8.9 s | 20.2 s | 22.0 s | 2.74 s | 24% | Failed: 64 repairs without a cause |
+| 4d14f63 | 49,306 | 0.4 s | 10.9 s | 13.4 s | 0.49 s | 19% | Passed |
 
-The medians differ by a factor of 3.7. Both versions are overloaded, so the latencies measure the backlog.
+The two complete pairs differ by factors of 5.1 and 5.0. Against the median of `baseline` on a quieter host, 12,365/s,
+the median is 3.2 times as high. Both versions are overloaded, so the latencies measure the backlog. No run that
+reached its check had a wrong byte or an error. The failed checks of `baseline` were not analyzed.
 
 ## Sustained load
 
