@@ -190,3 +190,64 @@ and the faults for the last 11.5 minutes. The figures are sums over both load ho
   the replaced data server's last 40 s are missing.
 - Each longest call began while a data server was partitioned from the clients, and an MDS outage followed during it.
 - This mode crashes no client and accepts a lease error at any time. Neither commit has the fixes of seeds 218 and 403.
+
+## Final check
+
+### Faults found
+
+| Found by | Effect | Cause | Fix |
+|---|---|---|---|
+| Seed 7106 at `2a57de9` | A lookup gave `ENOENT` for a name that always existed. | Its GETATTR waited for a lost writer's fence, and a rename replaced the file meanwhile. | `cd850dc` |
+| Reading the code for the same kind | A stat of a replaced name, and a link that had taken effect, gave `ESTALE`. | The client repeated the GETATTR by handle after the deletion. | `e635575` |
+| A client test at a load average of 170; seed 7100 at `cd850dc` | `ErrAppendInterrupted` for a client that was never cut off. | A restarted data server is a new device. The recall came before its address, so the reserved turn was returned unused. All 8 traced failures of the test had this cause; the seed's was not traced. | `f480f35` |
+| A client test at that load | 18 of 150 cleanly closed files counted as repaired. | The client shut down between its close and the fence, and became a lost writer. | `c7526e3` |
+| Seed 8230 at `d1df779`, on separate machines | A create returned another inode number than a lookup had shown. | See below. | None |
+
+Each fix has a directed test. After them, seeds 7100 to 7106 passed.
+
+In seed 8230, a partition of 12 s hid the reply to a create, and the lease expired. Another client looked the file up and
+replaced it by a rename, which deleted it. The repeated OPEN then got the [unlinked replacement](exactly-once-across-restart.md),
+whose number is new. With the original number in that one reply, the 127 calls are linearizable, so the create took effect
+once and no name was wrong. Reusing the number would revive a deleted file's handles. The other options, not built, are
+to keep such a file while its replay record lasts, or to fail the create with an error of the expired lease.
+
+### One machine
+
+The product code of all these runs is that of `c7526e3`. The faults lasted 120 to 440 s in each run, on an overloaded machine.
+No run had a violation.
+
+| | Go clients | With FUSE mounts | With Linux 6.1 and 6.12 |
+|---|---|---|---|
+| Seeds | 7n00 to 7n03; 7301 to 7306 | 7n04 and 7n05 | 7n06; 7310 without `sync` |
+| Runs | 26 | 5, of two checkers each | 6 |
+| Faults; client crashes | 2,962; 17,097 | 927; 3,830 | 588; 1,675 |
+| Calls, of which through mounts | 3,300,647 | 3,557,875; 1,878,526 | 382,366; 13,646 |
+| Saved writes | 320,445 | 460,586 | 30,940 |
+| Data checked; mirror sets compared | 53 GiB; 22,135 | 70 GiB; 27,569 | 4 GiB; 2,118 |
+| Accepted lease errors; longest call | 53; 48 s | 6; 31 s | 0; 61 s |
+
+Here n is 1, 2, 4, 5 or 6. The FUSE runs lose no disk. The simulation's seeds 20,000,001 to 21,000,000 found
+[one fault of its own oracle](simulation.md#wrong-guesses), and passed after its correction.
+
+### Separate machines
+
+Commit `d1df779`, with the same product code, on 11 virtual machines: 3 members and 6 data servers with 2 cores, and 2 load
+hosts with 4. The timeouts were those of the earlier run, and `--timeout` was 4 minutes. Each load host ran one checker with Go
+clients and one through two FUSE mounts, with 2 mirrors on one host and 3 on the other. The gateways shared two data servers' machines and faults.
+
+| | Seeds 8218 to 8221 | Seed 8230, through gateways | Seeds 8318 to 8321, directly afterwards |
+|---|---|---|---|
+| Duration; clients | 31 min; 168 | 25.5 min; 42 | 200 s; 168 |
+| Power losses: one server; all members; all data servers; all servers | 23; 9; 4; 17 | Those of its period | 5; 0; 0; 3 |
+| Partitions, of which one-way | 47, 13 | | 7, 0 |
+| Pauses; process kills | 17; 11 | | 5; 0 |
+| Disks wiped; machines replaced (half of each were members) | 2; 2 | 2; 2 | 0; 0 |
+| Calls, of which through mounts | 4,698,813; 1,141,634 | 1,070,500 | 602,619; 149,547 |
+| Saved writes | 748,096 | 172,458 | 93,749 |
+| Data checked; mirror sets compared | 155 GiB; 43,510 | 35 GiB; 9,370 | 17 GiB; 5,527 |
+| Accepted lease errors; longest call | 100; 32 s | 12; 31 s | 0; 17 s |
+| Violations | 0 | 1 | 0 |
+
+- Minutes 16 to 20 had load but no fault, because a schedule was rejected. The last column makes up for most of them.
+- `repair_order` found no violation in the data servers' 171,520 events. The last seconds of the destroyed server's log are missing.
+- No server or mount exited by itself. The machines' kernel has no NFS client.
