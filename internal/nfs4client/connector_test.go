@@ -19,7 +19,7 @@ import (
 func startMember(transport net.Conn, isAdmitting bool) *rpc.Conn {
 	handler := func(_ context.Context, request *rpc.Request) {
 		if isAdmitting {
-			request.Reject(rpc.ErrProcedureUnavailable)
+			request.Reply(nil)
 		} else {
 			request.Deny(rpc.ErrAuthTooWeak)
 		}

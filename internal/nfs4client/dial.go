@@ -2,12 +2,12 @@ package nfs4client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
 )
 
 // See journal/restart-speed.md for these values.
@@ -24,9 +24,20 @@ const (
 	hedgeDelay = 150 * time.Millisecond
 )
 
-// admissionProbe calls a procedure that NFSv4 does not define. A member that admits the
-// connection rejects it at once, and any other denies it. Both would answer a NULL call.
-var admissionProbe = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound + 1}
+// admissionProbe is answered by a member that admits the connection, and denied by any
+// other. Both would answer a NULL call.
+var admissionProbe = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound, Args: emptyCompound{}}
+
+// emptyCompound is the arguments of a COMPOUND without a tag or operations.
+type emptyCompound struct{}
+
+// CodeXDR implements xdr.Value for encoding.
+func (emptyCompound) CodeXDR(codec *xdr.Codec) {
+	var tagLength, minorVersion, operationCount uint32 = 0, 1, 0
+	xdr.Uint32(codec, &tagLength)
+	xdr.Uint32(codec, &minorVersion)
+	xdr.Uint32(codec, &operationCount)
+}
 
 // dialResult is the outcome of one attempt.
 type dialResult struct {
@@ -126,7 +137,7 @@ func (c *connector) dial(ctx context.Context, rank int, connectTimeout, replyTim
 	defer cancelReply()
 	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
 	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), rank: rank}
-	if err := dialed.call(replyCtx, admissionProbe); err != nil && !errors.Is(err, rpc.ErrProcedureUnavailable) {
+	if err := dialed.call(replyCtx, admissionProbe); err != nil {
 		dialed.Close()
 		return nil, fmt.Errorf("first call to %s: %w", address, err)
 	}

@@ -99,6 +99,8 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 	case decoder.OperationCount > 0:
 		c.decodeOperations(decoder)
 		c.executeOperations(decoder.OperationCount, request.Size())
+	default:
+		c.skipCommitWait()
 	}
 	if c.hasRequest && len(c.request.CachedReply) > 0 {
 		output.Truncate(start)
