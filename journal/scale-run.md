@@ -156,3 +156,9 @@ Three members and three data servers on a shared machine, clients on a follower,
 Multiplexing costs a lone sequential writer on a follower about 9%, probably for two more goroutine switches in each
 direction. Clients of the leader, and of a single member, do not use it. The three delays apply only under load, and their
 differences here are noise. A gateway adds the same hop as a follower.
+
+## Rebuild time with paced repairs
+
+Before repairs were paced (`addb3c7`), the medians were 2.59, 0.88, 0.66 and 0.60 s at 10, 30, 90 and 180 servers. With
+pacing they are 2.29, 0.83 and 0.56 s; 180 servers were not repeated. At 90 servers, loading the files took over 25 s
+on every machine and outlasted the script's allowance, so the first rebuild may have overlapped its end.

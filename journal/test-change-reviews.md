@@ -55,3 +55,4 @@ The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 | Every test in `test/kernel` (commit `6f6d537`) | Tracepoints are enabled before the guest connects, so a hang there repeats the boot. | Yes. Nothing is mounted by then. | Yes. The same tracepoints are enabled, and a script that fails still fails the test, because the guest then exits without a panic or a timeout. | None. |
 | The repair check of `internal/bench/history` (commit `aa6ea47`) | It has a `ClockTolerance`. | No. It assumed one clock, which a run on many machines lacks. | Yes at the default of 0, which every run on one machine uses; only `bench check-repairs` can set it. A tolerance excuses an overlap of a copy and a layout, or a fence before its report, of up to that length. The data servers' own order of fences, writes and copies uses no tolerance. A test checks both sides of the limit. | None. |
 | `TestEveryMemberEnforcesAccessRules` (commit `ccedf60`) | The forwarded client uses the multiplexed protocol. | No. The protocol changed. | Yes. The three assertions are unchanged, and the accepted case shows that the refusals do not come from a protocol error. | None. |
+| The simulation's oracle (commit `3e27bcf`) | It ignores a revoked write in the reply to a read that has already ended. | Yes. The client had timed out and discards that reply, so nobody saw the bytes. | Yes for every reply that a client receives, and for settled files. A live read could take the same path, which `docs/guarantees.md` now lists as a limit. | None. |
