@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // Handle identifies a file, directory or other node. It is opaque and stays

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
-	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // File is an open regular file. Methods without a context wait until the client

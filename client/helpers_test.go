@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 const (
@@ -72,7 +72,7 @@ func requireContents(t testing.TB, files *client.Client, name string, expected [
 
 func requireIdenticalMirrors(t *testing.T, cluster *clustertest.Cluster) {
 	t.Helper()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	output, err := cluster.RunCommand("verify", "/")
 	require.NoError(t, err, output)
 }

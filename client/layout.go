@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // grantHidingConnection lowers the seqid of a file's second layout grant to 1, so
@@ -64,5 +64,5 @@ func TestReturnOlderThanAGrantIsRefusedAndRepeated(t *testing.T) {
 	require.EqualValues(t, 1, hiddenCount.Load(), "grants with seqid 2")
 	require.NotZero(t, sentCount.Load(), "requests with seqid 2")
 	requireContents(t, files, "file", bytes.Repeat(data, 2))
-	require.Zero(t, cluster.WaitUntilSettled().CompletedRepairCount)
+	require.Zero(t, cluster.WaitUntilVerified().CompletedRepairCount)
 }

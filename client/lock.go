@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // LockType is the type of an advisory byte-range lock.

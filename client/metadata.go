@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // errDeletedAfterRequest means that a request succeeded, and that its file was deleted before the

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // DefaultMaxUnsavedBytes is the default of Options.MaxUnsavedBytes.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func TestRestartReclaimsEveryOpenAndRepairsNothing(t *testing.T) {
@@ -40,7 +40,7 @@ func TestRestartReclaimsEveryOpenAndRepairsNothing(t *testing.T) {
 	for index := range fileCount {
 		requireContents(t, reader, fmt.Sprint(index), makeData(uint64(index), 1000))
 	}
-	require.Zero(t, cluster.WaitUntilSettled().CompletedRepairCount)
+	require.Zero(t, cluster.WaitUntilVerified().CompletedRepairCount)
 }
 
 func TestErrorDuringAnOutageIsReportedInGrace(t *testing.T) {
@@ -129,7 +129,7 @@ func TestReadWaitsUntilAMirrorReturns(t *testing.T) {
 	recorder := new(traceRecorder)
 	files, expected := cluster.NewClient(client.Options{Trace: recorder.newTrace()}), makeData(1, 10_000)
 	require.NoError(t, files.WriteFile(t.Context(), "file", expected, 0o644))
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	file, actual := openFile(t, files, "file", os.O_RDONLY), make([]byte, len(expected))
 	mirrors := recorder.getEvents().lastMirrors
 
@@ -169,7 +169,7 @@ func TestExpiredLease(t *testing.T) {
 	require.NoError(t, createFile(t, other, "locked").Lock(ctx, lock))
 	require.NoError(t, other.WriteFile(ctx, "changed", []byte("newer"), 0o644))
 	require.NoError(t, other.Close())
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	network.setBlocked(false, addresses...)
 
 	t.Run("UnchangedFileIsRewritten", func(t *testing.T) {
@@ -211,7 +211,7 @@ func TestDataDamagedOnEveryMirrorGivesEIO(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{DataServerCount: 2})
 	files, data := cluster.NewClient(client.Options{}), makeData(1, 256<<10)
 	require.NoError(t, files.WriteFile(t.Context(), "file", data, 0o644))
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	for _, node := range cluster.NodesOfKind(localcluster.KindDS) {
 		require.Positive(t, corruptStoredCopies(t, node.Directory, data[100_000:100_032]))
 	}

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // errorReport is failed I/O to one mirror. The client keeps it until the metadata

@@ -3,9 +3,9 @@ package client
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4client"
-	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 const (

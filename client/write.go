@@ -6,10 +6,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/goroutine"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (

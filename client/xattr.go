@@ -5,7 +5,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // Flags of SetXattr, with the values of setxattr(2).

@@ -13,7 +13,7 @@ append must cost one WRITE for each mirror and one LAYOUTCOMMIT.
 ## An ordered log, not a page cache
 
 A page cache needs read-modify-write, or per-page dirty ranges. An interval map must split extents
-that are in flight. Neither was built. `internal/writelog` is a FIFO of writes that merges only into
+that are in flight. Neither was built. `internal/clientcore/writelog` is a FIFO of writes that merges only into
 its newest, unsent record. Saved data is always a prefix, a rewrite is a rewind, and a read overlays
 the records in order. The costs: a range that is overwritten out of order is sent each time, and a
 read scans up to 1,024 records.

@@ -26,7 +26,7 @@ Each row is one run of 10 to 30 s; there was no time to repeat them. Steal is CP
 | Multiplexed, that leader, 4 batches in flight | 36,000 | 35,083 | 108 ms | 165,000 | 0.22 |
 | | 26,000 | 25,817 | 74 ms | 145,000 | 0.34 |
 
-- **One batch in flight** (`maxBatchesInFlight` in `internal/nfs4client`) raised the saturated rate by 17%, but its queue
+- **One batch in flight** (`maxBatchesInFlight` in `internal/clientcore/nfs4client`) raised the saturated rate by 17%, but its queue
   still grew at 45,000/s. Its cost for a single client with many files was not measured, so the limit stays 4.
 - **Multiplexed forwarding** sends all of a follower's client connections over one connection, and coalesces their
   writes. It removed about a third of the leader's segments. No gain in rate showed, and the steal during those runs
@@ -105,7 +105,7 @@ The design that resulted:
   once 32 streams are active, which cut the packets on the leader's links from 32,000/s to 3,600/s.
 - **A random order of preference** for each client, with a return to the preferred member, keeps the spread even after
   any sequence of failures.
-- **Pacing** (`internal/nfs4client/pacing.go`) applies one batch in flight and the hold, only to a congested server.
+- **Pacing** (`internal/clientcore/nfs4client/pacing.go`) applies one batch in flight and the hold, only to a congested server.
 - **Raft entries** of 4 KiB and more are 3 ms apart while the previous one is uncommitted: 270 syncs/s instead of 350 to 900.
 - **Gateways** forward as followers do, on other machines. They are optional. This is the step that reaches the target.
 

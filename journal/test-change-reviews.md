@@ -53,6 +53,6 @@ The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 | `TestNewPositionReachesADataServerWithoutItsMonitor` | A paused server joins the rotation. | No. It lacked that case. | Stricter. The unreachable server, the assertion and the timeout are unchanged. It fails on the code before `b8fe2df`, and passed 30 of 30 runs after it. | None. |
 | `TestCheckerPassesThroughMounts` (commit `4d14f63`) | The guests mount with `sync`, and the checker no longer calls `fsync` before `close`. | No. The documented mount options changed. | Yes. The previous case, with its options and its `fsync`, remains as `TestCheckerPassesWithFsyncOnAsyncMounts`. Both use the same faults and checks. Neither covers a `close` without `fsync` on a mount without `sync`, which is the documented limit. | None. |
 | Every test in `test/kernel` (commit `6f6d537`) | Tracepoints are enabled before the guest connects, so a hang there repeats the boot. | Yes. Nothing is mounted by then. | Yes. The same tracepoints are enabled, and a script that fails still fails the test, because the guest then exits without a panic or a timeout. | None. |
-| The repair check of `internal/bench/history` (commit `aa6ea47`) | It has a `ClockTolerance`. | No. It assumed one clock, which a run on many machines lacks. | Yes at the default of 0, which every run on one machine uses; only `bench check-repairs` can set it. A tolerance excuses an overlap of a copy and a layout, or a fence before its report, of up to that length. The data servers' own order of fences, writes and copies uses no tolerance. A test checks both sides of the limit. | None. |
+| The repair check of `internal/testing/bench/history` (commit `aa6ea47`) | It has a `ClockTolerance`. | No. It assumed one clock, which a run on many machines lacks. | Yes at the default of 0, which every run on one machine uses; only `bench check-repairs` can set it. A tolerance excuses an overlap of a copy and a layout, or a fence before its report, of up to that length. The data servers' own order of fences, writes and copies uses no tolerance. A test checks both sides of the limit. | None. |
 | `TestEveryMemberEnforcesAccessRules` (commit `ccedf60`) | The forwarded client uses the multiplexed protocol. | No. The protocol changed. | Yes. The three assertions are unchanged, and the accepted case shows that the refusals do not come from a protocol error. | None. |
 | The simulation's oracle (commit `3e27bcf`) | It ignores a revoked write in the reply to a read that has already ended. | Yes. The client had timed out and discards that reply, so nobody saw the bytes. | Yes for every reply that a client receives, and for settled files. A live read could take the same path, which `docs/guarantees.md` now lists as a limit. | None. |

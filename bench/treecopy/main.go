@@ -23,8 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/restore"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 func newBackupCommand(global *globalFlags) *cobra.Command {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/crash"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/worker"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench/crash"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench/worker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/checker"
-	"github.com/marrick-sequencing/mirrorfs/internal/checker/faults"
-	checkerload "github.com/marrick-sequencing/mirrorfs/internal/checker/load"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/faults"
+	checkerload "github.com/marrick-sequencing/mirrorfs/internal/testing/checker/load"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 const (

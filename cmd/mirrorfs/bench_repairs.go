@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench"
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/history"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench/history"
 )
 
 // repairCheckFlags holds the flags of bench check-repairs.

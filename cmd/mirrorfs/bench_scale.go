@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/bench/scale"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench/scale"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 const defaultPopulatedFileCount = 1_000_000

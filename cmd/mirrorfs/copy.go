@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
 )
 
 func newCopyCommand(global *globalFlags) *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/dashboard"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/dashboard"
 )
 
 func newDashboardCommand(global *globalFlags) *cobra.Command {

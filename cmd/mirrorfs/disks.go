@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/setup"
-	"github.com/marrick-sequencing/mirrorfs/internal/supervisor"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
 )
 
 // diskFlags give a data server one process, with its own store, for each disk.

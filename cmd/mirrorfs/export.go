@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 )
 
 const exportUsage = "admit the clients in `NETWORK[,OPTION...]`; repeatable; options: ro, no-root-squash, insecure (default loopback only)"

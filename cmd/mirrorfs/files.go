@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
 )
 
 // changePaths applies change to every argument. With --json it prints the changed paths under key.

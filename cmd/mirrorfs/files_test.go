@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func runCommand(t *testing.T, cluster *clustertest.Cluster, arguments ...string) string {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 // globalFlags selects the cluster and the output format of every command.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
 )
 
 // gatewayHeapHeadroom is the allocation between two garbage collections, in bytes.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 )
 
 func newKeygenCommand(global *globalFlags) *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
 func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config) {

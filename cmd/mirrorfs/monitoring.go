@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 )
 
 // newHTTPServer returns a server in which a slow or idle peer holds bounded resources.

@@ -16,14 +16,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/activation"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
-	"github.com/marrick-sequencing/mirrorfs/internal/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
-	"github.com/marrick-sequencing/mirrorfs/internal/setup"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/activation"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
 )
 
 // serverFlags are the flags that the mds and ds commands share.

@@ -188,7 +188,7 @@ It also waits through a metadata server restart. After --timeout it fails and na
 			}
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the cluster is not settled after %s", timeout))
 			defer cancel()
-			status, err := operator.WaitUntilSettled(ctx)
+			status, err := operator.WaitUntilVerified(ctx)
 			if err != nil {
 				return err
 			}

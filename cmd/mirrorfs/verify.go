@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/verify"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/verify"
 )
 
 // maxJSONProblemCount limits the problems that verify keeps in memory for --json.

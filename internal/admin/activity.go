@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/latency"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const getActivityPath = "/v1/get-activity"

@@ -6,8 +6,8 @@ package admin
 import (
 	"context"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Backend executes operator calls. An error that wraps ErrNotFound,

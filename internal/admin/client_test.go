@@ -82,7 +82,7 @@ func TestInvalidRequestsNeverReachBackend(t *testing.T) {
 	require.ErrorIs(t, err, ErrBadRequest)
 }
 
-func TestWaitUntilSettledOutlastsRestartGraceAndRepair(t *testing.T) {
+func TestWaitUntilVerifiedOutlastsRestartGraceAndRepair(t *testing.T) {
 	var callCount atomic.Int32
 	client, _ := startMembers(t, fakeBackend{getStatus: func() (Status, error) {
 		switch callCount.Add(1) {
@@ -97,7 +97,7 @@ func TestWaitUntilSettledOutlastsRestartGraceAndRepair(t *testing.T) {
 		}
 		return Status{Term: 2}, nil
 	}})
-	status, err := client.WaitUntilSettled(t.Context())
+	status, err := client.WaitUntilVerified(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 2, status.Term)
 }

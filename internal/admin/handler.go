@@ -9,7 +9,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
 // NewHandler returns the HTTP handler of the operator API. It authenticates

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // MaxOrphanCount limits the objects of one ListOrphans or DeleteOrphans call.

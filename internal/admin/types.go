@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Status is the health of a cluster, as its active MDS member sees it.
@@ -42,8 +42,8 @@ type Status struct {
 	DataServers    []DataServer    `json:"data_servers"`
 }
 
-// IsSettled reports whether grace has ended and no verification or repair is pending.
-func (s Status) IsSettled() bool {
+// IsVerified reports whether grace has ended and no verification or repair is pending.
+func (s Status) IsVerified() bool {
 	return !s.Grace.IsActive && s.PendingVerificationCount == 0 && s.PendingRepairCount == 0
 }
 
@@ -194,9 +194,9 @@ type HistoryEvent struct {
 type MirrorSet struct {
 	Size                uint64 `json:"size"`
 	RequiredMirrorCount uint32 `json:"required_mirror_count"`
-	// IsSettled is true if the file has no write intent and no pending
+	// IsVerified is true if the file has no write intent and no pending
 	// verification or repair, so that its mirrors must be identical.
-	IsSettled bool `json:"settled"`
+	IsVerified bool `json:"settled"`
 	// Mirrors is empty if the file has never had a read-write layout.
 	Mirrors []MirrorHandle `json:"mirrors"`
 }

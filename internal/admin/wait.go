@@ -35,13 +35,13 @@ func (c *Client) WaitForStatus(ctx context.Context, check func(Status) error) (S
 	}
 }
 
-// WaitUntilSettled returns once grace has ended and no verification or repair is pending.
-func (c *Client) WaitUntilSettled(ctx context.Context) (Status, error) {
+// WaitUntilVerified returns once grace has ended and no verification or repair is pending.
+func (c *Client) WaitUntilVerified(ctx context.Context) (Status, error) {
 	return c.WaitForStatus(ctx, checkSettled)
 }
 
 func checkSettled(status Status) error {
-	if status.IsSettled() {
+	if status.IsVerified() {
 		return nil
 	}
 	var reasons []string

@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
 // Defaults of Config.

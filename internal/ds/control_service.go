@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // controlService implements control.Service.
@@ -52,7 +52,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	fences := make([]objectstore.Fence, len(request.Fences))
 	for index, fence := range request.Fences {
 		fences[index] = objectstore.Fence{
-			Object: fence.Object, Epoch: fence.Epoch, Cut: fence.Cut, IsDelete: fence.Purpose == object.FenceToDelete,
+			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
 		}
 	}
 	infos, err := s.store.Fence(fences)

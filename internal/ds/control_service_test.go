@@ -12,12 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 func (s *testServer) requireControlRefusal(header control.Header, expected control.Code) {
@@ -115,7 +115,7 @@ func TestControlPortRequiresTheClusterKey(t *testing.T) {
 func TestReplayedCutKeepsNewerData(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("0123456789"))
-	cut := object.Fence{Object: testObject, Epoch: 2, Cut: 4}
+	cut := object.Fence{Object: testObject, Epoch: 2, TruncateLength: 4}
 	require.EqualValues(t, 4, s.applyFence(cut).Length)
 	s.writeRange(s.signHandle(filehandle.AccessReadWrite, 3), 6, []byte("new"))
 	s.applyFence(cut)
@@ -219,7 +219,7 @@ func TestFencesOfOneCallAreLoggedInOneWrite(t *testing.T) {
 	s := startServer(t, Config{})
 	fences := make([]object.Fence, 100)
 	for index := range fences {
-		fences[index] = object.Fence{Object: object.ID{File: object.FileID(index + 1)}, Epoch: 1, Purpose: object.FenceToRepair, Cut: object.NoCut}
+		fences[index] = object.Fence{Object: object.ID{File: object.FileID(index + 1)}, Epoch: 1, Purpose: object.FenceToRepair, TruncateLength: object.NoTruncate}
 	}
 	_, err := s.control.Fence(t.Context(), control.FenceRequest{Header: s.getHeader(), Fences: fences})
 	require.NoError(t, err)

@@ -16,14 +16,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 const (
@@ -131,7 +131,7 @@ func (s *testServer) applyFence(fence object.Fence) object.Status {
 
 // fenceObject applies a repair fence to s.object.
 func (s *testServer) fenceObject(epoch object.Epoch) object.Status {
-	return s.applyFence(object.Fence{Object: s.object, Epoch: epoch, Purpose: object.FenceToRepair, Cut: object.NoCut})
+	return s.applyFence(object.Fence{Object: s.object, Epoch: epoch, Purpose: object.FenceToRepair, TruncateLength: object.NoTruncate})
 }
 
 // signHandle returns a filehandle of s.object.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/latency"
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
 )
 
 // readinessProbeTimeout is how long a server stays ready after its last probe.

@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 func (s *testServer) requireRefusal(handle []byte, expected nfs3.Status) {
@@ -69,7 +69,7 @@ func TestShortObjectReadsAsZerosUpToTheFileSize(t *testing.T) {
 func TestCutBytesAreNeitherZerosNorDamageForAnOlderReader(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("abcdef"))
-	s.applyFence(object.Fence{Object: s.object, Epoch: 3, Cut: 2})
+	s.applyFence(object.Fence{Object: s.object, Epoch: 3, TruncateLength: 2})
 	for _, test := range []struct {
 		epoch         object.Epoch
 		minimumLength uint64

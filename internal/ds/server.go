@@ -15,14 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (

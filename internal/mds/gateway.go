@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
-	"github.com/marrick-sequencing/mirrorfs/internal/export"
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
 // GatewayConfig describes a gateway. Its fields have the meaning and the defaults of those in Config.

@@ -13,13 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
-	"github.com/marrick-sequencing/mirrorfs/internal/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
 // Defaults of the Config fields that are zero.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 )
 
 // CheckReadiness implements monitoring.Component. A member is ready if it can

@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clusterkey"
-	"github.com/marrick-sequencing/mirrorfs/internal/connlimit"
-	"github.com/marrick-sequencing/mirrorfs/internal/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
-	"github.com/marrick-sequencing/mirrorfs/internal/privilege"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
 // refusalLogInterval keeps a flood of connections from flooding the log.

@@ -7,17 +7,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
-	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 )
 
 // service is all the state of one leadership term. Nothing outlives it, so a
@@ -27,7 +27,7 @@ type service struct {
 	config    Config
 	store     *metastore.Store
 	leader    *metastore.Leader
-	fleet     *fleet.Fleet
+	registry  *serverregistry.Registry
 	sessions  *session.Manager
 	namespace *namespace.Namespace
 	files     *filestate.Table
@@ -43,7 +43,7 @@ type service struct {
 func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
 	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
 	logger, startTime := config.Logger, time.Now()
-	s.fleet, err = fleet.Start(ctx, fleet.Config{
+	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{
 		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
 	if err != nil {
@@ -60,16 +60,16 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	}
 	timing := recovery.DefaultTiming
 	timing.RecallTimeout = config.RecallTimeout
-	files, intents, err := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Fleet: s.fleet, Timing: timing, Fail: fail})
+	files, intents, err := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	if err != nil {
 		return nil, err
 	}
 	s.files = files
-	s.repairs = repair.New(ctx, repair.Config{Leader: leader, Namespace: s.namespace, Fleet: s.fleet, Files: files, Logger: logger})
+	s.repairs = repair.New(ctx, repair.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Files: files, Logger: logger})
 	dataServers := mirrorio.NewPool(nil)
 	context.AfterFunc(ctx, dataServers.Close)
 	s.layouts, err = layout.New(ctx, layout.Config{
-		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Fleet: s.fleet, Files: files, Scheduler: s.repairs,
+		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Registry: s.registry, Files: files, Scheduler: s.repairs,
 		Signer: filehandle.NewSigner(config.Key), DataServers: dataServers, MirrorCount: config.MirrorCount, Logger: logger,
 		ExtraMirrorTimeout: config.ExtraMirrorTimeout, StartTime: startTime,
 	}, intents)
@@ -78,13 +78,13 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	}
 	s.nfs, err = nfsserver.New(nfsserver.Config{
 		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts,
-		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.fleet.GetClusterID()), Logger: logger,
+		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.registry.GetClusterID()), Logger: logger,
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.operator = newOperatorServer(s)
-	s.fleet.AwaitFirstContact(ctx)
+	s.registry.AwaitFirstContact(ctx)
 	return s, context.Cause(ctx)
 }
 
@@ -93,7 +93,7 @@ func (s *service) run() {
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		// Until then no client is answered, and no lease or grace period runs out.
-		if s.fleet.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
+		if s.registry.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
 			close(s.confirmed)
 			s.nfs.Run(s.ctx)
 		}
@@ -108,7 +108,7 @@ func (s *service) run() {
 		}
 	})
 	tasks.Wait()
-	s.fleet.Wait()
+	s.registry.Wait()
 }
 
 // awaitConfirmation reports whether NFS may be served, after waiting up to leaderTimeout for that.

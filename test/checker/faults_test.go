@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/checker"
-	"github.com/marrick-sequencing/mirrorfs/internal/checker/faults"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/faults"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {

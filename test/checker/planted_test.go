@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/checker"
-	"github.com/marrick-sequencing/mirrorfs/internal/checker/load"
-	"github.com/marrick-sequencing/mirrorfs/internal/checker/model"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/load"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // bug names a fault that buggyClient and buggyFile add to the real client.

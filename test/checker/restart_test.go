@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/checker"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // The run ends before the random faults. With the default timeouts no lease and no grace period
-// expires, so each staged episode reaches its state.
+// expires, so each staged test case reaches its state.
 func TestPromisesHoldInStagedRestart(t *testing.T) {
 	t.Parallel()
 	report, err := checker.Run(t.Context(), checker.Config{

@@ -50,7 +50,7 @@ func checkDisks(t *testing.T, cluster *harness.Cluster) {
 	requireOpenState(t, cluster)
 	requireLockUntilEviction(t, cluster, files)
 	require.NoError(t, cluster.Admin().EvictClient(harness.NewContext(t), writerName))
-	require.Positive(t, cluster.WaitUntilSettled().RepairBytesCopied)
+	require.Positive(t, cluster.WaitUntilVerified().RepairBytesCopied)
 	requireWholeTree(t, cluster, files)
 }
 
@@ -62,7 +62,7 @@ func checkBackup(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, err, output)
 	require.NoError(t, cluster.StartNode(member.Name))
 	require.NoError(t, cluster.WaitUntilReady(harness.NewContext(t)))
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireWholeTree(t, cluster, newRootClient(cluster, "reader"))
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -92,7 +92,7 @@ func writeFixture(t *testing.T, archivePath string) {
 	directory := createCluster(t)
 	setPortBlock(t, directory, fixturePortBlock)
 	cluster := harness.Resume(t, directory)
-	writeSettledFiles(t, cluster)
+	writeVerifiedFiles(t, cluster)
 	compactMetadataLog(t, cluster)
 	require.NoError(t, cluster.Stop())
 	require.NoError(t, cluster.Start(harness.NewContext(t)))
@@ -125,7 +125,7 @@ func setPortBlock(t *testing.T, directory string, firstPort int) {
 	require.NoError(t, os.WriteFile(path, content, 0o644))
 }
 
-func writeSettledFiles(t *testing.T, cluster *harness.Cluster) {
+func writeVerifiedFiles(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	ctx, files := harness.NewContext(t), newRootClient(cluster, "creator")
 	require.NoError(t, files.MkdirAll(ctx, filepath.Dir(plainPath), 0o755))
@@ -146,7 +146,7 @@ func writeSettledFiles(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, err)
 	require.NoError(t, sparse.Close())
 	require.NoError(t, files.Close())
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 }
 
 // compactMetadataLog rewrites an xattr until a checkpoint has replaced the current

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/privilege/privilegetest"
-	"github.com/marrick-sequencing/mirrorfs/internal/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege/privilegetest"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func TestLocalClusterIsClosedToOtherUsers(t *testing.T) {

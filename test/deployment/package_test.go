@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/mountpoint"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func runProgram(t *testing.T, name string, arguments ...string) string {

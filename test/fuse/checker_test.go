@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/checker"
-	"github.com/marrick-sequencing/mirrorfs/internal/checker/faults"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/faults"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // The checker has a process of its own, because this one starts servers.

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 const (
@@ -74,7 +74,7 @@ func (c *mountedCluster) getPath(mountIndex int, names ...string) string {
 
 func (c *mountedCluster) verifyMirrors() {
 	c.t.Helper()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	output, err := c.RunCommand("verify", "/")
 	require.NoError(c.t, err, output)
 }
@@ -91,7 +91,7 @@ func (c *mountedCluster) getFirstMirrorServer(path string) string {
 // until its files are mirrored elsewhere. A dead server is killed first.
 func (c *mountedCluster) replaceMirror(path string, state admin.ServerState) {
 	c.t.Helper()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	serverName := c.getFirstMirrorServer(path)
 	if state == admin.ServerDead {
 		require.NoError(c.t, c.KillNode(serverName))

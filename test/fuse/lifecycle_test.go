@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func TestTerminatedMountUnmountsAndSavesOpenFiles(t *testing.T) {
@@ -26,7 +26,7 @@ func TestTerminatedMountUnmountsAndSavesOpenFiles(t *testing.T) {
 	})
 	require.NotContains(t, readFile(t, "/proc/self/mounts"), " "+cluster.getPath(0)+" ")
 	require.Equal(t, "unsaved", readFile(t, cluster.getPath(1, "file")))
-	require.Zero(t, cluster.WaitUntilSettled().WriteIntentCount)
+	require.Zero(t, cluster.WaitUntilVerified().WriteIntentCount)
 }
 
 func TestOnlyFatalSignalEndsWaitForMetadataServer(t *testing.T) {

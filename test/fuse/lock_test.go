@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // lockKind takes and releases an exclusive lock on a whole file.
@@ -50,7 +50,7 @@ func TestLocksStayExclusiveAcrossMetadataServerRestart(t *testing.T) {
 		go func() { acquired <- kind.lock(contender) }()
 
 		cluster.RestartNode("mds0")
-		cluster.WaitUntilSettled()
+		cluster.WaitUntilVerified()
 		require.ErrorIs(t, kind.tryLock(contender), syscall.EAGAIN, kind.name)
 		require.Empty(t, acquired, kind.name)
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // checkSyncAfterEviction leaves Linux with a LAYOUTCOMMIT for a layout that the MDS has revoked.

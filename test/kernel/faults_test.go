@@ -11,8 +11,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // shortLeaseOptions makes an idle client notice a restart, and the server a dead client, within seconds.
@@ -69,7 +69,7 @@ func readThroughFault(m *mount, injectFault, removeFault func(server string) err
 	const name, size = "reference.fa", 2 * mebibyte
 	t, content := m.t, generateBytes(3, size)
 	require.NoError(t, m.createFile(name, content).Close())
-	m.waitUntilSettled()
+	m.waitUntilVerified()
 	file := m.openFile(name, unix.O_RDONLY|unix.O_DIRECT)
 	requireRead := func() {
 		data, err := file.Read(0, size)
@@ -86,7 +86,7 @@ func readThroughFault(m *mount, injectFault, removeFault func(server string) err
 		require.NoError(t, m.cluster.WaitUntilReady(t.Context()))
 	}
 	require.NoError(t, file.Close())
-	require.Zero(t, m.waitUntilSettled().CompletedRepairCount, "a read error is no evidence of divergence")
+	require.Zero(t, m.waitUntilVerified().CompletedRepairCount, "a read error is no evidence of divergence")
 }
 
 func TestMountSurvivesMetadataServerFaults(t *testing.T) {
@@ -123,7 +123,7 @@ func checkFailoverThroughFollower(t *testing.T, g *guest) {
 	t.Logf("failover stall %s", time.Since(faultTime))
 	require.NoError(t, file.Close())
 	m.requireContent(name, content)
-	require.EqualValues(t, 1, m.waitUntilSettled().ReclaimedIntentCount)
+	require.EqualValues(t, 1, m.waitUntilVerified().ReclaimedIntentCount)
 	require.Empty(t, m.explainFile(name).History)
 }
 

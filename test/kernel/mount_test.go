@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/verify"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/verify"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 const (
@@ -115,11 +115,11 @@ func (m *mount) explainFile(name string) admin.Explanation {
 	return explanation
 }
 
-// waitUntilSettled returns once no write intent, verification or repair remains.
-func (m *mount) waitUntilSettled() admin.Status {
+// waitUntilVerified returns once no write intent, verification or repair remains.
+func (m *mount) waitUntilVerified() admin.Status {
 	m.t.Helper()
 	m.waitForStatus("every write intent has ended", func(status admin.Status) bool { return status.WriteIntentCount == 0 })
-	return m.cluster.WaitUntilSettled()
+	return m.cluster.WaitUntilVerified()
 }
 
 func (m *mount) waitForStatus(description string, isExpected func(admin.Status) bool) {
@@ -133,7 +133,7 @@ func (m *mount) waitForStatus(description string, isExpected func(admin.Status) 
 // readMirrors returns the content of a file after checking that all its mirrors are identical.
 func (m *mount) readMirrors(name string) []byte {
 	m.t.Helper()
-	m.waitUntilSettled()
+	m.waitUntilVerified()
 	verifier := verify.New(nil, m.cluster.Admin())
 	defer verifier.Close()
 	var content []byte
@@ -156,7 +156,7 @@ func (m *mount) requireContent(name string, expected []byte) {
 // verifyAllFiles requires that `mirrorfs verify` accepts the whole cluster.
 func (m *mount) verifyAllFiles() {
 	m.t.Helper()
-	m.waitUntilSettled()
+	m.waitUntilVerified()
 	output, err := m.cluster.RunCommand("verify", "/")
 	require.NoError(m.t, err, output)
 }

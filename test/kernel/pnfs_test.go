@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 var transferPattern = regexp.MustCompile(`error=0 .* count=\d+ res=(\d+)`)
@@ -49,7 +49,7 @@ func TestLargeFileUsesPNFSAndSurvivesMetadataServerRestart(t *testing.T) {
 		require.NotEmpty(t, events.selectEvents(`nfs4_open_reclaim: error=0`))
 		require.GreaterOrEqual(t, sumTransferredBytes(t, events.selectEvents(`nfs4_pnfs_write:`)), mirrorCount*size)
 		require.GreaterOrEqual(t, sumTransferredBytes(t, events.selectEvents(`nfs4_pnfs_read:`)), size)
-		status := m.waitUntilSettled()
+		status := m.waitUntilVerified()
 		require.EqualValues(t, 1, status.ReclaimedIntentCount)
 		require.Empty(t, m.explainFile(name).History, "a cleanly reclaimed file needs no repair")
 

@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/verify"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/verify"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 const (
@@ -76,7 +76,7 @@ func refuseWrites(t *testing.T, cluster *clustertest.Cluster, status admin.Statu
 	defer connection.Close()
 	_, err = connection.Fence(t.Context(), control.FenceRequest{
 		Header: control.Header{Term: status.Term, Boot: server.Boot},
-		Fences: []object.Fence{{Object: mirror.Object, Epoch: object.Epoch((status.Term+1)<<termShift - 1), Cut: object.NoCut}},
+		Fences: []object.Fence{{Object: mirror.Object, Epoch: object.Epoch((status.Term+1)<<termShift - 1), TruncateLength: object.NoTruncate}},
 	})
 	require.NoError(t, err)
 }
@@ -125,7 +125,7 @@ func TestErrorDuringOutageIsRepairedFromTheOtherMirror(t *testing.T) {
 
 		anonymousReturn := fmt.Sprintf(`nfs4_layoutreturn: error=0 .*fileid=\S+:%d .*stateid=0:0x`, o.explainFile(failedName).File)
 		require.NotEmpty(t, g.readTrace(t).selectEvents(anonymousReturn))
-		status := o.waitUntilSettled()
+		status := o.waitUntilVerified()
 		require.EqualValues(t, 2, status.ReclaimedIntentCount)
 		if g.version == linux612V41 {
 			// With 4.2 the error leaves earlier, in a LAYOUTERROR on the lost session.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func TestTwoHostsShareFiles(t *testing.T) {
@@ -132,7 +132,7 @@ func checkDisjointWriters(t *testing.T, first, second *mount, blockSize, blockCo
 		}
 	}
 	// The history keeps only its latest events, and a failed write has the same tracepoint as a canceled one.
-	status := first.waitUntilSettled()
+	status := first.waitUntilVerified()
 	require.Zero(t, status.AcceptedReportCount+status.RejectedReportCount, "error reports")
 }
 
@@ -149,16 +149,16 @@ func checkOverlappingWriters(t *testing.T, first, second *mount) {
 
 // checkTruncateUnderWriter truncates while the writer holds a layout and has a LAYOUTCOMMIT pending.
 func checkTruncateUnderWriter(t *testing.T, writer, truncator *mount) {
-	const name, size, cutSize = "shared", mebibyte, 8 * kibibyte
+	const name, size, truncatedSize = "shared", mebibyte, 8 * kibibyte
 	content := generateBytes(10, size)
 	file := writer.createFile(name, content[:size/2])
 	require.NoError(t, file.Write(size/2, content[size/2:]))
 	require.NoError(t, file.SyncData())
-	truncator.runScript(fmt.Sprintf("truncate --size %d %s", cutSize, name))
+	truncator.runScript(fmt.Sprintf("truncate --size %d %s", truncatedSize, name))
 	require.NoError(t, file.WriteAndSync(0, content[:4*kibibyte]))
 	require.NoError(t, file.Close())
-	writer.requireContent(name, content[:cutSize])
-	truncator.requireContent(name, content[:cutSize])
+	writer.requireContent(name, content[:truncatedSize])
+	truncator.requireContent(name, content[:truncatedSize])
 }
 
 // checkReaderOfMovedMirror replaces every mirror that an open reader's layout names.
@@ -169,7 +169,7 @@ func checkReaderOfMovedMirror(t *testing.T, writer, reader *mount) {
 	for index, mirror := range writer.explainFile(name).Mirrors {
 		attributes := writer.runScript("stat --cached=never --format '%i %y' " + name)
 		require.NoError(t, writer.cluster.Admin().MoveMirror(t.Context(), "/"+name, mirror.ServerName))
-		writer.waitUntilSettled()
+		writer.waitUntilVerified()
 		require.Equal(t, attributes, writer.runScript("stat --cached=never --format '%i %y' "+name))
 
 		expected := generateBytes(byte(index+1), size)

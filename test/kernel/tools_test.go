@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 // toolVersions covers each kernel and each protocol version once, because emulation makes the tools slow.
@@ -90,7 +90,7 @@ func TestCommonToolsWork(t *testing.T) {
 				require.Contains(t, output, "passed "+tool)
 				require.Empty(t, g.readTrace(t).selectEvents(fallbackPattern))
 				m.verifyAllFiles()
-				require.Zero(t, m.waitUntilSettled().CompletedRepairCount, "repairs without a fault")
+				require.Zero(t, m.waitUntilVerified().CompletedRepairCount, "repairs without a fault")
 			})
 		}
 	})

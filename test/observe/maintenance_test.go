@@ -10,8 +10,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -21,7 +21,7 @@ func TestMaintenanceSuspendsRemirroringAcrossRestart(t *testing.T) {
 	cluster := harness.Start(t, clustertest.Options{DeadServerTimeout: deadServerTimeout})
 	files, data := cluster.NewClient(client.Options{}), harness.GenerateData(1, 100_000)
 	require.NoError(t, files.WriteFile(t.Context(), "/idle", data, 0o644))
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	before := cluster.ExplainFile("/idle")
 	name := before.Mirrors[0].ServerName
 
@@ -37,12 +37,12 @@ func TestMaintenanceSuspendsRemirroringAcrossRestart(t *testing.T) {
 	cluster.RestartMDS()
 	time.Sleep(4 * deadServerTimeout)
 	require.Equal(t, admin.ServerMaintenance, getServer(t, cluster, name).State)
-	require.Zero(t, cluster.WaitUntilSettled().RepairBytesCopied)
+	require.Zero(t, cluster.WaitUntilVerified().RepairBytesCopied)
 	require.Equal(t, before, cluster.ExplainFile("/idle"))
 
 	runCommand(t, cluster, "set-server-state", name, "active")
 	harness.WaitUntil(t, "the offline server is dead", func() bool { return getServer(t, cluster, name).State == admin.ServerDead })
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(before.File, data)
 }
 
@@ -85,6 +85,6 @@ func TestRollingRestartUnderLoadCausesNoError(t *testing.T) {
 	}
 	load.waitForProgress()
 	load.stop()
-	require.Greater(t, cluster.WaitUntilSettled().Term, firstTerm)
+	require.Greater(t, cluster.WaitUntilVerified().Term, firstTerm)
 	runCommand(t, cluster, "verify", "/")
 }

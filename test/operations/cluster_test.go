@@ -12,8 +12,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -121,7 +121,7 @@ func (c *testCluster) writeFiles(directory string, fileCount, size int) {
 		})
 	}
 	require.NoError(c.t, writers.Wait())
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 }
 
 func (c *testCluster) requireContent(path string, expected []byte) {

@@ -3,7 +3,7 @@ package operations
 import (
 	"testing"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 func TestExtractionOfAllOrphansFailsWithOfflineServer(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -33,7 +33,7 @@ func TestDrainSurvivesRestartAndEndsWithRemovableServer(t *testing.T) {
 	c.stopServer("ds0")
 	c.runCommand("remove-server", "ds0")
 	c.RestartNode("mds0")
-	require.Len(t, c.WaitUntilSettled().DataServers, 2)
+	require.Len(t, c.WaitUntilVerified().DataServers, 2)
 	c.runCommand("verify", "/")
 }
 
@@ -42,13 +42,13 @@ func TestRemovedServerThatReturnsLosesItsObjects(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	c.writeFiles("/data", 20, 1000)
 	c.addDataServer()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.stopServer("ds0")
 	c.runCommand("set-server-state", "ds0", "dead")
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.runCommand("remove-server", "ds0")
 	c.RestartNode("mds0")
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 
 	require.NoError(t, c.StartNode("ds0"))
 	c.waitForStatus("ds0 is online without objects", func(status admin.Status) bool {
@@ -79,7 +79,7 @@ func TestStatusShowsBacklogAndFilesAtRiskAcrossRestart(t *testing.T) {
 	config.DataServerCount++
 	require.NoError(t, c.Reconfigure(config))
 	require.NoError(t, c.StartNode("ds2"))
-	status := c.WaitUntilSettled()
+	status := c.WaitUntilVerified()
 	require.Zero(t, status.Repair.BacklogBytes)
 	require.Zero(t, status.Repair.AtRiskFileCount)
 	c.runCommand("remove-server", "ds1")
@@ -104,7 +104,7 @@ func TestBacklogIncludesSizeOfOpenFile(t *testing.T) {
 	require.NoError(t, c.Reconfigure(config))
 	require.NoError(t, c.StartNode("ds2"))
 	require.NoError(t, file.Close())
-	require.Zero(t, c.WaitUntilSettled().Repair.BacklogBytes)
+	require.Zero(t, c.WaitUntilVerified().Repair.BacklogBytes)
 }
 
 func TestRebalanceFillsNewServersAndConverges(t *testing.T) {
@@ -116,7 +116,7 @@ func TestRebalanceFillsNewServersAndConverges(t *testing.T) {
 	c.addDataServer()
 
 	require.InDelta(t, fileCount, runJSONCommand[admin.RebalanceStatus](c, "rebalance").MovedCount, 0.05*fileCount)
-	for _, server := range c.WaitUntilSettled().DataServers {
+	for _, server := range c.WaitUntilVerified().DataServers {
 		require.InEpsilon(t, fileCount/2, server.ObjectCount, 0.1, server.Name)
 	}
 	require.Zero(t, runJSONCommand[admin.RebalanceStatus](c, "rebalance").MovedCount)
@@ -133,12 +133,12 @@ func TestRecursiveMirrorCountReachesEveryFileBelowPath(t *testing.T) {
 
 	require.Contains(t, c.runCommand("set-mirrors", "--recursive", "/tree", "3"), "1102 files")
 	c.writeFile("/tree/nested/new", 0, []byte("content"))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	for path, expectedCount := range map[string]int{"/tree/1099": 3, "/tree/nested/1": 3, "/tree/nested/new": 3, "/outside": 2} {
 		require.Len(t, c.listMirrorServers(path), expectedCount, path)
 	}
 	c.runCommand("set-mirrors", "--recursive", "/tree/nested", "2")
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	require.Len(t, c.listMirrorServers("/tree/nested/1"), 2)
 	c.runCommand("verify", "/")
 }
@@ -152,5 +152,5 @@ func TestEmptyDiskUnderOldNameIsRefilled(t *testing.T) {
 	require.NoError(t, c.Start(harness.NewContext(t)))
 	c.runCommand("wait", "--timeout", "60s")
 	c.runCommand("verify", "/")
-	require.Len(t, c.WaitUntilSettled().DataServers, 2)
+	require.Len(t, c.WaitUntilVerified().DataServers, 2)
 }

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -32,12 +32,12 @@ func measureRebuild(b *testing.B, fileCount, size int) {
 	c.writeFiles("/data", fileCount, size)
 	c.stopServer("ds0")
 	require.NoError(b, os.RemoveAll(c.getNode("ds0").Directory))
-	before := c.WaitUntilSettled()
+	before := c.WaitUntilVerified()
 	lostCount := float64(findServer(before, "ds0").ObjectCount)
 
 	startTime := time.Now()
 	c.runCommand("set-server-state", "ds0", "dead")
-	after := c.WaitUntilSettled()
+	after := c.WaitUntilVerified()
 	seconds := time.Since(startTime).Seconds()
 
 	require.EqualValues(b, lostCount, after.CompletedRepairCount-before.CompletedRepairCount)

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -64,7 +64,7 @@ func (c *testCluster) extractOrphans() (contents []string) {
 }
 
 func (c *testCluster) waitForDeletions() {
-	c.waitForStatus("no pending work", func(status admin.Status) bool { return status.IsSettled() && status.PendingDeletionCount == 0 })
+	c.waitForStatus("no pending work", func(status admin.Status) bool { return status.IsVerified() && status.PendingDeletionCount == 0 })
 }
 
 func TestRestoreKeepsEverythingNewerThanBackup(t *testing.T) {
@@ -77,7 +77,7 @@ func TestRestoreKeepsEverythingNewerThanBackup(t *testing.T) {
 				c.writeFile(path, 0, old)
 			}
 			c.writeFile("/empty", 0, nil)
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 			openFile := c.createSavedFile("/open", old)
 			unlinkedFile := c.createSavedFile("/unlinked", []byte("before "))
 			require.NoError(t, c.files.Remove(ctx, "/unlinked"))
@@ -151,11 +151,11 @@ func TestServerSkippedByRestoreReturnsWithItsNewerData(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
 	c.writeFile("/file", 0, []byte("old"))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	backup, servers := c.createBackup(), c.listMirrorServers("/file")
 	c.stopServer(servers[0])
 	c.writeFile("/file", os.O_APPEND, []byte(" and new"))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	currentServers := c.listMirrorServers("/file")
 	c.destroyMetadata()
 	require.NoError(t, c.StartNode(servers[0]))
@@ -208,7 +208,7 @@ func TestOldDiskLosesOnlyOrphansYoungerThanRestore(t *testing.T) {
 	c.destroyMetadata()
 	c.restoreMetadata(backup)
 	c.writeFile("/deleted", 0, []byte("deleted"))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	oldDisk := c.copyDisk("ds0")
 	c.runCommand("rm", "/deleted")
 	c.writeFile("/kept", 0, []byte("kept"))
@@ -229,7 +229,7 @@ func TestUnavailableFileIsRepairedWhenSkippedServerReturns(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
 	c.writeFile("/file", 0, []byte("old"))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	backup, servers := c.createBackup(), c.listMirrorServers("/file")
 	c.writeFile("/file", os.O_APPEND, []byte(" and new"))
 	c.destroyMetadata()
@@ -252,7 +252,7 @@ func TestUnavailableFileIsRepairedFromEitherSkippedServer(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, clustertest.Options{})
 			c.writeFile("/file", 0, []byte("content"))
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 			backup, servers := c.createBackup(), c.listMirrorServers("/file")
 			c.destroyMetadata()
 			for _, name := range servers {

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -108,7 +108,7 @@ func TestP1SavedWritesSurviveServerLossAndMDSRestart(t *testing.T) {
 					return !hasMirrorOn(cluster, a.file.Name(), lostServer)
 				})
 			}
-			cluster.WaitUntilSettled()
+			cluster.WaitUntilVerified()
 			for _, a := range all {
 				saved, actual := a.getSavedContent(), cluster.ReadIdenticalMirrors(a.getFileID())
 				harness.RequireEqualBytes(t, saved, actual[:min(len(saved), len(actual))], "saved data is lost in the repair")
@@ -146,7 +146,7 @@ func TestP1SyncWaitsForDurableLayoutCommit(t *testing.T) {
 	dialer.Restore(cluster.MDSAddresses()...)
 	require.NoError(t, a.file.CloseContext(harness.NewContext(t)))
 	a.savedCount.Add(1)
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(a.getFileID(), a.getSavedContent())
 }
 
@@ -166,6 +166,6 @@ func TestP1SyncWaitsForEveryMirror(t *testing.T) {
 	dialer.Restore(address)
 	require.NoError(t, a.file.CloseContext(harness.NewContext(t)))
 	a.savedCount.Add(1)
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(a.getFileID(), a.getSavedContent())
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -42,7 +42,7 @@ func TestP5LayoutWaitsForReclaimOfPreviousWriter(t *testing.T) {
 	contended.GetLayout()
 	requireFenced(t, cluster, file.Mirrors)
 	contended.ReturnLayout()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(file.ID, expected)
 }
 
@@ -62,6 +62,6 @@ func TestP5LayoutWaitsForGraceOfAbsentWriter(t *testing.T) {
 	expected := harness.GenerateData(3, 2*len(savedContent))
 	contended.SaveData(0, expected)
 	contended.ReturnLayout()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(file.ID, expected)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -46,7 +46,7 @@ func TestP4MirrorsAreIdenticalAfterRepair(t *testing.T) {
 				files[index] = file
 			}
 
-			cluster.WaitUntilSettled()
+			cluster.WaitUntilVerified()
 			reader := cluster.NewClient(client.Options{})
 			for index, file := range files {
 				content := cluster.ReadIdenticalMirrors(file.ID)

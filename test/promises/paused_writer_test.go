@@ -10,8 +10,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -28,7 +28,7 @@ func TestPausedWriterResumedAfterRepairChangesNoMirror(t *testing.T) {
 	writer := startPausedWriter(t, cluster)
 	file := cluster.ExplainFile(writerFileName).File
 	cluster.WaitForEvents(file, eventlog.KindRepairFence, len(writer.mirrors))
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 
 	writer.resumeProcess(t)
 	expected := generateWriterContent()
@@ -46,7 +46,7 @@ func TestPausedWriterResumedAfterRepairChangesNoMirror(t *testing.T) {
 	}
 	cluster.RestartMDS()
 	requireFenced(t, cluster, writer.mirrors)
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(file, expected)
 	actual, err := cluster.NewClient(client.Options{}).ReadFile(harness.NewContext(t), writerFileName)
 	require.NoError(t, err)
@@ -72,7 +72,7 @@ func TestPausedWriterResumedDuringCopyChangesNoMirror(t *testing.T) {
 	}
 	cluster.WaitForEvents(file, eventlog.KindCopyStart, 1)
 	writer.resumeProcess(t)
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	stopReplays()
 	require.NoError(t, replays.Wait())
 
@@ -91,7 +91,7 @@ func requireUnchangedUntilNewLayout(t *testing.T, cluster *harness.Cluster, writ
 	cluster.RequireMirrors(file, expected)
 	require.True(t, writer.finishSync(t), "Sync returned ErrDataLost, although no other client changed the file")
 	copy(expected, writerOverwrite)
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	cluster.RequireMirrors(file, expected)
 }
 
@@ -125,7 +125,7 @@ func TestPausedWriterResumedDuringBlockedRepairChangesNoMirror(t *testing.T) {
 	require.Equal(t, 1, cluster.GetStatus().PendingRepairCount)
 
 	require.NoError(t, cluster.ResumeNode(hungServer))
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireFenced(t, cluster, writer.mirrors)
 	require.NoError(t, cluster.ReadEvents().CheckRepairOrder())
 	requireUnchangedUntilNewLayout(t, cluster, writer, file)

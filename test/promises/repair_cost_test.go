@@ -13,7 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -34,7 +34,7 @@ func TestF2SilentFilesCostOnlyTheirDifferingBlocks(t *testing.T) {
 	}
 
 	cluster.RestartMDS()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	require.EqualValues(t, differingFileCount*blockSize, cluster.ReadEvents().SumCopiedBytes(), "bytes copied")
 	for index, file := range files {
 		// The unsaved write may win.
@@ -56,7 +56,7 @@ func TestF2RebuildAndLiveWritesBothProgress(t *testing.T) {
 	for index := range fileCount {
 		require.NoError(t, writer.WriteFile(ctx, fmt.Sprint(index), harness.GenerateData(uint64(index), fileSize), 0o644))
 	}
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	lostServer := cluster.ExplainFile("0").Mirrors[0].ServerName
 	cluster.DestroyNode(lostServer)
 
@@ -85,7 +85,7 @@ func TestF2RebuildAndLiveWritesBothProgress(t *testing.T) {
 	}
 	isRebuilt.Store(true)
 	require.NoError(t, load.Wait())
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 
 	events := cluster.ReadEvents()
 	require.NoError(t, events.CheckRepairOrder())

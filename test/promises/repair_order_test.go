@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -38,7 +38,7 @@ func TestP2ReplyAndRepairWaitForDurableEvidence(t *testing.T) {
 	file.ReclaimOpen()
 	file.ReportErrorsInGrace(file.Devices[1])
 	writer.CompleteReclaim()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireRepaired(t, cluster, file.ID, savedContent)
 	cluster.RequireMirrors(file.ID, expected)
 }
@@ -55,7 +55,7 @@ func TestP2AcknowledgedEvidenceSurvivesMDSRestart(t *testing.T) {
 	writer.Connect()
 	file.ReclaimOpen()
 	writer.CompleteReclaim()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireRepaired(t, cluster, file.ID, savedContent)
 }
 
@@ -71,7 +71,7 @@ func TestP2CopyWaitsForFence(t *testing.T) {
 	requireFenced(t, cluster, file.Mirrors)
 	require.ErrorIs(t, file.TryCommitLayout(harness.NewContext(t), 1<<20), nfs4.ErrBadLayout)
 
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireRepaired(t, cluster, file.ID, savedContent)
 	cluster.RequireMirrors(file.ID, expected)
 }
@@ -102,7 +102,7 @@ func TestP2CopyWaitsForWriteIntent(t *testing.T) {
 			} else {
 				file.ReturnLayout()
 			}
-			cluster.WaitUntilSettled()
+			cluster.WaitUntilVerified()
 			requireRepaired(t, cluster, file.ID, savedContent)
 			cluster.RequireMirrors(file.ID, expected)
 		})

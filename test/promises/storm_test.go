@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -117,7 +117,7 @@ func TestF1ReclaimStormDropsAndMisfilesNothing(t *testing.T) {
 		c.dialer.Restore(cluster.MDSAddresses()...)
 	}
 	require.NoError(t, failingWrites.Wait())
-	status := cluster.WaitUntilSettled()
+	status := cluster.WaitUntilVerified()
 
 	ctx = harness.NewContext(t)
 	var closes errgroup.Group
@@ -132,7 +132,7 @@ func TestF1ReclaimStormDropsAndMisfilesNothing(t *testing.T) {
 		}
 	}
 	require.NoError(t, closes.Wait())
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 
 	events := cluster.ReadEvents()
 	require.NoError(t, events.CheckRepairOrder())

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -25,14 +25,14 @@ func TestP3CleanReclaimIsLeftAlone(t *testing.T) {
 		file.ReclaimOpen()
 	}
 	writer.CompleteReclaim()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireLeftAlone(t, cluster.ReadEvents(), file.ID)
 
 	// The layout from before the restarts is not fenced, and its commit is honored.
 	appended := harness.GenerateData(3, blockSize)
 	file.SaveData(uint64(len(savedContent)), appended)
 	file.Close()
-	cluster.WaitUntilSettled()
+	cluster.WaitUntilVerified()
 	requireLeftAlone(t, cluster.ReadEvents(), file.ID)
 	cluster.RequireMirrors(file.ID, slices.Concat(savedContent, appended))
 }
@@ -75,7 +75,7 @@ func TestP3SuspectFileIsRepaired(t *testing.T) {
 			} else {
 				writer.Disconnect()
 			}
-			cluster.WaitUntilSettled()
+			cluster.WaitUntilVerified()
 			for _, file := range files {
 				requireRepaired(t, cluster, file.ID, savedContent)
 				requireFenced(t, cluster, file.Mirrors)
@@ -97,7 +97,7 @@ func TestF3StaleReportIsRejectedAndFileIsRepaired(t *testing.T) {
 			oldDevices := reported.Devices
 			leavingServer := cluster.FindDataServer(reported.Mirrors[1].Address).Name
 			require.NoError(t, cluster.Admin().MoveMirror(harness.NewContext(t), "file", leavingServer))
-			cluster.WaitUntilSettled()
+			cluster.WaitUntilVerified()
 
 			writer, current := reporter, reported
 			if holdsIntent {
@@ -122,7 +122,7 @@ func TestF3StaleReportIsRejectedAndFileIsRepaired(t *testing.T) {
 				current.ReclaimOpen()
 				writer.CompleteReclaim()
 			}
-			status := cluster.WaitUntilSettled()
+			status := cluster.WaitUntilVerified()
 
 			sources := cluster.ReadEvents().SelectKind(eventlog.KindCopyStart).SelectRole(eventlog.RoleSource).
 				SelectMatching(func(event harness.Event) bool { return event.TimeNanoseconds > restartTime.UnixNano() })

@@ -15,10 +15,10 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/verify"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/verify"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -232,7 +232,7 @@ func (c *cluster) requireUnavailable(files contentByPath) {
 // followed a fence.
 func (c *cluster) requireIntact(files contentByPath) {
 	c.t.Helper()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	verifier := verify.New(nil, c.Admin())
 	defer verifier.Close()
 	c.applyToFiles(files, func(ctx context.Context, path string, expected []byte) error {

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -102,7 +102,7 @@ func TestPartitionBetweenMDSAndDataServerLosesNothing(t *testing.T) {
 			listener := c.runPartitionableServer("ds0")
 			files := generateFiles("idle", 1, 8, size)
 			c.saveFiles(files)
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 			readingClient, readerByPath := c.NewClient(client.Options{}), map[string]*client.File{}
 			for path := range files {
 				reader, err := readingClient.Open(c.newContext(), path)

@@ -12,8 +12,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -30,7 +30,7 @@ func TestClientsLeaveASlowDisk(t *testing.T) {
 			disk := c.attachFaultyDisk("ds0")
 			files := generateFiles("idle", 1, 8, mebibyte)
 			c.saveFiles(files)
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 			slowAddress := c.getNode("ds0").NFSAddress
 			var isWritingToSlowDisk, isReadingSlowDisk atomic.Bool
 			traced := c.NewClient(client.Options{Trace: client.Trace{LayoutGranted: func(layout client.LayoutEvent) {
@@ -78,7 +78,7 @@ func TestFailedSyncIsNotTrusted(t *testing.T) {
 				writers.waitForSaves(5)
 			}
 			files := writers.finish(contentByPath{})
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 
 			c.applyToNodes(c.KillNode, server)
 			disk.cutPower()
@@ -133,7 +133,7 @@ func TestUnreadableDiskCausesNoReadError(t *testing.T) {
 	}
 	c.setServerState("ds0", admin.ServerDraining)
 	// The server may stop at any time, because it cannot read its index either.
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	for path := range files {
 		require.NotContains(t, c.listMirrorServers(path), "ds0", path)
 	}

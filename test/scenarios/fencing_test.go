@@ -13,8 +13,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -92,7 +92,7 @@ func TestWriterThatIgnoresRecallIsNamedAndFenced(t *testing.T) {
 			return blocked.File == file.ID && strings.Contains(blocked.Reason, "unresponsive-writer")
 		})
 	})
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.sendLateWrites(file)
 	c.requireIntact(files)
 }

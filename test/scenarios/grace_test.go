@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -104,7 +104,7 @@ func TestReclaimStormWithLostRepliesRepairsOnlyUnreclaimedFiles(t *testing.T) {
 				}
 			}
 			c.RestartMDS()
-			status := c.WaitUntilSettled()
+			status := c.WaitUntilVerified()
 			require.EqualValues(t, len(liveFiles), status.ReclaimedIntentCount)
 			require.EqualValues(t, len(expectedRepairs), status.UnreclaimedIntentCount)
 			require.GreaterOrEqual(t, dropCount.Load(), int64(clientCount/2))
@@ -136,9 +136,9 @@ func TestClientThatMissedGraceCannotReclaimOrChooseTheSource(t *testing.T) {
 	oldOpen := first.CreateFile("file", generateData(1, mebibyte))
 	first.Disconnect()
 	c.RestartMDS()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	require.NoError(t, c.Admin().MoveMirror(c.newContext(), "file", c.FindDataServer(oldOpen.Mirrors[1].Address).Name))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	files := contentByPath{"file": generateData(2, mebibyte)}
 	second := c.NewScriptedClient("second")
 	newOpen := second.CreateFile("file", files["file"])
@@ -158,7 +158,7 @@ func TestClientThatMissedGraceCannotReclaimOrChooseTheSource(t *testing.T) {
 	newOpen.ReclaimOpen()
 	second.CompleteReclaim()
 
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.sendLateWrites(oldOpen)
 	c.requireIntact(files)
 	require.Positive(t, c.ReadEvents().SelectMatching(func(event harness.Event) bool { return event.TimeNanoseconds > restartTime }).SumCopiedBytes())

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -43,7 +43,7 @@ func TestAccessErrorDoesNotCountAgainstServer(t *testing.T) {
 				}}))
 			}
 			file.ReturnLayout()
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 			file.GetLayout()
 			require.Equal(t, isServerKept, slices.Contains(file.Devices, device), "the new layout lists the reported server")
 		})

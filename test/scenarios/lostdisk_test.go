@@ -16,8 +16,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -76,7 +76,7 @@ func TestOldDiskImageIsOnlyARepairTarget(t *testing.T) {
 		files[path] = generateData(uint64(seed), size)
 	}
 	c.saveFiles(files)
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	writers := c.startWriters(3)
 	image := c.copyDisk("ds0")
 
@@ -155,7 +155,7 @@ func TestSilentCorruptionIsNeverReadAndIsRepaired(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	files := generateFiles("file", 1, 3, 4*mebibyte)
 	c.saveFiles(files)
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	getBlock := func(path string, offset int) []byte { return files[path][offset:][:object.BlockSize] }
 	// The mirrors of the first file are damaged in different blocks, and those of the last in the same one.
 	c.corruptBlock("ds0", getBlock("file00000", mebibyte))
@@ -193,7 +193,7 @@ func TestOutdatedMDSRefusesToServeAndDeletesNothing(t *testing.T) {
 			dataServers := []string{"ds0", "ds1", "ds2"}
 			files := generateFiles("old", 1, 10, 100*kibibyte)
 			c.saveFiles(files)
-			c.WaitUntilSettled()
+			c.WaitUntilVerified()
 			oldImage := t.TempDir()
 			if !testCase.isEmpty {
 				oldImage = c.copyDisk("mds0")
@@ -237,7 +237,7 @@ func TestFileDamagedOnEveryMirrorIsAtRisk(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	content := generateData(1, mebibyte)
 	c.saveFiles(contentByPath{"file": content})
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.corruptBlock("ds0", content[:object.BlockSize])
 	c.corruptBlock("ds1", content[:object.BlockSize])
 	_, err := c.client.ReadFile(c.newContext(), "file")

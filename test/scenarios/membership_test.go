@@ -9,7 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -36,7 +36,7 @@ func TestEveryServerCanBeReplacedUnderLoad(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	files := generateFiles("idle", 1, 100, 100*kibibyte)
 	c.saveFiles(files)
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	expectedAttributes := c.getAttributes(files)
 	writers := c.startWriters(3)
 

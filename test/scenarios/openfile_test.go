@@ -11,7 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -34,7 +34,7 @@ func (l mirrorLoss) run(t testing.TB) (waitAfterStop, waitAfterDestruction time.
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	content := generateData(1, l.size)
 	c.saveFiles(contentByPath{"large": content})
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	spare := c.addDataServer()
 	var disks []*faultyDisk
 	if l.hasSlowDisks {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -76,7 +76,7 @@ func TestReportsAgainstEveryMirrorYieldOneSource(t *testing.T) {
 	file.ReclaimOpen()
 	file.ReportErrorsInGrace(file.Devices...)
 	scripted.CompleteReclaim()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 
 	content := c.ReadIdenticalMirrors(file.ID)
 	require.True(t, slices.ContainsFunc(unsaved, func(tail []byte) bool { return bytes.Equal(content, slices.Concat(saved, tail)) }),
@@ -133,7 +133,7 @@ func TestReaderThatMissesATruncateGetsNoZeros(t *testing.T) {
 
 	dialer.Block(c.MDSAddresses()...)
 	require.NoError(t, errors.Join(writer.Truncate(10), writer.Close()))
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	time.AfterFunc(observationPeriod, func() { dialer.Restore(c.MDSAddresses()...) })
 	count, err := reader.ReadAtContext(c.newContext(), buffer, mebibyte/2)
 	require.ErrorIs(t, err, io.EOF, "read %x", buffer[:min(count, 16)])

@@ -9,7 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -88,7 +88,7 @@ func TestTruncateReachesAMirrorThatWasOffline(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	content := generateData(1, mebibyte)
 	c.saveFiles(contentByPath{"file": content})
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.applyToNodes(c.KillNode, "ds0")
 	require.NoError(t, c.client.Truncate(c.newContext(), "file", 1000))
 	require.NoError(t, c.client.Truncate(c.newContext(), "file", mebibyte))
@@ -107,7 +107,7 @@ func TestReaderSeesSavedWritesThatItsOldMirrorMissed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	c.saveFiles(contentByPath{"file": generateData(1, mebibyte)})
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.addDataServer()
 	for range 2 {
 		reader, err := c.client.Open(c.newContext(), "file")

@@ -10,8 +10,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -32,7 +32,7 @@ func TestHalfCopiedTargetIsNeverReadOrUsedAsSource(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, DeadServerTimeout: time.Second})
 	files := contentByPath{"large": generateData(1, size)}
 	c.saveFiles(files)
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	disk := c.attachFaultyDisk(c.addDataServer())
 	disk.limitWriteRate(slowCopyBytesPerSecond)
 	c.destroyDataServer("ds0")
@@ -45,7 +45,7 @@ func TestHalfCopiedTargetIsNeverReadOrUsedAsSource(t *testing.T) {
 	c.addDataServer()
 	c.requireUnavailable(files)
 	require.Subset(t, c.listMirrorServers("large"), []string{"ds1", "ds2"})
-	require.False(t, c.GetStatus().IsSettled())
+	require.False(t, c.GetStatus().IsVerified())
 	require.NotEmpty(t, c.GetStatus().BlockedRepairs)
 
 	returnTime := time.Now().UnixNano()
@@ -91,7 +91,7 @@ func TestRebuildTakesSingleCopyFilesFirst(t *testing.T) {
 		c.saveFiles(group)
 		maps.Copy(files, group)
 	}
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	isSingleCopy := map[object.FileID]bool{}
 	for path := range files {
 		if servers := c.listMirrorServers(path); len(servers) == 2 && servers[0] == "ds0" {
@@ -139,7 +139,7 @@ func TestRebuildSurvivesRepeatedMDSRestarts(t *testing.T) {
 	smallFiles := generateFiles("small", 2, smallFileCount, 4*kibibyte)
 	c.saveFiles(smallFiles)
 	maps.Copy(files, smallFiles)
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.destroyDataServer("ds0")
 	harness.WaitUntil(t, "every file is queued", func() bool { return c.GetStatus().PendingRepairCount == len(files) })
 	c.RestartMDS()

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -20,7 +20,7 @@ func TestInterruptedWriteThroughMDSIsRepairedDuringGrace(t *testing.T) {
 	scripted := c.NewScriptedClient("writer")
 	file := scripted.CreateFile("file", saved)
 	file.ReturnLayout()
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 
 	set, err := c.Admin().GetMirrors(c.newContext(), file.ID)
 	require.NoError(t, err)

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -53,7 +53,7 @@ func TestRepairKeepsHolesAndErasesTargetDataInThem(t *testing.T) {
 		file.SaveData((index+1)*stride, generateData(index, extentSize))
 	}
 	requireSparseContent := func() {
-		c.WaitUntilSettled()
+		c.WaitUntilVerified()
 		for index := range uint64(extentCount) {
 			c.requireRange(file.ID, (index+1)*stride-extentSize, append(make([]byte, extentSize), generateData(index, extentSize)...))
 		}
@@ -144,7 +144,7 @@ func TestRepairThatCannotFitFillsNoDisk(t *testing.T) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	files := contentByPath{"large": generateData(1, 2*capacity)}
 	c.saveFiles(files)
-	c.WaitUntilSettled()
+	c.WaitUntilVerified()
 	c.setCapacity(capacity)
 	c.addDataServer()
 	c.addDataServer()

@@ -7,7 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func (w *world) getDurableObject(mirror *recovery.Mirror) *storedObject {
@@ -24,7 +24,7 @@ func (w *world) checkMirrors() {
 			continue
 		}
 		stored := w.getDurableObject(mirror)
-		for block := range min(blockCount, mirror.Cut) {
+		for block := range min(blockCount, mirror.TruncateLength) {
 			floor := w.getFloor(block)
 			if mirror.Coverage == recovery.CoveragePartial && (floor.id == 0 || floor.epoch < mirror.From) {
 				continue
@@ -156,8 +156,8 @@ func (m *metadataServer) checkFence(fence recovery.Fence) {
 	if m.grace.HasClient(durable.Intent.Client) && m.state.clientKeys == m.log.durable.clientKeys {
 		m.fail("verdict", "fence during the grace period of client %d", durable.Intent.Client)
 	}
-	if fence.Cut < blockCount && m.log.durable.cutEpochs[fence.Cut] == 0 {
-		m.fail("no saved byte lost", "fence cuts to %d before the truncate is durable", fence.Cut)
+	if fence.TruncateLength < blockCount && m.log.durable.truncateEpochs[fence.TruncateLength] == 0 {
+		m.fail("no saved byte lost", "fence cuts to %d before the truncate is durable", fence.TruncateLength)
 	}
 }
 
@@ -218,8 +218,8 @@ func (r recordDescription) String() string {
 	for _, mirror := range r.Mirrors {
 		coverage := [...]string{"full", "partial", "empty", "lost"}[mirror.Coverage]
 		fmt.Fprintf(&text, "; store %d %s [%d,%d)", mirror.Store, coverage, mirror.From, mirror.Until)
-		if mirror.Cut != object.NoCut {
-			fmt.Fprintf(&text, " cut %d", mirror.Cut)
+		if mirror.TruncateLength != object.NoTruncate {
+			fmt.Fprintf(&text, " cut %d", mirror.TruncateLength)
 		}
 		for index, isSet := range []bool{mirror.Serial == r.Source, mirror.IsSuspect, mirror.HasError, mirror.IsLeaving} {
 			if isSet {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -146,13 +146,13 @@ func (m *metadataServer) truncateFile(size uint64, respond func(error)) {
 		if !m.file.CanSetAttributes() {
 			return recovery.ErrMustWait
 		}
-		m.file.ObserveFleet()
+		m.file.ObserveServers()
 		m.flushEffects()
 		m.count("truncates")
 		m.trace("mds: truncates to %d", size)
 		epoch := m.AllocateEpoch()
 		for block := size; block < blockCount; block++ {
-			m.state.cutEpochs[block] = epoch
+			m.state.truncateEpochs[block] = epoch
 		}
 		m.state.size = size
 		m.state.change++

@@ -6,8 +6,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // maxStoreCount limits the stores of a schedule, the destroyed ones included.
@@ -19,8 +19,8 @@ type metadata struct {
 	size, change uint64
 	servers      [maxStoreCount]serverRecord
 	clientKeys   [clientCount]clientstate.Key
-	// cutEpochs holds the epoch of the latest truncate that removed each block.
-	cutEpochs [blockCount]object.Epoch
+	// truncateEpochs holds the epoch of the latest truncate that removed each block.
+	truncateEpochs [blockCount]object.Epoch
 	// revokedEpoch is the epoch of the latest layout that was revoked.
 	revokedEpoch object.Epoch
 }

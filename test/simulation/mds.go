@@ -6,7 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 )
 
 // metadataServer is one term. It calls recovery.File as packages filestate (this
-// file), fleet, repair and layout (the files of those names) do.
+// file), serverregistry, repair and layout (the files of those names) do.
 type metadataServer struct {
 	*world
 	state metadata
@@ -28,8 +28,8 @@ type metadataServer struct {
 	driver        *driver
 	isCopyRunning bool
 
-	servers      [maxStoreCount]serverView
-	fleetVersion uint64
+	servers         [maxStoreCount]serverView
+	registryVersion uint64
 }
 
 func (w *world) startMetadataServer() {
@@ -37,7 +37,7 @@ func (w *world) startMetadataServer() {
 		return
 	}
 	w.term++
-	m := &metadataServer{world: w, state: w.log.durable, fleetVersion: 1}
+	m := &metadataServer{world: w, state: w.log.durable, registryVersion: 1}
 	w.mds = m
 	w.trace("mds: starts term %d with %v", w.term, describeRecord(m.state.record))
 	recorded := slices.DeleteFunc(slices.Clone(m.state.clientKeys[:]), func(key clientstate.Key) bool { return key == 0 })

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // writeID identifies a client write and is its content. Zero is a block of zeros.
@@ -108,7 +108,7 @@ func (w *world) getFloor(block uint64) version {
 // getVersion returns the version of a block's content. Zeros stem from the latest durable truncate.
 func (w *world) getVersion(block uint64, id writeID) version {
 	if id == 0 {
-		return version{epoch: w.log.durable.cutEpochs[block]}
+		return version{epoch: w.log.durable.truncateEpochs[block]}
 	}
 	return w.oracle.getWrite(id).version
 }

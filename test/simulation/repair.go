@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // driver performs the actions of the file, one at a time.
@@ -25,7 +25,7 @@ func (m *metadataServer) scheduleScan() {
 			return server.State == recovery.ServerDead || server.IsDraining || server.RollbackEpoch > mirror.RollbackEpoch
 		})
 		if m.file != nil || isIndexed {
-			m.loadFile().ObserveFleet()
+			m.loadFile().ObserveServers()
 			m.scheduleDriver()
 			m.unlockFile()
 		}

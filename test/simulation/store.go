@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // blockCount is the largest length of the file. All lengths and offsets are in blocks.
@@ -255,7 +255,7 @@ func (s *store) applyFence(fence object.Fence) object.Status {
 	if fence.Purpose == object.FenceToDelete {
 		stored.setState(stored.ApplyDelete(fence.Epoch))
 	} else {
-		stored.setState(stored.ApplyFence(fence.Epoch, fence.Cut))
+		stored.setState(stored.ApplyFence(fence.Epoch, fence.TruncateLength))
 	}
 	s.trace("store %d: object %d after fence %d: %v, length %d, damaged %06b",
 		s.id, stored.serial, fence.Epoch, stored.blocks, stored.Length, stored.damaged)

@@ -3,7 +3,7 @@
 // order independently of the metadata server.
 package eventlog
 
-import "github.com/marrick-sequencing/mirrorfs/internal/object"
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
 // Kind is the type of an Event.
 type Kind string

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 var (
@@ -95,13 +95,13 @@ func (s State) ApplyWrite(epoch object.Epoch, endOffset uint64) State {
 }
 
 // ApplyFence returns the state after a fence. The object is shortened to
-// cutLength only if the fence raises the minimum epoch, so a replayed fence
+// truncateLength only if the fence raises the minimum epoch, so a replayed fence
 // never cuts newer data.
-func (s State) ApplyFence(epoch object.Epoch, cutLength uint64) State {
+func (s State) ApplyFence(epoch object.Epoch, truncateLength uint64) State {
 	if epoch <= s.MinimumEpoch {
 		return s
 	}
-	return State{MinimumEpoch: epoch, Presence: s.Presence, Length: min(s.Length, cutLength)}
+	return State{MinimumEpoch: epoch, Presence: s.Presence, Length: min(s.Length, truncateLength)}
 }
 
 // ApplyDelete returns the tombstone of the object.

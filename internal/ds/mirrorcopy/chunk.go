@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (

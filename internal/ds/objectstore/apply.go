@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // commitRecord appends r and its data blocks to the log, and applies it to an

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // MaxDigestCount limits the result of GetDigests.

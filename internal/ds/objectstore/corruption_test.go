@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // openWithThreeWrites returns a store whose log tail has one frame for each block of objectA.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestFailedWriteOrSyncStopsTheStore(t *testing.T) {
@@ -175,7 +175,7 @@ func TestNoWriteLandsAfterItsFence(t *testing.T) {
 		for range 16 {
 			writers.Go(writeByte)
 		}
-		infos, err := store.Fence([]Fence{{Object: objectA, Epoch: epoch + 1, Cut: noCut}})
+		infos, err := store.Fence([]Fence{{Object: objectA, Epoch: epoch + 1, TruncateLength: noTruncate}})
 		require.NoError(t, err)
 		if err := writers.Wait(); err != nil {
 			require.ErrorIs(t, err, fencing.ErrFenced)

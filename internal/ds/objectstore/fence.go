@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // maxClearedPages limits the pages that one record removes, which bounds the
@@ -16,8 +16,8 @@ const maxClearedPages = 16
 type Fence struct {
 	Object object.ID
 	Epoch  object.Epoch
-	// Cut shortens a longer object to this length, if Epoch exceeds its minimum epoch.
-	Cut uint64
+	// TruncateLength shortens a longer object to this length, if Epoch exceeds its minimum epoch.
+	TruncateLength uint64
 	// IsDelete replaces the object by a tombstone. Its space is returned in the background.
 	IsDelete bool
 }
@@ -48,7 +48,7 @@ func (o *lockedObject) applyFence(fence Fence) error {
 	previous := o.entry.header
 	header := previous
 	if !fence.IsDelete {
-		header.State = header.ApplyFence(fence.Epoch, fence.Cut)
+		header.State = header.ApplyFence(fence.Epoch, fence.TruncateLength)
 		return o.replaceHeader(header)
 	}
 	header.State = header.ApplyDelete(fence.Epoch)
@@ -106,7 +106,7 @@ func (o *lockedObject) replaceHeader(header objectHeader) error {
 	}
 
 	r := makeRemovalRecord(header, span{header.Length, o.entry.header.Length})
-	lastBlock, err := o.cutLastBlock(header.Length)
+	lastBlock, err := o.truncateLastBlock(header.Length)
 	if err != nil {
 		return err
 	}
@@ -117,9 +117,9 @@ func (o *lockedObject) replaceHeader(header objectHeader) error {
 	return err
 }
 
-// cutLastBlock returns the block that contains offset length, zeroed from
+// truncateLastBlock returns the block that contains offset length, zeroed from
 // there on. It returns nil if that block needs no change or is damaged.
-func (o *lockedObject) cutLastBlock(length uint64) ([]byte, error) {
+func (o *lockedObject) truncateLastBlock(length uint64) ([]byte, error) {
 	if length%blockSize == 0 {
 		return nil, nil
 	}

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
 	testDirectory = "/data/store"
 	// testCapacityBytes gives segments of 2 MiB.
 	testCapacityBytes = 128 << 20
-	noCut             = ^uint64(0)
+	noTruncate        = ^uint64(0)
 )
 
 var (

@@ -3,7 +3,7 @@ package objectstore
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // liveCandidates finds the records of a closed segment that may have live blocks,

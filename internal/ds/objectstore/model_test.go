@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 var modelSeedCount = flag.Uint64("model-seeds", 8, "number of seeds for the model test")
@@ -177,9 +177,9 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 }
 
 func (m *modelTest) fenceRandom(id object.ID, model modelObject) {
-	fence := Fence{Object: id, Epoch: model.state.MinimumEpoch + object.Epoch(m.random.IntN(2)), Cut: noCut, IsDelete: m.random.IntN(6) == 0}
+	fence := Fence{Object: id, Epoch: model.state.MinimumEpoch + object.Epoch(m.random.IntN(2)), TruncateLength: noTruncate, IsDelete: m.random.IntN(6) == 0}
 	if m.random.IntN(2) == 0 {
-		fence.Cut = m.drawOffset()
+		fence.TruncateLength = m.drawOffset()
 	}
 	infos, err := m.store.Fence([]Fence{fence})
 	require.NoError(m, err)
@@ -187,7 +187,7 @@ func (m *modelTest) fenceRandom(id object.ID, model modelObject) {
 		model.setState(model.state.ApplyDelete(fence.Epoch))
 		m.ids[slices.Index(m.ids, id)].Serial++
 	} else {
-		model.setState(model.state.ApplyFence(fence.Epoch, fence.Cut))
+		model.setState(model.state.ApplyFence(fence.Epoch, fence.TruncateLength))
 	}
 	require.Equal(m, []Info{model.getInfo()}, infos)
 	m.putObject(id, model)

@@ -3,7 +3,7 @@ package objectstore
 import (
 	"encoding/binary"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // recoverState opens all parts of the store, replays the log tail, and writes

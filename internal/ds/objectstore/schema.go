@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // table is the first byte of an index key.

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
 const (

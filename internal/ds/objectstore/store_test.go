@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func measureDirectory(t *testing.T, directory string) (totalBytes int64) {
@@ -57,7 +57,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	require.ErrorIs(t, store.Write(objectA, readAccess, 0, []byte{1}, false), ErrInvalid)
 	require.ErrorIs(t, store.Write(objectA, makeWriteAccess(1), object.MaxLength, []byte{1}, false), ErrTooLarge)
-	require.ErrorIs(t, store.Write(objectA, makeWriteAccess(1), noCut, []byte{1, 2}, false), ErrTooLarge)
+	require.ErrorIs(t, store.Write(objectA, makeWriteAccess(1), noTruncate, []byte{1, 2}, false), ErrTooLarge)
 	require.ErrorIs(t, store.SetLength(objectA, 0, object.MaxLength+1), ErrTooLarge)
 	require.ErrorIs(t, store.PunchHole(objectA, 0, object.Range{Offset: 1, Length: blockSize}), ErrInvalid)
 	require.ErrorIs(t, store.SetServiceState(make([]byte, MaxServiceStateBytes+1)), ErrInvalid)
@@ -89,7 +89,7 @@ func TestDigestDependsOnBlockOffsets(t *testing.T) {
 
 func TestCopyCallsRequireTheExactEpoch(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
-	_, err := store.Fence([]Fence{{Object: objectA, Epoch: 5, Cut: noCut}})
+	_, err := store.Fence([]Fence{{Object: objectA, Epoch: 5, TruncateLength: noTruncate}})
 	require.NoError(t, err)
 	for _, epoch := range []object.Epoch{4, 6} {
 		access := fencing.Access{Mode: fencing.Copy, Epoch: epoch}
@@ -122,7 +122,7 @@ func TestLongCutRemovesEveryPage(t *testing.T) {
 	for number := range uint64(5 * maxClearedPages) {
 		require.NoError(t, store.Write(objectA, makeWriteAccess(1), number*pageBytes, data, true))
 	}
-	_, err := store.Fence([]Fence{{Object: objectA, Epoch: 2, Cut: 100}})
+	_, err := store.Fence([]Fence{{Object: objectA, Epoch: 2, TruncateLength: 100}})
 	require.NoError(t, err)
 	writeStable(t, store, objectB, 0, data[:100])
 	require.True(t, getStatus(t, store, objectA).HasSameContent(getStatus(t, store, objectB)))
@@ -139,7 +139,7 @@ func TestTombstonesExpireBelowTheWatermark(t *testing.T) {
 	for number := range uint64(3 * maxClearedPages) {
 		require.NoError(t, store.Write(objectA, makeWriteAccess(1), number*pageBytes, []byte{1}, true))
 	}
-	_, err := store.Fence([]Fence{{Object: objectA, Epoch: 2, IsDelete: true}, {Object: objectB, Epoch: 3, Cut: noCut}})
+	_, err := store.Fence([]Fence{{Object: objectA, Epoch: 2, IsDelete: true}, {Object: objectB, Epoch: 3, TruncateLength: noTruncate}})
 	require.NoError(t, err)
 	store.RaiseWatermark(3)
 	_, err = store.reclaimSpace(t.Context(), newCleaner(store))
@@ -197,7 +197,7 @@ func TestFullStoreRefusesOnlyWrites(t *testing.T) {
 			require.ErrorIs(t, err, ErrNoSpace)
 			require.True(t, store.GetStatistics().IsFull)
 			requireContent(t, store, objectB, 0, data)
-			_, err = store.Fence([]Fence{{Object: objectB, Epoch: 2, Cut: 10}})
+			_, err = store.Fence([]Fence{{Object: objectB, Epoch: 2, TruncateLength: 10}})
 			require.NoError(t, err)
 			deleteObject(t, store, objectB)
 

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (

@@ -2,7 +2,7 @@ package filestate
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // QueuedRepair is a file that awaits repair.

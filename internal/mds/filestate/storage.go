@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // storedRecord is the value under records.PrefixFile.
@@ -53,7 +53,7 @@ func (t *Table) initializeEntry(entry *Entry, stored storedRecord) (err error) {
 	if entry.stored, err = t.loadIndexState(entry.id, stored); err != nil {
 		return err
 	}
-	entry.File = recovery.NewFile(entry.id, *stored.record, t.fleet, &t.timing)
+	entry.File = recovery.NewFile(entry.id, *stored.record, t.registry, &t.timing)
 	return nil
 }
 
@@ -166,7 +166,7 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 	}
 	for _, mirror := range effects.Dropped {
 		batch.Delete(makeStoreMirrorKey(mirror.Store, file.ID))
-		fleet.RecordDeletion(batch, mirror.Store, file.Locate(&mirror).Object)
+		serverregistry.RecordDeletion(batch, mirror.Store, file.Locate(&mirror).Object)
 	}
 	for _, mirror := range effects.Released {
 		batch.Delete(makeStoreMirrorKey(mirror.Store, file.ID))
@@ -187,7 +187,7 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 // finishEffects performs the effects that follow the submission.
 func (t *Table) finishEffects(entry *Entry, effects recovery.Effects) {
 	for _, mirror := range effects.Dropped {
-		t.fleet.ScheduleDeletion(mirror.Store, object.ID{File: entry.id, Serial: mirror.Serial})
+		t.registry.ScheduleDeletion(mirror.Store, object.ID{File: entry.id, Serial: mirror.Serial})
 	}
 	if effects.IsRepairComplete {
 		t.counts.completedRepairs.Add(1)

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const shardCount = 256
@@ -86,7 +86,7 @@ func (e *Entry) IsDeleted() bool { return e.isDeleted }
 type Table struct {
 	leader    *metastore.Leader
 	namespace *namespace.Namespace
-	fleet     *fleet.Fleet
+	registry  *serverregistry.Registry
 	timing    recovery.Timing
 	// observe receives the effects of each change, under the entry's lock.
 	observe func(*Entry, recovery.Effects)
@@ -103,7 +103,7 @@ type Table struct {
 type Config struct {
 	Leader    *metastore.Leader
 	Namespace *namespace.Namespace
-	Fleet     *fleet.Fleet
+	Registry  *serverregistry.Registry
 	Timing    recovery.Timing
 	// Fail ends the term when a change cannot be stored.
 	Fail func(error)
@@ -112,7 +112,7 @@ type Config struct {
 // New returns the table and the stored write intents by client, whose files it loads.
 // Its running time depends on the number of intents, not on the number of files or of pending repairs.
 func New(config Config) (*Table, map[clientstate.Key][]object.FileID, error) {
-	t := &Table{leader: config.Leader, namespace: config.Namespace, fleet: config.Fleet, timing: config.Timing, fail: config.Fail}
+	t := &Table{leader: config.Leader, namespace: config.Namespace, registry: config.Registry, timing: config.Timing, fail: config.Fail}
 	for index := range t.shards {
 		t.shards[index].entries = map[object.FileID]*Entry{}
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // CommitLayout records a writer's size and mtime. It is honored for as long as
@@ -83,7 +83,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 			if !entry.File.CanSetAttributes() {
 				return recovery.ErrMustWait
 			}
-			entry.File.ObserveFleet()
+			entry.File.ObserveServers()
 			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error {
 				if err := change(inode); err != nil || size == nil {
 					return err

@@ -6,13 +6,13 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // Data servers check the signed filehandle and ignore these synthetic IDs
@@ -118,7 +118,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			}
 			if err == nil {
 				locations = locations[:min(len(locations), maxReadMirrorCount)]
-				body, err = m.describeLayout(file, locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead)
+				body, err = m.describeLayout(file, locations, m.Registry.AllocateEpoch(), filehandle.AccessRead)
 			}
 			return err
 		}, nil)
@@ -239,7 +239,7 @@ func parseDeviceID(id nfs4.DeviceID) (object.StoreID, object.BootID) {
 // notifications, without which Linux drops the connection with its last layout.
 func (m *Manager) GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error) {
 	store, _ := parseDeviceID(args.DeviceID)
-	endpoint, err := netip.ParseAddrPort(m.Fleet.GetView(store).NFSAddress)
+	endpoint, err := netip.ParseAddrPort(m.Registry.GetView(store).NFSAddress)
 	if err != nil {
 		return nil, nfs4.ErrNoEnt
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -68,7 +68,7 @@ func (h *hotFiles) cloneFiles() map[object.FileID]*hotFile {
 // countNeededExtras returns the number of extra mirrors that the file's readers justify.
 // The length of a file that is not settled may be unknown yet.
 func countNeededExtras(entry *filestate.Entry) int {
-	if entry.File.IsSettled() && entry.File.Length < minimumHotLength {
+	if entry.File.IsVerified() && entry.File.Length < minimumHotLength {
 		return 0
 	}
 	return min(max(0, len(entry.Layouts)/readersPerMirror-int(entry.File.MirrorCount)), recovery.MaxExtraCount)
@@ -77,7 +77,7 @@ func countNeededExtras(entry *filestate.Entry) int {
 // countSpreadMirrors returns the number of mirrors that new readers share. It is
 // zero while they may be confined to the source.
 func countSpreadMirrors(file *recovery.File) int {
-	if !file.IsSettled() {
+	if !file.IsVerified() {
 		return 0
 	}
 	return len(file.Mirrors) + file.CountCompleteExtras()
@@ -111,7 +111,7 @@ func (m *Manager) RunExtraMirrors() {
 
 func (m *Manager) checkHotFiles() {
 	files := m.hotFiles.cloneFiles()
-	capacityBytes, _ := m.Fleet.GetSpace()
+	capacityBytes, _ := m.Registry.GetSpace()
 	var usedBytes uint64
 	for _, hot := range files {
 		usedBytes += hot.extraBytes
@@ -137,10 +137,10 @@ func (m *Manager) checkHotFiles() {
 // availableBytes. They remain until half of them have been unneeded for ExtraMirrorTimeout.
 func (m *Manager) adjustExtras(entry *filestate.Entry, hot *hotFile, availableBytes uint64) {
 	file, neededCount := entry.File, countNeededExtras(entry)
-	file.ObserveFleet()
+	file.ObserveServers()
 	if 2*neededCount > len(file.Extras) {
 		hot.hotTime = time.Now()
-	} else if file.IsSettled() && time.Since(hot.hotTime) > m.ExtraMirrorTimeout {
+	} else if file.IsVerified() && time.Since(hot.hotTime) > m.ExtraMirrorTimeout {
 		// During a repair, an extra mirror may be the only readable one.
 		file.LimitExtras(neededCount)
 	}

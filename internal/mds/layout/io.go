@@ -5,20 +5,20 @@ import (
 	"errors"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs3"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Epoch, access filehandle.Access, fileSize uint64) []mirrorio.Mirror {
 	mirrors := make([]mirrorio.Mirror, len(locations))
 	for index, location := range locations {
-		mirrors[index] = mirrorio.Mirror{Address: m.Fleet.GetView(location.Store).NFSAddress, Handle: m.signFileHandle(location, epoch, access, fileSize)}
+		mirrors[index] = mirrorio.Mirror{Address: m.Registry.GetView(location.Store).NFSAddress, Handle: m.signFileHandle(location, epoch, access, fileSize)}
 	}
 	return mirrors
 }
@@ -38,7 +38,7 @@ func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileI
 			if len(data) > 0 && len(entry.File.Mirrors) > 0 {
 				locations, err = m.grantRead(entry)
 				// An epoch from under the lock is below that of any later truncate.
-				mirrors = m.describeMirrors(locations, m.Fleet.AllocateEpoch(), filehandle.AccessRead, inode.Size)
+				mirrors = m.describeMirrors(locations, m.Registry.AllocateEpoch(), filehandle.AccessRead, inode.Size)
 			}
 			return err
 		}, nil)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // returnAfterCloseTimeout is how long a layout may outlive its last open before it is recalled.
@@ -20,7 +20,7 @@ func (m *Manager) loadIntents(intents map[clientstate.Key][]object.FileID) {
 		isLost := !m.Sessions.HasClient(client)
 		for _, file := range files {
 			m.notifyFile(file, func(entry *filestate.Entry) {
-				entry.File.ObserveFleet()
+				entry.File.ObserveServers()
 				// The server's own layout, if there is one, is from this term.
 				if isLost && entry.Layouts[client] == nil {
 					m.loseClient(entry, client)

@@ -12,16 +12,16 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // holdTimeout is how long a request waits for its file before the client is told to retry.
@@ -46,7 +46,7 @@ type Config struct {
 	Leader    *metastore.Leader
 	Namespace *namespace.Namespace
 	Sessions  Sessions
-	Fleet     *fleet.Fleet
+	Registry  *serverregistry.Registry
 	Files     *filestate.Table
 	Scheduler Scheduler
 	Signer    *filehandle.Signer
@@ -118,7 +118,7 @@ func (m *Manager) GetCounters() Counters {
 
 // GetSpace returns the capacity and the free space for files with the default mirror count.
 func (m *Manager) GetSpace() (totalBytes, freeBytes uint64) {
-	totalBytes, freeBytes = m.Fleet.GetSpace()
+	totalBytes, freeBytes = m.Registry.GetSpace()
 	return totalBytes / uint64(m.MirrorCount), freeBytes / uint64(m.MirrorCount)
 }
 
@@ -155,7 +155,7 @@ func (m *Manager) unlock(entry *filestate.Entry) {
 func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entry, attempt func() error, onFirstWait func()) error {
 	var timeout <-chan time.Time
 	for {
-		fleetChanged, version := m.Fleet.Changed(), entry.File.GetVersion()
+		registryChanged, version := m.Registry.Changed(), entry.File.GetVersion()
 		err := attempt()
 		if !errors.Is(err, recovery.ErrMustWait) {
 			return err
@@ -175,7 +175,7 @@ func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entr
 		m.Files.Suspend(entry)
 		select {
 		case <-changed:
-		case <-fleetChanged:
+		case <-registryChanged:
 		case <-timeout:
 			isOver = true
 		case <-ctx.Done():

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -70,7 +70,7 @@ func (m *Manager) RunQuotaChecks() {
 	}
 }
 
-// chargeFiles returns the files that have grown. The fleet batches the queries by server.
+// chargeFiles returns the files that have grown. The registry batches the queries by server.
 func (m *Manager) chargeFiles(files []object.FileID) (grown []object.FileID) {
 	hasGrown := make([]bool, len(files))
 	var queries errgroup.Group

@@ -7,8 +7,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // RefreshAttributes takes the size from a mirror, and advances the change
@@ -54,7 +54,7 @@ func (m *Manager) queryWriterStatus(ctx context.Context, entry *filestate.Entry)
 	if !entry.File.Intent.SavesWithoutCommit {
 		return status, false, nil
 	}
-	entry.File.ObserveFleet()
+	entry.File.ObserveServers()
 	query, found := entry.File.PlanStatusQuery()
 	if !found {
 		return status, false, nil // Without a reachable mirror, nobody can read the newer data either.
@@ -90,7 +90,7 @@ func (m *Manager) queryStatus(ctx context.Context, query recovery.Fence) (object
 	if err := m.Leader.WaitDurable(ctx); err != nil {
 		return object.Status{}, err
 	}
-	results, err := m.Fleet.Fence([]recovery.Fence{query})
+	results, err := m.Registry.Fence([]recovery.Fence{query})
 	if err != nil {
 		return object.Status{}, err
 	}

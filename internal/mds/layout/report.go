@@ -5,8 +5,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // ReturnLayout ends layouts. It records the error reports whatever status it
@@ -102,7 +102,7 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 	for _, failure := range deviceErrors {
 		store, boot := parseDeviceID(failure.DeviceID)
 		switch {
-		case boot != m.Fleet.GetServer(store).Boot:
+		case boot != m.Registry.GetServer(store).Boot:
 		case failure.Opcode == nfs4.OpRead && failure.Status == nfs4.ErrIO:
 			file.ReportDamage(store)
 		case isServerFault(failure.Status) && !slices.Contains(faulty, store):

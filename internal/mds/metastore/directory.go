@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
 const (

@@ -3,7 +3,7 @@ package namespace
 import (
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Timestamp is a new value for a timestamp. The zero value selects the server's time.

@@ -3,7 +3,7 @@ package namespace
 import (
 	"sync/atomic"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // bucketCache is a direct-mapped cache of the buckets that were last read or written. Its versions

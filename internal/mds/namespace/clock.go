@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // clockReservation is the range of timestamps that one write of the limit covers. It also bounds

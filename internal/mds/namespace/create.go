@@ -5,7 +5,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // MaxSymlinkLength is the largest length of the target of a symbolic link, in bytes.

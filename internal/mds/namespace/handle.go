@@ -9,7 +9,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // A filehandle is a version byte, the inode's ID and a MAC of the ID. IDs are never reused, so it

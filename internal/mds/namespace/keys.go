@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // The first byte of a key selects its table. Integers in keys are big-endian.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestCookieOfRemovedEntryIsValidAfterRestart(t *testing.T) {

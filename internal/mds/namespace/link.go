@@ -4,7 +4,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Link adds name in directory as a hard link to file.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // MaxNameLength is the largest length of a name, in bytes.

@@ -24,8 +24,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 const (

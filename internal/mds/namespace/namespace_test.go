@@ -12,8 +12,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 var (

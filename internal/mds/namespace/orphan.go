@@ -5,7 +5,7 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const orphanPageLength = 1024

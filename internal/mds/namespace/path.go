@@ -7,7 +7,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // maxPathAttempts limits how often FindPath rereads links that concurrent renames invalidate.

@@ -1,6 +1,6 @@
 package namespace
 
-import "github.com/marrick-sequencing/mirrorfs/internal/object"
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
 // PreloadInodes reads the inodes with the ascending ids into the cache.
 func (n *Namespace) PreloadInodes(ids []object.FileID) error {

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"maps"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // quotaCharge is the part of an inode that concerns its quota.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // checkSpace returns EDQUOT if the quota, which may be nil, cannot take addition. Concurrent

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // RenameResult is the outcome of Rename.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // View reads names and inodes for one request, and tracks whether its results are durable. It is

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Limits of the extended attributes of one file. Names omit the "user." prefix, as in RFC 8276.

@@ -2,7 +2,7 @@ package nfsserver
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/delegation"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 func newDelegationTable(config Config) *delegation.Table {

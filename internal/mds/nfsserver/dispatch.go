@@ -1,8 +1,8 @@
 package nfsserver
 
 import (
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // dispatchOperation executes one operation. The result is nil if the operation

@@ -1,7 +1,7 @@
 package nfsserver
 
 import (
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // isViewOperation reports whether opcode changes nothing, and either reads all its metadata through

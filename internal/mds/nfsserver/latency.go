@@ -3,8 +3,8 @@ package nfsserver
 import (
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/latency"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // requestLatencies holds the durations of compounds, including the wait for

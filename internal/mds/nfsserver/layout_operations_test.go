@@ -7,7 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 func newLayoutGetOperation(stateID nfs4.StateID, mode nfs4.IOMode) nfs4.Operation {

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // resolveLock returns the current file and the lock that the arguments

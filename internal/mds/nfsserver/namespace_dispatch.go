@@ -2,8 +2,8 @@ package nfsserver
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // executeNamespaceOperation executes an operation that creates no open, lock or layout state. The

@@ -5,9 +5,9 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // typicalNameBytes is the space per entry, beyond an entry with an empty name and no owner, that

@@ -2,7 +2,7 @@ package nfsserver
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 func (c *compound) describeCaller() session.Caller {

@@ -2,8 +2,8 @@ package nfsserver
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func isLayoutStateID(stateID nfs4.StateID) bool { return stateID.Other[0] == layoutStateIDKind }

@@ -3,7 +3,7 @@ package openstate
 import (
 	"math"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // Range is the byte range from First to Last, both included.

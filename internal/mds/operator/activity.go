@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/latency"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // maxListedRepairCount limits admin.Activity.RepairQueue.
@@ -17,7 +17,7 @@ func (b *Backend) GetActivity(ctx context.Context) (admin.Activity, error) {
 	for _, snapshot := range b.GetLatencies() {
 		activity.Latency.AddIncrease(latency.Counts{}, snapshot.Counts)
 	}
-	for _, view := range b.Fleet.ListViews() {
+	for _, view := range b.Registry.ListViews() {
 		if health := &view.Health; health.Uptime > 0 {
 			activity.DataServers = append(activity.DataServers, admin.ServerActivity{
 				Boot: view.Boot, Uptime: health.Uptime, Latency: health.Latency,

@@ -8,15 +8,15 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/latency"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
 // Backend implements admin.Backend. Like an NFS reply, every result waits until
@@ -30,7 +30,7 @@ type Backend struct {
 	Store        *metastore.Store
 	GetLatencies func() map[string]latency.Snapshot
 	Leader       *metastore.Leader
-	Fleet        *fleet.Fleet
+	Registry     *serverregistry.Registry
 	Sessions     *session.Manager
 	Namespace    *namespace.Namespace
 	Files        *filestate.Table
@@ -45,7 +45,7 @@ func (b *Backend) finishCall(ctx context.Context, err error) error {
 	if durabilityErr := b.Leader.WaitDurable(ctx); durabilityErr != nil {
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, durabilityErr)
 	}
-	for _, cause := range []error{syscall.ENOENT, syscall.ESTALE, syscall.ENOTDIR, fleet.ErrUnknownServer, session.ErrUnknownClient} {
+	for _, cause := range []error{syscall.ENOENT, syscall.ESTALE, syscall.ENOTDIR, serverregistry.ErrUnknownServer, session.ErrUnknownClient} {
 		if errors.Is(err, cause) {
 			return fmt.Errorf("%w: %w", admin.ErrNotFound, err)
 		}
@@ -55,15 +55,15 @@ func (b *Backend) finishCall(ctx context.Context, err error) error {
 
 // Announce implements admin.Backend.
 func (b *Backend) Announce(_ context.Context, identity control.Identity) error {
-	if err := b.Fleet.Announce(identity); err != nil {
+	if err := b.Registry.Announce(identity); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrBadRequest, err)
 	}
 	return nil
 }
 
-var policyByState = map[admin.ServerState]fleet.Policy{
-	admin.ServerActive: fleet.PolicyActive, admin.ServerDraining: fleet.PolicyDraining, admin.ServerDead: fleet.PolicyDead,
-	admin.ServerMaintenance: fleet.PolicyMaintenance,
+var policyByState = map[admin.ServerState]serverregistry.Policy{
+	admin.ServerActive: serverregistry.PolicyActive, admin.ServerDraining: serverregistry.PolicyDraining, admin.ServerDead: serverregistry.PolicyDead,
+	admin.ServerMaintenance: serverregistry.PolicyMaintenance,
 }
 
 // SetServerState implements admin.Backend.
@@ -71,7 +71,7 @@ func (b *Backend) SetServerState(ctx context.Context, serverName string, state a
 	if err := state.Validate(); err != nil {
 		return err
 	}
-	return b.finishCall(ctx, b.Fleet.SetPolicy(serverName, policyByState[state]))
+	return b.finishCall(ctx, b.Registry.SetPolicy(serverName, policyByState[state]))
 }
 
 // AcceptUnsavedWrites implements admin.Backend.
@@ -105,7 +105,7 @@ func (b *Backend) updateFileAt(path string, update func(*filestate.Entry) error)
 func (b *Backend) MoveMirror(ctx context.Context, path, serverName string) error {
 	return b.finishCall(ctx, b.updateFileAt(path, func(entry *filestate.Entry) error {
 		for _, mirror := range entry.File.Mirrors {
-			if b.Fleet.GetView(mirror.Store).Name != serverName {
+			if b.Registry.GetView(mirror.Store).Name != serverName {
 				continue
 			}
 			if !entry.File.Relocate(mirror.Store) {

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // ExplainFile implements admin.Backend.
@@ -31,7 +31,7 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 				role = "extra, " + role
 			}
 			explanation.Mirrors = append(explanation.Mirrors, admin.Mirror{
-				ServerName: b.Fleet.GetView(mirror.Store).Name, Object: file.Locate(&mirror).Object, Role: role,
+				ServerName: b.Registry.GetView(mirror.Store).Name, Object: file.Locate(&mirror).Object, Role: role,
 			})
 		}
 		for _, event := range file.History {
@@ -76,7 +76,7 @@ func describeRole(mirror *recovery.Mirror) string {
 }
 
 func (b *Backend) describeEvent(event recovery.Event) string {
-	server := b.Fleet.GetView(event.Store).Name
+	server := b.Registry.GetView(event.Store).Name
 	switch event.Kind {
 	case recovery.EventEvidence:
 		if event.Store == 0 {
@@ -103,17 +103,17 @@ func (b *Backend) describeEvent(event recovery.Event) string {
 func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.MirrorSet, err error) {
 	err = b.Layouts.UpdateFile(id, func(entry *filestate.Entry) error {
 		file := entry.File
-		file.ObserveFleet()
+		file.ObserveServers()
 		inode, err := b.Namespace.GetInode(id)
-		set = admin.MirrorSet{Size: inode.Size, RequiredMirrorCount: file.MirrorCount, IsSettled: file.IsSettled()}
+		set = admin.MirrorSet{Size: inode.Size, RequiredMirrorCount: file.MirrorCount, IsVerified: file.IsVerified()}
 		for index, mirror := range file.ListObjects() {
 			if !mirror.IsComplete() {
 				continue
 			}
-			view, location := b.Fleet.GetView(mirror.Store), file.Locate(&mirror)
+			view, location := b.Registry.GetView(mirror.Store), file.Locate(&mirror)
 			handle := admin.MirrorHandle{ServerName: view.Name, NFSAddress: view.NFSAddress, Object: location.Object, IsExtra: index >= len(file.Mirrors)}
 			if view.State == recovery.ServerUp {
-				handle.Handle = b.Layouts.SignHandle(location, b.Fleet.AllocateEpoch(), filehandle.AccessRead)
+				handle.Handle = b.Layouts.SignHandle(location, b.Registry.AllocateEpoch(), filehandle.AccessRead)
 			}
 			set.Mirrors = append(set.Mirrors, handle)
 		}

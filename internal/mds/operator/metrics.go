@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/monitoring"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 )
 
 const millisecondsPerSecond = 1000

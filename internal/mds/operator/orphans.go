@@ -6,10 +6,10 @@ import (
 	"io"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/filehandle"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // WriteBackup implements admin.Backend.
@@ -35,8 +35,8 @@ func (b *Backend) selectOrphans(store object.StoreID, objects []object.ID) (orph
 
 // ListOrphans implements admin.Backend.
 func (b *Backend) ListOrphans(ctx context.Context, store object.StoreID, after object.ID) (page admin.OrphanPage, err error) {
-	view := b.Fleet.GetView(store)
-	objects, err := b.Fleet.ListObjects(store, after)
+	view := b.Registry.GetView(store)
+	objects, err := b.Registry.ListObjects(store, after)
 	if err != nil {
 		return page, fmt.Errorf("data server %q: %w", view.Name, err)
 	}
@@ -51,13 +51,13 @@ func (b *Backend) ListOrphans(ctx context.Context, store object.StoreID, after o
 }
 
 // describeOrphans reads the lengths with fences, which no file's layout can depend on.
-func (b *Backend) describeOrphans(view *fleet.View, ids []object.ID) ([]admin.Orphan, error) {
-	epoch := b.Fleet.AllocateEpoch()
+func (b *Backend) describeOrphans(view *serverregistry.View, ids []object.ID) ([]admin.Orphan, error) {
+	epoch := b.Registry.AllocateEpoch()
 	fences := make([]recovery.Fence, len(ids))
 	for index, id := range ids {
-		fences[index] = recovery.Fence{Fence: object.Fence{Object: id, Epoch: epoch, Cut: object.NoCut}, Store: view.Store, Boot: view.Boot}
+		fences[index] = recovery.Fence{Fence: object.Fence{Object: id, Epoch: epoch, TruncateLength: object.NoTruncate}, Store: view.Store, Boot: view.Boot}
 	}
-	results, err := b.Fleet.Fence(fences)
+	results, err := b.Registry.Fence(fences)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 	}
@@ -77,12 +77,12 @@ func (b *Backend) describeOrphans(view *fleet.View, ids []object.ID) ([]admin.Or
 
 // DeleteOrphans implements admin.Backend.
 func (b *Backend) DeleteOrphans(ctx context.Context, store object.StoreID, objects []object.ID) error {
-	if b.Fleet.GetView(store).Boot == 0 {
+	if b.Registry.GetView(store).Boot == 0 {
 		return fmt.Errorf("%w: store %016x", admin.ErrNotFound, store)
 	}
 	orphans, err := b.selectOrphans(store, objects)
 	for _, id := range orphans {
-		b.Fleet.DeleteOrphan(store, id)
+		b.Registry.DeleteOrphan(store, id)
 	}
 	return b.finishCall(ctx, err)
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // childPageLength limits the entries of one SetChildMirrorCounts call.
@@ -18,8 +18,8 @@ const childPageLength = 1024
 
 // RemoveServer implements admin.Backend.
 func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
-	result := fmt.Errorf("%w %q", fleet.ErrUnknownServer, serverName)
-	for _, view := range b.Fleet.ListViews() {
+	result := fmt.Errorf("%w %q", serverregistry.ErrUnknownServer, serverName)
+	for _, view := range b.Registry.ListViews() {
 		if view.Name != serverName {
 			continue
 		}
@@ -30,7 +30,7 @@ func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
 		case !isEmpty:
 			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, serverName)
 		}
-		if result = b.Fleet.RemoveServer(view.Store); errors.Is(result, fleet.ErrServerOnline) {
+		if result = b.Registry.RemoveServer(view.Store); errors.Is(result, serverregistry.ErrServerOnline) {
 			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, serverName)
 		} else if result != nil {
 			break

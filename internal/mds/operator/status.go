@@ -10,8 +10,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 )
 
 // GetStatus implements admin.Backend.
@@ -33,7 +33,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		WriteIntentCount:         counts.WriteIntents,
 		PendingVerificationCount: counts.PendingVerifications,
 		PendingRepairCount:       max(counts.PendingRepairs, pendingServerCount),
-		PendingDeletionCount:     b.Fleet.CountPendingDeletions(),
+		PendingDeletionCount:     b.Registry.CountPendingDeletions(),
 		RepairBytesCopied:        b.Repairs.GetBytesCopied(),
 		ReclaimedIntentCount:     counters.ReclaimedIntents,
 		UnreclaimedIntentCount:   counters.UnreclaimedIntents,
@@ -60,7 +60,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 }
 
 func (b *Backend) listDataServers() (servers []admin.DataServer, err error) {
-	for _, view := range b.Fleet.ListViews() {
+	for _, view := range b.Registry.ListViews() {
 		if view.Boot == 0 || view.IsReplaced {
 			continue
 		}
@@ -94,14 +94,14 @@ func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
 	return members, err
 }
 
-func describeServer(view *fleet.View) admin.DataServer {
+func describeServer(view *serverregistry.View) admin.DataServer {
 	state := admin.ServerActive
 	switch {
-	case view.State == recovery.ServerDead || view.Policy == fleet.PolicyDead:
+	case view.State == recovery.ServerDead || view.Policy == serverregistry.PolicyDead:
 		state = admin.ServerDead
-	case view.Policy == fleet.PolicyDraining:
+	case view.Policy == serverregistry.PolicyDraining:
 		state = admin.ServerDraining
-	case view.Policy == fleet.PolicyMaintenance:
+	case view.Policy == serverregistry.PolicyMaintenance:
 		state = admin.ServerMaintenance
 	}
 	return admin.DataServer{
@@ -126,12 +126,12 @@ func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
 	case recovery.BlockedByRecall:
 		return fmt.Sprintf("client %q has not returned its recalled layout", b.getClientName(blocker.Client))
 	case recovery.BlockedByServer:
-		return fmt.Sprintf("data server %q is unreachable", b.Fleet.GetView(blocker.Store).Name)
+		return fmt.Sprintf("data server %q is unreachable", b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoSource:
 		return "no reachable mirror holds all saved data"
 	case recovery.BlockedByRevokedWrites:
 		return fmt.Sprintf("the remaining mirror on data server %q has unsaved writes of a revoked client; see mirrorfs accept-unsaved",
-			b.Fleet.GetView(blocker.Store).Name)
+			b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoTarget:
 		return "no data server can take another mirror"
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // Prefix is the first byte of a key whose other fields are big-endian 64-bit integers.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 func TestNewerRecordVersionIsRefused(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // CodeVersion codes a format version. Decoding any other version fails with

@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestEitherCandidateIsAdoptedAndOtherIsNeverDeleted(t *testing.T) {
 	for returned, absent := range map[object.StoreID]object.StoreID{storeA: storeB, storeB: storeA} {
-		f := newSettledFile(t, 2)
+		f := newVerifiedFile(t, 2)
 		f.IsUnverified, f.Evidence = true, EvidenceDataLoss
 		for index := range f.Mirrors {
 			f.Mirrors[index].Coverage = CoverageCandidate

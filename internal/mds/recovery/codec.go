@@ -1,6 +1,6 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/xdr"
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 
 // maxStoredMirrorCount limits a decoded record. A file has at most one mirror on each server.
 const maxStoredMirrorCount = 4096
@@ -32,17 +32,17 @@ func (m *Mirror) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &m.Coverage)
 	xdr.Uint64(c, &m.From)
 	xdr.Uint64(c, &m.Until)
-	xdr.Uint64(c, &m.Cut)
+	xdr.Uint64(c, &m.TruncateLength)
 	xdr.Uint64(c, &m.Boot)
 	xdr.Uint64(c, &m.RollbackEpoch)
 	xdr.Bool(c, &m.IsSuspect)
 	xdr.Bool(c, &m.HasError)
 	xdr.Bool(c, &m.IsLeaving)
-	m.Exposure.CodeXDR(c)
+	m.UnfencedState.CodeXDR(c)
 }
 
 // CodeXDR implements xdr.Value.
-func (e *Exposure) CodeXDR(c *xdr.Codec) {
+func (e *UnfencedState) CodeXDR(c *xdr.Codec) {
 	if xdr.Int64(c, &e.RevokeTime); e.RevokeTime == 0 {
 		return
 	}

@@ -3,7 +3,7 @@ package recovery
 import (
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // ServerState is the reachability of a data server.
@@ -58,8 +58,8 @@ type Environment interface {
 	ChooseServer(Placement) (object.StoreID, bool)
 	// IsOutOfSpace reports whether a lack of space, not an outage, limits ChooseServer.
 	IsOutOfSpace() bool
-	// GetFleetVersion returns a number that grows whenever a Server changes.
-	GetFleetVersion() uint64
+	// GetRegistryVersion returns a number that grows whenever a Server changes.
+	GetRegistryVersion() uint64
 }
 
 // Timing holds the durations that recovery uses.

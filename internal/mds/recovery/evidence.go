@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Evidence is the set of reasons for which a file must be repaired. Only a
@@ -100,17 +100,17 @@ func (f *File) ReportDamage(store object.StoreID) bool {
 // Relocate moves the file's mirror off store. It returns false if there is no
 // such mirror or no other server to take it.
 func (f *File) Relocate(store object.StoreID) bool {
-	f.ObserveFleet()
+	f.ObserveServers()
 	mirror := f.findMirrorOnStore(store)
 	return mirror != nil && f.markLeaving(mirror, nil)
 }
 
-// RelocateSettled is Relocate with a target outside avoided, which it records at
+// RelocateVerified is Relocate with a target outside avoided, which it records at
 // once. It returns false if the file is being written, verified or repaired.
-func (f *File) RelocateSettled(store object.StoreID, avoided []object.StoreID) bool {
-	f.ObserveFleet()
+func (f *File) RelocateVerified(store object.StoreID, avoided []object.StoreID) bool {
+	f.ObserveServers()
 	mirror := f.findMirrorOnStore(store)
-	if mirror == nil || !f.IsSettled() || f.CountAvailableCopies() < len(f.Mirrors) || !f.markLeaving(mirror, avoided) {
+	if mirror == nil || !f.IsVerified() || f.CountAvailableCopies() < len(f.Mirrors) || !f.markLeaving(mirror, avoided) {
 		return false
 	}
 	avoidedByWriter := f.avoided
@@ -146,8 +146,8 @@ func (f *File) SetMirrorCount(count uint32) {
 	}
 }
 
-// ObserveFleet accounts for every change of the servers that hold the mirrors.
-func (f *File) ObserveFleet() {
+// ObserveServers accounts for every change of the servers that hold the mirrors.
+func (f *File) ObserveServers() {
 	f.dropFailedExtras()
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]

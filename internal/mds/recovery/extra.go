@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // An extra mirror is a read-only copy of a file that many clients read. Its
@@ -25,7 +25,7 @@ const extraBudgetFactor = 2
 // AddExtra records one more extra mirror, which Plan then copies. It returns false
 // unless the file is settled, has data and no waiter, and a server can take it.
 func (f *File) AddExtra() bool {
-	f.ObserveFleet()
+	f.ObserveServers()
 	if !f.canCopyExtras() || f.Length == 0 || len(f.Extras) == MaxExtraCount {
 		return false
 	}
@@ -111,7 +111,7 @@ func (f *File) locateReadableExtras() (locations []Location) {
 	return locations
 }
 
-func (f *File) canCopyExtras() bool { return f.IsSettled() && len(f.waiters) == 0 }
+func (f *File) canCopyExtras() bool { return f.IsVerified() && len(f.waiters) == 0 }
 
 func (f *File) hasIncompleteExtra() bool { return f.CountCompleteExtras() < len(f.Extras) }
 

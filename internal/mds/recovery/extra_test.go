@@ -5,12 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // newFileWithExtra returns a settled file with a complete extra mirror on storeC.
 func newFileWithExtra(t *testing.T) *fixture {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	require.True(t, f.AddExtra())
 	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.Equal(t, []object.StoreID{storeA, storeB}, f.listReadableStores())
@@ -51,13 +51,13 @@ func TestFailedExtraCausesNoRepair(t *testing.T) {
 			f := newFileWithExtra(t)
 			fail(f)
 			f.requireExtraWithdrawn()
-			require.True(t, f.IsSettled())
+			require.True(t, f.IsVerified())
 		})
 	}
 }
 
 func TestWaitingWriterStopsCopyToExtra(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	require.True(t, f.AddExtra())
 	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.NoError(t, f.StartCopy(planned))
@@ -79,9 +79,9 @@ func TestRepairTakesServerOfExtra(t *testing.T) {
 }
 
 func TestCopyToExtraResumesAfterRepair(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	require.True(t, f.AddExtra())
 	f.ReportDamage(storeB)
 	f.requireCopy(object.CopyDifferences, storeA, storeC)
-	require.True(t, f.IsSettled())
+	require.True(t, f.IsVerified())
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // MinimumMirrorCount is the fewest mirrors that a read-write layout lists.
@@ -109,7 +109,7 @@ type File struct {
 	isPauseOptional bool
 	// notBefore postpones the next verification, or the retry of a failed call.
 	notBefore time.Time
-	// stalledVersion is the fleet version at which the repair ran out of work, or zero.
+	// stalledVersion is the registry version at which the repair ran out of work, or zero.
 	stalledVersion uint64
 }
 
@@ -149,8 +149,8 @@ func (f *File) NeedsPlan() bool {
 		f.hasIncompleteExtra()
 }
 
-// IsSettled reports whether the mirrors are known to be identical and nobody writes to them.
-func (f *File) IsSettled() bool { return f.Evidence == 0 && !f.IsUnverified }
+// IsVerified reports whether the mirrors are known to be identical and nobody writes to them.
+func (f *File) IsVerified() bool { return f.Evidence == 0 && !f.IsUnverified }
 
 // CountAvailableCopies returns the number of complete mirrors on reachable servers,
 // without those in which the current round has found damage or revoked writes.
@@ -163,19 +163,19 @@ func (f *File) CountAvailableCopies() int {
 // Truncate records a cut to size on every mirror. The file must have no intent.
 // The caller commits the new size in the same batch.
 func (f *File) Truncate(size uint64) {
-	f.ObserveFleet()
+	f.ObserveServers()
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
 	f.dataBytes = 0
 	switch {
-	case len(f.Mirrors) == 0 || f.IsSettled() && size >= f.Length:
+	case len(f.Mirrors) == 0 || f.IsVerified() && size >= f.Length:
 		return
 	case size == 0:
 		f.DropAllMirrors()
 		return
 	}
 	for index := range f.Mirrors {
-		f.Mirrors[index].Cut = min(f.Mirrors[index].Cut, size)
+		f.Mirrors[index].TruncateLength = min(f.Mirrors[index].TruncateLength, size)
 	}
 	f.LimitExtras(0)
 	f.Length = min(f.Length, size)
@@ -250,8 +250,8 @@ func (f *File) selectMirrors(isMatch func(*Mirror) bool) []*Mirror {
 	return selected
 }
 
-// isLasting reports whether mirror can still belong to the file after the repair.
-func (f *File) isLasting(mirror *Mirror) bool {
+// isRetained reports whether mirror can still belong to the file after the repair.
+func (f *File) isRetained(mirror *Mirror) bool {
 	server := f.getServer(mirror)
 	return server.State == ServerUp && !server.IsDraining && !mirror.IsLeaving
 }
@@ -265,7 +265,7 @@ func (f *File) chooseServer(avoided []object.StoreID) (object.StoreID, bool) {
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
 		placement.Excluded = append(placement.Excluded, mirror.Store)
-		if f.isLasting(mirror) && mirror.Until == 0 {
+		if f.isRetained(mirror) && mirror.Until == 0 {
 			placement.Peers = append(placement.Peers, mirror.Store)
 		}
 	}
@@ -291,7 +291,7 @@ func (f *File) makeMirror(store object.StoreID, coverage Coverage) Mirror {
 	server := f.environment.GetServer(store)
 	mirror := Mirror{
 		Store: store, Serial: f.environment.AllocateEpoch(), Coverage: coverage,
-		Cut: object.NoCut, Boot: server.Boot, RollbackEpoch: server.RollbackEpoch,
+		TruncateLength: object.NoTruncate, Boot: server.Boot, RollbackEpoch: server.RollbackEpoch,
 	}
 	f.effects.Added = append(f.effects.Added, mirror)
 	f.markChanged()

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/xdr"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 const (
@@ -29,18 +29,18 @@ const (
 // fixture is one File with scripted servers. A test sets the status that each store's object reports.
 type fixture struct {
 	*File
-	t            *testing.T
-	now          time.Time
-	lastEpoch    object.Epoch
-	fleetVersion uint64
-	servers      [storeLimit]Server
-	statuses     [storeLimit]object.Status
-	size         uint64
-	sentFences   []Fence
+	t               *testing.T
+	now             time.Time
+	lastEpoch       object.Epoch
+	registryVersion uint64
+	servers         [storeLimit]Server
+	statuses        [storeLimit]object.Status
+	size            uint64
+	sentFences      []Fence
 }
 
 func newFixture(t *testing.T, mirrorCount uint32) *fixture {
-	f := &fixture{t: t, now: time.Unix(1, 0), fleetVersion: 1}
+	f := &fixture{t: t, now: time.Unix(1, 0), registryVersion: 1}
 	for store := range f.servers {
 		f.servers[store] = Server{State: ServerUp, Boot: 1}
 	}
@@ -51,7 +51,7 @@ func newFixture(t *testing.T, mirrorCount uint32) *fixture {
 func (f *fixture) Now() time.Time                        { return f.now }
 func (f *fixture) GetServer(store object.StoreID) Server { return f.servers[store] }
 func (f *fixture) IsOutOfSpace() bool                    { return false }
-func (f *fixture) GetFleetVersion() uint64               { return f.fleetVersion }
+func (f *fixture) GetRegistryVersion() uint64            { return f.registryVersion }
 
 func (f *fixture) AllocateEpoch() object.Epoch {
 	f.lastEpoch++
@@ -69,8 +69,8 @@ func (f *fixture) ChooseServer(placement Placement) (object.StoreID, bool) {
 
 func (f *fixture) setState(store object.StoreID, state ServerState) {
 	f.servers[store].State = state
-	f.fleetVersion++
-	f.ObserveFleet()
+	f.registryVersion++
+	f.ObserveServers()
 }
 
 func (f *fixture) restartServer(store object.StoreID) {
@@ -141,7 +141,7 @@ func (f *fixture) applyFences(action Action) {
 	results := make([]FenceResult, len(action.Fences))
 	for index, fence := range action.Fences {
 		status := &f.statuses[fence.Store]
-		status.Length = min(status.Length, fence.Cut)
+		status.Length = min(status.Length, fence.TruncateLength)
 		results[index].Status = *status
 	}
 	f.sentFences = append(f.sentFences, action.Fences...)
@@ -204,12 +204,12 @@ func (f *fixture) resumeWriter() Grant {
 	return f.requireGrant(writer)
 }
 
-// newSettledFile returns a file with one verified write.
-func newSettledFile(t *testing.T, mirrorCount uint32) *fixture {
+// newVerifiedFile returns a file with one verified write.
+func newVerifiedFile(t *testing.T, mirrorCount uint32) *fixture {
 	f := newFixture(t, mirrorCount)
 	f.writeAndReturn()
 	f.planPastFences()
-	require.True(t, f.IsSettled())
+	require.True(t, f.IsVerified())
 	f.TakeEffects()
 	return f
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 var (
@@ -29,7 +29,7 @@ type Grant struct {
 // A layout lists at least two mirrors, one of them complete. Each new layout
 // has a higher epoch, so its first write shuts out delayed older ones.
 func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error) {
-	f.ObserveFleet()
+	f.ObserveServers()
 	isHolder := f.IsHeldBy(intent.Client)
 	switch {
 	case isHolder && f.holder == holderActive:
@@ -51,7 +51,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		if err := f.prepareDegradedGrant(); err != nil {
 			return Grant{}, err
 		}
-	case f.findMirror(func(mirror *Mirror) bool { return mirror.hasCut() || mirror.IsSuspect }) != nil:
+	case f.findMirror(func(mirror *Mirror) bool { return mirror.hasTruncate() || mirror.IsSuspect }) != nil:
 		return Grant{}, ErrMustWait
 	default:
 		f.GrantEpoch = f.environment.AllocateEpoch()
@@ -61,7 +61,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	stalledVersion := f.stalledVersion
 	if f.Evidence == 0 && len(f.Mirrors) < int(f.MirrorCount) {
 		f.addEvidence(EvidenceMirrorCount, 0)
-		stalledVersion = f.environment.GetFleetVersion()
+		stalledVersion = f.environment.GetRegistryVersion()
 	}
 	f.LimitExtras(0)
 	f.resetRound()
@@ -107,8 +107,8 @@ func (f *File) explainShortage() error {
 	return ErrMustWait
 }
 
-// isUndesirable reports whether a writer would fail or be slow on mirror.
-func (f *File) isUndesirable(mirror *Mirror) bool {
+// isDegraded reports whether a writer would fail or be slow on mirror.
+func (f *File) isDegraded(mirror *Mirror) bool {
 	server := f.getServer(mirror)
 	return server.IsFull || server.IsSlow || slices.Contains(f.avoided, mirror.Store)
 }
@@ -124,7 +124,7 @@ func (f *File) replaceUnusableMirrors() error {
 			if f.Evidence == 0 {
 				f.addEvidence(EvidenceServerFailure, mirror.Store)
 			}
-		case f.isUndesirable(mirror):
+		case f.isDegraded(mirror):
 			if !f.markLeaving(mirror, f.avoided) && server.IsFull && f.Evidence == 0 {
 				return f.explainShortage()
 			}
@@ -136,10 +136,10 @@ func (f *File) replaceUnusableMirrors() error {
 // selectWriteMirrors returns the mirrors of a layout for a file under repair,
 // and whether they include one that is certainly complete.
 func (f *File) selectWriteMirrors() (selected []*Mirror, hasComplete bool) {
-	for _, includesUndesirable := range []bool{false, true} {
+	for _, includesDegraded := range []bool{false, true} {
 		selected = f.selectMirrors(func(mirror *Mirror) bool {
 			return mirror.canJoinLayout() && mirror.isFenced() && f.getServer(mirror).isWritable() &&
-				(includesUndesirable || !f.isUndesirable(mirror))
+				(includesDegraded || !f.isDegraded(mirror))
 		})
 		hasComplete = slices.ContainsFunc(selected, isCertainlyComplete)
 		if hasComplete && len(selected) >= MinimumMirrorCount {
@@ -214,7 +214,7 @@ func (f *File) recycleReplacedMirrors() {
 		if mirror.IsComplete() {
 			completeCount++
 		}
-		if f.isLasting(mirror) {
+		if f.isRetained(mirror) {
 			missingCount--
 		}
 	}
@@ -224,12 +224,12 @@ func (f *File) recycleReplacedMirrors() {
 	var outdated []object.Epoch
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
-		if missingCount <= 0 || slices.Contains(selected, mirror) || !mirror.isFenced() || !f.isLasting(mirror) || f.isUndesirable(mirror) {
+		if missingCount <= 0 || slices.Contains(selected, mirror) || !mirror.isFenced() || !f.isRetained(mirror) || f.isDegraded(mirror) {
 			continue
 		}
 		missingCount--
 		if mirror.From == 0 {
-			mirror.Coverage, mirror.Until, mirror.Exposure = CoverageEmpty, 0, Exposure{}
+			mirror.Coverage, mirror.Until, mirror.UnfencedState = CoverageEmpty, 0, UnfencedState{}
 			f.invalidateReaders()
 		} else {
 			outdated = append(outdated, mirror.Serial)
@@ -242,7 +242,7 @@ func (f *File) recycleReplacedMirrors() {
 // mirrors. While they may differ, that is the source alone, so that a reader
 // does not cache bytes that a repair then overwrites.
 func (f *File) GrantRead() ([]Location, error) {
-	f.ObserveFleet()
+	f.ObserveServers()
 	locations, err := f.locateReadableMirrors()
 	if extras := f.locateReadableExtras(); len(extras) > 0 {
 		return append(locations, extras...), nil
@@ -252,7 +252,7 @@ func (f *File) GrantRead() ([]Location, error) {
 
 func (f *File) locateReadableMirrors() ([]Location, error) {
 	readable := f.selectMirrors(func(mirror *Mirror) bool {
-		return isCertainlyComplete(mirror) && !mirror.hasCut() && f.getServer(mirror).State == ServerUp
+		return isCertainlyComplete(mirror) && !mirror.hasTruncate() && f.getServer(mirror).State == ServerUp
 	})
 	if fast := slices.DeleteFunc(slices.Clone(readable), func(mirror *Mirror) bool { return f.getServer(mirror).IsSlow }); len(fast) > 0 {
 		readable = fast
@@ -260,7 +260,7 @@ func (f *File) locateReadableMirrors() ([]Location, error) {
 	if len(readable) == 0 {
 		return nil, ErrMustWait
 	}
-	if f.IsSettled() {
+	if f.IsVerified() {
 		return f.locateAll(readable), nil
 	}
 	source := f.findMirrorBySerial(f.Source)

@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // maxHistoryLength is the number of events that a file keeps.

@@ -96,7 +96,7 @@ func (f *File) ReturnIntent(client clientstate.Key) {
 	if !f.IsHeldBy(client) || f.holder < holderReclaimed || f.holder == holderRevoked {
 		return
 	}
-	f.ObserveFleet()
+	f.ObserveServers()
 	f.releaseIntent()
 	if f.Evidence == 0 {
 		f.notBefore = f.environment.Now().Add(f.timing.VerificationDelay)
@@ -181,7 +181,7 @@ func (f *File) wasGranted(mirror *Mirror) bool {
 // file. Its result applies unless it leaves the holder revoked.
 func (f *File) planRecall() Action {
 	now := f.environment.Now()
-	hasRepairWork := f.Evidence != 0 && f.stalledVersion != f.environment.GetFleetVersion()
+	hasRepairWork := f.Evidence != 0 && f.stalledVersion != f.environment.GetRegistryVersion()
 	if f.holder != holderRecalled && !hasRepairWork && !f.hasConflictingWaiter() {
 		return Action{}
 	}

@@ -3,7 +3,7 @@ package recovery
 import (
 	"cmp"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Coverage says which saved writes a mirror holds, up to Mirror.Until.
@@ -26,7 +26,7 @@ const (
 // Mirror is one object of a file.
 //
 // Invariant: a mirror holds every saved write in the interval that Coverage,
-// From and Until describe, once Cut is applied. That is tracked apart from being
+// From and Until describe, once TruncateLength is applied. That is tracked apart from being
 // identical to the other mirrors: an error report or an unfinished copy leaves
 // it intact, and only data loss or a grant that omits the mirror ends it.
 type Mirror struct {
@@ -38,22 +38,22 @@ type Mirror struct {
 	From object.Epoch
 	// Until is the epoch of the first grant that omitted the mirror, or zero.
 	Until object.Epoch
-	// Cut is the lowest size truncated to and not yet applied, or object.NoCut.
-	Cut uint64
+	// TruncateLength is the lowest size truncated to and not yet applied, or object.NoTruncate.
+	TruncateLength uint64
 
 	// Boot and RollbackEpoch are the server's values that the other fields account for.
 	Boot          object.BootID
 	RollbackEpoch object.Epoch
 	// IsSuspect means that the server restarted with unverified writes, which can hide a rollback,
 	// or that a revoked writer could still reach the mirror. It is a source only as a last resort.
-	IsSuspect bool
-	Exposure  Exposure
+	IsSuspect     bool
+	UnfencedState UnfencedState
 	// HasError means that the writer reported an error on this mirror.
 	HasError bool
 	// IsLeaving means that the repair should replace the mirror.
 	IsLeaving bool
 
-	// wasUnreachable is the server's condition at the latest ObserveFleet.
+	// wasUnreachable is the server's condition at the latest ObserveServers.
 	wasUnreachable bool
 	round          mirrorRound
 }
@@ -88,7 +88,7 @@ func (m *Mirror) isFenced() bool { return m.round.fenceEpoch != 0 }
 
 func (m *Mirror) isDamaged() bool { return m.round.status.DamagedBlockCount > 0 }
 
-func (m *Mirror) hasCut() bool { return m.Cut != object.NoCut }
+func (m *Mirror) hasTruncate() bool { return m.TruncateLength != object.NoTruncate }
 
 // compareWrites orders two fenced mirrors by the client writes that they hold.
 func compareWrites(a, b *Mirror) int { return compareWriteCounts(a.round.status, b.round.status) }

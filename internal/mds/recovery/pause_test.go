@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestPauseCanBePostponedUntilNewEvidence(t *testing.T) {
@@ -25,7 +25,7 @@ func TestPauseCanBePostponedUntilNewEvidence(t *testing.T) {
 	require.Zero(t, f.TakeEffects().RecalledWriter)
 
 	f.setState(storeC, ServerDown)
-	f.ObserveFleet()
+	f.ObserveServers()
 	_, isDue = f.FindDuePause()
 	require.False(t, isDue)
 	f.Plan()

@@ -1,6 +1,6 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/object"
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
 // Plan advances the file as far as it can without I/O and returns the next
 // step. The caller performs one action of a file at a time.
@@ -13,14 +13,14 @@ func (f *File) Plan() Action {
 }
 
 func (f *File) planMirrors() Action {
-	f.ObserveFleet()
+	f.ObserveServers()
 	if f.HasIntent() && f.holder != holderRevoked {
 		if action := f.planRecall(); f.holder != holderRevoked {
 			return action
 		}
 	}
-	if f.IsSettled() {
-		if action := f.planExtras(); f.IsSettled() {
+	if f.IsVerified() {
+		if action := f.planExtras(); f.IsVerified() {
 			return f.postponeCall(action)
 		}
 	}
@@ -35,7 +35,7 @@ func (f *File) planMirrors() Action {
 	if f.Evidence != 0 {
 		action = f.explainQuarantine(f.planRepair())
 	}
-	if f.IsSettled() {
+	if f.IsVerified() {
 		return f.planMirrors() // A repair may have interrupted the copy to an extra mirror.
 	}
 	return f.postponeCall(action)
@@ -62,7 +62,7 @@ func (f *File) ApplySync(action Action) { f.durableVersion = max(f.durableVersio
 // A difference, or an outage that holds up a truncate or a revocation, is evidence.
 func (f *File) planVerification() Action {
 	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State != ServerUp }); mirror != nil {
-		if f.HasIntent() || f.findMirror((*Mirror).hasCut) != nil {
+		if f.HasIntent() || f.findMirror((*Mirror).hasTruncate) != nil {
 			f.addEvidence(EvidenceServerFailure, mirror.Store)
 		}
 		return blockOnServer(mirror)
@@ -120,7 +120,7 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 			f.round.epoch = f.environment.AllocateEpoch()
 		}
 		fences = append(fences, Fence{
-			Fence: object.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, Cut: mirror.Cut},
+			Fence: object.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, TruncateLength: mirror.TruncateLength},
 			Store: mirror.Store, Boot: mirror.Boot,
 		})
 	}
@@ -131,7 +131,7 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 // recordedSize is the inode's size. Results that a grant, a truncate or new
 // evidence has overtaken are discarded.
 func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize uint64) {
-	f.ObserveFleet()
+	f.ObserveServers()
 	for index, fence := range action.Fences {
 		mirror := f.findMirrorBySerial(fence.Object.Serial)
 		if fence.Epoch != f.round.epoch || mirror == nil {
@@ -143,14 +143,14 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		}
 		f.round.recordedSize = recordedSize
 		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status}
-		if mirror.hasCut() {
-			mirror.Cut = object.NoCut
+		if mirror.hasTruncate() {
+			mirror.TruncateLength = object.NoTruncate
 			f.markChanged()
 		}
 		if f.Evidence != 0 {
 			f.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
 		}
-		f.checkExposure(mirror)
+		f.checkUnfencedState(mirror)
 		f.checkAgainstRecord(mirror)
 	}
 }
@@ -173,6 +173,6 @@ func (f *File) publish(mirror *Mirror) {
 		return
 	}
 	mirror.Coverage, mirror.Until = CoverageFull, 0
-	mirror.IsSuspect, mirror.HasError, mirror.Exposure = false, false, Exposure{}
+	mirror.IsSuspect, mirror.HasError, mirror.UnfencedState = false, false, UnfencedState{}
 	f.markChanged()
 }

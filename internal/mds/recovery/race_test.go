@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestEachNewLayoutHasHigherEpoch(t *testing.T) {
@@ -62,7 +62,7 @@ func TestCopyReplyWithOldEpochIsIgnored(t *testing.T) {
 }
 
 func TestClientThatEndsAfterItsCloseCausesNoRepair(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeA, storeB)
 	f.restartMetadataServer()
@@ -133,9 +133,9 @@ func TestTruncateRecallsWriterAndCutsOnceBeforeNextGrant(t *testing.T) {
 	f.planPastFences()
 	var cuts []uint64
 	for _, fence := range f.sentFences {
-		cuts = append(cuts, fence.Cut)
+		cuts = append(cuts, fence.TruncateLength)
 	}
-	require.Equal(t, []uint64{1, 1, object.NoCut, object.NoCut}, cuts)
+	require.Equal(t, []uint64{1, 1, object.NoTruncate, object.NoTruncate}, cuts)
 }
 
 func TestVerificationIsDiscardedIfGrantIntervenes(t *testing.T) {
@@ -152,7 +152,7 @@ func TestVerificationIsDiscardedIfGrantIntervenes(t *testing.T) {
 }
 
 func TestLayoutsEnforceVerifiedLength(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	for _, location := range f.requireGrant(writer).Mirrors {
 		require.EqualValues(t, 1, location.MinimumLength)
 	}
@@ -191,7 +191,7 @@ func TestHungWriterAndWaitersDoNotStarveRepair(t *testing.T) {
 }
 
 func TestUnverifiedFileIsReadFromOneDesignatedMirror(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	require.Equal(t, []object.StoreID{storeA, storeB}, f.listReadableStores())
 	f.writeAndReturn()
 	require.Equal(t, []object.StoreID{storeA}, f.listReadableStores())
@@ -203,7 +203,7 @@ func TestUnverifiedFileIsReadFromOneDesignatedMirror(t *testing.T) {
 }
 
 func TestRepairOfUnverifiedFileChangesChangeAttribute(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeB) // which a reader with an older layout can see
 	f.ReturnIntent(writer)

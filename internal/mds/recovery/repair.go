@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // planRepair takes a file with evidence through fence, release, source choice,
 // copy and comparison. An unreachable target is kept, so its progress survives a restart.
 func (f *File) planRepair() Action {
-	if f.hasNewDonor() {
+	if f.hasNewBlockSource() {
 		f.resetRound()
 	}
 	if fences := f.listMissingFences(object.FenceToRepair); len(fences) > 0 {
@@ -35,7 +35,7 @@ func (f *File) planRepair() Action {
 			f.publish(mirror)
 		}
 		switch {
-		case !f.isLasting(mirror):
+		case !f.isRetained(mirror):
 		case isIdentical || mirror.round.isExhausted:
 			identical = append(identical, mirror)
 		case f.getServer(mirror).isWritable():
@@ -56,9 +56,9 @@ func (f *File) planRepair() Action {
 	return f.planTargetCopy(source, targets)
 }
 
-// hasNewDonor reports whether a mirror that may hold the source's damaged blocks
+// hasNewBlockSource reports whether a mirror that may hold the source's damaged blocks
 // has become reachable since the source was chosen.
-func (f *File) hasNewDonor() bool {
+func (f *File) hasNewBlockSource() bool {
 	return f.round.hasSource && f.findMirrorBySerial(f.Source).isDamaged() && f.findMirror(func(mirror *Mirror) bool {
 		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && f.getServer(mirror).State == ServerUp
 	}) != nil
@@ -77,7 +77,7 @@ func (f *File) keepLeavingMirror() bool {
 // stall ends the pause of a repair that can do no more until a server changes.
 func (f *File) stall(cause BlockerCause) Action {
 	f.round.isPauseOver = true
-	f.stalledVersion = f.environment.GetFleetVersion()
+	f.stalledVersion = f.environment.GetRegistryVersion()
 	return Action{Blocker: Blocker{Cause: cause}}
 }
 
@@ -136,7 +136,7 @@ func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
 // the copy may still be running, so a new round fences it before any grant.
 func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 	f.isCopying = false
-	f.ObserveFleet()
+	f.ObserveServers()
 	source, target := f.findMirrorBySerial(started.Source.Object.Serial), f.findMirrorBySerial(started.Target.Object.Serial)
 	if source == nil || target == nil {
 		f.resetRound()

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // establishSource makes f.Source a fenced mirror that holds all saved data and

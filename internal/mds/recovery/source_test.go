@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestNothingIsCopiedOrDroppedWithoutSource(t *testing.T) {
@@ -18,7 +18,7 @@ func TestNothingIsCopiedOrDroppedWithoutSource(t *testing.T) {
 }
 
 func TestMirrorThatRevokedWriterCouldReachIsLastResort(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeA, storeB)
 	f.setState(storeB, ServerDown)
@@ -55,7 +55,7 @@ func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
 
 func TestDrainCopiesFromOtherMirrorOnlyIfIdentical(t *testing.T) {
 	for expectedSource, writtenStores := range map[object.StoreID][]object.StoreID{storeB: {storeA, storeB}, storeA: {storeA}} {
-		f := newSettledFile(t, 2)
+		f := newVerifiedFile(t, 2)
 		f.requireGrant(writer)
 		f.appendTo(writtenStores...)
 		f.ReturnIntent(writer)
@@ -111,7 +111,7 @@ func TestDamagedSourceIsHealedFromRestartedMirror(t *testing.T) {
 	f.statuses[storeA].DamagedBlockCount = 1
 	f.runCopy(f.requireCopy(object.CopyDamagedBlocks, storeB, storeA), true)
 	f.planPastFences()
-	require.True(t, f.IsSettled())
+	require.True(t, f.IsVerified())
 }
 
 func TestDamagedSourceIsHealedOnceReplacedMirrorReturns(t *testing.T) {
@@ -121,11 +121,11 @@ func TestDamagedSourceIsHealedOnceReplacedMirrorReturns(t *testing.T) {
 	f.setState(storeB, ServerUp)
 	f.runCopy(f.requireCopy(object.CopyWrittenRanges, storeC, storeB), true)
 	f.runToEnd(true)
-	require.True(t, f.IsSettled())
+	require.True(t, f.IsVerified())
 }
 
 func TestReplacedMirrorRejoinsLayoutWhenTwoAreComplete(t *testing.T) {
-	f := newSettledFile(t, 3)
+	f := newVerifiedFile(t, 3)
 	f.setState(storeD, ServerDown)
 	f.setState(storeC, ServerDown)
 	f.requireNoGrant(writer)
@@ -147,7 +147,7 @@ func TestEachPauseCopiesToPartialMirror(t *testing.T) {
 }
 
 func TestDamagedMirrorsAreNoAvailableCopies(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	f.statuses[storeA].DamagedBlockCount = 1
 	f.statuses[storeB].DamagedBlockCount = 1
 	f.ReportDamage(storeA)

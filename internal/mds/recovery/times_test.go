@@ -29,7 +29,7 @@ func TestRevocationRecoversTheTimesOfUncommittedWrites(t *testing.T) {
 		}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newSettledFile(t, 2)
+			f := newVerifiedFile(t, 2)
 			_, err := f.GrantWrite(Intent{Client: writer, SavesWithoutCommit: test.savesWithoutCommit}, nil)
 			require.NoError(t, err)
 			if test.hasWritten {
@@ -38,7 +38,7 @@ func TestRevocationRecoversTheTimesOfUncommittedWrites(t *testing.T) {
 			f.statuses[storeA].WriteTime, f.statuses[storeB].WriteTime = writeTime-1, writeTime
 			test.endIntent(f)
 			f.runToEnd(true)
-			require.True(t, f.IsSettled())
+			require.True(t, f.IsVerified())
 			effects := f.TakeEffects()
 			require.Equal(t, test.expectedModifyTime, effects.MinimumModifyTime)
 			require.Equal(t, test.expectedChangeTime, effects.MinimumChangeTime)

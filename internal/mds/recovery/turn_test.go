@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // newFileRestartedInReservedTurn returns a file whose writer reported an error, got
 // the next turn and lost that layout to a restart, and for which otherWriter waits.
 func newFileRestartedInReservedTurn(t *testing.T) *fixture {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeA)
 	require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
@@ -62,12 +62,12 @@ func TestTurnTimeoutContinuesBetweenRequestsOfWaiter(t *testing.T) {
 
 // An eviction between two retries would restart maxReservedDuration.
 func TestFileNeedsPlanBetweenConsecutiveReservedTurns(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	for range 2 {
 		f.requireGrant(writer)
 		require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
 		f.ReturnIntent(writer)
-		for action := f.Plan(); !f.IsSettled(); action = f.Plan() {
+		for action := f.Plan(); !f.IsVerified(); action = f.Plan() {
 			if action.Kind == ActionSync {
 				f.ApplySync(action)
 			} else {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func newRestartedFile(t *testing.T) *fixture {
@@ -37,7 +37,7 @@ func TestMissingReclaimIsRepairedInOrder(t *testing.T) {
 		steps = append(steps, event.Kind)
 	}
 	require.Equal(t, []EventKind{EventEvidence, EventFence, EventFence, EventRelease, EventSource, EventCopy, EventVerified}, steps)
-	require.True(t, f.IsSettled())
+	require.True(t, f.IsVerified())
 }
 
 func TestOnlyAcceptedReportSelectsSource(t *testing.T) {
@@ -67,7 +67,7 @@ func TestStartCopyChecksEachPrecondition(t *testing.T) {
 }
 
 func TestNoLayoutHasSingleMirror(t *testing.T) {
-	f := newSettledFile(t, 2)
+	f := newVerifiedFile(t, 2)
 	for _, store := range []object.StoreID{storeB, storeC, storeD} {
 		f.setState(store, ServerDown)
 	}

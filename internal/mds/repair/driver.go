@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // driver performs the actions of one file, one at a time. Its methods are
@@ -121,7 +121,7 @@ func (d *driver) sync(action recovery.Action) (err error) {
 
 func (d *driver) fence(action recovery.Action) (err error) {
 	var results []recovery.FenceResult
-	d.runUnlocked(func() { results, err = d.Fleet.Fence(action.Fences) })
+	d.runUnlocked(func() { results, err = d.Registry.Fence(action.Fences) })
 	if err != nil {
 		return err
 	}
@@ -157,11 +157,11 @@ func (d *driver) copy(planned recovery.Copy) error {
 		return err
 	}
 	d.Files.Suspend(d.entry)
-	reply, err := d.Fleet.Copy(planned)
+	reply, err := d.Registry.Copy(planned)
 	d.releaseSlot()
 	d.Files.Resume(d.entry)
 	if err != nil && d.ctx.Err() == nil {
-		d.Logger.Warn("copy failed and will be retried", "file", file.ID, "target", d.Fleet.GetView(planned.Target.Store).Name, "error", err)
+		d.Logger.Warn("copy failed and will be retried", "file", file.ID, "target", d.Registry.GetView(planned.Target.Store).Name, "error", err)
 	}
 	d.bytesCopied.Add(reply.BytesCopied)
 	file.ApplyCopy(planned, reply, err)

@@ -2,7 +2,7 @@ package repair
 
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // IsOrphan reports whether no file lists an object and its deletion is not
@@ -13,7 +13,7 @@ func (s *Scheduler) IsOrphan(store object.StoreID, id object.ID) (bool, error) {
 	if err := s.updateFile(id.File, func(entry *filestate.Entry) { isListed = hasObject(entry.File, id) }); err != nil || isListed {
 		return false, err
 	}
-	isQueued, err := s.Fleet.IsDeletionQueued(store, id)
+	isQueued, err := s.Registry.IsDeletionQueued(store, id)
 	return err == nil && !isQueued, err
 }
 
@@ -21,18 +21,18 @@ func (s *Scheduler) IsOrphan(store object.StoreID, id object.ID) (bool, error) {
 // those from before a restore, whose files the restored metadata may lack.
 func (s *Scheduler) collectOrphans(store object.StoreID) error {
 	for after := (object.ID{}); ; {
-		objects, err := s.Fleet.ListObjects(store, after)
+		objects, err := s.Registry.ListObjects(store, after)
 		if err != nil || len(objects) == 0 {
 			return err
 		}
 		for _, after = range objects {
-			if s.Fleet.PrecedesRestore(after.Serial) {
+			if s.Registry.PrecedesRestore(after.Serial) {
 				continue
 			}
 			if isOrphan, err := s.IsOrphan(store, after); err != nil {
 				return err
 			} else if isOrphan {
-				s.Fleet.DeleteOrphan(store, after)
+				s.Registry.DeleteOrphan(store, after)
 			}
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -119,8 +119,8 @@ func (s *Scheduler) waitUntilQuiet(ctx context.Context) bool {
 
 func (s *Scheduler) measureLoads() (loads []*serverLoad) {
 	var totalBytes, totalCapacity float64
-	for _, view := range s.Fleet.ListViews() {
-		if view.State == recovery.ServerUp && view.Policy == fleet.PolicyActive && view.Health.CapacityBytes > 0 {
+	for _, view := range s.Registry.ListViews() {
+		if view.State == recovery.ServerUp && view.Policy == serverregistry.PolicyActive && view.Health.CapacityBytes > 0 {
 			live, capacity := float64(view.Health.LiveBytes), float64(view.Health.CapacityBytes)
 			loads = append(loads, &serverLoad{store: view.Store, shareBytes: capacity, excessBytes: live})
 			totalBytes, totalCapacity = totalBytes+live, totalCapacity+capacity
@@ -165,12 +165,12 @@ func (s *Scheduler) moveFile(entry *filestate.Entry, source *serverLoad, loads [
 			return
 		}
 		var avoided []object.StoreID
-		for _, view := range s.Fleet.ListViews() {
+		for _, view := range s.Registry.ListViews() {
 			if view.Store != target.store {
 				avoided = append(avoided, view.Store)
 			}
 		}
-		if entry.File.RelocateSettled(source.store, avoided) {
+		if entry.File.RelocateVerified(source.store, avoided) {
 			source.excessBytes, target.excessBytes = source.excessBytes-size, target.excessBytes+size
 			s.Schedule(entry)
 			s.rebalancer.mutex.Lock()

@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 type Config struct {
 	Leader    *metastore.Leader
 	Namespace *namespace.Namespace
-	Fleet     *fleet.Fleet
+	Registry  *serverregistry.Registry
 	Files     *filestate.Table
 	Logger    *slog.Logger
 }
@@ -132,7 +132,7 @@ func (s *Scheduler) getPacer(store object.StoreID) *pacer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pacers[store] == nil {
-		s.pacers[store] = &pacer{getRate: func() uint64 { return s.Fleet.GetView(store).Health.CopyRate }}
+		s.pacers[store] = &pacer{getRate: func() uint64 { return s.Registry.GetView(store).Health.CopyRate }}
 	}
 	return s.pacers[store]
 }

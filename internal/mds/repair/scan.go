@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -40,16 +40,16 @@ func (s *Scheduler) logFailure(message string, err error) {
 // watchActiveFiles tells the files in memory of every change of a server, so
 // that a writer on a failed server is recalled without waiting for its timeout.
 func (s *Scheduler) watchActiveFiles() {
-	for changed := s.Fleet.Changed(); ; {
+	for changed := s.Registry.Changed(); ; {
 		select {
 		case <-changed:
 		case <-s.ctx.Done():
 			return
 		}
-		changed = s.Fleet.Changed()
+		changed = s.Registry.Changed()
 		for _, id := range s.Files.ListActiveFiles() {
 			if entry := s.Files.LockIfActive(id); entry != nil {
-				entry.File.ObserveFleet()
+				entry.File.ObserveServers()
 				s.Schedule(entry)
 				s.Files.Unlock(entry)
 			}
@@ -101,7 +101,7 @@ type serverCondition struct {
 
 // getUnscannedCondition returns the condition of view and whether its files have
 // yet to learn of it. Only a complete scan is remembered, and only for this term.
-func (s *Scheduler) getUnscannedCondition(view *fleet.View) (serverCondition, bool) {
+func (s *Scheduler) getUnscannedCondition(view *serverregistry.View) (serverCondition, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	scanned := s.scanned[view.Store]
@@ -112,7 +112,7 @@ func (s *Scheduler) getUnscannedCondition(view *fleet.View) (serverCondition, bo
 
 // CountPendingServers returns the number of servers with failures that are not yet in the queue.
 func (s *Scheduler) CountPendingServers() (count int) {
-	for _, view := range s.Fleet.ListViews() {
+	for _, view := range s.Registry.ListViews() {
 		if _, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
 			count++
 		}
@@ -123,14 +123,14 @@ func (s *Scheduler) CountPendingServers() (count int) {
 // watchServers queues the files of dead, draining and rolled-back servers, and those with damaged blocks.
 func (s *Scheduler) watchServers() {
 	for isRunning := true; isRunning; {
-		changed := s.Fleet.Changed()
-		for _, view := range s.Fleet.ListViews() {
+		changed := s.Registry.Changed()
+		for _, view := range s.Registry.ListViews() {
 			if condition, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
 				s.logFailure("scan of a data server's files failed", s.scanServer(view.Store, condition))
 			} else if view.NeedsRollbackScan && view.State == recovery.ServerUp {
 				s.logFailure("collection of orphan objects failed", s.finishRollback(view))
 			} else if view.State == recovery.ServerDead {
-				s.logFailure("expiry of deletion records failed", s.Fleet.ExpireDeletions(view.Store, s.Files.IsStoreEmpty))
+				s.logFailure("expiry of deletion records failed", s.Registry.ExpireDeletions(view.Store, s.Files.IsStoreEmpty))
 			}
 			for _, id := range view.Health.Damaged {
 				s.logFailure("recording damage failed", s.updateFile(id.File, func(entry *filestate.Entry) {
@@ -158,10 +158,10 @@ func (s *Scheduler) waitForCheck(changed <-chan struct{}) bool {
 
 // finishRollback follows the scan of a rolled-back server's files. The rollback
 // stays on record until the server has been up for a whole orphan collection.
-func (s *Scheduler) finishRollback(view *fleet.View) error {
+func (s *Scheduler) finishRollback(view *serverregistry.View) error {
 	err := s.collectOrphans(view.Store)
 	if err == nil {
-		s.Fleet.FinishRollbackScan(view.Store, view.RollbackEpoch)
+		s.Registry.FinishRollbackScan(view.Store, view.RollbackEpoch)
 	}
 	return err
 }
@@ -175,7 +175,7 @@ func hasObject(file *recovery.File, id object.ID) bool {
 func (s *Scheduler) scanServer(store object.StoreID, condition serverCondition) error {
 	var updateErr error
 	scanErr := s.Files.ScanStore(store, func(id object.FileID) bool {
-		updateErr = s.updateFile(id, func(entry *filestate.Entry) { entry.File.ObserveFleet() })
+		updateErr = s.updateFile(id, func(entry *filestate.Entry) { entry.File.ObserveServers() })
 		s.requestRescan()
 		return updateErr == nil && s.ctx.Err() == nil
 	})

@@ -6,7 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Outcome says what a file holds after a restore.
@@ -167,7 +167,7 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 	record := &result.record
 	for _, found := range f.selectIdentical(source) {
 		record.Mirrors = append(record.Mirrors, recovery.Mirror{
-			Store: found.store, Serial: found.id.Serial, Cut: object.NoCut, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
+			Store: found.store, Serial: found.id.Serial, TruncateLength: object.NoTruncate, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
 		})
 	}
 	record.Source, record.Length, record.Digest = source.id.Serial, source.status.Length, source.status.Digest
@@ -194,13 +194,13 @@ func (f *backupFile) recordMissingData(result *reconciliation) {
 	result.outcome = OutcomeUnavailable
 	for _, mirror := range f.record.Mirrors {
 		if wasComplete(&mirror) && !f.isReachable(mirror.Store) {
-			mirror.Coverage, mirror.Cut = recovery.CoverageCandidate, object.NoCut
+			mirror.Coverage, mirror.TruncateLength = recovery.CoverageCandidate, object.NoTruncate
 			record.Mirrors = append(record.Mirrors, mirror)
 		}
 	}
 	if len(record.Mirrors) == 0 {
 		result.outcome = OutcomeLost
-		record.Mirrors = []recovery.Mirror{{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost, Cut: object.NoCut}}
+		record.Mirrors = []recovery.Mirror{{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost, TruncateLength: object.NoTruncate}}
 	}
 	record.Source, record.Length = record.Mirrors[0].Serial, f.record.Length
 	record.IsUnverified, record.Evidence = true, recovery.EvidenceDataLoss

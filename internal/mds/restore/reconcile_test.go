@@ -7,7 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -21,7 +21,7 @@ func newBackupFile(objects ...foundObject) *backupFile {
 	return &backupFile{
 		record: recovery.Record{
 			MirrorCount: 2, GrantEpoch: backupEpoch, Length: backupLength, Digest: object.Digest{backupLength},
-			Mirrors: []recovery.Mirror{{Store: 1, Serial: 1, Cut: object.NoCut}, {Store: 2, Serial: 2, Cut: object.NoCut}},
+			Mirrors: []recovery.Mirror{{Store: 1, Serial: 1, TruncateLength: object.NoTruncate}, {Store: 2, Serial: 2, TruncateLength: object.NoTruncate}},
 		},
 		inode:   namespace.Inode{LinkCount: 1, MirrorCount: 2, Size: backupLength},
 		objects: objects, epoch: restoreEpoch, isReachable: func(object.StoreID) bool { return true },
@@ -42,7 +42,7 @@ func requireReconciliation(t *testing.T, file *backupFile, expectedOutcome Outco
 	var serials []object.Epoch
 	for _, mirror := range result.record.Mirrors {
 		serials = append(serials, mirror.Serial)
-		require.Equal(t, object.NoCut, mirror.Cut)
+		require.Equal(t, object.NoTruncate, mirror.TruncateLength)
 	}
 	require.Equal(t, expectedOutcome, result.outcome)
 	require.Equal(t, expectedLength, result.record.Length)
@@ -59,7 +59,7 @@ func TestDifferingMirrorIsNeverACopyTarget(t *testing.T) {
 func TestPendingCutAndIntentAreDiscarded(t *testing.T) {
 	file := newBackupFile(newObject(1, 300, 20), newObject(2, 300, 20))
 	file.record.IsUnverified, file.record.Intent.Client = true, 7
-	file.record.Mirrors[0].Cut, file.record.Mirrors[1].Cut = 50, 50
+	file.record.Mirrors[0].TruncateLength, file.record.Mirrors[1].TruncateLength = 50, 50
 	requireReconciliation(t, file, OutcomeUpdated, 300, 1, 2)
 }
 

@@ -14,11 +14,11 @@ import (
 	"os"
 	"slices"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 )
 
 // termMargin separates the restore's term from the highest that a reachable
@@ -103,7 +103,7 @@ func checkEmpty(directory string) error {
 }
 
 func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Leader, backupTerm uint64) (Summary, error) {
-	clusterID, stored, err := fleet.LoadStoredServers(leader)
+	clusterID, stored, err := serverregistry.LoadStoredServers(leader)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -139,11 +139,11 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		return Summary{}, err
 	}
 	for _, server := range servers {
-		if err := fleet.RecordRestoredServer(leader, server.identity, server.sequence); err != nil {
+		if err := serverregistry.RecordRestoredServer(leader, server.identity, server.sequence); err != nil {
 			return Summary{}, err
 		}
 	}
-	fleet.RecordRestore(leader, term)
+	serverregistry.RecordRestore(leader, term)
 	if err := deleteClientRecords(leader); err != nil {
 		return Summary{}, err
 	}

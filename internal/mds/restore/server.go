@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -31,7 +31,7 @@ type dataServer struct {
 	client   *control.Client
 	identity control.Identity
 	// stored is the zero value for a server that joined after the backup.
-	stored fleet.StoredServer
+	stored serverregistry.StoredServer
 	header control.Header
 	// sequence covers every status that has been read.
 	sequence uint64
@@ -44,7 +44,7 @@ type dataServer struct {
 
 // connectServers returns the reachable servers of the cluster, also with an error.
 // It fails unless every other store of the backup is known to be gone or is skipped.
-func connectServers(ctx context.Context, config Config, clusterID uint64, stored map[object.StoreID]fleet.StoredServer) ([]*dataServer, error) {
+func connectServers(ctx context.Context, config Config, clusterID uint64, stored map[object.StoreID]serverregistry.StoredServer) ([]*dataServer, error) {
 	addresses := slices.Clone(config.ControlAddresses)
 	for _, server := range stored {
 		addresses = append(addresses, server.ControlAddress)
@@ -147,7 +147,7 @@ func (s *dataServer) fillPage(ctx context.Context) error {
 	}
 	fences := make([]object.Fence, len(listed.Objects))
 	for index, id := range listed.Objects {
-		fences[index] = object.Fence{Object: id, Epoch: getRestoreEpoch(s.header.Term), Purpose: object.FenceToVerify, Cut: object.NoCut}
+		fences[index] = object.Fence{Object: id, Epoch: getRestoreEpoch(s.header.Term), Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate}
 	}
 	fenced, err := s.client.Fence(ctx, control.FenceRequest{Header: s.header, Fences: fences})
 	if err == nil && len(fenced.Statuses) != len(fences) {

@@ -9,10 +9,10 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/fleet"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -81,7 +81,7 @@ func (w *fileWalk) takeObjects(ctx context.Context, id object.FileID) (objects [
 		for len(server.page) > 0 && server.page[0].id.File == id {
 			found := server.page[0]
 			server.page = server.page[1:]
-			isDropped, err := fleet.HasDeletionRecord(w.leader, found.store, found.id)
+			isDropped, err := serverregistry.HasDeletionRecord(w.leader, found.store, found.id)
 			if err = errors.Join(err, server.fillPage(ctx)); err != nil {
 				return nil, err
 			}

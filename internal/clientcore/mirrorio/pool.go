@@ -1,0 +1,259 @@
+// Package mirrorio writes to all mirrors of a file and reads from one, over NFSv3.
+//
+// It never retransmits. After a failed write the caller must not write that
+// range again with the same filehandles, because the first attempt could still
+// arrive: it needs a layout with a higher epoch.
+package mirrorio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// Progress is measured in ticks, so that a pause of this process is not taken
+// for a silent server.
+const (
+	watchdogTick = time.Second
+	// After probeTickCount ticks without a reply, the server gets a NULL call. A
+	// busy server answers it.
+	probeTickCount = 2
+	// silenceTickCount ticks without any reply end the connection.
+	silenceTickCount = 10
+	// stallTickCount ticks with replies to NULL only end it too: the disk hangs.
+	stallTickCount = 60
+	dialTimeout    = silenceTickCount * watchdogTick
+	// After a timeout, a new connection must answer a NULL call within redialTimeout.
+	// The metadata server replaces a mirror only after a client's second failure on it.
+	redialTimeout = 2 * time.Second
+)
+
+var (
+	// ErrClosed is the cause of failures after Pool.Close.
+	ErrClosed = errors.New("data server pool is closed")
+	// ErrNoProgress is the cause of failures on a data server that stopped answering.
+	ErrNoProgress = errors.New("data server makes no progress")
+)
+
+var nullCall = rpc.Call{Program: nfs3.Program, Version: nfs3.Version}
+
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Pool holds one connection to each data server in use. It is safe for concurrent use.
+type Pool struct {
+	dial     DialFunc
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mutex               sync.RWMutex
+	connectionByAddress map[string]*connection
+	// isSilentByAddress holds the servers that have not answered since a timeout.
+	isSilentByAddress map[string]bool
+	// watchdog is nil while there is no connection.
+	watchdog *time.Timer
+}
+
+type connection struct {
+	// dialed is closed once rpc or dialErr is set.
+	dialed  chan struct{}
+	rpc     atomic.Pointer[rpc.Conn]
+	dialErr error
+
+	pendingCount atomic.Int64
+	// The watchdog increments these while calls are pending, and a reply resets
+	// them. Replies to NULL reset only silentTickCount.
+	silentTickCount, stalledTickCount atomic.Int32
+	hasTimedOut                       atomic.Bool
+	// Reads prefer other mirrors while slowTickCount, which counts down, is positive.
+	slowTickCount atomic.Int32
+}
+
+// NewPool returns an empty pool. A nil dial uses net.Dialer.
+func NewPool(dial DialFunc) *Pool {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	p := &Pool{dial: dial, connectionByAddress: make(map[string]*connection), isSilentByAddress: make(map[string]bool)}
+	p.lifetime, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// Close ends all connections and fails their calls.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancel()
+	for _, c := range p.connectionByAddress {
+		if conn := c.rpc.Load(); conn != nil {
+			conn.Close()
+		}
+	}
+	clear(p.connectionByAddress)
+}
+
+func (c *connection) hasEnded() bool {
+	conn := c.rpc.Load()
+	return conn != nil && conn.Err() != nil
+}
+
+func (p *Pool) findConnection(address string) *connection {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.connectionByAddress[address]
+}
+
+// getConnection returns a connection that may still be dialing.
+func (p *Pool) getConnection(address string) (*connection, error) {
+	if c := p.findConnection(address); c != nil && !c.hasEnded() {
+		return c, nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.lifetime.Err() != nil {
+		return nil, ErrClosed
+	}
+	c := p.connectionByAddress[address]
+	if c == nil || c.hasEnded() {
+		c = &connection{dialed: make(chan struct{})}
+		p.connectionByAddress[address] = c
+		go p.connect(address, c, p.isSilentByAddress[address])
+	}
+	if p.watchdog == nil {
+		p.watchdog = time.AfterFunc(watchdogTick, p.checkProgress)
+	}
+	return c, nil
+}
+
+func (p *Pool) connect(address string, c *connection, wasSilent bool) {
+	defer close(c.dialed)
+	timeout := dialTimeout
+	if wasSilent {
+		timeout = redialTimeout
+	}
+	ctx, cancel := context.WithTimeout(p.lifetime, timeout)
+	defer cancel()
+	var conn *rpc.Conn
+	transport, err := p.dial(ctx, "tcp", address)
+	if err == nil {
+		if conn = rpc.Start(transport, rpc.Config{}); wasSilent {
+			err = conn.Call(ctx, nullCall)
+		}
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.isSilentByAddress, address)
+	switch {
+	case p.lifetime.Err() != nil:
+		err = ErrClosed
+	case err == nil:
+		c.rpc.Store(conn)
+		return
+	case ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
+		p.isSilentByAddress[address] = true
+		err = fmt.Errorf("%w: no connection within %v", ErrNoProgress, timeout)
+	}
+	c.dialErr = err
+	delete(p.connectionByAddress, address)
+	if conn != nil {
+		conn.Close()
+	}
+}
+
+func (p *Pool) checkProgress() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, c := range p.connectionByAddress {
+		if c.slowTickCount.Load() > 0 {
+			c.slowTickCount.Add(-1)
+		}
+		switch {
+		case c.hasEnded():
+			delete(p.connectionByAddress, address)
+		case c.pendingCount.Load() > 0:
+			if c.countSilentTick(); c.hasTimedOut.Load() {
+				p.isSilentByAddress[address] = true
+			}
+		default:
+			c.recordProgress()
+		}
+	}
+	if len(p.connectionByAddress) == 0 {
+		p.watchdog = nil
+	} else {
+		p.watchdog.Reset(watchdogTick)
+	}
+}
+
+func (c *connection) countSilentTick() {
+	silentCount, stalledCount := c.silentTickCount.Add(1), c.stalledTickCount.Add(1)
+	switch conn := c.rpc.Load(); {
+	case conn == nil:
+	case silentCount > silenceTickCount || stalledCount > stallTickCount:
+		c.hasTimedOut.Store(true)
+		conn.Close()
+	case silentCount == probeTickCount:
+		go func() {
+			if conn.Call(context.Background(), nullCall) == nil {
+				c.silentTickCount.Store(0)
+			}
+		}()
+	}
+}
+
+func (c *connection) recordProgress() {
+	c.silentTickCount.Store(0)
+	c.stalledTickCount.Store(0)
+}
+
+func (p *Pool) markSlow(address string) {
+	if c := p.findConnection(address); c != nil {
+		c.slowTickCount.Store(silenceTickCount)
+	}
+}
+
+func (p *Pool) isSlow(address string) bool {
+	c := p.findConnection(address)
+	return c != nil && c.slowTickCount.Load() > 0
+}
+
+// call makes one call to a data server. payload may be nil.
+func (p *Pool) call(ctx context.Context, address string, procedure uint32, args, result xdr.Value, payload []byte) error {
+	c, err := p.getConnection(address)
+	if err != nil {
+		return err
+	}
+	c.pendingCount.Add(1)
+	defer c.pendingCount.Add(-1)
+	if c.rpc.Load() == nil {
+		select {
+		case <-c.dialed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if c.dialErr != nil {
+			return c.dialErr
+		}
+	}
+	err = c.rpc.Load().Call(ctx, rpc.Call{
+		Program: nfs3.Program, Version: nfs3.Version, Procedure: procedure,
+		Credential: rpc.Credential{Flavor: rpc.AuthSys}, Args: args, Result: result, PayloadBuffer: payload,
+	})
+	switch {
+	case err == nil:
+		c.recordProgress()
+	case c.hasTimedOut.Load():
+		return fmt.Errorf("%w for %v", ErrNoProgress, time.Duration(c.stalledTickCount.Load())*watchdogTick)
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package nfs4client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+)
+
+const (
+	// Silence is counted in ticks, so that a pause of this process is not taken for it.
+	silenceTick = 250 * time.Millisecond
+	// A connection that stays silent for this many ticks gets a competitor: soon
+	// if another member could have taken over, later if only the path can be at fault.
+	failoverTickCount  = 3
+	reconnectTickCount = 12
+
+	// A client tries the members that it prefers to its current one at about this interval.
+	returnInterval = 2 * time.Second
+	// After such a move, the old connection stays open for the replies that are due on it.
+	drainTimeout = time.Second
+)
+
+var nullCall = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureNull}
+
+// connection is an RPC connection that counts its progress.
+type connection struct {
+	*rpc.Conn
+	// rank is the index of the member in connector.addresses.
+	rank         int
+	pendingCount atomic.Int64
+	replyCount   atomic.Uint64
+}
+
+func (c *connection) call(ctx context.Context, call rpc.Call) error {
+	c.pendingCount.Add(1)
+	defer c.pendingCount.Add(-1)
+	err := c.Call(ctx, call)
+	if err == nil {
+		c.replyCount.Add(1)
+	}
+	return err
+}
+
+// connector keeps one working connection to any of the members.
+//
+// It gives up a silent connection only after another one has answered. A busy
+// server answers neither, so load alone causes no reconnection.
+//
+// Each client prefers the members in its own random order, and returns to a preferred
+// one that answers again. The clients are thus spread evenly over the live members,
+// whichever have failed before (journal/scale-run.md).
+type connector struct {
+	session *Session
+	// addresses starts with the preferred member.
+	addresses []string
+	current   atomic.Pointer[connection]
+
+	mutex sync.Mutex
+	// connected is closed and replaced whenever current is set.
+	connected chan struct{}
+}
+
+// await returns a connection that has not ended.
+func (c *connector) await(ctx context.Context) (*connection, error) {
+	if current := c.current.Load(); current != nil && current.Err() == nil {
+		return current, ctx.Err()
+	}
+	for {
+		c.mutex.Lock()
+		current, connected := c.current.Load(), c.connected
+		c.mutex.Unlock()
+		if current != nil && current.Err() == nil {
+			return current, nil
+		}
+		if err := c.session.waitFor(ctx, connected); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *connector) maintain(ctx context.Context) {
+	c.addresses = slices.Clone(c.session.config.Addresses)
+	rand.Shuffle(len(c.addresses), func(i, j int) { c.addresses[i], c.addresses[j] = c.addresses[j], c.addresses[i] })
+	for ctx.Err() == nil {
+		if replacement := c.connect(ctx, c.current.Load()); replacement != nil {
+			c.replaceConnection(replacement, 0)
+		}
+		for ctx.Err() == nil {
+			preferred := c.watch(ctx, c.current.Load())
+			if preferred == nil {
+				break
+			}
+			c.replaceConnection(preferred, drainTimeout)
+		}
+	}
+	if current := c.current.Load(); current != nil {
+		current.Close()
+	}
+}
+
+// replaceConnection makes replacement current, and closes its predecessor after closeDelay.
+func (c *connector) replaceConnection(replacement *connection, closeDelay time.Duration) {
+	c.mutex.Lock()
+	old := c.current.Swap(replacement)
+	close(c.connected)
+	c.connected = make(chan struct{})
+	c.mutex.Unlock()
+	if old != nil {
+		time.AfterFunc(closeDelay, func() { old.Close() })
+		c.session.requestBinding()
+	}
+}
+
+// watch returns a connection to a preferred member, or nil when the watched one has
+// ended or stays silent. The server may hold a request for seconds, so silence means
+// that a NULL call is unanswered too.
+func (c *connector) watch(ctx context.Context, watched *connection) *connection {
+	preferred := make(chan *connection)
+	if watched.rank > 0 {
+		searchCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.findPreferredMember(searchCtx, watched.rank, preferred)
+	}
+	tickLimit := failoverTickCount
+	if len(c.addresses) == 1 {
+		tickLimit = reconnectTickCount
+	}
+	ticker := time.NewTicker(silenceTick)
+	defer ticker.Stop()
+	replyCount := watched.replyCount.Load()
+	for silentTickCount := 0; silentTickCount < tickLimit; {
+		select {
+		case <-ticker.C:
+		case found := <-preferred:
+			return found
+		case <-watched.Done():
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+		previousCount := replyCount
+		if replyCount = watched.replyCount.Load(); replyCount != previousCount || watched.pendingCount.Load() == 0 {
+			silentTickCount = 0
+		} else if silentTickCount++; silentTickCount == 1 {
+			go func() { _ = watched.call(ctx, nullCall) }() // Its reply counts as progress.
+		}
+	}
+	return nil
+}
+
+// findPreferredMember sends one connection with a rank below currentRank, unless ctx ends first.
+func (c *connector) findPreferredMember(ctx context.Context, currentRank int, found chan<- *connection) {
+	for sleepWithJitter(ctx, returnInterval) == nil {
+		for rank := range currentRank {
+			candidate, err := c.dial(ctx, rank, minConnectTimeout, minConnectTimeout)
+			if err != nil {
+				continue
+			}
+			select {
+			case found <- candidate:
+			case <-ctx.Done():
+				candidate.Close()
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package nfs4client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// See journal/restart-speed.md for these values.
+const (
+	// The timeout of a TCP handshake grows with the length of the outage. A server
+	// that has accepted the connection has maxConnectTimeout to answer on it.
+	minConnectTimeout = 300 * time.Millisecond
+	maxConnectTimeout = 5 * time.Second
+	// The delay between two attempts on one member grows too. A starting server listens
+	// longer than minReconnectDelay before it serves, so more attempts would only slow it.
+	minReconnectDelay = 64 * time.Millisecond
+	maxReconnectDelay = 250 * time.Millisecond
+	// hedgeDelay is how long a member may be silent before the next one is tried as well.
+	hedgeDelay = 150 * time.Millisecond
+)
+
+// admissionProbe is answered by a member that admits the connection, and denied by any
+// other. Both would answer a NULL call.
+var admissionProbe = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound, Args: emptyCompound{}}
+
+// emptyCompound is the arguments of a COMPOUND without a tag or operations.
+type emptyCompound struct{}
+
+// CodeXDR implements xdr.Value for encoding.
+func (emptyCompound) CodeXDR(codec *xdr.Codec) {
+	var tagLength, minorVersion, operationCount uint32 = 0, 1, 0
+	xdr.Uint32(codec, &tagLength)
+	xdr.Uint32(codec, &minorVersion)
+	xdr.Uint32(codec, &operationCount)
+}
+
+// dialResult is the outcome of one attempt.
+type dialResult struct {
+	connection *connection
+	err        error
+}
+
+// connect returns a connection that a member has admitted. It returns nil if ctx
+// ends, or if old, which may be nil, answers first.
+//
+// It adds the members in the order of preference, each after a failure or hedgeDelay.
+func (c *connector) connect(ctx context.Context, old *connection) *connection {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var oldReplyCount uint64
+	if old != nil {
+		oldReplyCount = old.replyCount.Load()
+	}
+	results := make(chan dialResult)
+	for rank := 0; ; {
+		var hedge <-chan time.Time
+		if rank < len(c.addresses) {
+			delay := c.getFirstDelay(rank, old)
+			go c.dialUntilAnswered(ctx, rank, delay, results)
+			if rank++; delay > hedgeDelay {
+				continue
+			}
+			hedge = time.After(hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case <-ctx.Done():
+			return nil
+		case result := <-results:
+			if old != nil && old.Err() == nil && old.replyCount.Load() != oldReplyCount {
+				result.closeConnection()
+				return nil
+			}
+			if result.err == nil {
+				return result.connection
+			}
+			c.session.recordFailure(result.err)
+		}
+	}
+}
+
+func (r dialResult) closeConnection() {
+	if r.err == nil {
+		r.connection.Close()
+	}
+}
+
+// getFirstDelay returns the limit of the delay before the first attempt on a member.
+func (c *connector) getFirstDelay(rank int, old *connection) time.Duration {
+	switch {
+	case old == nil || old.rank != rank:
+		return 0
+	case len(c.addresses) == 1 && old.Err() != nil:
+		// A killed server closes its listener last, and each connection to that delays its exit.
+		return minReconnectDelay
+	case len(c.addresses) > 1 && old.Err() == nil:
+		// The member is silent, and old shows when it answers again.
+		return maxConnectTimeout
+	}
+	return 0
+}
+
+// dialUntilAnswered sends the result of each attempt on one member, until one succeeds or ctx ends.
+func (c *connector) dialUntilAnswered(ctx context.Context, rank int, delay time.Duration, results chan<- dialResult) {
+	for startedAt := time.Now(); delay == 0 || sleepWithJitter(ctx, delay) == nil; {
+		var result dialResult
+		connectTimeout := min(max(time.Since(startedAt)/4, minConnectTimeout), maxConnectTimeout)
+		result.connection, result.err = c.dial(ctx, rank, connectTimeout, maxConnectTimeout)
+		select {
+		case results <- result:
+		case <-ctx.Done():
+			result.closeConnection()
+			return
+		}
+		if result.err == nil {
+			return
+		}
+		delay = min(max(time.Since(startedAt), minReconnectDelay), maxReconnectDelay)
+	}
+}
+
+// dial connects within connectTimeout, and then waits up to replyTimeout for the reply to admissionProbe.
+func (c *connector) dial(ctx context.Context, rank int, connectTimeout, replyTimeout time.Duration) (*connection, error) {
+	connectCtx, cancelConnect := context.WithTimeout(ctx, connectTimeout)
+	defer cancelConnect()
+	address := c.addresses[rank]
+	transport, err := c.session.config.DialContext(connectCtx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	replyCtx, cancelReply := context.WithTimeout(ctx, replyTimeout)
+	defer cancelReply()
+	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
+	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), rank: rank}
+	if err := dialed.call(replyCtx, admissionProbe); err != nil {
+		dialed.Close()
+		return nil, fmt.Errorf("first call to %s: %w", address, err)
+	}
+	return dialed, nil
+}

@@ -1,0 +1,110 @@
+package nfs4client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+)
+
+const (
+	requestedSlotCount = 128
+	callbackSlotCount  = 32
+	// minOperationCount is the smallest compound limit that the client can work with.
+	minOperationCount = 32
+)
+
+var (
+	foreChannelLimits = nfs4.ChannelAttributes{
+		MaxRequestSize: rpc.DefaultMaxMessageSize, MaxResponseSize: rpc.DefaultMaxMessageSize,
+		MaxResponseSizeCached: 64 << 10, MaxOperations: 512, MaxRequests: requestedSlotCount,
+	}
+	backChannelLimits = nfs4.ChannelAttributes{
+		MaxRequestSize: 4096, MaxResponseSize: 4096, MaxOperations: 2, MaxRequests: callbackSlotCount,
+	}
+)
+
+// identity is what the client and the server have agreed on so far.
+type identity struct {
+	verifier    nfs4.Verifier
+	serverScope string
+	// reclaimedClientID is the client ID under which RECLAIM_COMPLETE last succeeded.
+	reclaimedClientID nfs4.ClientID
+}
+
+func (i *identity) initialize() { binary.BigEndian.PutUint64(i.verifier[:], rand.Uint64()) }
+
+// establish returns a session with all state restored, or nil once ctx has ended.
+func (s *Session) establish(ctx context.Context) *slotTable {
+	for attempt := 0; ; attempt++ {
+		table, needsReclaim, err := s.createSession(ctx)
+		if err == nil {
+			if err = s.restoreState(ctx, table, needsReclaim); err == nil {
+				return table
+			}
+			table.markLost()
+		}
+		s.recordFailure(err)
+		if WaitBeforeRetry(ctx, attempt) != nil {
+			return nil
+		}
+	}
+}
+
+func (s *Session) createSession(ctx context.Context) (table *slotTable, needsReclaim bool, err error) {
+	var client nfs4.ExchangeIDResult
+	exchangeArgs := &nfs4.ExchangeIDArgs{Verifier: s.identity.verifier, OwnerID: s.config.OwnerID, Flags: nfs4.ExchangeUsePNFSMDS}
+	if err := s.callAlone(ctx, exchangeArgs, &client); err != nil {
+		return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
+	}
+	if expected := s.identity.serverScope; expected != "" && expected != client.ServerScope {
+		// The filehandles that the client holds would name other files.
+		return nil, false, fmt.Errorf("server belongs to cluster %q, expected %q", client.ServerScope, expected)
+	}
+	s.identity.serverScope = client.ServerScope
+
+	select {
+	case <-s.needsBinding: // CREATE_SESSION binds the connection.
+	default:
+	}
+	var created nfs4.CreateSessionResult
+	if err := s.callAlone(ctx, &nfs4.CreateSessionArgs{
+		ClientID: client.ClientID, SequenceID: client.SequenceID, Flags: nfs4.SessionBackchannel,
+		ForeChannel: foreChannelLimits, BackChannel: backChannelLimits,
+		CallbackProgram: nfs4.CallbackProgram, CallbackCredentials: []rpc.Credential{*s.config.Credential},
+	}, &created); err != nil {
+		return nil, false, fmt.Errorf("CREATE_SESSION: %w", err)
+	}
+	if limits := created.ForeChannel; limits.MaxRequests <= reservedSlotCount || limits.MaxOperations < minOperationCount {
+		return nil, false, fmt.Errorf("session has %d slots and %d operations, expected at least %d and %d",
+			limits.MaxRequests, limits.MaxOperations, reservedSlotCount+1, minOperationCount)
+	}
+	isSameLease := client.Flags&nfs4.ExchangeConfirmed != 0 && client.ClientID == s.identity.reclaimedClientID
+	return newSlotTable(ctx, client.ClientID, &created), !isSameLease, nil
+}
+
+func (s *Session) restoreState(ctx context.Context, table *slotTable, needsReclaim bool) error {
+	recovery := &Recovery{session: s, table: table}
+	if needsReclaim {
+		if err := s.config.State.Reclaim(ctx, recovery); err != nil {
+			return fmt.Errorf("reclaim: %w", err)
+		}
+	}
+	var root nfs4.GetAttrResult
+	_, err := s.sendOn(ctx, table, &Request{Build: func(compound *Compound) {
+		compound.Add(&nfs4.PutRootFHArgs{}, nil)
+		compound.Add(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrLeaseTime, nfs4.AttrFileHandle)}, &root)
+		compound.Add(&nfs4.ReclaimCompleteArgs{}, nil)
+	}})
+	if err != nil && !errors.Is(err, nfs4.ErrCompleteAlready) {
+		return fmt.Errorf("RECLAIM_COMPLETE: %w", err)
+	}
+	s.identity.reclaimedClientID, table.root = table.clientID, root.Attributes.FileHandle
+	s.leasePeriod.Store(int64(time.Duration(max(root.Attributes.LeaseTime, 1)) * time.Second))
+	return s.config.State.Reopen(ctx, recovery)
+}

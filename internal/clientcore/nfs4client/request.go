@@ -1,0 +1,252 @@
+package nfs4client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+const minorVersion = 2
+
+// errReplyNotCached means that a repeatable request was executed but its reply is gone.
+var errReplyNotCached = errors.New("the reply was not cached")
+
+// Request is one compound. No recovery runs between a Build and its Apply, so
+// the stateids that they read and write belong to one server instance.
+type Request struct {
+	// Credential defaults to that of the session.
+	Credential *rpc.Credential
+	// Build appends the operations after SEQUENCE. It runs again for each attempt
+	// after one that provably had no effect.
+	Build func(*Compound)
+	// Apply, if not nil, receives each reply.
+	Apply func(*Compound)
+	// Undo, if not nil, runs after an Apply whose caller has already left.
+	Undo func()
+	// Finish, if not nil, runs once for each Build, after any Apply, when the server
+	// can no longer execute that compound. The caller may have left by then.
+	Finish func(*Compound)
+
+	isUrgent bool
+}
+
+// Compound is a request together with its reply. Operation 0 is SEQUENCE.
+type Compound struct {
+	nfs4.Compound
+	ClientID nfs4.ClientID
+
+	sequenceArgs   nfs4.SequenceArgs
+	sequenceResult nfs4.SequenceResult
+	storage        [8]nfs4.Operation
+}
+
+// HasSucceeded reports whether an operation with that opcode succeeded.
+func (c *Compound) HasSucceeded(opcode nfs4.Opcode) bool {
+	return slices.ContainsFunc(c.Operations[:c.SuccessCount], func(o nfs4.Operation) bool { return o.Args.Opcode() == opcode })
+}
+
+// isUnrepeatable reports whether a second execution of operation could differ from one.
+func isUnrepeatable(operation nfs4.Operation) bool {
+	switch operation.Args.Opcode() {
+	case nfs4.OpOpen, nfs4.OpClose, nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr,
+		nfs4.OpSetXattr, nfs4.OpRemoveXattr, nfs4.OpLock, nfs4.OpUnlock, nfs4.OpLayoutGet, nfs4.OpLayoutReturn,
+		nfs4.OpLayoutError, nfs4.OpReclaimComplete:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsTemporary reports whether err is NFS4ERR_DELAY or NFS4ERR_GRACE.
+func IsTemporary(err error) bool {
+	status, _ := errors.AsType[nfs4.Status](err)
+	return status == nfs4.ErrDelay || status == nfs4.ErrGrace
+}
+
+// IsAbandoned reports whether err leaves the outcome of a request unknown. Its
+// Apply may still run, so the caller must not touch its results.
+func IsAbandoned(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrClosed)
+}
+
+// Call is like Send, but repeats the request after a temporary error, unless an
+// operation that must not be repeated has succeeded.
+func (s *Session) Call(ctx context.Context, request Request) error {
+	for attempt := 0; ; attempt++ {
+		compound, err := s.send(ctx, &request)
+		if !IsTemporary(err) || slices.ContainsFunc(compound.Operations[:compound.SuccessCount], isUnrepeatable) {
+			return err
+		}
+		if err := WaitBeforeRetry(ctx, attempt); err != nil {
+			return err
+		}
+	}
+}
+
+// Send executes request once, waiting through any outage, and returns the
+// nfs4.Status of the operation that failed. If ctx ends after the request was
+// sent, the request completes in the background.
+func (s *Session) Send(ctx context.Context, request Request) error {
+	_, err := s.send(ctx, &request)
+	return err
+}
+
+func (s *Session) send(ctx context.Context, request *Request) (*Compound, error) {
+	for {
+		table, err := s.awaitTable(ctx)
+		if err != nil {
+			return nil, err
+		}
+		compound, err := s.sendOn(ctx, table, request)
+		switch {
+		case err != nil && s.lifetime.Err() != nil:
+			return nil, ErrClosed
+		case !errors.Is(err, errSessionLost):
+			return compound, err
+		}
+	}
+}
+
+// sendOn executes request on one NFS session. errSessionLost means that it may
+// be sent again on the next one.
+func (s *Session) sendOn(ctx context.Context, table *slotTable, request *Request) (*Compound, error) {
+	for {
+		// A request that has not been sent can still be withdrawn without a trace.
+		if _, err := s.connector.await(ctx); err != nil {
+			return nil, err
+		}
+		acquired, err := table.acquire(ctx, request.isUrgent)
+		if err != nil {
+			return nil, err
+		}
+		e := &exchange{session: s, table: table, slot: acquired, request: *request}
+		e.build()
+		err = e.complete(ctx)
+		if IsAbandoned(err) {
+			go e.completeInBackground()
+			return nil, err
+		}
+		e.finish()
+		if !errors.Is(err, errReplyNotCached) {
+			return &e.compound, err
+		}
+	}
+}
+
+// exchange is one use of a slot.
+type exchange struct {
+	session  *Session
+	table    *slotTable
+	slot     *slot
+	request  Request
+	compound Compound
+}
+
+func (e *exchange) build() {
+	c := &e.compound
+	c.MinorVersion, c.ClientID, c.Operations = minorVersion, e.table.clientID, c.storage[:0]
+	c.Add(&c.sequenceArgs, &c.sequenceResult)
+	e.request.Build(c)
+	c.sequenceArgs = nfs4.SequenceArgs{
+		SessionID: e.table.sessionID, SequenceID: e.slot.sequenceID, SlotID: e.slot.id,
+		HighestSlotID: e.table.slotCount - 1, CacheThis: slices.ContainsFunc(c.Operations, isUnrepeatable),
+	}
+}
+
+// complete sends the compound, unchanged and on its own session, until a server
+// answers. A restarted server thereby replays a change that it had recorded, or
+// proves with BADSESSION that there was none.
+func (e *exchange) complete(ctx context.Context) error {
+	s, c := e.session, &e.compound
+	sentAt := time.Since(s.startedAt)
+	for attempt := 0; ; attempt++ {
+		err := s.transmit(ctx, cmp.Or(e.request.Credential, s.config.Credential), &c.Compound)
+		switch {
+		case errors.Is(err, rpc.ErrMalformed):
+			e.table.markLost() // Whether the slot has advanced is unknown.
+			return err
+		case err != nil:
+			return err
+		case c.Status == nfs4.ErrRetryUncachedRep && !c.sequenceArgs.CacheThis:
+			e.slot.sequenceID++
+			return errReplyNotCached
+		case c.SuccessCount > 0:
+			e.slot.sequenceID++
+			s.renewedAt.Store(int64(sentAt))
+			e.apply()
+			return c.Err()
+		case isSessionLost(c.Status):
+			e.table.markLost()
+			return errSessionLost
+		case c.Status != nfs4.ErrDelay:
+			return c.Err()
+		}
+		// The server is still executing an earlier transmission.
+		if err := WaitBeforeRetry(ctx, attempt); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *exchange) apply() {
+	const backchannelFlags = nfs4.SequenceCallbackPathDown | nfs4.SequenceCallbackPathDownSession
+	if e.compound.sequenceResult.StatusFlags&backchannelFlags != 0 {
+		e.session.requestBinding()
+	}
+	if e.request.Apply != nil {
+		e.request.Apply(&e.compound)
+	}
+}
+
+func (e *exchange) finish() {
+	if e.request.Finish != nil {
+		e.request.Finish(&e.compound)
+	}
+	e.table.release(e.slot)
+}
+
+func (e *exchange) completeInBackground() {
+	defer e.finish()
+	if err := e.complete(e.session.lifetime); !IsAbandoned(err) && e.request.Undo != nil {
+		e.request.Undo()
+	}
+}
+
+// transmit sends compound on one connection after another until a reply arrives.
+func (s *Session) transmit(ctx context.Context, credential *rpc.Credential, compound *nfs4.Compound) error {
+	for {
+		current, err := s.connector.await(ctx)
+		if err != nil {
+			return err
+		}
+		err = current.call(ctx, rpc.Call{
+			Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound,
+			Credential: *credential, Args: compound.Request(), Result: compound.Reply(),
+		})
+		switch {
+		case errors.Is(err, rpc.ErrClosed):
+		case errors.Is(err, xdr.ErrLimitExceeded) && !errors.Is(err, rpc.ErrMalformed):
+			return fmt.Errorf("%w: %w", err, syscall.ENAMETOOLONG)
+		default:
+			return err
+		}
+	}
+}
+
+// callAlone sends an operation that does not belong to a session.
+func (s *Session) callAlone(ctx context.Context, args nfs4.Args, result xdr.Value) error {
+	compound := &nfs4.Compound{MinorVersion: minorVersion}
+	compound.Add(args, result)
+	if err := s.transmit(ctx, s.config.Credential, compound); err != nil {
+		return err
+	}
+	return compound.Err()
+}

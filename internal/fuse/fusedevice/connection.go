@@ -1,0 +1,127 @@
+// Package fusedevice mounts a FUSE connection and carries its messages. go-fuse
+// decodes them. Its own server blocks a thread for each reader, which costs
+// several context switches for each request; see journal/fuse-speed.md.
+package fusedevice
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
+)
+
+// requestOverhead bounds the size of the headers of a WRITE, in bytes.
+const requestOverhead = 4096
+
+// Connection serves one mount.
+//
+// Invariant: exactly one worker is the reader. It passes each request to another
+// worker, except LOOKUP, FORGET, FLUSH, RELEASE, OPENDIR, RELEASEDIR and a small
+// WRITE from write(2). Those usually need no wait, so it serves them inline. If one
+// does, the file system must call PrepareToWait, which passes the reader's role on.
+type Connection struct {
+	device   *os.File
+	raw      syscall.RawConn
+	reader   deviceReader
+	protocol *fuse.ProtocolServer
+	logger   *log.Logger
+	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
+	readBuffers sync.Pool
+	// inlineID is the ID of the request that the reader is serving, or 0.
+	inlineID atomic.Uint64
+
+	mutex sync.Mutex
+	// idleWorkers is a stack, so that few workers are active and their memory stays in cache.
+	idleWorkers []*worker
+	isEnded     bool
+	ended       chan error
+}
+
+// Mount mounts fileSystem and answers the kernel's INIT. Of the options that
+// concern mounting, it uses Name, FsName, AllowOther, MaxWrite and Options.
+// MaxWrite, which is at most 1 MiB, and Logger are required.
+func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.MountOptions) (*Connection, error) {
+	descriptor, err := mountDevice(mountPoint, options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Connection{
+		device: os.NewFile(uintptr(descriptor), "/dev/fuse"), protocol: fuse.NewProtocolServer(fileSystem, options),
+		logger: options.Logger, ended: make(chan error, 1),
+	}
+	c.readBuffers.New = func() any { return new(make([]byte, options.MaxWrite+requestOverhead)) }
+	if c.raw, err = c.device.SyscallConn(); err == nil {
+		err = c.reader.initialize(descriptor)
+	}
+	if err == nil {
+		err = c.serveInit()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("initialize the FUSE connection: %w", err), c.closeFiles(), mountpoint.Detach(mountPoint))
+	}
+	return c, nil
+}
+
+func (c *Connection) serveInit() error {
+	w := &worker{Connection: c}
+	current, err := w.readRequest(false)
+	if err == nil {
+		w.serveRequest(current)
+	}
+	return err
+}
+
+// Serve returns nil once the file system is unmounted or the connection is
+// aborted. Requests may then still be in progress.
+func (c *Connection) Serve() error {
+	c.startReader()
+	err := <-c.ended
+	c.mutex.Lock()
+	for _, idle := range c.idleWorkers {
+		close(idle.tasks)
+	}
+	c.idleWorkers, c.isEnded = nil, true
+	c.mutex.Unlock()
+	if errors.Is(err, syscall.ENODEV) {
+		err = nil
+	}
+	return errors.Join(err, c.closeFiles())
+}
+
+func (c *Connection) closeFiles() error {
+	return errors.Join(c.reader.poller.Close(), c.device.Close())
+}
+
+// PrepareToWait lets other requests be read while the one with this ID waits.
+func (c *Connection) PrepareToWait(requestID uint64) {
+	if requestID != 0 && c.inlineID.CompareAndSwap(requestID, 0) {
+		c.startReader()
+	}
+}
+
+// InvalidateInode makes the kernel drop the attributes of a node, and write back and
+// drop the pages of a range. A length of 0 extends to the end. It returns ENOENT
+// if the kernel has no such inode. It includes PrepareToWait.
+func (c *Connection) InvalidateInode(nodeID uint64, offset, length int64) error {
+	c.PrepareToWait(c.inlineID.Load())
+	message := invalidateInodeMessage{NotifyInvalInodeOut: fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}}
+	message.OutHeader.Length, message.Status = uint32(binary.Size(&message)), -fuse.NOTIFY_INVAL_INODE
+	encoded, err := binary.Append(nil, binary.NativeEndian, &message)
+	if err != nil {
+		return err
+	}
+	// File.Write would serialize the notifications, and one can wait for a page that needs another.
+	var writeErr error
+	err = c.raw.Control(func(descriptor uintptr) { _, writeErr = syscall.Write(int(descriptor), encoded) })
+	return errors.Join(err, writeErr)
+}
+
+func (c *Connection) startReader() { c.takeWorker().tasks <- nil }

@@ -1,0 +1,155 @@
+// Package fusefs serves a mirrorfs client through FUSE.
+//
+// It uses the raw protocol API: a node ID is the file ID, and each request maps
+// to at most one call of the client's handle API in the common case.
+// docs/fuse.md states what the kernel caches and what applications can rely on.
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
+)
+
+const (
+	maxRequestSize = 1 << 20
+	// maxBackgroundRequests bounds the kernel's concurrent read-ahead, write-back
+	// and RELEASE requests.
+	maxBackgroundRequests = 1024
+)
+
+// Options configures a mount.
+type Options struct {
+	// AllowOther lets every user access the mount, each with their own credentials.
+	AllowOther bool
+	IsReadOnly bool
+	// NameCacheTimeout lets the kernel reuse a name that it has found, without a
+	// lookup. That saves a round trip for each directory of a path, and with
+	// READDIRPLUS for each entry of "ls -l". It is 0 by default, because stat and
+	// open may then reach what the name referred to that long ago. Set it where other
+	// hosts do not change the names and files in use; see journal/fuse-caching.md.
+	NameCacheTimeout time.Duration
+	// LogRequests logs every FUSE request and reply.
+	LogRequests bool
+	Logger      *slog.Logger
+}
+
+// kernelConnection is the part of fusedevice.Connection that a fileSystem uses.
+type kernelConnection interface {
+	Serve() error
+	PrepareToWait(requestID uint64)
+	InvalidateInode(nodeID uint64, offset, length int64) error
+}
+
+// fileSystem implements the FUSE operations. The embedded default answers ENOSYS
+// to the rest, which the kernel emulates or reports as unsupported.
+type fileSystem struct {
+	fuse.RawFileSystem
+	client           *client.Client
+	connection       kernelConnection
+	logger           *slog.Logger
+	nameCacheTimeout time.Duration
+	nodes            nodeTable
+	releasedFiles    closeQueue
+	credentials      credentialCache
+	// openByID holds an *openFile or an *openDirectory for each FUSE file handle.
+	openByID   sync.Map
+	lastOpenID atomic.Uint64
+	// repeatedWalkByThread holds a *repeatedWalk for each thread that recently got ESTALE.
+	repeatedWalkByThread sync.Map
+	// statAhead follows the latest listing. replyCount counts the replies that it does not make.
+	statAhead  atomic.Pointer[statAhead]
+	replyCount atomic.Uint64
+}
+
+// Serve mounts files at mountPoint, and serves it until it is unmounted or ctx
+// ends. In the latter case it unmounts, lazily if the mount is busy. The caller
+// then shuts files down, which saves the files that are still open.
+func Serve(ctx context.Context, files *client.Client, mountPoint string, options Options) error {
+	mountPoint, err := filepath.Abs(mountPoint)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Stat(mountPoint); err != nil {
+		return fmt.Errorf("mount point: %w", err)
+	} else if !info.IsDir() {
+		return fmt.Errorf("mount point %s: %w", mountPoint, syscall.ENOTDIR)
+	}
+	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, logger: options.Logger, nameCacheTimeout: options.NameCacheTimeout}
+	fs.nodes.acquire(&client.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: files.Root()})
+	fs.connection, err = fusedevice.Mount(fs, mountPoint, options.toMountOptions())
+	if err != nil {
+		return fmt.Errorf("mount %s: %w", mountPoint, err)
+	}
+	if err := raiseKernelReadAhead(mountPoint); err != nil {
+		fs.logger.Debug("keeping the kernel's read-ahead size", "error", err)
+	}
+	fs.logger.Info("mounted", "path", mountPoint)
+	unmounted := make(chan error, 1)
+	go func() { unmounted <- fs.connection.Serve() }()
+	select {
+	case err := <-unmounted:
+		return err
+	case <-ctx.Done():
+		return mountpoint.Detach(mountPoint)
+	}
+}
+
+func (o Options) toMountOptions() *fuse.MountOptions {
+	// The server checks permissions too, but never sees the open of a FIFO or socket.
+	kernelOptions := []string{"default_permissions"}
+	if o.IsReadOnly {
+		kernelOptions = append(kernelOptions, "ro")
+	}
+	return &fuse.MountOptions{
+		Name:                 "mirrorfs",
+		FsName:               "mirrorfs",
+		AllowOther:           o.AllowOther,
+		Options:              kernelOptions,
+		MaxWrite:             maxRequestSize,
+		MaxBackground:        maxBackgroundRequests,
+		EnableLocks:          true,
+		EnableSymlinkCaching: true,
+		// Without a name cache, a lookup would fetch the listed attributes again.
+		DisableReadDirPlus: o.NameCacheTimeout == 0,
+		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO,
+		// With AUTO_INVAL_DATA, a read after a write costs a GETATTR and the whole page cache.
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
+		Debug:                o.LogRequests,
+		Logger:               slog.NewLogLogger(o.Logger.Handler(), slog.LevelInfo),
+	}
+}
+
+func (fs *fileSystem) registerOpen(open any) uint64 {
+	id := fs.lastOpenID.Add(1)
+	fs.openByID.Store(id, open)
+	return id
+}
+
+// getOpen returns the state of a FUSE file handle, which the kernel has not released.
+func getOpen[T openFile | openDirectory](fs *fileSystem, id uint64) *T {
+	open, _ := fs.openByID.Load(id)
+	return open.(*T)
+}
+
+// toStatus converts an error of the client. It logs those that EIO would hide.
+func (fs *fileSystem) toStatus(err error) fuse.Status {
+	errno := client.ToErrno(err)
+	if errno == syscall.EIO {
+		fs.logger.Error("returning EIO", "error", err)
+	}
+	return fuse.Status(errno)
+}

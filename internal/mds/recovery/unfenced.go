@@ -1,0 +1,85 @@
+package recovery
+
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+
+// UnfencedState records that a mirror was not fenced when its writer was revoked. That
+// writer may have gone on writing to it, although it could save nothing more.
+//
+// Invariant: the next fence of the mirror ends the exposure, unless it finds such
+// writes. A mirror that is both fenced and exposed therefore supplies no data. It
+// remains a copy target. See journal/revoked-writes.md.
+type UnfencedState struct {
+	// RevokeTime is in Unix nanoseconds. It is zero if the mirror is not exposed.
+	RevokeTime int64
+	// HasBaseline means that the file went on without the mirror. Baseline then holds
+	// the length, the digest and the write epoch and count of the first source.
+	HasBaseline bool
+	Baseline    object.Status
+}
+
+// hasRevokedWrites reports whether a mirror with status has a write that the
+// baseline lacks. The count misses one if the mirror also lacks a write of the
+// baseline. The time covers that case, as far as the two clocks agree.
+func (e *UnfencedState) hasRevokedWrites(status object.Status) bool {
+	hasMoreWrites := compareWriteCounts(status, e.Baseline) > 0
+	return e.HasBaseline && !status.HasSameContent(e.Baseline) && (hasMoreWrites || status.WriteTime > e.RevokeTime)
+}
+
+// IsExposed reports whether the mirror has, or may have, writes of a revoked writer.
+func (m *Mirror) IsExposed() bool { return m.UnfencedState.RevokeTime != 0 }
+
+// canSupplyData reports whether a copy may read from the mirror.
+func (m *Mirror) canSupplyData() bool { return m.isFenced() && !m.IsExposed() }
+
+func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.IsExposed() }
+
+// exposeUnfencedMirrors marks the mirrors that the revoked writer can still reach.
+func (f *File) exposeUnfencedMirrors() {
+	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
+		if !mirror.isFenced() {
+			mirror.IsSuspect, mirror.UnfencedState = true, UnfencedState{RevokeTime: f.environment.Now().UnixNano()}
+		}
+	}
+}
+
+// recordBaseline gives the status of source to the exposed mirrors that have no baseline.
+func (f *File) recordBaseline(source *Mirror) {
+	status := source.round.status
+	for _, mirror := range f.selectMirrors(func(mirror *Mirror) bool { return mirror.IsExposed() && !mirror.UnfencedState.HasBaseline }) {
+		mirror.UnfencedState.HasBaseline = true
+		mirror.UnfencedState.Baseline = object.Status{Length: status.Length, Digest: status.Digest, WriteEpoch: status.WriteEpoch, WriteCount: status.WriteCount}
+		f.markChanged()
+	}
+}
+
+// checkUnfencedState follows the fence of mirror.
+func (f *File) checkUnfencedState(mirror *Mirror) {
+	if mirror.IsExposed() && !mirror.UnfencedState.hasRevokedWrites(mirror.round.status) {
+		mirror.UnfencedState = UnfencedState{}
+		f.markChanged()
+	}
+}
+
+// explainQuarantine refines the blocker of a repair that lacks data which a quarantined mirror may hold.
+func (f *File) explainQuarantine(action Action) Action {
+	quarantined := f.findMirror(func(mirror *Mirror) bool { return mirror.isQuarantined() && mirror.Coverage != CoverageLost })
+	if cause := action.Blocker.Cause; quarantined == nil || cause != BlockedByNoSource && cause != BlockedByDamage {
+		return action
+	}
+	if awaited := f.findAwaitedMirror(); awaited != nil {
+		return blockOnServer(awaited)
+	}
+	return Action{Blocker: Blocker{Cause: BlockedByRevokedWrites, Store: quarantined.Store}}
+}
+
+// AcceptRevokedWrites lets the exposed mirrors supply data, at the operator's
+// request. It returns false if there are none.
+func (f *File) AcceptRevokedWrites() bool {
+	exposed := f.selectMirrors((*Mirror).IsExposed)
+	for _, mirror := range exposed {
+		mirror.UnfencedState = UnfencedState{}
+		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
+		f.resetRound()
+	}
+	return len(exposed) > 0
+}

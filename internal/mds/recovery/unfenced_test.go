@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// newFileWithExposedMirror returns a file whose writer was revoked while storeB was
+// down, after a last write to lastWritten. Another layout has written to storeA and storeC.
+func newFileWithExposedMirror(t *testing.T, lastWritten ...object.StoreID) *fixture {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.appendTo(lastWritten...)
+	f.setState(storeB, ServerDown)
+	f.LoseClient(writer)
+	f.appendTo(listStores(f.resumeWriter().Mirrors)...)
+	f.ReturnIntent(writer)
+	f.restartMetadataServer()
+	return f
+}
+
+// overwriteLate applies a write of the revoked writer to storeB.
+func (f *fixture) overwriteLate(writeTime int64) {
+	status := &f.statuses[storeB]
+	status.WriteCount, status.WriteTime, status.Digest[1] = status.WriteCount+1, writeTime, 1
+}
+
+func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
+	for name, prepare := range map[string]func() *fixture{
+		"revealed by the count": func() *fixture {
+			f := newFileWithExposedMirror(t, storeA, storeB)
+			f.overwriteLate(0)
+			return f
+		},
+		"revealed by the time": func() *fixture {
+			f := newFileWithExposedMirror(t, storeA)
+			f.overwriteLate(f.now.UnixNano() + 1)
+			return f
+		},
+	} {
+		f := prepare()
+		f.setState(storeB, ServerUp)
+		f.setState(storeA, ServerDown)
+		require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeA}, f.planPastFences().Blocker, name)
+		f.setState(storeA, ServerDead)
+		require.Equal(t, Blocker{Cause: BlockedByRevokedWrites, Store: storeB}, f.planPastFences().Blocker, name)
+		require.True(t, f.AcceptRevokedWrites())
+		f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+	}
+}
+
+func TestExposedMirrorThatOnlyLacksAWriteEntersComposite(t *testing.T) {
+	f := newFileWithExposedMirror(t, storeA)
+	f.setState(storeB, ServerUp)
+	f.setState(storeA, ServerDead)
+	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+	require.False(t, f.AcceptRevokedWrites())
+}
+
+func TestRevokedWritesAreOverwrittenFromRestartedSource(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.setState(storeB, ServerDown)
+	f.LoseClient(writer)
+	f.requireCopy(object.CopyDifferences, storeA, storeC)
+	f.overwriteLate(0)
+	f.restartServer(storeA)
+	f.setState(storeB, ServerUp)
+	f.requireCopy(object.CopyDifferences, storeA, storeB)
+	f.runToEnd(true)
+	require.True(t, f.IsVerified())
+	require.False(t, f.AcceptRevokedWrites())
+}

@@ -1,0 +1,136 @@
+package serverregistry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// errUnavailable means that the run of the server that a call is meant for is not up.
+var errUnavailable = errors.New("the data server is down or has restarted")
+
+// pendingFence is a fence in a server's queue.
+type pendingFence struct {
+	fence  recovery.Fence
+	result *recovery.FenceResult
+	done   chan<- struct{}
+}
+
+// Fence sends the fences, batched with those of other files, and returns one
+// result for each. A call ends when its server is found to be down.
+func (r *Registry) Fence(fences []recovery.Fence) ([]recovery.FenceResult, error) {
+	results := make([]recovery.FenceResult, len(fences))
+	done := make(chan struct{}, len(fences))
+	for index, fence := range fences {
+		select {
+		case r.findServer(fence.Store).fences <- &pendingFence{fence: fence, result: &results[index], done: done}:
+		case <-r.ctx.Done():
+			return nil, r.ctx.Err()
+		}
+	}
+	for range fences {
+		select {
+		case <-done:
+		case <-r.ctx.Done():
+			return nil, r.ctx.Err()
+		}
+	}
+	return results, nil
+}
+
+// sendFences keeps one batch of fences in flight.
+func (s *server) sendFences() {
+	for {
+		var first *pendingFence
+		select {
+		case first = <-s.fences:
+		case <-s.registry.ctx.Done():
+			return
+		}
+		batch := []*pendingFence{first}
+		for range min(len(s.fences), control.MaxFenceCount-1) {
+			batch = append(batch, <-s.fences)
+		}
+		s.sendFenceBatch(batch)
+		for _, pending := range batch {
+			pending.done <- struct{}{}
+		}
+	}
+}
+
+func (s *server) sendFenceBatch(batch []*pendingFence) {
+	current := s.view.Load().connection
+	var sent []*pendingFence
+	var fences []object.Fence
+	for _, pending := range batch {
+		pending.result.Err = errUnavailable
+		if current != nil && pending.fence.Boot == current.header.Boot {
+			sent, fences = append(sent, pending), append(fences, pending.fence.Fence)
+		}
+	}
+	if len(sent) == 0 {
+		return
+	}
+	statuses, err := s.callFence(current, fences)
+	for index, pending := range sent {
+		if pending.result.Err = err; err == nil {
+			pending.result.Status = statuses[index]
+		}
+	}
+}
+
+func (s *server) callFence(current *connection, fences []object.Fence) ([]object.Status, error) {
+	reply, err := current.Fence(s.registry.ctx, control.FenceRequest{Header: current.header, Fences: fences})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(reply.Statuses) != len(fences):
+		return nil, fmt.Errorf("fence reply has %d statuses, expected %d", len(reply.Statuses), len(fences))
+	case !s.recordSequence(current.header.Boot, reply.Sequence):
+		return nil, errUnavailable
+	}
+	return reply.Statuses, nil
+}
+
+// Copy runs a copy on its target's server. It ends when either server is found to be down.
+func (r *Registry) Copy(planned recovery.Copy) (object.CopyResult, error) {
+	target := r.findServer(planned.Target.Store)
+	current, source := target.view.Load().connection, r.GetView(planned.Source.Store)
+	if current == nil || current.header.Boot != planned.Target.Boot || source.connection == nil {
+		return object.CopyResult{}, errUnavailable
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-source.connection.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	reply, err := current.Copy(ctx, control.CopyRequest{
+		Header: current.header, Mode: planned.Mode, Epoch: planned.Epoch,
+		Target: planned.Target.Object, Source: planned.Source.Object,
+		SourceAddress: source.ControlAddress, SourceBoot: planned.Source.Boot,
+		Budget: planned.Budget, Priority: planned.GetPriority(),
+	})
+	if err == nil && !target.recordSequence(current.header.Boot, reply.Sequence) {
+		err = errUnavailable
+	}
+	return reply, err
+}
+
+// ListObjects returns the next objects of store with IDs above after; none at the end.
+func (r *Registry) ListObjects(store object.StoreID, after object.ID) ([]object.ID, error) {
+	const pageLength = 1024
+	current := r.GetView(store).connection
+	if current == nil {
+		return nil, errUnavailable
+	}
+	reply, err := current.List(r.ctx, control.ListRequest{Header: current.header, After: after, Limit: pageLength})
+	return reply.Objects, err
+}

@@ -1,0 +1,178 @@
+package serverregistry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+)
+
+const (
+	probeInterval = 200 * time.Millisecond
+	// A server that answers no probe for probeTickCount ticks is down. Ticks are
+	// counted, not timed, so a pause of this process condemns no server.
+	probeTick      = 100 * time.Millisecond
+	probeTickCount = 11
+	// admissionTickCount is larger because an admission syncs the server's disk.
+	admissionTickCount = 100
+
+	// A disk is an outlier if its sync latency is outlierFactor times the median.
+	outlierFactor = 10
+	// An outlier is slow above slowLatency for slowProbeCount probes, and stays so for slowPeriod.
+	// At 10 IOPS, one write and its sync take 200 ms.
+	slowLatency    = 150 * time.Millisecond
+	slowProbeCount = 15
+	slowPeriod     = 30 * time.Second
+	// An outlier above hungLatency counts as down.
+	hungLatency = 5 * time.Second
+)
+
+// monitor admits and probes the server until the term ends.
+func (s *server) monitor() {
+	for ctx := s.registry.ctx; ; {
+		err := s.admitAndProbe(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s.update(func() {
+			if s.downTime.IsZero() {
+				s.downTime = time.Now()
+				s.registry.config.Logger.Warn("data server is unreachable", "server", s.record.Name, "error", err)
+			}
+			s.connection = nil
+		})
+		retry := time.After(probeInterval)
+		if s.view.Load().IsReplaced {
+			retry = nil
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.announcements:
+		case <-retry:
+		}
+	}
+}
+
+// admitAndProbe serves one period of reachability and returns what ended it.
+func (s *server) admitAndProbe(ctx context.Context) error {
+	var client *control.Client
+	var identity control.Identity
+	address := s.view.Load().ControlAddress
+	err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+		if client, err = control.Dial(ctx, address, s.registry.config.TLS); err == nil {
+			identity, err = client.Identify(ctx)
+		}
+		return err
+	})
+	if client != nil {
+		defer client.Close()
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.admit(ctx, client, identity); err != nil {
+		return err
+	}
+	header := control.Header{Term: s.registry.config.Leader.Term(), Boot: identity.Boot}
+	return s.probeUntilFailure(ctx, address, &connection{Client: client, header: header})
+}
+
+// admit checks the server's identity and history, records its run, and lets it serve.
+func (s *server) admit(ctx context.Context, client *control.Client, identity control.Identity) error {
+	r := s.registry
+	if expected := s.view.Load().Store; identity.Store != expected {
+		return fmt.Errorf("store %016x answers at %s, expected %016x", identity.Store, identity.ControlAddress, expected)
+	}
+	if err := r.checkCluster(identity); err != nil {
+		return err
+	}
+	if err := r.history.checkPosition(ctx, identity); err != nil {
+		if errors.Is(err, ErrOutdatedMetadata) {
+			r.config.Fail(err)
+		}
+		return err
+	}
+	s.updateRecord(func(record *serverRecord) {
+		if record.Boot != identity.Boot && identity.BootSequence < record.Sequence {
+			r.config.Logger.Error("data server has an old disk; its files will be checked and repaired",
+				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
+			record.RollbackEpoch, record.Sequence = r.AllocateEpoch(), identity.BootSequence
+		}
+		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress
+		record.Boot, record.IsReplaced = identity.Boot, false
+	})
+	for _, other := range r.servers.Load().list {
+		if view := other.view.Load(); other != s && view.Name == identity.Name && view.connection == nil {
+			other.updateRecord(func(record *serverRecord) { record.IsReplaced = true })
+		}
+	}
+	// The admission makes the server forget its boot sequence number, the only sign of a rollback.
+	if s.view.Load().NeedsRollbackScan {
+		if err := r.config.Leader.WaitDurable(ctx); err != nil {
+			return err
+		}
+	}
+	return s.callWithTicks(ctx, admissionTickCount, func(ctx context.Context) error {
+		return client.Admit(ctx, control.AdmitRequest{Boot: identity.Boot, ClusterID: r.history.clusterID, History: r.history.getPosition()})
+	})
+}
+
+// probeUntilFailure publishes admitted as the server's connection for as long as it is healthy.
+//
+// The first probe uses admitted, so that a new term waits for one TLS handshake. The
+// others use their own connection to address, on which no other call delays them.
+func (s *server) probeUntilFailure(ctx context.Context, address string, admitted *connection) error {
+	probeClient := admitted.Client
+	defer func() { probeClient.Close() }()
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	var slowUntil time.Time
+	for outlierCount, isPublished := 0, false; ; isPublished = true {
+		var health control.ProbeReply
+		err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+			if isPublished && probeClient == admitted.Client {
+				dialed, err := control.Dial(ctx, address, s.registry.config.TLS)
+				if err != nil {
+					return err
+				}
+				probeClient = dialed
+			}
+			health, err = probeClient.Probe(ctx, s.registry.makeProbe(admitted.header))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		isOutlier := health.SyncLatency > max(slowLatency, outlierFactor*time.Duration(s.registry.medianSyncLatency.Load()))
+		if isOutlier && health.SyncLatency > hungLatency {
+			return fmt.Errorf("a disk sync has taken %v", health.SyncLatency)
+		}
+		if outlierCount++; !isOutlier {
+			outlierCount = 0
+		} else if outlierCount >= slowProbeCount {
+			slowUntil = time.Now().Add(slowPeriod)
+		}
+		s.update(func() {
+			isSlow := time.Now().Before(slowUntil)
+			if isSlow && !s.isSlow {
+				s.registry.config.Logger.Warn("data server has a slow disk", "server", s.record.Name, "sync_latency", health.SyncLatency)
+			}
+			if !s.downTime.IsZero() {
+				s.registry.config.Logger.Info("data server is reachable", "server", s.record.Name)
+			}
+			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
+			s.record.Sequence = max(s.record.Sequence, health.Sequence)
+		})
+		signal(s.deletions.wake)
+		select {
+		case <-ticker.C:
+		case <-admitted.Done():
+			return errors.New("the control connection was closed")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package serverregistry
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// maxDrawCount limits the random draws of one choice before it examines every server.
+const maxDrawCount = 16
+
+// ChooseServer implements recovery.Environment. Of two random eligible servers
+// it takes the one with fewer recent placements for its free space. Random
+// pairs spread a failed server's files, and so its rebuild, over all servers.
+func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, bool) {
+	isEligible := func(view *View) bool {
+		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && view.Health.FreeBytes >= placement.RequiredBytes &&
+			!slices.Contains(placement.Excluded, view.Store) &&
+			(view.FailureDomain == "" || !slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool {
+				return r.GetView(peer).FailureDomain == view.FailureDomain
+			}))
+	}
+	isPreferred := func(view *View) bool {
+		return isEligible(view) && !view.IsSlow && view.Policy != PolicyMaintenance && view.Health.FreeBytes > placement.Length
+	}
+	servers := r.servers.Load().list
+	var candidates []*server
+	for drawCount := 0; drawCount < maxDrawCount && len(candidates) < 2 && len(servers) > 0; drawCount++ {
+		if drawn := servers[rand.IntN(len(servers))]; isPreferred(drawn.view.Load()) {
+			candidates = append(candidates, drawn)
+		}
+	}
+	for _, isAccepted := range []func(*View) bool{isPreferred, isEligible} {
+		if len(candidates) == 0 {
+			candidates = slices.DeleteFunc(slices.Clone(servers), func(s *server) bool { return !isAccepted(s.view.Load()) })
+		}
+	}
+	if len(candidates) == 0 {
+		return 0, false
+	}
+	chosen := candidates[0]
+	for _, candidate := range candidates[1:] {
+		if candidate.getPlacementCost() < chosen.getPlacementCost() {
+			chosen = candidate
+		}
+	}
+	chosen.recentPlacementCount.Add(placementWeight)
+	return chosen.view.Load().Store, true
+}
+
+// placementWeight scales recentPlacementCount, so that its integer decay is gradual.
+const placementWeight = 64
+
+func (s *server) getPlacementCost() float64 {
+	return float64(s.recentPlacementCount.Load()+placementWeight) / float64(s.view.Load().Health.FreeBytes+1)
+}
+
+// IsOutOfSpace implements recovery.Environment.
+func (r *Registry) IsOutOfSpace() bool {
+	return !r.hasServerInState(recovery.ServerConnecting) && slices.ContainsFunc(r.servers.Load().list, func(s *server) bool {
+		view := s.view.Load()
+		return view.State == recovery.ServerUp && view.IsFull
+	})
+}

@@ -1,0 +1,309 @@
+// Package serverregistry is the metadata server's view of the data servers. It admits
+// and probes them, detects wiped and rolled-back disks, places new mirrors, and
+// carries the fence, copy and delete calls.
+package serverregistry
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// MaxServerCount limits the stores that a cluster has ever had.
+const MaxServerCount = 4096
+
+// ErrUnknownServer means that no data server has the given name.
+var ErrUnknownServer = errors.New("unknown data server")
+
+// ErrServerOnline means that a data server must be stopped first.
+var ErrServerOnline = errors.New("data server is online")
+
+// Config holds the settings of a Registry.
+type Config struct {
+	Leader *metastore.Leader
+	TLS    *tls.Config
+	// DeadTimeout is how long a server is down before its files are re-mirrored.
+	DeadTimeout time.Duration
+	// Fail stops the metadata server when a data server proves that its metadata is outdated.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Registry holds the data servers for one leadership term. It implements
+// recovery.Environment and is safe for concurrent use.
+type Registry struct {
+	config  Config
+	ctx     context.Context
+	tasks   sync.WaitGroup
+	history *history
+
+	// servers is replaced, never modified, under mutex.
+	servers atomic.Pointer[serverSet]
+	mutex   sync.Mutex
+	changed atomic.Pointer[chan struct{}]
+	version atomic.Uint64
+
+	medianSyncLatency atomic.Int64
+	watermark         atomic.Uint64
+}
+
+type serverSet struct {
+	byStore map[object.StoreID]*server
+	list    []*server
+}
+
+// Start loads the known servers and monitors them until ctx ends.
+func Start(ctx context.Context, config Config) (*Registry, error) {
+	history, err := beginHistory(ctx, config.Leader)
+	if err != nil {
+		return nil, err
+	}
+	records, err := loadServerRecords(config.Leader)
+	if err != nil {
+		return nil, err
+	}
+	r := &Registry{config: config, ctx: ctx, history: history}
+	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
+	r.changed.Store(new(make(chan struct{})))
+	r.version.Store(1)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, record := range records {
+		r.addServer(record)
+	}
+	r.tasks.Go(r.updateStatistics)
+	r.tasks.Go(r.reportPositions)
+	return r, nil
+}
+
+// Wait returns once the context of Start has ended and all calls have stopped.
+func (r *Registry) Wait() { r.tasks.Wait() }
+
+// GetClusterID returns the random identity of the cluster.
+func (r *Registry) GetClusterID() uint64 { return r.history.clusterID }
+
+// addServer needs r.mutex.
+func (r *Registry) addServer(record serverRecord) {
+	added := newServer(r, record)
+	old := r.servers.Load()
+	set := &serverSet{byStore: maps.Clone(old.byStore), list: append(slices.Clone(old.list), added)}
+	set.byStore[record.Store] = added
+	r.servers.Store(set)
+	r.tasks.Go(added.monitor)
+	r.tasks.Go(added.sendFences)
+	r.tasks.Go(added.sendDeletions)
+}
+
+func (r *Registry) findServer(store object.StoreID) *server { return r.servers.Load().byStore[store] }
+
+// Announce registers a new store, or notes that a known one waits for admission.
+func (r *Registry) Announce(identity control.Identity) error {
+	if _, err := netip.ParseAddrPort(identity.NFSAddress); err != nil {
+		return fmt.Errorf("data server %q: NFS address %q is not IP:port: %w", identity.Name, identity.NFSAddress, err)
+	}
+	if err := r.checkCluster(identity); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	if known := r.findServer(identity.Store); known != nil {
+		r.mutex.Unlock()
+		known.noteAnnouncement(identity.ControlAddress)
+		return nil
+	}
+	defer r.mutex.Unlock()
+	if len(r.servers.Load().list) >= MaxServerCount {
+		return fmt.Errorf("data server %q: the cluster already has %d stores", identity.Name, MaxServerCount)
+	}
+	if r.ctx.Err() == nil {
+		r.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress})
+	}
+	return nil
+}
+
+// checkCluster refuses a store of another cluster. If this metadata server has
+// never admitted a store, its own directory is the wrong or empty one, and it stops.
+func (r *Registry) checkCluster(identity control.Identity) error {
+	if identity.ClusterID == 0 || identity.ClusterID == r.history.clusterID {
+		return nil
+	}
+	err := fmt.Errorf("data server %q belongs to cluster %016x, but the metadata belongs to cluster %016x",
+		identity.Name, identity.ClusterID, r.history.clusterID)
+	if !r.hasAdmittedServer() {
+		r.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
+	}
+	return err
+}
+
+// AwaitFirstContact returns once every known server has been admitted or has
+// failed, or shortly after the first admission. An outdated metadata server
+// therefore stops before it answers a client.
+func (r *Registry) AwaitFirstContact(ctx context.Context) {
+	const stragglerTimeout = 50 * time.Millisecond
+	var deadline <-chan time.Time
+	for changed := r.Changed(); r.hasServerInState(recovery.ServerConnecting); changed = r.Changed() {
+		if deadline == nil && r.hasServerInState(recovery.ServerUp) {
+			deadline = time.After(stragglerTimeout)
+		}
+		select {
+		case <-changed:
+		case <-deadline:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// AwaitConfirmation returns once a data server has confirmed that the metadata is
+// current, or ctx has ended. A cluster that has never had one needs no confirmation.
+func (r *Registry) AwaitConfirmation(ctx context.Context) {
+	for changed := r.Changed(); r.hasAdmittedServer() && !r.hasServerInState(recovery.ServerUp); changed = r.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Registry) hasAdmittedServer() bool {
+	return slices.ContainsFunc(r.servers.Load().list, func(s *server) bool { return s.view.Load().Boot != 0 })
+}
+
+func (r *Registry) hasServerInState(state recovery.ServerState) bool {
+	return slices.ContainsFunc(r.servers.Load().list, func(s *server) bool { return s.view.Load().State == state })
+}
+
+// Changed returns a channel that is closed at the next change of a recovery.Server.
+func (r *Registry) Changed() <-chan struct{} { return *r.changed.Load() }
+
+func (r *Registry) notifyChange() {
+	r.version.Add(1)
+	close(*r.changed.Swap(new(make(chan struct{}))))
+}
+
+// Now implements recovery.Environment.
+func (r *Registry) Now() time.Time { return time.Now() }
+
+// AllocateEpoch implements recovery.Environment.
+func (r *Registry) AllocateEpoch() object.Epoch { return object.Epoch(r.config.Leader.AllocateID()) }
+
+// GetRegistryVersion implements recovery.Environment.
+func (r *Registry) GetRegistryVersion() uint64 { return r.version.Load() }
+
+// GetServer implements recovery.Environment.
+func (r *Registry) GetServer(store object.StoreID) recovery.Server { return r.GetView(store).Server }
+
+// GetView returns the state of a server. An unknown store is dead.
+func (r *Registry) GetView(store object.StoreID) *View {
+	if found := r.findServer(store); found != nil {
+		return found.view.Load()
+	}
+	return &View{Store: store, Server: recovery.Server{State: recovery.ServerDead}}
+}
+
+// ListViews returns the state of every server, ordered by name.
+func (r *Registry) ListViews() []*View {
+	var views []*View
+	for _, s := range r.servers.Load().list {
+		views = append(views, s.view.Load())
+	}
+	slices.SortFunc(views, func(a, b *View) int {
+		if len(a.Name) != len(b.Name) {
+			return len(a.Name) - len(b.Name)
+		}
+		return strings.Compare(a.Name, b.Name)
+	})
+	return views
+}
+
+// SetPolicy sets the operator's policy for every store of the named server.
+func (r *Registry) SetPolicy(name string, policy Policy) error {
+	err := fmt.Errorf("%w %q", ErrUnknownServer, name)
+	for _, s := range r.servers.Load().list {
+		if s.view.Load().Name == name {
+			s.updateRecord(func(record *serverRecord) { record.Policy = policy })
+			err = nil
+		}
+	}
+	return err
+}
+
+// RemoveServer stops probing and listing a store that holds no mirror, until it
+// announces itself again, and discards its queued deletions. It returns
+// ErrServerOnline, and changes nothing, if the store is up.
+func (r *Registry) RemoveServer(store object.StoreID) error {
+	s, isOnline := r.findServer(store), false
+	s.update(func() {
+		if isOnline = s.connection != nil; !isOnline {
+			s.record.IsReplaced = true
+			s.requestOrphanCollection()
+		}
+	})
+	if isOnline {
+		return ErrServerOnline
+	}
+	return s.discardDeletions()
+}
+
+// FinishRollbackScan records that every file of store has been told of the
+// rollback at epoch, and that the store's orphan objects have been collected.
+func (r *Registry) FinishRollbackScan(store object.StoreID, epoch object.Epoch) {
+	r.findServer(store).updateRecord(func(record *serverRecord) { record.ScannedRollbackEpoch = epoch })
+}
+
+// GetSpace returns the raw capacity and free space of the servers that are not dead.
+func (r *Registry) GetSpace() (totalBytes, freeBytes uint64) {
+	for _, s := range r.servers.Load().list {
+		if view := s.view.Load(); view.State != recovery.ServerDead {
+			totalBytes += view.Health.CapacityBytes
+			freeBytes += view.Health.FreeBytes
+		}
+	}
+	return totalBytes, freeBytes
+}
+
+// updateStatistics maintains the values that compare servers, and the watermark.
+func (r *Registry) updateStatistics() {
+	// A read handle, or a handle of an object that was never written, lasts at least this long.
+	const handleLifetime = time.Hour
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	sampleTime, sampleEpoch := time.Now(), r.AllocateEpoch()
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var latencies []time.Duration
+		for _, s := range r.servers.Load().list {
+			s.recentPlacementCount.Store(s.recentPlacementCount.Load() * 7 / 8)
+			if view := s.view.Load(); view.State == recovery.ServerUp {
+				latencies = append(latencies, view.Health.SyncLatency)
+			}
+		}
+		if len(latencies) > 0 {
+			slices.Sort(latencies)
+			r.medianSyncLatency.Store(int64(latencies[(len(latencies)-1)/2]))
+		}
+		if time.Since(sampleTime) > handleLifetime {
+			r.watermark.Store(uint64(sampleEpoch))
+			sampleTime, sampleEpoch = time.Now(), r.AllocateEpoch()
+		}
+	}
+}

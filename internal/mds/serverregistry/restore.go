@@ -1,0 +1,60 @@
+package serverregistry
+
+import (
+	"errors"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// StoredServer is what metadata without a running Registry knows about one store.
+type StoredServer struct {
+	Name, ControlAddress string
+	Boot                 object.BootID
+	Sequence             uint64
+	RollbackEpoch        object.Epoch
+	// IsRetired means that the store was declared dead, replaced or removed.
+	IsRetired bool
+}
+
+// LoadStoredServers returns the cluster ID and the stores of metadata that has no running Registry.
+func LoadStoredServers(leader *metastore.Leader) (clusterID uint64, servers map[object.StoreID]StoredServer, err error) {
+	var cluster clusterRecord
+	_, clusterErr := records.GetValue(leader, records.MakeKey(records.PrefixCluster), &cluster)
+	loaded, serversErr := loadServerRecords(leader)
+	servers = map[object.StoreID]StoredServer{}
+	for _, record := range loaded {
+		servers[record.Store] = StoredServer{
+			Name: record.Name, ControlAddress: record.ControlAddress, Boot: record.Boot, Sequence: record.Sequence,
+			RollbackEpoch: record.RollbackEpoch, IsRetired: record.IsReplaced || record.Policy == PolicyDead,
+		}
+	}
+	return cluster.ClusterID, servers, errors.Join(clusterErr, serversErr)
+}
+
+// RecordRestoredServer submits the record of a server whose objects a restore has
+// examined up to the durable sequence number sequence.
+func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, sequence uint64) error {
+	var record serverRecord
+	key := records.MakeKey(records.PrefixServer, uint64(identity.Store))
+	if _, err := records.GetValue(leader, key, &record); err != nil {
+		return err
+	}
+	record.Store, record.Name, record.FailureDomain = identity.Store, identity.Name, identity.FailureDomain
+	record.NFSAddress, record.ControlAddress = identity.NFSAddress, identity.ControlAddress
+	record.Boot, record.Sequence, record.IsReplaced = identity.Boot, sequence, false
+	var batch metastore.Batch
+	records.SetValue(&batch, key, &record)
+	leader.Submit(&batch)
+	return nil
+}
+
+// RecordRestore submits the record that makes every history position up to term
+// acceptable. All later leaders must have higher terms.
+func RecordRestore(leader *metastore.Leader, term uint64) {
+	var batch metastore.Batch
+	records.SetValue(&batch, restoreKey, codeTerm(&term))
+	leader.Submit(&batch)
+}

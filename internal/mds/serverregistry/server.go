@@ -1,0 +1,211 @@
+package serverregistry
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// Policy is the operator's decision about a server.
+type Policy uint32
+
+const (
+	// PolicyActive servers receive new mirrors.
+	PolicyActive Policy = iota
+	// PolicyDraining servers have their mirrors moved off.
+	PolicyDraining
+	// PolicyDead servers are drained too, and are not waited for when unreachable.
+	PolicyDead
+	// PolicyMaintenance servers keep their mirrors however long they are unreachable,
+	// and receive new ones only if no other server can.
+	PolicyMaintenance
+)
+
+// serverRecord is the durable state of one store.
+type serverRecord struct {
+	Store                                           object.StoreID
+	Name, FailureDomain, NFSAddress, ControlAddress string
+	Boot                                            object.BootID
+	// Sequence is the highest durable sequence number seen from the store. It is
+	// submitted before any file record that depends on the writes that it covers.
+	Sequence                            uint64
+	RollbackEpoch, ScannedRollbackEpoch object.Epoch
+	Policy                              Policy
+	// IsReplaced means that another store was admitted under the same name
+	// since, or that the operator removed this one. Its next admission clears it.
+	IsReplaced bool
+}
+
+// CodeXDR implements xdr.Value.
+func (r *serverRecord) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &r.Store)
+	for _, text := range []*string{&r.Name, &r.FailureDomain, &r.NFSAddress, &r.ControlAddress} {
+		xdr.String(c, text, control.MaxTextLength)
+	}
+	xdr.Uint64(c, &r.Boot)
+	xdr.Uint64(c, &r.Sequence)
+	xdr.Uint64(c, &r.RollbackEpoch)
+	xdr.Uint64(c, &r.ScannedRollbackEpoch)
+	xdr.Uint32(c, &r.Policy)
+	xdr.Bool(c, &r.IsReplaced)
+}
+
+func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
+	var loaded []serverRecord
+	err := records.ScanValues(leader, records.MakeKey(records.PrefixServer), func(_ []byte, record *serverRecord) {
+		loaded = append(loaded, *record)
+	})
+	return loaded, err
+}
+
+// View is an immutable snapshot of one server.
+type View struct {
+	recovery.Server
+	Store                                           object.StoreID
+	Name, FailureDomain, NFSAddress, ControlAddress string
+	Policy                                          Policy
+	IsReplaced                                      bool
+	// NeedsRollbackScan means that some files may not know of Server.RollbackEpoch,
+	// or that the objects which the old disk brought back are not yet collected.
+	NeedsRollbackScan bool
+	// EvacuationCount grows each time that the server starts to drain or becomes dead.
+	// A scan of its files is complete only for the value at which it began.
+	EvacuationCount uint64
+	// Health is the latest probe reply.
+	Health control.ProbeReply
+
+	// connection is nil unless the server is up.
+	connection *connection
+}
+
+// IsEvacuated reports whether the server's mirrors are being replaced.
+func (v *View) IsEvacuated() bool { return v.State == recovery.ServerDead || v.IsDraining }
+
+// connection carries the calls to one admitted run of a server.
+type connection struct {
+	*control.Client
+	header control.Header
+}
+
+// server is one store. Its monitor goroutine owns the admission.
+type server struct {
+	registry *Registry
+	view     atomic.Pointer[View]
+	// recentPlacementCount decays; it stands for the load of new files.
+	recentPlacementCount atomic.Int64
+	// isOverdue is set while the monitor's call is late.
+	isOverdue atomic.Bool
+	// isReportPending is set while a call of startPositionReport awaits its reply.
+	isReportPending atomic.Bool
+	announcements   chan struct{}
+	fences          chan *pendingFence
+	deletions       deletionQueue
+
+	mutex      sync.Mutex
+	record     serverRecord
+	connection *connection
+	health     control.ProbeReply
+	isSlow     bool
+	// downTime is when the server became unreachable; zero while it is up or not yet tried.
+	downTime time.Time
+}
+
+func newServer(registry *Registry, record serverRecord) *server {
+	s := &server{
+		registry: registry, record: record,
+		announcements: make(chan struct{}, 1),
+		fences:        make(chan *pendingFence, control.MaxFenceCount),
+		deletions:     deletionQueue{wake: make(chan struct{}, 1), isIncomplete: true},
+	}
+	s.view.Store(&View{})
+	s.publish()
+	return s
+}
+
+// update runs change under the server's lock and publishes the result.
+func (s *server) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	before := s.record
+	change()
+	if s.record != before && s.record.Boot != 0 {
+		var batch metastore.Batch
+		records.SetValue(&batch, records.MakeKey(records.PrefixServer, uint64(s.record.Store)), &s.record)
+		s.registry.config.Leader.Submit(&batch)
+	}
+	s.publish()
+}
+
+func (s *server) updateRecord(change func(*serverRecord)) { s.update(func() { change(&s.record) }) }
+
+func (s *server) publish() {
+	record := &s.record
+	view := &View{
+		Server: recovery.Server{
+			State: s.getState(), Boot: record.Boot, RollbackEpoch: record.RollbackEpoch,
+			IsFull: s.health.IsFull, IsSlow: s.isSlow, IsDraining: record.Policy != PolicyActive && record.Policy != PolicyMaintenance,
+		},
+		Store: record.Store, Name: record.Name, FailureDomain: record.FailureDomain,
+		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
+		Policy: record.Policy, IsReplaced: record.IsReplaced,
+		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
+		Health:            s.health, connection: s.connection,
+	}
+	previous := s.view.Load()
+	view.EvacuationCount = previous.EvacuationCount
+	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {
+		view.EvacuationCount++
+	}
+	if s.view.Swap(view).Server != view.Server {
+		s.registry.notifyChange()
+	}
+}
+
+func (s *server) getState() recovery.ServerState {
+	switch {
+	case s.connection != nil:
+		return recovery.ServerUp
+	case s.downTime.IsZero():
+		return recovery.ServerConnecting
+	case s.record.Policy == PolicyMaintenance && !s.record.IsReplaced:
+		return recovery.ServerDown
+	case s.record.IsReplaced || s.record.Policy == PolicyDead || time.Since(s.downTime) > s.registry.config.DeadTimeout:
+		return recovery.ServerDead
+	}
+	return recovery.ServerDown
+}
+
+// recordSequence notes a sequence number of the run boot. It returns false if
+// another run has been admitted since, whose rollback check did not see it.
+func (s *server) recordSequence(boot object.BootID, sequence uint64) (isCurrent bool) {
+	s.updateRecord(func(record *serverRecord) {
+		if isCurrent = record.Boot == boot; isCurrent {
+			record.Sequence = max(record.Sequence, sequence)
+		}
+	})
+	return isCurrent
+}
+
+func (s *server) noteAnnouncement(controlAddress string) {
+	s.update(func() {
+		if s.connection == nil {
+			s.record.ControlAddress = controlAddress
+		}
+	})
+	signal(s.announcements)
+}
+
+// signal wakes the reader of a channel with a buffer of one.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

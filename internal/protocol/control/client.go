@@ -1,0 +1,121 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// maxReplySize holds a chunk of data with maxExtentCount extents.
+const maxReplySize = 12 << 20
+
+// Client is one connection to a DS. It is safe for concurrent use, and it
+// neither reconnects nor retries. Cancelling the context of a call does not
+// stop the DS. Closing the Client stops the copies that it started.
+type Client struct {
+	connection *rpc.Conn
+}
+
+// Dial connects to the control address of a DS. ctx limits only the connection attempt.
+func Dial(ctx context.Context, address string, tlsConfig *tls.Config) (*Client, error) {
+	transport, err := (&tls.Dialer{Config: tlsConfig}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("connect to data server %s: %w", address, err)
+	}
+	stream := abortingConn{transport.(*tls.Conn)}
+	return &Client{connection: rpc.Start(stream, rpc.Config{MaxMessageSize: maxReplySize})}, nil
+}
+
+// abortingConn closes without the TLS close_notify alert, whose write can block
+// for seconds on a stalled peer. RPC record marks already reveal a truncation.
+type abortingConn struct{ *tls.Conn }
+
+func (c abortingConn) Close() error { return c.NetConn().Close() }
+
+// Close ends the connection and fails its pending calls.
+func (c *Client) Close() error { return c.connection.Close() }
+
+// Done returns a channel that is closed when the connection has ended.
+func (c *Client) Done() <-chan struct{} { return c.connection.Done() }
+
+// Identify returns the current identity of the DS. It needs no admission.
+func (c *Client) Identify(ctx context.Context) (Identity, error) {
+	return callProcedure[Identity](ctx, c, procedureIdentify, nil, nil)
+}
+
+// Admit lets the DS serve, and makes request.History.Term its current term.
+func (c *Client) Admit(ctx context.Context, request AdmitRequest) error {
+	return c.sendCall(ctx, procedureAdmit, &request, nil, nil)
+}
+
+// Probe returns the health of the DS.
+func (c *Client) Probe(ctx context.Context, request ProbeRequest) (ProbeReply, error) {
+	return callProcedure[ProbeReply](ctx, c, procedureProbe, &request, nil)
+}
+
+// Fence durably applies a batch of fences.
+func (c *Client) Fence(ctx context.Context, request FenceRequest) (FenceReply, error) {
+	reply, err := callProcedure[FenceReply](ctx, c, procedureFence, &request, nil)
+	if err == nil && len(reply.Statuses) != len(request.Fences) {
+		return FenceReply{}, fmt.Errorf("%w: %d statuses for %d fences", rpc.ErrMalformed, len(reply.Statuses), len(request.Fences))
+	}
+	return reply, err
+}
+
+// Copy makes the DS copy from the source of request.
+func (c *Client) Copy(ctx context.Context, request CopyRequest) (object.CopyResult, error) {
+	reply, err := callProcedure[copyReply](ctx, c, procedureCopy, &request, nil)
+	return object.CopyResult(reply), err
+}
+
+// List returns one page of the objects of the DS.
+func (c *Client) List(ctx context.Context, request ListRequest) (ListReply, error) {
+	return callProcedure[ListReply](ctx, c, procedureList, &request, nil)
+}
+
+// BeginCopy announces a copy to its source.
+func (c *Client) BeginCopy(ctx context.Context, notice CopyNotice) (object.Status, error) {
+	status, err := callProcedure[statusReply](ctx, c, procedureBeginCopy, &notice, nil)
+	return object.Status(status), err
+}
+
+// EndCopy reports the outcome of a copy to its source.
+func (c *Client) EndCopy(ctx context.Context, notice CopyNotice) (object.Status, error) {
+	status, err := callProcedure[statusReply](ctx, c, procedureEndCopy, &notice, nil)
+	return object.Status(status), err
+}
+
+// FindDifferences returns one extent for each subrange that the copy must examine or erase.
+func (c *Client) FindDifferences(ctx context.Context, request CompareRequest) (CompareReply, error) {
+	return callProcedure[CompareReply](ctx, c, procedureFindDifferences, &request, nil)
+}
+
+// ReadDifferences returns the differing blocks of one chunk. The data of the
+// reply is a prefix of buffer, which must hold request.SubrangeCount blocks.
+func (c *Client) ReadDifferences(ctx context.Context, request CompareRequest, buffer []byte) (CompareReply, error) {
+	return callProcedure[CompareReply](ctx, c, procedureReadDifferences, &request, buffer)
+}
+
+func callProcedure[Reply any, P xdr.Pointer[Reply]](ctx context.Context, c *Client, procedure uint32, request xdr.Value, buffer []byte) (Reply, error) {
+	var reply, zero Reply
+	if err := c.sendCall(ctx, procedure, request, P(&reply), buffer); err != nil {
+		return zero, err
+	}
+	return reply, nil
+}
+
+func (c *Client) sendCall(ctx context.Context, procedure uint32, request, reply xdr.Value, buffer []byte) error {
+	result := envelope{body: reply}
+	err := c.connection.Call(ctx, rpc.Call{
+		Program: program, Version: version, Procedure: procedure,
+		Args: request, Result: &result, PayloadBuffer: buffer,
+	})
+	if err == nil && result.failure.code != codeOK {
+		return &result.failure
+	}
+	return err
+}

@@ -1,0 +1,219 @@
+package control
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// MaxTextLength limits names, addresses and error messages, in bytes.
+const MaxTextLength = 1024
+
+const maxDamagedObjectCount = 1024
+
+func codeID(c *xdr.Codec, v *object.ID) {
+	xdr.Uint64(c, &v.File)
+	xdr.Uint64(c, &v.Serial)
+}
+
+func codeDigest(c *xdr.Codec, v *object.Digest) {
+	xdr.Uint64(c, &v[0])
+	xdr.Uint64(c, &v[1])
+}
+
+func codeStatus(c *xdr.Codec, v *object.Status) {
+	xdr.Uint64(c, &v.Length)
+	codeDigest(c, &v.Digest)
+	xdr.Uint64(c, &v.DataBlockCount)
+	xdr.Uint64(c, &v.DamagedBlockCount)
+	xdr.Uint64(c, &v.WriteEpoch)
+	xdr.Uint64(c, &v.WriteCount)
+	xdr.Int64(c, &v.WriteTime)
+}
+
+func codeFencePurpose(c *xdr.Codec, v *object.FencePurpose) {
+	if xdr.Uint32(c, v); *v > object.FenceToDelete {
+		c.FailInvalid("fence purpose", uint32(*v))
+	}
+}
+
+func codeCopyPriority(c *xdr.Codec, v *object.CopyPriority) {
+	if xdr.Uint32(c, v); *v > object.CopyUnthrottled {
+		c.FailInvalid("copy priority", uint32(*v))
+	}
+}
+
+func codeCopyMode(c *xdr.Codec, v *object.CopyMode) {
+	if xdr.Uint32(c, v); *v > object.CopyDamagedBlocks {
+		c.FailInvalid("copy mode", uint32(*v))
+	}
+}
+
+// CodeXDR implements xdr.Value.
+func (v *Header) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Term)
+	xdr.Uint64(c, &v.Boot)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *HistoryPosition) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Term)
+	xdr.Uint64(c, &v.Nonce)
+	xdr.Uint64(c, &v.Index)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *Identity) CodeXDR(c *xdr.Codec) {
+	xdr.String(c, &v.Name, MaxTextLength)
+	xdr.String(c, &v.FailureDomain, MaxTextLength)
+	xdr.String(c, &v.NFSAddress, MaxTextLength)
+	xdr.String(c, &v.ControlAddress, MaxTextLength)
+	xdr.Uint64(c, &v.ClusterID)
+	xdr.Uint64(c, &v.Store)
+	xdr.Uint64(c, &v.Boot)
+	xdr.Uint64(c, &v.BootSequence)
+	v.History.CodeXDR(c)
+	xdr.Bool(c, &v.IsProbed)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *AdmitRequest) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Boot)
+	xdr.Uint64(c, &v.ClusterID)
+	v.History.CodeXDR(c)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *ProbeRequest) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	v.History.CodeXDR(c)
+	xdr.Uint64(c, &v.Watermark)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Sequence)
+	xdr.Uint64(c, &v.CapacityBytes)
+	xdr.Uint64(c, &v.FreeBytes)
+	xdr.Uint64(c, &v.UsedBytes)
+	xdr.Uint64(c, &v.LiveBytes)
+	xdr.Uint64(c, &v.ObjectCount)
+	xdr.Bool(c, &v.IsFull)
+	xdr.Int64(c, &v.SyncLatency)
+	xdr.Uint64(c, &v.BytesRead)
+	xdr.Uint64(c, &v.BytesWritten)
+	xdr.Uint64(c, &v.BytesCopied)
+	xdr.Uint64(c, &v.CopyRate)
+	for index := range v.Latency {
+		xdr.Uint64(c, &v.Latency[index])
+	}
+	xdr.Int64(c, &v.Uptime)
+	xdr.SliceFunc(c, &v.Damaged, maxDamagedObjectCount, codeID)
+}
+
+func codeFence(c *xdr.Codec, v *object.Fence) {
+	codeID(c, &v.Object)
+	xdr.Uint64(c, &v.Epoch)
+	codeFencePurpose(c, &v.Purpose)
+	xdr.Uint64(c, &v.TruncateLength)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	xdr.SliceFunc(c, &v.Fences, MaxFenceCount, codeFence)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *FenceReply) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Sequence)
+	xdr.SliceFunc(c, &v.Statuses, MaxFenceCount, codeStatus)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	codeCopyMode(c, &v.Mode)
+	xdr.Uint64(c, &v.Epoch)
+	codeID(c, &v.Target)
+	codeID(c, &v.Source)
+	xdr.String(c, &v.SourceAddress, MaxTextLength)
+	xdr.Uint64(c, &v.SourceBoot)
+	xdr.Int64(c, &v.Budget)
+	codeCopyPriority(c, &v.Priority)
+}
+
+type copyReply object.CopyResult
+
+func (v *copyReply) CodeXDR(c *xdr.Codec) {
+	xdr.Bool(c, &v.IsFinished)
+	xdr.Uint64(c, &v.BytesCopied)
+	xdr.Uint64(c, &v.Sequence)
+	codeStatus(c, &v.Source)
+	codeStatus(c, &v.Target)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *ListRequest) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	codeID(c, &v.After)
+	xdr.Uint32(c, &v.Limit)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *ListReply) CodeXDR(c *xdr.Codec) {
+	xdr.SliceFunc(c, &v.Objects, MaxListCount, codeID)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *CopySource) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	codeCopyMode(c, &v.Mode)
+	xdr.Uint64(c, &v.Epoch)
+	codeID(c, &v.Object)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *CopyNotice) CodeXDR(c *xdr.Codec) {
+	v.Source.CodeXDR(c)
+	codeID(c, &v.Target)
+	xdr.String(c, &v.TargetAddress, MaxTextLength)
+	xdr.Uint64(c, &v.BytesCopied)
+	xdr.Bool(c, &v.IsFinished)
+	xdr.String(c, &v.Error, MaxTextLength)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *CompareRequest) CodeXDR(c *xdr.Codec) {
+	v.Source.CodeXDR(c)
+	xdr.Uint64(c, &v.Offset)
+	xdr.Uint64(c, &v.SubrangeLength)
+	if xdr.Uint32(c, &v.SubrangeCount); v.SubrangeCount > MaxSubrangeCount {
+		c.FailInvalid("subrange count", v.SubrangeCount)
+	}
+	xdr.SliceFunc(c, &v.TargetDigests, MaxSubrangeCount, codeDigest)
+	xdr.Uint64(c, &v.TargetLength)
+	codeCopyPriority(c, &v.Priority)
+	xdr.Int64(c, &v.MaxDelay)
+	xdr.Bool(c, &v.CanRefuse)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *Extent) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Offset)
+	xdr.Uint64(c, &v.Length)
+	xdr.Bool(c, &v.IsHole)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *CompareReply) CodeXDR(c *xdr.Codec) {
+	xdr.Slice(c, &v.Extents, maxExtentCount)
+	xdr.Uint32(c, &v.DamagedBlockCount)
+	xdr.Bool(c, &v.IsRefused)
+	xdr.Payload(c, &v.Data, ChunkSize)
+}
+
+// statusReply is the result of BeginCopy and EndCopy.
+type statusReply object.Status
+
+// CodeXDR implements xdr.Value.
+func (v *statusReply) CodeXDR(c *xdr.Codec) { codeStatus(c, (*object.Status)(v)) }

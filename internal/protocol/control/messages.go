@@ -1,0 +1,145 @@
+// Package control defines the calls that the metadata server (MDS) makes to a
+// data server (DS), and their client. Calls are ONC RPC over mutual TLS.
+package control
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Header starts every call that reads or changes objects. The DS refuses the
+// call unless Boot is its current run and Term is the term that last admitted
+// it, so a deposed MDS can neither fence, copy nor delete.
+type Header struct {
+	Term uint64
+	Boot object.BootID
+}
+
+// HistoryPosition is a committed position in the metadata log. Nonce is drawn
+// at random at the start of Term, which tells apart two histories that reuse a term.
+type HistoryPosition struct {
+	Term  uint64 `json:"term"`
+	Nonce uint64 `json:"nonce"`
+	Index uint64 `json:"index"`
+}
+
+// Identity describes a DS. It is the reply to Identify and the body of an announcement.
+type Identity struct {
+	Name           string `json:"name"`
+	FailureDomain  string `json:"failure_domain"`
+	NFSAddress     string `json:"nfs_address"`
+	ControlAddress string `json:"control_address"`
+	// ClusterID is zero until the first admission.
+	ClusterID uint64         `json:"cluster_id"`
+	Store     object.StoreID `json:"store"`
+	Boot      object.BootID  `json:"boot"`
+	// BootSequence is the store's durable sequence number when this run started.
+	// A value below one that the MDS has seen reveals a rollback.
+	BootSequence uint64 `json:"boot_sequence"`
+	// History is the latest position that the DS has persisted.
+	History HistoryPosition `json:"history"`
+	// IsProbed means that an MDS has probed the DS within the last second.
+	IsProbed bool `json:"probed"`
+}
+
+// AdmitRequest lets a DS serve. The DS persists ClusterID and History before it
+// replies. It refuses another cluster's ID, a term below the persisted one, and
+// the persisted term with another nonce. It replies once the copies and fences
+// of the previous admission have stopped.
+type AdmitRequest struct {
+	Boot      object.BootID
+	ClusterID uint64
+	History   HistoryPosition
+}
+
+// ProbeRequest checks a DS's health. The reply never waits for the disk.
+type ProbeRequest struct {
+	Header Header
+	// History is persisted in the background.
+	History HistoryPosition
+	// Watermark expires older read handles, and older handles of absent
+	// objects, so that the DS may drop tombstones below it.
+	Watermark object.Epoch
+}
+
+// ProbeReply is the health of a DS. Counters start at zero in each run.
+type ProbeReply struct {
+	// Sequence is the store's durable sequence number.
+	Sequence      uint64
+	CapacityBytes uint64
+	FreeBytes     uint64
+	UsedBytes     uint64
+	// LiveBytes is the part of UsedBytes that objects refer to.
+	LiveBytes   uint64
+	ObjectCount uint64
+	// IsFull is true while the DS refuses writes for lack of space.
+	IsFull bool
+	// SyncLatency is the recent duration of a disk sync, or the age of the
+	// sync in progress if that is longer.
+	SyncLatency  time.Duration
+	BytesRead    uint64
+	BytesWritten uint64
+	BytesCopied  uint64
+	// CopyRate is the current limit of throttled copies, in bytes per second.
+	CopyRate uint64
+	// Latency counts the client requests, and Uptime is the age of the counters.
+	Latency latency.Counts
+	Uptime  time.Duration
+	// Damaged lists some of the objects that have blocks with a wrong checksum.
+	Damaged []object.ID
+}
+
+// FenceRequest is a batch of at most MaxFenceCount fences.
+type FenceRequest struct {
+	Header Header
+	Fences []object.Fence
+}
+
+// MaxFenceCount limits FenceRequest.Fences.
+const MaxFenceCount = 4096
+
+// FenceReply is sent once the fences, and all writes admitted before them, are durable.
+type FenceReply struct {
+	// Sequence is a durable sequence number that covers Statuses.
+	Sequence uint64
+	// Statuses has one entry for each fence, in order.
+	Statuses []object.Status
+}
+
+// CopyRequest is sent to the target's DS, which reads from the source's DS.
+// Both objects must have exactly Epoch as their minimum epoch, at the start and
+// for every block. An interrupted copy resumes when it is repeated.
+type CopyRequest struct {
+	Header        Header
+	Mode          object.CopyMode
+	Epoch         object.Epoch
+	Target        object.ID
+	Source        object.ID
+	SourceAddress string
+	SourceBoot    object.BootID
+	// Budget limits the duration of the copy. Every call makes some progress,
+	// and exceeds Budget if that is necessary.
+	Budget   time.Duration
+	Priority object.CopyPriority
+}
+
+// CopyOverheadBytes is the amount of data whose transfer costs about as much as
+// the fences, calls and syncs of one copy. Copy rates include it.
+const CopyOverheadBytes = 256 << 10
+
+// ListRequest asks for up to Limit objects with IDs above After, in ID order.
+type ListRequest struct {
+	Header Header
+	After  object.ID
+	Limit  uint32
+}
+
+// ListReply holds no tombstones. It is empty after the last object.
+type ListReply struct {
+	Objects []object.ID
+}
+
+// MaxListCount limits ListReply.Objects, whatever ListRequest.Limit is.
+const MaxListCount = 65536

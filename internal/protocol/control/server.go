@@ -1,0 +1,128 @@
+package control
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// The program number is in the user-defined range of RFC 5531.
+const (
+	program = 0x206d6673
+	version = 1
+)
+
+const (
+	procedureIdentify = iota + 1
+	procedureAdmit
+	procedureProbe
+	procedureFence
+	procedureCopy
+	procedureList
+	procedureBeginCopy
+	procedureEndCopy
+	procedureFindDifferences
+	procedureReadDifferences
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// maxRequestSize holds MaxFenceCount fences.
+	maxRequestSize = 256 << 10
+)
+
+// Service is the DS side of the Client methods with the same names. Calls are
+// concurrent, and their context ends with the connection. An error that wraps a
+// Code keeps it on the way to the caller.
+type Service interface {
+	Identify() Identity
+	Admit(context.Context, AdmitRequest) error
+	Probe(context.Context, ProbeRequest) (ProbeReply, error)
+	Fence(context.Context, FenceRequest) (FenceReply, error)
+	Copy(context.Context, CopyRequest) (object.CopyResult, error)
+	List(context.Context, ListRequest) (ListReply, error)
+
+	BeginCopy(context.Context, CopyNotice) (object.Status, error)
+	EndCopy(context.Context, CopyNotice) (object.Status, error)
+	FindDifferences(context.Context, CompareRequest) (CompareReply, error)
+	ReadDifferences(ctx context.Context, request CompareRequest, buffer []byte) (CompareReply, error)
+}
+
+// ServeConnection authenticates the peer and serves its calls until the
+// connection or ctx ends. It closes transport, and returns once no call runs.
+// The result is nil unless the handshake failed; markAuthenticated follows its success.
+func ServeConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service Service, markAuthenticated func()) error {
+	defer transport.Close()
+	stream := tls.Server(transport, tlsConfig)
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := stream.HandshakeContext(handshakeContext); err != nil {
+		return fmt.Errorf("TLS handshake with %s: %w", transport.RemoteAddr(), err)
+	}
+	markAuthenticated()
+	handler := func(ctx context.Context, call *rpc.Request) { dispatchCall(ctx, service, call) }
+	_ = rpc.NewConn(abortingConn{stream}, rpc.Config{
+		Programs:       []rpc.Program{{Number: program, Version: version, Handler: handler}},
+		MaxMessageSize: maxRequestSize,
+	}).Serve(ctx) // the peer learns why its calls failed, and every connection ends with an error
+	return nil
+}
+
+func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
+	switch call.Procedure {
+	case procedureIdentify:
+		identity := service.Identify()
+		call.Reply(newEnvelope(&identity, nil))
+	case procedureAdmit:
+		var request AdmitRequest
+		if call.Decode(&request) {
+			call.Reply(newEnvelope(nil, service.Admit(ctx, request)))
+		}
+	case procedureProbe:
+		serveCall(ctx, call, service.Probe)
+	case procedureFence:
+		serveCall(ctx, call, service.Fence)
+	case procedureCopy:
+		serveCall(ctx, call, func(ctx context.Context, request CopyRequest) (copyReply, error) {
+			result, err := service.Copy(ctx, request)
+			return copyReply(result), err
+		})
+	case procedureList:
+		serveCall(ctx, call, service.List)
+	case procedureBeginCopy:
+		serveNotice(ctx, call, service.BeginCopy)
+	case procedureEndCopy:
+		serveNotice(ctx, call, service.EndCopy)
+	case procedureFindDifferences:
+		serveCall(ctx, call, service.FindDifferences)
+	case procedureReadDifferences:
+		serveCall(ctx, call, func(ctx context.Context, request CompareRequest) (CompareReply, error) {
+			return service.ReadDifferences(ctx, request, call.AllocatePayload(int(request.SubrangeCount)*object.BlockSize))
+		})
+	default:
+		call.Reject(rpc.ErrProcedureUnavailable)
+	}
+}
+
+func serveCall[Request, Reply any, RequestPointer xdr.Pointer[Request], ReplyPointer xdr.Pointer[Reply]](
+	ctx context.Context, call *rpc.Request, method func(context.Context, Request) (Reply, error),
+) {
+	var request Request
+	if call.Decode(RequestPointer(&request)) {
+		reply, err := method(ctx, request)
+		call.Reply(newEnvelope(ReplyPointer(&reply), err))
+	}
+}
+
+func serveNotice(ctx context.Context, call *rpc.Request, method func(context.Context, CopyNotice) (object.Status, error)) {
+	serveCall(ctx, call, func(ctx context.Context, notice CopyNotice) (statusReply, error) {
+		status, err := method(ctx, notice)
+		return statusReply(status), err
+	})
+}

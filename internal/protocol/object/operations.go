@@ -1,0 +1,90 @@
+package object
+
+import "fmt"
+
+// FencePurpose tells the DS's event log why an object is fenced.
+type FencePurpose uint32
+
+const (
+	// FenceToVerify precedes a comparison after a clean close, or applies a truncate.
+	FenceToVerify FencePurpose = iota
+	// FenceToRepair precedes a repair of a file that has failure evidence.
+	FenceToRepair
+	// FenceToDelete also deletes the object's data and leaves a tombstone.
+	FenceToDelete
+)
+
+// NoTruncate is the Fence.TruncateLength that leaves an object's length unchanged.
+const NoTruncate = ^uint64(0)
+
+// Fence raises the minimum epoch of one object, which may be absent, to Epoch.
+type Fence struct {
+	Object  ID
+	Epoch   Epoch
+	Purpose FencePurpose
+	// TruncateLength shortens a longer object to this length, atomically with the fence.
+	// It applies only if Epoch exceeds the object's minimum epoch, so a
+	// replayed fence never cuts newer data.
+	TruncateLength uint64
+}
+
+// CopyMode selects the bytes that a copy transfers.
+type CopyMode uint32
+
+const (
+	// CopyDifferences makes the target identical to the source. It compares
+	// range digests, transfers only differing blocks, keeps holes, and sets the
+	// length last. Blocks that are damaged on the source stay as they are.
+	CopyDifferences CopyMode = iota
+	// CopyWrittenRanges writes over the target the byte ranges that clients
+	// wrote to the source while it was a partial mirror. It fails with
+	// control.ErrDamaged if one of them is damaged on the source.
+	CopyWrittenRanges
+	// CopyDamagedBlocks replaces only the target's damaged blocks, except those
+	// that are damaged on the source too or lie beyond its length.
+	CopyDamagedBlocks
+)
+
+// CopyPriority selects how the data servers throttle a copy.
+type CopyPriority uint32
+
+const (
+	// CopyInBackground is throttled on the source and on the target.
+	CopyInBackground CopyPriority = iota
+	// CopyForReaders is throttled only on the target. It relieves a source whose
+	// latency is high because many clients read the copied object.
+	CopyForReaders
+	// CopyInPause has a waiting writer, who resumes whether or not the copy finishes.
+	// It precedes other throttled copies, and ends early if its throttle admits no more.
+	CopyInPause
+	// CopyUnthrottled has a client that waits until the copy has finished.
+	CopyUnthrottled
+)
+
+// IsUrgent reports whether a client waits for the copy.
+func (p CopyPriority) IsUrgent() bool { return p >= CopyInPause }
+
+// CopyResult describes a copy once the copied bytes are durable and the copy has stopped.
+type CopyResult struct {
+	// IsFinished is false if the budget ran out.
+	IsFinished  bool
+	BytesCopied uint64
+	// Sequence is a durable sequence number of the target's store that covers Target.
+	Sequence uint64
+	// Source and Target are the statuses after the copy.
+	Source Status
+	Target Status
+}
+
+// String returns the name that the event log uses for the mode.
+func (m CopyMode) String() string {
+	switch m {
+	case CopyDifferences:
+		return "differences"
+	case CopyWrittenRanges:
+		return "written_ranges"
+	case CopyDamagedBlocks:
+		return "damaged_blocks"
+	}
+	return fmt.Sprintf("mode %d", uint32(m))
+}

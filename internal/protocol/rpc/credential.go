@@ -1,0 +1,40 @@
+package rpc
+
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+
+// AuthFlavor identifies an authentication scheme (RFC 5531 section 8.2).
+type AuthFlavor uint32
+
+// Authentication flavors. Connections accept AuthNone and AuthSys.
+const (
+	AuthNone AuthFlavor = 0
+	AuthSys  AuthFlavor = 1
+	AuthGSS  AuthFlavor = 6
+)
+
+// Limits of RFC 5531.
+const (
+	MaxMachineNameLength = 255
+	MaxGroupCount        = 16
+	maxAuthBodyLength    = 400
+)
+
+// Credential identifies the caller of one call. The zero value is AUTH_NONE,
+// which ignores every field after Flavor.
+type Credential struct {
+	Flavor      AuthFlavor
+	Stamp       uint32
+	MachineName string
+	UID         uint32
+	GID         uint32
+	Groups      []uint32
+}
+
+// CodeAuthSys codes the fields after Flavor as authsys_parms.
+func (v *Credential) CodeAuthSys(c *xdr.Codec) {
+	xdr.Uint32(c, &v.Stamp)
+	xdr.String(c, &v.MachineName, MaxMachineNameLength)
+	xdr.Uint32(c, &v.UID)
+	xdr.Uint32(c, &v.GID)
+	xdr.SliceFunc(c, &v.Groups, MaxGroupCount, xdr.Uint32)
+}

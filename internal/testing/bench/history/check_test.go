@@ -1,0 +1,232 @@
+package history
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	cleanFile object.FileID = iota + 2
+	reportedFile
+	staleFile
+	deadFile
+	interruptedFile
+)
+
+const repairEpoch = 7
+
+// addRepair logs a fence at start on both servers, and then a copy from start+1 to start+4.
+func addRepair(input *Input, file object.FileID, start int64, epoch object.Epoch) {
+	source, target := object.ID{File: file, Serial: 1}, object.ID{File: file, Serial: 2}
+	for server, side := range map[string]eventlog.Event{
+		"source": {Role: eventlog.RoleSource, Object: source, PeerObject: target},
+		"target": {Role: eventlog.RoleTarget, Object: target, PeerObject: source},
+	} {
+		side.Epoch, side.MinimumEpoch, side.WriteEpoch, side.WriteCount = epoch, epoch, 5, 3
+		fence, copyStart, copyEnd := side, side, side
+		fence.Kind, fence.TimeNanoseconds, fence.Role = eventlog.KindRepairFence, start, ""
+		copyStart.Kind, copyStart.TimeNanoseconds = eventlog.KindCopyStart, start+1
+		copyEnd.Kind, copyEnd.TimeNanoseconds, copyEnd.Bytes, copyEnd.IsFinished = eventlog.KindCopyEnd, start+4, 4096, true
+		input.EventsByServer[server] = append(input.EventsByServer[server], fence, copyStart, copyEnd)
+	}
+}
+
+func removeEvents(input *Input, server string, file object.FileID, kinds ...eventlog.Kind) {
+	input.EventsByServer[server] = slices.DeleteFunc(input.EventsByServer[server], func(event eventlog.Event) bool {
+		return event.Object.File == file && (len(kinds) == 0 || slices.Contains(kinds, event.Kind))
+	})
+}
+
+func removeRepairs(input *Input, file object.FileID, kinds ...eventlog.Kind) {
+	removeEvents(input, "source", file, kinds...)
+	removeEvents(input, "target", file, kinds...)
+}
+
+func findEvent(input *Input, server string, kind eventlog.Kind) *eventlog.Event {
+	events := input.EventsByServer[server]
+	return &events[slices.IndexFunc(events, func(event eventlog.Event) bool { return event.Object.File == reportedFile && event.Kind == kind })]
+}
+
+// newCorrectRestart describes a crash at time 100, with a grace period until 200.
+func newCorrectRestart() *Input {
+	newLayouts := func(intervals ...Interval) (layouts []Layout) {
+		for _, interval := range intervals {
+			layouts = append(layouts, Layout{interval, []string{"source:1", "target:1"}})
+		}
+		return layouts
+	}
+	newReports := func(isAcknowledged bool) []Report { return []Report{{"target:1", 50, isAcknowledged}} }
+	input := &Input{
+		Faults: Faults{Crash: &Interval{100, 101}, Injections: map[object.FileID]Injection{
+			reportedFile: {Cause: CauseRetainedReport, EvidenceAt: 110, RevocableAt: 110, IsDiverged: true},
+			staleFile:    {Cause: CauseStaleReport, EvidenceAt: 110, RevocableAt: 70},
+			deadFile:     {Cause: CauseMissingReclaim, EvidenceAt: 200, RevocableAt: 200, IsDiverged: true},
+		}},
+		Files: Files{
+			cleanFile:       {Layouts: newLayouts(Interval{10, 111}, Interval{115, 300}), IsReclaimed: true},
+			reportedFile:    {Layouts: newLayouts(Interval{10, 50}, Interval{130, 300}), Reports: newReports(true), IsReclaimed: true},
+			staleFile:       {Layouts: newLayouts(Interval{10, 111}, Interval{130, 300}), Reports: newReports(true), IsReclaimed: true},
+			deadFile:        {Layouts: newLayouts(Interval{10, Never}), Reports: newReports(false)},
+			interruptedFile: {Creation: Interval{99, 130}, Layouts: newLayouts(Interval{130, 300})},
+		},
+		EventsByServer: map[string][]eventlog.Event{},
+		After:          admin.Status{ReclaimedIntentCount: 2, UnreclaimedIntentCount: 2, AcceptedReportCount: 1, RejectedReportCount: 1},
+	}
+	addRepair(input, staleFile, 75, repairEpoch-1)
+	for _, file := range []object.FileID{reportedFile, staleFile, interruptedFile} {
+		addRepair(input, file, 120, repairEpoch)
+	}
+	addRepair(input, deadFile, 210, repairEpoch)
+	return input
+}
+
+func TestCorrectRestartPasses(t *testing.T) {
+	require.Equal(t, Result{
+		RepairedFileCount: 4, CopyCount: 5, BytesCopied: 5 * 4096, Problems: []string{},
+		Accounting: Accounting{
+			ReclaimedIntents: Comparison{2, 2, 2}, UnreclaimedIntents: Comparison{2, 2, 2},
+			AcceptedReports: Comparison{1, 1, 1}, RejectedReports: Comparison{1, 1, 1}, InterruptedCreateCount: 1,
+		},
+	}, Check(*newCorrectRestart()))
+}
+
+func TestWritesMayFollowTheFenceThatStoppedACopy(t *testing.T) {
+	input := newCorrectRestart()
+	stopped := *findEvent(input, "source", eventlog.KindCopyEnd)
+	stopped.TimeNanoseconds, stopped.Error, stopped.WriteCount = 140, "fenced", 4
+	addRepair(input, reportedFile, 125, repairEpoch+1)
+	input.EventsByServer["source"] = append(input.EventsByServer["source"], stopped)
+	require.Empty(t, Check(*input).Problems)
+}
+
+func TestDeletionThatStoppedACopyIsNoWrite(t *testing.T) {
+	input := newCorrectRestart()
+	stopped := *findEvent(input, "source", eventlog.KindCopyEnd)
+	stopped.Error, stopped.IsDeleted, stopped.WriteEpoch, stopped.WriteCount = "fenced", true, 0, 0
+	input.EventsByServer["source"] = append(input.EventsByServer["source"], stopped)
+	require.Empty(t, Check(*input).Problems)
+}
+
+func TestLossOfAServerExplainsOnlyTheRepairsOfItsFiles(t *testing.T) {
+	input := &Input{
+		Files:          Files{cleanFile: {Layouts: []Layout{{Interval{10, 20}, []string{"source:1", "lost:1"}}}}},
+		EventsByServer: map[string][]eventlog.Event{},
+	}
+	addRepair(input, cleanFile, 30, repairEpoch)
+	input.LostServerAddress, input.ServerLoss = "lost:1", Interval{25, 26}
+	require.Empty(t, Check(*input).Problems)
+	input.LostServerAddress = "other:1"
+	result := Check(*input)
+	require.Equal(t, 1, result.CleanFileRepairCount)
+	require.EqualValues(t, 4096, result.CleanFileBytesCopied)
+}
+
+func TestLossOfAServerExplainsTheRepairOfAFilePlacedDuringIt(t *testing.T) {
+	file := &File{Creation: Interval{10, 12}, Layouts: []Layout{{Interval{15, 20}, []string{"source:1", "target:1"}}}}
+	input := &Input{Files: Files{cleanFile: file}, EventsByServer: map[string][]eventlog.Event{}}
+	addRepair(input, cleanFile, 30, repairEpoch)
+	for loss, expectedCount := range map[Interval]int{{5, 9}: 1, {9, 11}: 0, {13, 14}: 0, {16, 18}: 1} {
+		input.Faults = Faults{LostServerAddress: "lost:1", ServerLoss: loss}
+		require.Equal(t, expectedCount, Check(*input).CleanFileRepairCount, "loss during %v", loss)
+	}
+}
+
+func TestPlantedViolationsAreFound(t *testing.T) {
+	getViolations := func(result Result) int { return result.ViolationCount }
+	getCleanRepairs := func(result Result) int { return result.CleanFileRepairCount }
+	getAccountingErrors := func(result Result) int { return result.AccountingErrorCount }
+	moveRepair := func(file object.FileID, start int64) func(*Input) {
+		return func(input *Input) {
+			removeRepairs(input, file)
+			addRepair(input, file, start, repairEpoch)
+		}
+	}
+	for _, test := range []struct {
+		name            string
+		plant           func(*Input)
+		getCount        func(Result) int
+		expectedProblem string
+	}{
+		{"source not fenced", func(input *Input) { removeEvents(input, "source", reportedFile, eventlog.KindRepairFence) }, getViolations, "the source, has no earlier repair fence"},
+		{"target not fenced", func(input *Input) { removeEvents(input, "target", reportedFile, eventlog.KindRepairFence) }, getViolations, "the target, has no earlier repair fence"},
+		{"fence of an older round", func(input *Input) { findEvent(input, "target", eventlog.KindRepairFence).Epoch-- }, getViolations, "no earlier repair fence"},
+		{"source logged nothing", func(input *Input) { removeEvents(input, "source", reportedFile) }, getViolations, "no server logged being the source"},
+		{"write before the copy", func(input *Input) { findEvent(input, "source", eventlog.KindCopyStart).WriteCount++ }, getViolations, "accepted a client write"},
+		{"write during the copy", func(input *Input) { findEvent(input, "target", eventlog.KindCopyEnd).WriteEpoch++ }, getViolations, "accepted a client write"},
+		{"write that failed the copy", func(input *Input) {
+			end := findEvent(input, "source", eventlog.KindCopyEnd)
+			end.Error, end.WriteEpoch = "fenced", repairEpoch+1
+		}, getViolations, "accepted a client write"},
+		{"copy that succeeds after a deletion", func(input *Input) {
+			end := findEvent(input, "source", eventlog.KindCopyEnd)
+			end.IsDeleted, end.WriteEpoch, end.WriteCount = true, 0, 0
+		}, getViolations, "accepted a client write"},
+		{"copy outlives its epoch", func(input *Input) { findEvent(input, "target", eventlog.KindCopyEnd).MinimumEpoch++ }, getViolations, "but the minimum epoch is"},
+		{"copy under a layout", moveRepair(reportedFile, 150), getViolations, "overlaps the read-write layout"},
+		{"layout granted during a copy", moveRepair(reportedFile, 127), getViolations, "overlaps the read-write layout"},
+		{"copy before the report was sent", moveRepair(reportedFile, 105), getViolations, "could be revoked (retained error report)"},
+		{"copy within grace", moveRepair(deadFile, 190), getViolations, "could be revoked (missing reclaim)"},
+		{"copy before the recall timeout", moveRepair(staleFile, 60), getViolations, "could be revoked (stale error report)"},
+		{"report ignored", func(input *Input) { removeRepairs(input, reportedFile) }, getViolations, "no repair fence followed its retained error report"},
+		{"missing reclaim treated as clean", func(input *Input) { removeRepairs(input, deadFile) }, getViolations, "no repair fence followed its missing reclaim"},
+		{"stale report dropped", moveRepair(staleFile, 75), getViolations, "no repair fence followed its stale error report"},
+		{"diverged file not copied", func(input *Input) { removeRepairs(input, deadFile, eventlog.KindCopyEnd) }, getViolations, "no finished copy"},
+		{"report of an ordinary client ignored", func(input *Input) { input.Files[cleanFile].Reports = []Report{{"target:1", 150, true}} }, getViolations, "followed its error report"},
+		{"clean file fenced", func(input *Input) {
+			addRepair(input, cleanFile, 112, repairEpoch)
+			removeRepairs(input, cleanFile, eventlog.KindCopyStart, eventlog.KindCopyEnd)
+		}, getCleanRepairs, "without a cause (reclaimed: true"},
+		{"create that the crash did not interrupt", func(input *Input) { input.Files[interruptedFile].Creation.Start = 102 }, getCleanRepairs, "without a cause (reclaimed: false"},
+		{"stale report accepted", func(input *Input) { input.After.AcceptedReportCount, input.After.RejectedReportCount = 2, 0 }, getAccountingErrors, "counts 0 rejected reports"},
+		{"report not counted", func(input *Input) { input.After.AcceptedReportCount-- }, getAccountingErrors, "counts 0 accepted reports"},
+		{"report not acknowledged", func(input *Input) { input.Files[reportedFile].Reports[0].IsAcknowledged = false }, getAccountingErrors, "never acknowledged"},
+		{"reclaim dropped", func(input *Input) { input.After.ReclaimedIntentCount-- }, getAccountingErrors, "counts 1 reclaimed intents"},
+		{"unknown unreclaimed intent", func(input *Input) { input.After.UnreclaimedIntentCount++ }, getAccountingErrors, "counts 3 unreclaimed intents"},
+		{"layout not reclaimed", func(input *Input) { input.Files[cleanFile].IsReclaimed = false }, getAccountingErrors, "did not reclaim it"},
+		{"intent left", func(input *Input) { input.After.WriteIntentCount = 1 }, getAccountingErrors, "1 write intents remain"},
+		{"restart that was not injected", func(input *Input) { input.Crash, input.After.Term = nil, 2 }, getAccountingErrors, "term changed"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			input := newCorrectRestart()
+			test.plant(input)
+			result := Check(*input)
+			require.Positive(t, test.getCount(result))
+			require.Contains(t, strings.Join(result.Problems, "\n"), test.expectedProblem)
+		})
+	}
+}
+
+func TestClockToleranceExcusesOnlySmallerOverlaps(t *testing.T) {
+	input := newCorrectRestart()
+	input.Files[reportedFile].Layouts[1].Start = 122 // The copy lasts from 121 to 124.
+	input.ClockTolerance = 2
+	require.Equal(t, 2, Check(*input).ViolationCount, "one for each side of the copy")
+	input.ClockTolerance = 3
+	require.Empty(t, Check(*input).Problems)
+}
+
+func TestArchivesGiveTheSameVerdict(t *testing.T) {
+	input := newCorrectRestart()
+	input.Files[reportedFile].Layouts[1].Start = 122
+	expected := Check(*input)
+	var paths []string
+	for id, file := range input.Files {
+		paths = append(paths, filepath.Join(t.TempDir(), "history"))
+		require.NoError(t, Archive{Files: Files{id: file}}.Save(paths[len(paths)-1]))
+	}
+	require.NoError(t, input.LoadArchives(paths))
+	require.Equal(t, expected, Check(*input))
+}
+
+func TestMissingEventLogIsAnError(t *testing.T) {
+	input := Input{After: admin.Status{DataServers: []admin.DataServer{{Name: "ds7"}}}}
+	require.ErrorContains(t, input.LoadEventLogs(t.TempDir()), "ds7")
+}

@@ -1,0 +1,82 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench/history"
+)
+
+// Target is the cluster and the directory that a run uses.
+type Target struct {
+	MDSAddresses, AdminAddresses []string
+	KeyPath                      string
+	// Prefix names the top-level directory of the run, and starts the name of each client.
+	Prefix string
+	Seed   uint64
+	// IsRecorded gives each client a history.Recorder.
+	IsRecorded bool
+}
+
+// NewAdminClient returns an operator client that retries for timeout.
+func (t Target) NewAdminClient(timeout time.Duration) (*admin.Client, error) {
+	key, err := clusterkey.Load(t.KeyPath)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(admin.ClientConfig{Addresses: t.AdminAddresses, TLS: key.ClientTLSConfig(), RetryTimeout: timeout}), nil
+}
+
+// Client is an NFS client with its own identity, session, connections and directory.
+type Client struct {
+	*client.Client
+	// Recorder is nil unless Target.IsRecorded.
+	Recorder *history.Recorder
+
+	seed          uint64
+	directoryPath string
+	directory     client.Handle
+}
+
+// Connect starts a client and creates its directory, which must not exist. dial may be nil.
+func (t Target) Connect(ctx context.Context, name string, dial mirrorio.DialFunc) (*Client, error) {
+	c := &Client{seed: t.Seed, directoryPath: path.Join("/", t.Prefix, name)}
+	options := client.Options{Name: t.Prefix + "-" + name, DialContext: dial}
+	if t.IsRecorded {
+		c.Recorder = history.NewRecorder()
+		options.Trace = c.Recorder.GetTrace()
+	}
+	var err error
+	if c.Client, err = client.Dial(ctx, t.MDSAddresses, options); err != nil {
+		return nil, fmt.Errorf("connect client %s: %w", options.Name, err)
+	}
+	attributes, err := c.Lookup(ctx, c.Root(), t.Prefix)
+	if err == nil {
+		attributes, err = c.MkdirAt(ctx, attributes.Handle, name, 0o755)
+	}
+	if err != nil {
+		c.Abort()
+		return nil, fmt.Errorf("create directory %s: %w", c.directoryPath, err)
+	}
+	c.directory = attributes.Handle
+	return c, nil
+}
+
+// CreateDirectory creates the top-level directory of the run, which must not exist.
+func (t Target) CreateDirectory(ctx context.Context) error {
+	files, err := client.Dial(ctx, t.MDSAddresses, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	return files.Mkdir(ctx, "/"+t.Prefix, 0o755)
+}
+
+// GetPath returns the path of an entry in the directory of c.
+func (c *Client) GetPath(name string) string { return c.directoryPath + "/" + name }

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	fenceTimeout = 1100 * time.Millisecond
+	copyTimeout  = 2 * time.Second
+)
+
+// serverView is what one term knows about a store beyond its record.
+type serverView struct {
+	state          recovery.ServerState
+	isFull, isSlow bool
+}
+
+// Now implements recovery.Environment.
+func (m *metadataServer) Now() time.Time { return m.getTime() }
+
+// AllocateEpoch implements recovery.Environment.
+func (m *metadataServer) AllocateEpoch() object.Epoch { return object.Epoch(m.allocateID()) }
+
+// GetRegistryVersion implements recovery.Environment.
+func (m *metadataServer) GetRegistryVersion() uint64 { return m.registryVersion }
+
+// GetServer implements recovery.Environment.
+func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
+	view, record := m.servers[id-1], &m.state.servers[id-1]
+	return recovery.Server{
+		State: view.state, Boot: record.boot, RollbackEpoch: record.rollbackEpoch,
+		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining,
+	}
+}
+
+// ChooseServer implements recovery.Environment.
+func (m *metadataServer) ChooseServer(placement recovery.Placement) (object.StoreID, bool) {
+	first := m.random.IntN(len(m.stores))
+	for _, acceptsSlow := range []bool{false, true} {
+		for offset := range m.stores {
+			id := m.stores[(first+offset)%len(m.stores)].id
+			server := m.GetServer(id)
+			if server.State == recovery.ServerUp && !server.IsFull && !server.IsDraining &&
+				(acceptsSlow || !server.IsSlow) && !slices.Contains(placement.Excluded, id) {
+				return id, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// IsOutOfSpace implements recovery.Environment.
+func (m *metadataServer) IsOutOfSpace() bool {
+	return slices.ContainsFunc(m.servers[:], func(view serverView) bool { return view.state == recovery.ServerUp && view.isFull })
+}
+
+// updateServer applies change, and notifies the file if the server's state differs afterwards.
+func (m *metadataServer) updateServer(id object.StoreID, change func(*serverView, *serverRecord)) {
+	before := m.GetServer(id)
+	change(&m.servers[id-1], &m.state.servers[id-1])
+	m.log.submit(m.state, nil)
+	if after := m.GetServer(id); after != before {
+		m.trace("mds: store %d is %+v", id, after)
+		m.registryVersion++
+		m.wakeWaiters()
+		m.scheduleScan()
+	}
+}
+
+// probeStore moves the view of s one step towards its real state.
+func (m *metadataServer) probeStore(s *store) {
+	isReachable := s.isRunning && !s.isCutFromMDS && m.now >= s.pausedUntil
+	m.updateServer(s.id, func(view *serverView, record *serverRecord) {
+		switch {
+		case s.isDestroyed && view.state == recovery.ServerDown:
+			view.state = recovery.ServerDead
+		case !isReachable && view.state >= recovery.ServerDown:
+		case !isReachable, record.boot != s.boot && view.state == recovery.ServerUp:
+			view.state = recovery.ServerDown
+			s.scheduleProbe()
+		case record.boot != s.boot:
+			if s.bootSequence < record.sequence {
+				m.count("detected rollbacks")
+				record.rollbackEpoch, record.sequence = m.AllocateEpoch(), s.bootSequence
+			}
+			record.boot = s.boot
+			s.scheduleProbe()
+		default:
+			s.admittedTerm = m.term
+			*view = serverView{state: recovery.ServerUp, isFull: s.isFull, isSlow: s.isSlow}
+			record.sequence = max(record.sequence, s.getDurableDisk().sequence)
+			m.reportDamagedObjects(s)
+		}
+	})
+}
+
+// reportDamagedObjects repeats for as long as a listed object has known damage, as probes do.
+func (m *metadataServer) reportDamagedObjects(s *store) {
+	for _, mirror := range m.state.record.Mirrors {
+		if mirror.Store == s.id && s.current.getObject(mirror.Serial).damaged != 0 {
+			m.schedule(0, func() { m.updateFile(func(file *recovery.File) { file.ReportDamage(s.id) }) })
+			if !s.isDamageProbeDue {
+				s.isDamageProbeDue = true
+				m.world.schedule(time.Second, func() {
+					s.isDamageProbeDue = false
+					s.scheduleProbe()
+				})
+			}
+		}
+	}
+}
+
+// callStore sends a control call to one run of a store. serve runs on the store
+// and may outlive both the timeout and the term. onResult runs once, in this term.
+func callStore[Reply any](m *metadataServer, id object.StoreID, boot object.BootID, timeout time.Duration, send func(func()),
+	serve func(respond func(reply Reply, sequence uint64, err error)), onResult func(Reply, error),
+) {
+	s, header, isAnswered := m.getStore(id), control.Header{Term: m.term, Boot: boot}, false
+	var noReply Reply
+	receive := func(reply Reply, sequence uint64, err error) {
+		if isAnswered {
+			return
+		}
+		isAnswered = true
+		if record := &m.state.servers[id-1]; err == nil && record.boot != boot {
+			err = errWrongBoot
+		} else if err == nil {
+			record.sequence = max(record.sequence, sequence)
+		}
+		onResult(reply, err)
+	}
+	respond := func(reply Reply, sequence uint64, err error) {
+		if !s.isCutFromMDS {
+			m.schedule(m.drawLatency(), func() { receive(reply, sequence, err) })
+		}
+	}
+	if server := m.GetServer(id); server.State != recovery.ServerUp || server.Boot != boot {
+		m.schedule(0, func() { receive(noReply, 0, errWrongBoot) })
+		return
+	}
+	m.schedule(timeout, func() { receive(noReply, 0, errTimeout) })
+	if s.isCutFromMDS {
+		return
+	}
+	send(func() {
+		s.runWhenAwake(func() {
+			if err := s.checkHeader(header); err != nil {
+				respond(noReply, 0, err)
+			} else {
+				serve(respond)
+			}
+		})
+	})
+}
+
+func (m *metadataServer) sendFence(fence recovery.Fence, onResult func(recovery.FenceResult)) {
+	s := m.getStore(fence.Store)
+	callStore(m, fence.Store, fence.Boot, fenceTimeout, m.sendRepeatable,
+		func(respond func(object.Status, uint64, error)) {
+			status := s.applyFence(fence.Fence)
+			respond(status, s.current.sequence, nil)
+		},
+		func(status object.Status, err error) { onResult(recovery.FenceResult{Status: status, Err: err}) })
+}
+
+func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.CopyResult, error)) {
+	term := m.term
+	callStore(m, planned.Target.Store, planned.Target.Boot, copyTimeout,
+		func(deliver func()) { m.world.schedule(m.drawLatency(), deliver) },
+		func(respond func(object.CopyResult, uint64, error)) {
+			m.startTransfer(planned, term, func(reply object.CopyResult, err error) { respond(reply, reply.Sequence, err) })
+		}, onResult)
+}
