@@ -95,7 +95,7 @@ func newDumpReader(input io.Reader) (*dumpReader, error) {
 		return nil, fmt.Errorf("read dump header: %w", err)
 	case header.Magic != dumpMagic:
 		return nil, fmt.Errorf("%w: dump starts with %q, expected %q", ErrCorrupt, header.Magic[:], dumpMagic[:])
-	case header.Version != formatversion.Store:
+	case !formatversion.IsReadable(header.Version):
 		return nil, fmt.Errorf("%w: dump has store version %d, expected %d", ErrUnsupportedVersion, header.Version, formatversion.Store)
 	}
 	return &dumpReader{input: input, applied: header.Applied, checksum: header.computeChecksum()}, nil

@@ -126,7 +126,7 @@ func decodeSegment(segment []byte, segmentNumber uint64) ([]frame, error) {
 	offset := 0
 	for hasFrameHeader(segment, segmentNumber, offset) {
 		header := segment[offset:]
-		if version := binary.BigEndian.Uint32(header[8:]); version != formatversion.Store {
+		if version := binary.BigEndian.Uint32(header[8:]); !formatversion.IsReadable(version) {
 			return nil, fmt.Errorf("%w: store version %d, expected %d", ErrUnsupportedVersion, version, formatversion.Store)
 		}
 		size := frameHeaderBytes + int(binary.BigEndian.Uint32(header[12:]))

@@ -9,12 +9,13 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// CodeVersion codes a format version. Decoding any other version fails with
-// metastore.ErrUnsupportedVersion.
+// CodeVersion codes a record's format version and stores it in c.FormatVersion. Decoding a
+// version above supported fails with metastore.ErrUnsupportedVersion. An earlier record keeps
+// its version until it is written again, so an upgrade does not scan the store.
 func CodeVersion(c *xdr.Codec, supported uint32) {
-	version := supported
-	if xdr.Uint32(c, &version); version != supported {
-		c.Fail(fmt.Errorf("record version %d, supported version %d: %w", version, supported, metastore.ErrUnsupportedVersion))
+	c.FormatVersion = supported
+	if xdr.Uint32(c, &c.FormatVersion); c.FormatVersion > supported {
+		c.Fail(fmt.Errorf("record version %d, supported version %d: %w", c.FormatVersion, supported, metastore.ErrUnsupportedVersion))
 	}
 }
 

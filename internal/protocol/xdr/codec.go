@@ -36,6 +36,10 @@ func (f Func) CodeXDR(c *Codec) { f(c) }
 // The first error is sticky. After it a decoder has no remaining input, so
 // every further field decodes as its zero value and every loop ends.
 type Codec struct {
+	// FormatVersion is the version of the stored record that is being coded, or zero for a
+	// message. A type omits the fields that were added after that version.
+	FormatVersion uint32
+
 	buffer   []byte
 	offset   int // decoder: index of the next unread byte
 	decoding bool
