@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
 	"sync"
 	"sync/atomic"
@@ -166,7 +165,7 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 	directory := &pendingDirectory{source: source, target: location, parent: parent, isNew: target.info == nil}
 	if directory.isNew {
 		const ownerPermissions = 0o700
-		if err := location.FileSystem.Mkdir(ctx, location.Path, source.info.Mode().Perm()|ownerPermissions); err != nil {
+		if err := location.FileSystem.Mkdir(ctx, location.Path, ownerPermissions); err != nil {
 			return err
 		}
 	}
@@ -212,8 +211,11 @@ func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 
 // copyAttributes drops the set-ID bits of a file whose copy gets another owner.
 func (c *copier) copyAttributes(ctx context.Context, source entry, target Location) error {
-	mode, owner := source.info.Mode(), source.getIdentity()
-	isOwnerKept := int(owner.UID) == os.Geteuid() && int(owner.GID) == os.Getegid()
+	mode, err := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
+	if err != nil {
+		return err
+	}
+	isOwnerKept := source.getIdentity().isOwnedByCaller()
 	var xattrErr, ownerErr error
 	if c.options.IsArchive {
 		// The mode may forbid the xattrs, and a change of owner clears set-ID bits.

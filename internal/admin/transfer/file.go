@@ -85,43 +85,28 @@ func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, 
 		return 0, err
 	}
 	defer input.Close()
-	output, mode, err := c.openTarget(ctx, source, target)
+	byteCount, err := c.writeTarget(ctx, input, source, target)
+	if err != nil {
+		return 0, fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
+	}
+	return byteCount, nil
+}
+
+func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, target entry) (int64, error) {
+	output, err := c.openOutput(ctx, source, target)
 	if err != nil {
 		return 0, err
 	}
-	byteCount, err := c.copyChunks(ctx, input, output, mode)
-	if err := cmp.Or(err, output.Close()); err != nil {
-		return 0, fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
-	}
-	if mode == writeStream || !source.info.Mode().IsRegular() {
-		return byteCount, nil
+	defer output.removeUnpublished(ctx)
+	byteCount, err := c.copyChunks(ctx, input, output.file, output.mode)
+	if err := cmp.Or(err, output.file.Close()); err != nil {
+		return 0, err
 	}
 	// The mtime is set after the close, so that no write changes it and no layout is recalled.
-	return byteCount, c.copyAttributes(ctx, source, target.Location)
-}
-
-func (c *copier) openTarget(ctx context.Context, source, target entry) (File, writeMode, error) {
-	const streamPermissions, ownerPermissions = 0o644, 0o600
-	permissions := source.info.Mode().Perm() | ownerPermissions
-	if !source.info.Mode().IsRegular() {
-		permissions = streamPermissions
+	if output.mode != writeStream && source.info.Mode().IsRegular() {
+		err = c.copyAttributes(ctx, source, output.Location)
 	}
-	flag, mode := os.O_WRONLY|os.O_CREATE|os.O_EXCL, writeSparse
-	switch {
-	case target.info == nil:
-	case target.info.Mode().Type() == fs.ModeSymlink, c.mustSeparateLinks(source, target):
-		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
-			return nil, mode, err
-		}
-	case !target.info.Mode().IsRegular():
-		flag, mode = os.O_WRONLY, writeStream
-	case source.mayBeSameFile(target):
-		flag, mode = os.O_WRONLY, writeInPlace
-	default:
-		flag = os.O_WRONLY | os.O_TRUNC
-	}
-	output, err := target.FileSystem.Open(ctx, target.Path, flag, permissions)
-	return output, mode, err
+	return byteCount, errors.Join(err, output.publish(ctx))
 }
 
 func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, mode writeMode) (size int64, err error) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"os"
 	"time"
 )
 
@@ -27,12 +28,15 @@ type FileSystem interface {
 	// SetAttributes sets the mode and mtime. If mode has fs.ModeSymlink, it
 	// sets only the mtime, of the link itself.
 	SetAttributes(ctx context.Context, path string, mode fs.FileMode, modifyTime time.Time) error
+	Rename(ctx context.Context, oldPath, newPath string) error
 	Link(ctx context.Context, oldPath, newPath string) error
 	// SetOwner follows a symbolic link unless isLink is set.
 	SetOwner(ctx context.Context, path string, uid, gid uint32, isLink bool) error
 	// ReadXattrs returns the user attributes and the ACLs, by their full names.
 	ReadXattrs(ctx context.Context, path string) (map[string][]byte, error)
 	SetXattr(ctx context.Context, path, name string, value []byte) error
+	// GetModeWithoutACL returns the mode that grants nobody more than the file's mode and ACL do.
+	GetModeWithoutACL(path string, mode fs.FileMode) (fs.FileMode, error)
 	// GetIdentity extracts the identity from one of this file system's results.
 	GetIdentity(info fs.FileInfo) Identity
 }
@@ -50,4 +54,8 @@ type Identity struct {
 	Device, Inode uint64
 	UID, GID      uint32
 	LinkCount     uint64
+}
+
+func (i Identity) isOwnedByCaller() bool {
+	return int(i.UID) == os.Geteuid() && int(i.GID) == os.Getegid()
 }

@@ -108,6 +108,11 @@ func (Local) SetAttributes(_ context.Context, path string, mode fs.FileMode, mod
 // Link implements FileSystem.
 func (Local) Link(_ context.Context, oldPath, newPath string) error { return os.Link(oldPath, newPath) }
 
+// Rename implements FileSystem.
+func (Local) Rename(_ context.Context, oldPath, newPath string) error {
+	return os.Rename(oldPath, newPath)
+}
+
 // SetOwner implements FileSystem.
 func (Local) SetOwner(_ context.Context, path string, uid, gid uint32, isLink bool) error {
 	if isLink {

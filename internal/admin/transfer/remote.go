@@ -119,6 +119,9 @@ func toPermissionBits(mode fs.FileMode) uint32 {
 	return bits
 }
 
+// GetModeWithoutACL returns mode, because a cluster has no ACLs.
+func (remote) GetModeWithoutACL(_ string, mode fs.FileMode) (fs.FileMode, error) { return mode, nil }
+
 func (r remote) GetIdentity(info fs.FileInfo) Identity {
 	attributes := info.Sys().(*client.Attributes)
 	return Identity{Inode: attributes.FileID, UID: attributes.UID, GID: attributes.GID, LinkCount: uint64(attributes.LinkCount)}

@@ -1,0 +1,99 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"time"
+)
+
+const (
+	temporaryPrefix = ".mirrorfs-cp-"
+	// cleanupTimeout limits the removal of a temporary file, which follows an interrupt too.
+	cleanupTimeout = 5 * time.Second
+)
+
+// outputFile receives the content of one target. Where possible it has a temporary name until it is
+// complete, so that an interrupted copy leaves no partial file under the target's name.
+type outputFile struct {
+	Location
+	targetPath string
+	file       File
+	mode       writeMode
+}
+
+func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputFile, error) {
+	switch {
+	case target.info == nil, target.info.Mode().Type() == fs.ModeSymlink, c.mustSeparateLinks(source, target):
+		return createTemporary(ctx, source, target)
+	case !target.info.Mode().IsRegular():
+		return openExisting(ctx, target, 0, writeStream)
+	case source.mayBeSameFile(target):
+		return openExisting(ctx, target, 0, writeInPlace)
+	case c.isReplaceable(ctx, source, target):
+		// A writable file can be in a directory that is not writable.
+		if output, err := createTemporary(ctx, source, target); !errors.Is(err, fs.ErrPermission) {
+			return output, err
+		}
+	}
+	return openExisting(ctx, target, os.O_TRUNC, writeSparse)
+}
+
+// isReplaceable reports whether a new file gives the result that overwriting the regular file target
+// would: the same owner and mode, no link to the old content, and no bypassed write protection.
+func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
+	const ownerWrite = 0o200
+	identity := target.getIdentity()
+	keepsOwner := identity.isOwnedByCaller() || c.options.IsArchive && os.Geteuid() == 0
+	isWritable := target.info.Mode()&ownerWrite != 0 || os.Geteuid() == 0
+	if identity.LinkCount != 1 || !keepsOwner || !isWritable || !source.info.Mode().IsRegular() {
+		return false
+	}
+	unresolved, err := statEntry(ctx, target.Location, false)
+	return err == nil && unresolved.info.Mode().IsRegular()
+}
+
+func openExisting(ctx context.Context, target entry, flag int, mode writeMode) (*outputFile, error) {
+	file, err := target.FileSystem.Open(ctx, target.Path, os.O_WRONLY|flag, 0)
+	return &outputFile{Location: target.Location, targetPath: target.Path, file: file, mode: mode}, err
+}
+
+func createTemporary(ctx context.Context, source, target entry) (*outputFile, error) {
+	// The copy of a regular file gets its mode later, and that of a pipe does not.
+	permissions := fs.FileMode(0o600)
+	if !source.info.Mode().IsRegular() {
+		permissions = 0o644
+	}
+	directory, _ := path.Split(target.Path)
+	temporary := Location{FileSystem: target.FileSystem, Path: directory + temporaryPrefix + rand.Text()}
+	file, err := target.FileSystem.Open(ctx, temporary.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	output := &outputFile{Location: temporary, targetPath: target.Path, file: file, mode: writeSparse}
+	if err != nil && ctx.Err() != nil {
+		// An interrupted create may have taken effect.
+		output.removeUnpublished(ctx)
+	}
+	return output, err
+}
+
+// publish gives the file the target's name.
+func (o *outputFile) publish(ctx context.Context) error {
+	if o.Path == o.targetPath {
+		return nil
+	}
+	err := o.FileSystem.Rename(ctx, o.Path, o.targetPath)
+	if err == nil {
+		o.Path = o.targetPath
+	}
+	return err
+}
+
+func (o *outputFile) removeUnpublished(ctx context.Context) {
+	if o.Path != o.targetPath {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		_ = o.FileSystem.Unlink(ctx, o.Path) // The failure of the copy is reported instead.
+	}
+}
