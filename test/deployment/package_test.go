@@ -58,6 +58,20 @@ func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 	require.Equal(t, "content", string(content))
 	require.ErrorIs(t, os.Remove(path), syscall.EROFS)
 
+	deadMountPoint := t.TempDir()
+	killed := exec.Command(s.executable, "mount", "--mds-address", s.nfsAddresses[0], deadMountPoint)
+	require.NoError(t, killed.Start())
+	t.Cleanup(func() { require.NoError(t, mountpoint.Detach(deadMountPoint)) })
+	isReadable := func() bool {
+		_, err := os.ReadFile(filepath.Join(deadMountPoint, "file"))
+		return err == nil
+	}
+	waitUntil(t, "the mount is ready", isReadable)
+	require.NoError(t, killed.Process.Kill())
+	require.Error(t, killed.Wait())
+	runProgram(t, helper, s.nfsAddresses[0], deadMountPoint)
+	require.True(t, isReadable(), "the helper must replace a dead mount")
+
 	output, err := exec.Command(helper, s.nfsAddresses[0], t.TempDir(), "-o", "color=red").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "unknown flag: --color")
