@@ -124,7 +124,7 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 		}
 	}
 	group.Go(func() error {
-		return s.acceptConnections(ctx, s.config.ControlListener, connlimit.NewTLSConfig(), serveControl)
+		return s.acceptConnections(ctx, s.config.Key.GuardListener(s.config.ControlListener), connlimit.NewTLSConfig(), serveControl)
 	})
 	for _, loop := range []func(context.Context){s.throttle.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
 		group.Go(func() error {

@@ -126,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 		peers[member.ID] = member.RaftAddress
 	}
 	store, err := metastore.Open(metastore.Config{
-		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.RaftListener,
+		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.Key.GuardListener(config.RaftListener),
 		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
 	})
 	if err != nil {
@@ -141,7 +141,7 @@ func Run(ctx context.Context, config Config) error {
 	runCtx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.nfsPort.acceptConnections(runCtx, config.NFSListener) })
-	tasks.Go(func() { n.newOperatorPort().acceptConnections(runCtx, config.AdminListener) })
+	tasks.Go(func() { n.newOperatorPort().acceptConnections(runCtx, config.Key.GuardListener(config.AdminListener)) })
 	for err == nil && ctx.Err() == nil {
 		err = n.serveNextTerm(runCtx)
 	}

@@ -43,8 +43,13 @@ type service struct {
 func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
 	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
 	logger, startTime := config.Logger, time.Now()
+	exportsEpoch, err := recordExports(leader, config.Exports)
+	if err != nil {
+		return nil, err
+	}
 	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{
-		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
+		InitialWatermark: exportsEpoch,
+		Leader:           leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

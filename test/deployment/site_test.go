@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +54,8 @@ type site struct {
 type server struct {
 	*exec.Cmd
 	logPath string
+	// stop ends the server, if it still runs.
+	stop func()
 }
 
 // reservePort holds a port on 127.0.0.1, so no other test takes it on the members' addresses.
@@ -123,12 +126,13 @@ func (s *site) startServer(arguments ...string) *server {
 	started.Stderr, started.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(s.t, started.Start())
 	s.servers = append(s.servers, started)
-	s.t.Cleanup(func() {
+	started.stop = sync.OnceFunc(func() {
 		_ = started.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit.
 		if err := started.Wait(); err != nil || s.t.Failed() {
 			s.t.Errorf("mirrorfs %v ended with %v:\n%s", arguments, err, started.readLog())
 		}
 	})
+	s.t.Cleanup(started.stop)
 	return started
 }
 

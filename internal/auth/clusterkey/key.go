@@ -51,6 +51,8 @@ func (s *Secret) Derive(purpose string) []byte {
 // of which it has at most one.
 type Ring struct {
 	active, next, previous *Secret
+	// retiredCount counts the secrets that this process has stopped accepting.
+	retiredCount int
 }
 
 // ListSecrets returns the accepted secrets, the active one first.

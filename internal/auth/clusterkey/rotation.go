@@ -50,8 +50,15 @@ func (k Key) Reload(path string) error {
 	if err != nil {
 		return err
 	}
-	if current := k.GetRing(); !current.hasSecret(ring.active) || !ring.hasSecret(current.active) {
+	current := k.GetRing()
+	if !current.hasSecret(ring.active) || !ring.hasSecret(current.active) {
 		return fmt.Errorf("cluster key %s (%v) is more than one step from the key in use (%v); only a restart loads it", path, ring, current)
+	}
+	ring.retiredCount = current.retiredCount
+	for _, secret := range current.ListSecrets() {
+		if !ring.hasSecret(secret) {
+			ring.retiredCount++
+		}
 	}
 	k.ring.Store(ring)
 	return nil

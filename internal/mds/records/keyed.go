@@ -18,6 +18,7 @@ type Prefix byte
 const (
 	PrefixCluster           Prefix = 'g' // no field: the cluster's identity
 	PrefixRestore           Prefix = 'b' // no field: the term of the latest restore from a backup
+	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change
 	PrefixTerm              Prefix = 'h' // term: the start of a leadership term
 	PrefixServer            Prefix = 'v' // store: a data server
 	PrefixDeletion          Prefix = 'q' // store, file, serial: an object to delete

@@ -38,6 +38,8 @@ type Config struct {
 	TLS    *tls.Config
 	// DeadTimeout is how long a server is down before its files are re-mirrored.
 	DeadTimeout time.Duration
+	// InitialWatermark expires the earlier read handles from the start of the term.
+	InitialWatermark object.Epoch
 	// Fail stops the metadata server when a data server proves that its metadata is outdated.
 	Fail   func(error)
 	Logger *slog.Logger
@@ -80,6 +82,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
 	r.version.Store(1)
+	r.watermark.Store(uint64(config.InitialWatermark))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, record := range records {
