@@ -61,14 +61,22 @@ func newSetQuotaCommand(global *globalFlags) *cobra.Command {
 	var limit admin.QuotaAmount
 	command := &cobra.Command{
 		Use:   "set PATH",
-		Short: "Set both limits of a directory tree",
-		Long: `Set both limits of a directory tree. Without a limit, the quota only counts usage.
+		Short: "Set the limits of a directory tree",
+		Long: `Set the limits of a directory tree. An omitted limit stays as it is, and 0 removes one.
+Without a limit, the quota only counts usage.
 
 A new quota counts the existing files once. The command waits for that, and then prints all quotas.`,
 		Example: "  mirrorfs quota set --cluster demo /results --bytes 10TiB --files 1000000",
 		Args:    cobra.ExactArgs(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
-			if err := operator.SetQuota(command.Context(), toRemotePath(arguments[0]), &limit); err != nil {
+			var update admin.QuotaUpdate
+			if command.Flags().Changed("bytes") {
+				update.Bytes = &limit.Bytes
+			}
+			if command.Flags().Changed("files") {
+				update.FileCount = &limit.FileCount
+			}
+			if err := operator.SetQuota(command.Context(), toRemotePath(arguments[0]), &update); err != nil {
 				return err
 			}
 			quotas, err := waitUntilCounted(command.Context(), operator)
@@ -78,8 +86,8 @@ A new quota counts the existing files once. The command waits for that, and then
 			return printQuotas(global, command, quotas)
 		}),
 	}
-	command.Flags().Var((*byteSize)(&limit.Bytes), "bytes", "limit of the total file size (default none)")
-	command.Flags().Uint64Var(&limit.FileCount, "files", 0, "limit of the number of files and directories (default none)")
+	command.Flags().Var((*byteSize)(&limit.Bytes), "bytes", "limit of the total file size, or 0 for none")
+	command.Flags().Uint64Var(&limit.FileCount, "files", 0, "limit of the number of files and directories, or 0 for none")
 	return command
 }
 

@@ -22,7 +22,7 @@ type Backend interface {
 	// GetActivity returns the traffic counters and the head of the repair queue.
 	GetActivity(ctx context.Context) (Activity, error)
 	// SetQuota sets the limit of the directory tree at path. A nil limit removes the quota.
-	SetQuota(ctx context.Context, path string, limit *QuotaAmount) error
+	SetQuota(ctx context.Context, path string, limit *QuotaUpdate) error
 	// ListQuotas returns all quotas, ordered by path.
 	ListQuotas(ctx context.Context) ([]Quota, error)
 	// ExplainFile returns the mirrors, intent and repair history of a regular file.

@@ -19,6 +19,12 @@ type QuotaAmount struct {
 	FileCount uint64 `json:"file_count"`
 }
 
+// QuotaUpdate changes the limits of a quota. A nil field keeps that limit, and 0 removes it.
+type QuotaUpdate struct {
+	Bytes     *uint64 `json:"bytes"`
+	FileCount *uint64 `json:"file_count"`
+}
+
 // Quota is the limit and the usage of a directory tree.
 type Quota struct {
 	Directory object.FileID `json:"directory_id"`
@@ -32,11 +38,11 @@ type Quota struct {
 
 type setQuotaRequest struct {
 	Path  []byte       `json:"path"`
-	Limit *QuotaAmount `json:"limit"`
+	Limit *QuotaUpdate `json:"limit"`
 }
 
 // SetQuota implements Backend.
-func (c *Client) SetQuota(ctx context.Context, path string, limit *QuotaAmount) error {
+func (c *Client) SetQuota(ctx context.Context, path string, limit *QuotaUpdate) error {
 	return c.call(ctx, setQuotaPath, setQuotaRequest{Path: []byte(path), Limit: limit}, &emptyReply{})
 }
 

@@ -129,7 +129,7 @@ func writeVerifiedFiles(t *testing.T, cluster *harness.Cluster) {
 	t.Helper()
 	ctx, files := harness.NewContext(t), newRootClient(cluster, "creator")
 	require.NoError(t, files.MkdirAll(ctx, filepath.Dir(plainPath), 0o755))
-	require.NoError(t, cluster.Admin().SetQuota(ctx, quotaPath, &quotaLimit))
+	require.NoError(t, cluster.Admin().SetQuota(ctx, quotaPath, &admin.QuotaUpdate{Bytes: &quotaLimit.Bytes, FileCount: &quotaLimit.FileCount}))
 	for _, path := range []string{plainPath, emptyPath, lockedPath} {
 		require.NoError(t, files.WriteFile(ctx, path, contentByPath[path], plainMode))
 	}

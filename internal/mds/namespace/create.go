@@ -60,7 +60,7 @@ func (n *Namespace) Create(
 	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
 		return Inode{}, ChangeInfo{}, err
 	}
-	if err := n.quotas.find(target.directory.quota.id).checkSpace(QuotaAmount{FileCount: 1}); err != nil {
+	if err := t.admitFile(n.quotas.find(target.directory.quota.id), QuotaAmount{FileCount: 1}); err != nil {
 		return Inode{}, ChangeInfo{}, err
 	}
 	now := n.Now()

@@ -67,6 +67,9 @@ type quota struct {
 	record atomic.Pointer[quotaRecord]
 	// usedBytes is record.settled.Bytes plus the unsettled bytes of this term.
 	usedBytes atomic.Uint64
+	// admissionMutex is held from the check of a new file until it is charged. It follows the
+	// inode locks and precedes quotaTable.mutex.
+	admissionMutex sync.Mutex
 }
 
 // quotaTable holds all quotas. Their trees are disjoint.

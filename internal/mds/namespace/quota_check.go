@@ -7,8 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// checkSpace returns EDQUOT if the quota, which may be nil, cannot take addition. Concurrent
-// operations do not see each other's additions.
+// checkSpace returns EDQUOT if the quota, which may be nil, cannot take addition.
 func (q *quota) checkSpace(addition QuotaAmount) error {
 	if q == nil {
 		return nil
@@ -22,6 +21,16 @@ func (q *quota) checkSpace(addition QuotaAmount) error {
 		return syscall.EDQUOT
 	}
 	return nil
+}
+
+// admitFile is checkSpace for a file that t adds to q. It excludes other additions until t is
+// released, because they would not see this one.
+func (t *transaction) admitFile(q *quota, addition QuotaAmount) error {
+	if q != nil {
+		q.admissionMutex.Lock()
+		t.admittingQuota = q
+	}
+	return q.checkSpace(addition)
 }
 
 func (q *quota) isScanning() bool { return q != nil && q.record.Load().isScanning }
@@ -102,7 +111,7 @@ func (t *transaction) moveCharge(source, target *resolution, targetAncestors []o
 		if replaced := target.file; replaced != nil && replaced.LinkCount == 1 {
 			addition = QuotaAmount{Bytes: addition.Bytes - min(addition.Bytes, replaced.getChargedSize())}
 		}
-		if err := to.checkSpace(addition); err != nil {
+		if err := t.admitFile(to, addition); err != nil {
 			return err
 		}
 	}

@@ -114,6 +114,29 @@ func TestLimitsRefuseGrowthUntilSpaceIsReleased(t *testing.T) {
 	require.Equal(t, QuotaAmount{Bytes: 20, FileCount: 2}, f.getQuota(directory).Usage)
 }
 
+func TestConcurrentCreatesReachExactlyTheFileLimit(t *testing.T) {
+	const creatorCount, fileLimit = 16, 40
+	f := newFixture(t, Config{})
+	for round := range 100 {
+		root := f.createQuota(fmt.Sprint("quota", round), QuotaAmount{FileCount: fileLimit})
+		var creators sync.WaitGroup
+		start := make(chan struct{})
+		for creator := range creatorCount {
+			directory := f.createDirectory(root, fmt.Sprint(creator))
+			creators.Go(func() {
+				<-start
+				var err error
+				for index := 0; err == nil; index++ {
+					_, _, err = f.Create(Credentials{}, directory, fmt.Sprint(index), CreateRequest{Type: TypeRegular}, nil)
+				}
+			})
+		}
+		close(start)
+		creators.Wait()
+		require.EqualValues(t, fileLimit, f.getQuota(root).Usage.FileCount)
+	}
+}
+
 func TestOnlyFileWithOneLinkMovesBetweenQuotas(t *testing.T) {
 	f := newFixture(t, Config{})
 	first, second := f.createQuota("first", QuotaAmount{}), f.createQuota("second", QuotaAmount{Bytes: 50})

@@ -23,6 +23,8 @@ type transaction struct {
 	fileCountDelta int64
 	// createdQuota becomes visible together with the charge of its directory.
 	createdQuota *quota
+	// admittingQuota is the quota whose admissionMutex the transaction holds, or nil.
+	admittingQuota *quota
 	// writtenBuckets is published after the submission.
 	writtenBuckets []*bucket
 
@@ -89,6 +91,10 @@ func (n *Namespace) lockInode(id object.FileID) (*transaction, *Inode, error) {
 
 // release unlocks the inodes. The transaction and its working copies are invalid afterwards.
 func (t *transaction) release() {
+	if t.admittingQuota != nil {
+		t.admittingQuota.admissionMutex.Unlock()
+		t.admittingQuota = nil
+	}
 	for i := range t.members {
 		t.members[i].node.mutex.Unlock()
 	}

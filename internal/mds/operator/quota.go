@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,15 +10,16 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // SetQuota implements admin.Backend.
-func (b *Backend) SetQuota(ctx context.Context, path string, limit *admin.QuotaAmount) error {
+func (b *Backend) SetQuota(ctx context.Context, path string, limit *admin.QuotaUpdate) error {
 	directory, err := b.Namespace.ResolvePath(path)
 	if err == nil && limit == nil {
 		b.Namespace.RemoveQuota(directory.ID)
 	} else if err == nil {
-		err = b.Namespace.SetQuota(directory.ID, namespace.QuotaAmount(*limit))
+		err = b.Namespace.SetQuota(directory.ID, b.mergeQuotaLimit(directory.ID, *limit))
 	}
 	if errors.Is(err, namespace.ErrInvalidQuota) {
 		err = fmt.Errorf("%w: %q: %w", admin.ErrBadRequest, path, err)
@@ -25,6 +27,17 @@ func (b *Backend) SetQuota(ctx context.Context, path string, limit *admin.QuotaA
 		err = fmt.Errorf("%q: %w", path, err)
 	}
 	return b.finishCall(ctx, err)
+}
+
+// mergeQuotaLimit returns the limits of directory after update.
+func (b *Backend) mergeQuotaLimit(directory object.FileID, update admin.QuotaUpdate) namespace.QuotaAmount {
+	var limit namespace.QuotaAmount
+	for _, quota := range b.Namespace.ListQuotas() {
+		if quota.Directory == directory {
+			limit = quota.Limit
+		}
+	}
+	return namespace.QuotaAmount{Bytes: *cmp.Or(update.Bytes, &limit.Bytes), FileCount: *cmp.Or(update.FileCount, &limit.FileCount)}
 }
 
 // ListQuotas implements admin.Backend.
