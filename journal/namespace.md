@@ -56,7 +56,7 @@ for a commit under a lock, except through the metastore's backpressure.
 
 Each timestamp exceeds the previous one. A limit 100 ms ahead is submitted before any timestamp
 below it is used, and a restart continues from that limit. This costs at most 10 writes per second.
-If the wall clock once jumps far ahead, timestamps stay ahead and grow by 1 ns until it catches up.
+Timestamps stay at most 1 s ahead of a wall clock that steps back; see posix-and-access-fixes.md.
 
 ## Measurements
 

@@ -12,7 +12,12 @@ import (
 // how far a fast restart moves timestamps ahead of the wall clock.
 const clockReservation = 100 * time.Millisecond
 
-// clock issues strictly increasing timestamps.
+// maxClockLead is how far timestamps may be ahead of the wall clock. While they are ahead they grow
+// by only 1 ns each, so tools that compare whole seconds, such as rsync, would miss changes.
+const maxClockLead = time.Second
+
+// clock issues timestamps that increase strictly, unless the wall clock steps back by more than
+// maxClockLead. They then follow it, as on a local file system.
 //
 // Invariant: a limit at or above a timestamp is submitted before that timestamp is issued. Batches
 // commit in order, so the durable limit covers every durable timestamp.
@@ -29,16 +34,22 @@ func (c *clock) load(leader *metastore.Leader, readClock func() time.Time) error
 	c.leader, c.readClock = leader, readClock
 	var limit integerRecord
 	_, err := readRecord(leader, []byte(clockLimitKey), &limit)
+	if int64(limit) > readClock().Add(maxClockLead).UnixNano() {
+		limit = 0
+	}
 	c.last.Store(int64(limit))
 	c.limit.Store(int64(limit))
 	return err
 }
 
 func (c *clock) getNext() int64 {
-	wallTime := c.readClock().UnixNano()
 	for {
+		// The wall clock is read second, so that a delay of this caller does not look like a step.
 		last := c.last.Load()
-		next := max(wallTime, last+1)
+		next := c.readClock().UnixNano()
+		if last-next <= maxClockLead.Nanoseconds() {
+			next = max(next, last+1)
+		}
 		if c.isNearLimit(next) {
 			if raised := c.raiseLimit(next); next > c.limit.Load() {
 				<-raised

@@ -24,3 +24,18 @@ func TestClockRaisesItsLimitBeforeAnyCallerNeedsIt(t *testing.T) {
 		require.LessOrEqual(t, remaining, clockReservation)
 	}
 }
+
+func TestTimestampsFollowACorrectedWallClock(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		wallTime := time.Unix(2_000_000_000, 0)
+		f := newFixture(t, Config{ReadClock: func() time.Time { return wallTime }})
+		f.createFile(alice, RootID, "ahead", TypeRegular, 0o644)
+		wallTime = wallTime.AddDate(0, 0, -30)
+		if restarts {
+			f.restart()
+		}
+		modifyTime := f.createFile(alice, RootID, "corrected", TypeRegular, 0o644).ModifyTime
+		require.Equal(t, wallTime.UnixNano(), modifyTime)
+		require.Greater(t, f.Now(), modifyTime)
+	}
+}

@@ -154,7 +154,8 @@ func (n *Namespace) createRoot(stored *superblock) error {
 }
 
 // Now returns the time in nanoseconds since the Unix epoch. Each result is greater than all earlier
-// results of this term and all durable results of earlier terms, even if the wall clock steps back.
+// results of this term and all durable results of earlier terms, unless the wall clock steps back
+// by more than maxClockLead.
 func (n *Namespace) Now() int64 { return n.clock.getNext() }
 
 // GetFileCount returns the number of inodes, including directories and orphans.

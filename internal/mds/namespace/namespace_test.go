@@ -130,7 +130,7 @@ func TestTimestampsIncreaseAcrossRestartWithEarlierClock(t *testing.T) {
 		require.Greater(t, modifyTime, previous)
 		previous = f.Now()
 		require.Greater(t, previous, modifyTime)
-		wallTime = wallTime.Add(-time.Hour)
+		wallTime = wallTime.Add(-maxClockLead / 5)
 		f.restart()
 	}
 	wallTime = wallTime.Add(4 * time.Hour)
