@@ -64,14 +64,20 @@ func (o *Options) setDefaults() {
 }
 
 // Credentials are the identity against which the server checks permissions.
-// The protocol carries the first 16 groups.
+// For a user with more than 1,024 groups, the server takes them from its own user database.
 type Credentials struct {
 	UID, GID uint32
 	Groups   []uint32
 }
 
 func (c *Credentials) toWire() *rpc.Credential {
-	groups := slices.Clone(c.Groups[:min(len(c.Groups), rpc.MaxGroupCount)])
+	// The server takes exactly rpc.MaxGroupCount groups for a truncated list.
+	groups := slices.Clone(c.Groups)
+	if len(groups) == rpc.MaxGroupCount {
+		groups = append(groups, c.GID)
+	} else if len(groups) > rpc.MaxLongGroupCount {
+		groups = groups[:rpc.MaxGroupCount]
+	}
 	return &rpc.Credential{Flavor: rpc.AuthSys, UID: c.UID, GID: c.GID, Groups: groups}
 }
 

@@ -76,7 +76,7 @@ func (s *Session) createSession(ctx context.Context) (table *slotTable, needsRec
 	if err := s.callAlone(ctx, &nfs4.CreateSessionArgs{
 		ClientID: client.ClientID, SequenceID: client.SequenceID, Flags: nfs4.SessionBackchannel,
 		ForeChannel: foreChannelLimits, BackChannel: backChannelLimits,
-		CallbackProgram: nfs4.CallbackProgram, CallbackCredentials: []rpc.Credential{*s.config.Credential},
+		CallbackProgram: nfs4.CallbackProgram, CallbackCredentials: []rpc.Credential{{Flavor: rpc.AuthSys}},
 	}, &created); err != nil {
 		return nil, false, fmt.Errorf("CREATE_SESSION: %w", err)
 	}

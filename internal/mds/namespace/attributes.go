@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -124,4 +125,28 @@ func (n *Namespace) ClearSetIDBits(caller Credentials, id object.FileID) error {
 		return nil
 	})
 	return err
+}
+
+// accessTimeResolution is the age from which a read updates the atime. It limits the cost of reads
+// to one metadata write for each file and day.
+const accessTimeResolution = 24 * time.Hour
+
+// RecordAccess updates the atime of inode id if it is older than accessTimeResolution. Change stays
+// the same, because clients would otherwise discard the file's cached data.
+func (n *Namespace) RecordAccess(id object.FileID) error {
+	current, err := n.GetInode(id)
+	if err != nil || current.AccessTime > n.clock.readClock().Add(-accessTimeResolution).UnixNano() {
+		return err
+	}
+	t, inode, err := n.lockInode(id)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	if inode.AccessTime == current.AccessTime {
+		inode.AccessTime = n.Now()
+		t.getMember(id).isChanged = true
+		t.commit(nil, id)
+	}
+	return nil
 }

@@ -10,6 +10,8 @@ type Credentials struct {
 	UID, GID uint32
 	// Groups holds the supplementary groups.
 	Groups []uint32
+	// HasUnknownGroups means that the caller may belong to groups that Groups lacks.
+	HasUnknownGroups bool
 }
 
 // Permission is a set of the permission bits of one user class.
@@ -44,6 +46,9 @@ func (c Credentials) GetPermissions(inode *Inode) Permission {
 		return Permission(inode.Mode>>6) & all
 	case c.isInGroup(inode.GID):
 		return Permission(inode.Mode>>3) & all
+	case c.HasUnknownGroups:
+		// A mode such as 0604 denies the group what it grants to others.
+		return Permission(inode.Mode>>3) & Permission(inode.Mode) & all
 	default:
 		return Permission(inode.Mode) & all
 	}

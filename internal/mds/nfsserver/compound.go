@@ -136,6 +136,9 @@ func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {
 	c.operations = slices.Grow(c.operationBuffer[:0], count)[:count]
 	for index := range c.operations {
 		opcode, args, status := decoder.DecodeOperation()
+		if c.peer.access.IsReadOnly {
+			removeEvidence(args)
+		}
 		c.operations[index] = operation{opcode: opcode, args: args, status: status}
 		if status != nfs4.OK {
 			c.operations = c.operations[:index+1]

@@ -22,9 +22,25 @@ func (c *compound) setCaller(credential *rpc.Credential) {
 		c.credentials = namespace.Credentials{UID: credential.UID, GID: credential.GID, Groups: credential.Groups}
 	}
 	c.principal = c.credentials.UID
+	if len(c.credentials.Groups) == rpc.MaxGroupCount {
+		c.completeGroups()
+	}
 	if !c.peer.access.TrustsRoot {
 		c.credentials.UID, c.credentials.GID = squashID(c.credentials.UID), squashID(c.credentials.GID)
 		c.credentials.Groups = slices.DeleteFunc(c.credentials.Groups, func(group uint32) bool { return group == 0 })
+	}
+}
+
+// completeGroups replaces a list of groups that AUTH_SYS may have truncated by that of the user
+// database. A database that lacks one of the stated groups disagrees with the client, and may also
+// lack some of the omitted ones.
+func (c *compound) completeGroups() {
+	stated := c.credentials.Groups
+	resolved, err := c.groups.GetGroups(c.credentials.UID)
+	if err != nil || slices.ContainsFunc(stated, func(group uint32) bool { return !slices.Contains(resolved, group) }) {
+		c.credentials.HasUnknownGroups = true
+	} else {
+		c.credentials.Groups = slices.Clone(resolved)
 	}
 }
 
@@ -47,8 +63,7 @@ func (c *compound) checkReclaimPermission(inode *namespace.Inode, access opensta
 	return checkDataPermission(namespace.Credentials{UID: nobodyID, GID: nobodyID}, inode, access)
 }
 
-// checkReadOnly refuses a change through a read-only export. A replayed change
-// was made earlier, and error reports stay welcome, because they cause only repairs.
+// checkReadOnly refuses a change through a read-only export. A replayed change was made earlier.
 func (c *compound) checkReadOnly(arguments nfs4.Args) error {
 	if c.peer.access.IsReadOnly && c.replayed == nil && needsWritableExport(arguments) {
 		return nfs4.ErrROFS
@@ -67,4 +82,22 @@ func needsWritableExport(arguments nfs4.Args) bool {
 		return args.IOMode == nfs4.IOModeReadWrite
 	}
 	return false
+}
+
+// removeEvidence removes the error reports that would cause a repair from the arguments of a
+// read-only client. It has written nothing, and a data server reports damage by itself. The other
+// errors stay, so that the client's next layout avoids a server that it cannot reach.
+func removeEvidence(arguments nfs4.Args) {
+	isEvidence := func(failure nfs4.DeviceError) bool {
+		return failure.Opcode == nfs4.OpWrite || failure.Opcode == nfs4.OpCommit || failure.Status == nfs4.ErrIO
+	}
+	switch args := arguments.(type) {
+	case *nfs4.LayoutErrorArgs:
+		args.Errors = slices.DeleteFunc(args.Errors, isEvidence)
+	case *nfs4.LayoutReturnArgs:
+		for index := range args.FlexFiles.IOErrors {
+			report := &args.FlexFiles.IOErrors[index]
+			report.Errors = slices.DeleteFunc(report.Errors, isEvidence)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -65,4 +68,54 @@ func TestReadOnlyExportRefusesEveryChange(t *testing.T) {
 	var access nfs4.AccessResult
 	c.mustCallOnFile(file, &nfs4.AccessArgs{Access: nfs4.AccessRead | writeAccessBits}, &access)
 	require.EqualValues(t, nfs4.AccessRead, access.Access)
+}
+
+func TestGroupsAfterTheSixteenthGrantAndDenyAccess(t *testing.T) {
+	const knownUser, unknownUser, lastGroup = 5001, 5002, 7020
+	var groups []uint32
+	for group := uint32(7001); group <= lastGroup; group++ {
+		groups = append(groups, group)
+	}
+	s := newTestServer(t)
+	s.groups.Lookup = func(uid uint32) ([]uint32, error) {
+		if uid != knownUser {
+			return nil, errors.New("no such user")
+		}
+		return groups, nil
+	}
+	createGroupFile := func(name string, mode uint32) object.FileID {
+		file := s.createInode(namespace.RootID, name, namespace.TypeRegular, mode)
+		_, err := s.namespace.SetAttributes(namespace.Credentials{}, file, namespace.Attributes{GID: new(uint32(lastGroup))}, nil)
+		require.NoError(t, err)
+		return file
+	}
+	granted := createGroupFile("granted", 0o640)
+	denied := createGroupFile("denied", 0o604)
+	public := createGroupFile("public", 0o644)
+	c := s.connect("client")
+	for _, test := range []struct {
+		uid            uint32
+		groupCount     int
+		expectedStatus nfs4.Status
+	}{
+		{knownUser, rpc.MaxGroupCount, nfs4.OK},
+		{unknownUser, rpc.MaxGroupCount, nfs4.ErrAccess},
+		{unknownUser, len(groups), nfs4.OK},
+	} {
+		c.credential = rpc.Credential{Flavor: rpc.AuthSys, UID: test.uid, GID: test.uid, Groups: groups[:test.groupCount]}
+		require.Equal(t, test.expectedStatus, c.getOpenStatus(granted, nfs4.ClaimFH, nfs4.ShareAccessRead, 0), "%+v", test)
+		require.Equal(t, nfs4.ErrAccess, c.getOpenStatus(denied, nfs4.ClaimFH, nfs4.ShareAccessRead, 0), "%+v", test)
+		require.Equal(t, nfs4.OK, c.getOpenStatus(public, nfs4.ClaimFH, nfs4.ShareAccessRead, 0), "%+v", test)
+	}
+}
+
+func TestReportsOfAReadOnlyClientAreNoEvidence(t *testing.T) {
+	s := newTestServer(t)
+	file := s.createInode(namespace.RootID, "file", namespace.TypeRegular, 0o666)
+	s.access = export.Access{IsReadOnly: true}
+	unreachable := nfs4.DeviceError{Opcode: nfs4.OpRead, Status: nfs4.ErrNXIO}
+	s.connect("reader").mustCallOnFile(file, &nfs4.LayoutErrorArgs{Errors: []nfs4.DeviceError{
+		{Opcode: nfs4.OpWrite, Status: nfs4.ErrNXIO}, {Opcode: nfs4.OpRead, Status: nfs4.ErrIO}, unreachable,
+	}}, nil)
+	require.Equal(t, []nfs4.DeviceError{unreachable}, s.fake.getCalls("ReportLayoutError")[0].deviceErrors)
 }

@@ -33,6 +33,12 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	if err := c.authorizeLayout(&inode, args); err != nil {
 		return nil, err
 	}
+	// Read layouts expire within hours, so this covers a file that stays open for days.
+	if args.IOMode == nfs4.IOModeRead {
+		if err := c.namespace.RecordAccess(inode.ID); err != nil {
+			return nil, err
+		}
+	}
 	if c.hasRequest {
 		c.request.NoteLayoutGet(inode.ID)
 	}
@@ -129,6 +135,9 @@ func (c *compound) getDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceI
 // recordLostReports passes on the error reports of a compound that is rejected
 // with NFS4ERR_BADSESSION. Linux discards them instead of sending them again.
 func (c *compound) recordLostReports() (hasReports bool) {
+	if c.peer.access.IsReadOnly {
+		return false
+	}
 	for _, op := range c.operations {
 		var deviceErrors []nfs4.DeviceError
 		switch args := op.args.(type) {

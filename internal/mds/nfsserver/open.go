@@ -250,6 +250,12 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 			return err
 		}
 	}
+	// The reads themselves may come from the client's cache.
+	if o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator {
+		if err := o.namespace.RecordAccess(file); err != nil {
+			return err
+		}
+	}
 	o.result.StateID, err = o.opens.Open(o.request)
 	return err
 }

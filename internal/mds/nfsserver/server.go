@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/delegation"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -48,6 +49,7 @@ type Server struct {
 	scope              string
 	logger             *slog.Logger
 	latencies          requestLatencies
+	groups             usergroups.Resolver
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -68,6 +70,7 @@ func New(config Config) (*Server, error) {
 		layouts:            config.Layouts,
 		opens:              opens,
 		delegations:        newDelegationTable(config),
+		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},
 		scope:              config.ServerScope,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}

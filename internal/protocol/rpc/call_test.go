@@ -73,6 +73,7 @@ func TestCredentialIsPerCall(t *testing.T) {
 	}))
 	for _, expected := range []Credential{
 		{Flavor: AuthSys, Stamp: 1, MachineName: "host1", UID: 2, GID: 3, Groups: []uint32{4, 5}},
+		{Flavor: AuthSys, Groups: make([]uint32, MaxLongGroupCount)},
 		{},
 	} {
 		call := newCall(nil, nil)
@@ -107,7 +108,7 @@ func TestFailedCallsReportTheirCauseAndKeepTheConnection(t *testing.T) {
 		"flavor":             {func(call *Call) { call.Credential.Flavor = AuthGSS }, ErrBadCredential},
 		"payload buffer":     {func(call *Call) { call.PayloadBuffer = make([]byte, 4095) }, xdr.ErrLimitExceeded},
 		"group count": {func(call *Call) {
-			call.Credential = Credential{Flavor: AuthSys, Groups: make([]uint32, MaxGroupCount+1)}
+			call.Credential = Credential{Flavor: AuthSys, Groups: make([]uint32, MaxLongGroupCount+1)}
 		}, xdr.ErrLimitExceeded},
 	} {
 		call := newCall(&payload{data: make([]byte, 4096)}, new(payload))

@@ -19,6 +19,22 @@ const (
 	maxAuthBodyLength    = 400
 )
 
+// authSysLong is a private flavor: AUTH_SYS with up to MaxLongGroupCount groups. It exists only on
+// the wire, for an AuthSys Credential with more than MaxGroupCount groups.
+const (
+	authSysLong           AuthFlavor = 0x4d460001
+	MaxLongGroupCount                = 1024
+	maxLongAuthBodyLength            = maxAuthBodyLength + 4*MaxLongGroupCount
+)
+
+// getLimits returns the limits of a credential that has flavor f on the wire.
+func (f AuthFlavor) getLimits() (maxBodyLength, maxGroupCount int) {
+	if f == authSysLong {
+		return maxLongAuthBodyLength, MaxLongGroupCount
+	}
+	return maxAuthBodyLength, MaxGroupCount
+}
+
 // Credential identifies the caller of one call. The zero value is AUTH_NONE,
 // which ignores every field after Flavor.
 type Credential struct {
@@ -31,10 +47,12 @@ type Credential struct {
 }
 
 // CodeAuthSys codes the fields after Flavor as authsys_parms.
-func (v *Credential) CodeAuthSys(c *xdr.Codec) {
+func (v *Credential) CodeAuthSys(c *xdr.Codec) { v.codeParameters(c, MaxGroupCount) }
+
+func (v *Credential) codeParameters(c *xdr.Codec, maxGroupCount int) {
 	xdr.Uint32(c, &v.Stamp)
 	xdr.String(c, &v.MachineName, MaxMachineNameLength)
 	xdr.Uint32(c, &v.UID)
 	xdr.Uint32(c, &v.GID)
-	xdr.SliceFunc(c, &v.Groups, MaxGroupCount, xdr.Uint32)
+	xdr.SliceFunc(c, &v.Groups, maxGroupCount, xdr.Uint32)
 }

@@ -82,17 +82,22 @@ func decodeWord(c *xdr.Codec) (word uint32) {
 // decodeAuth decodes an opaque_auth.
 func decodeAuth(c *xdr.Codec) (flavor AuthFlavor, body []byte) {
 	xdr.Uint32(c, &flavor)
-	xdr.Opaque(c, &body, maxAuthBodyLength)
+	maxBodyLength, _ := flavor.getLimits()
+	xdr.Opaque(c, &body, maxBodyLength)
 	return flavor, body
 }
 
 // encodeCallHeader encodes everything between the XID and the arguments.
 func encodeCallHeader(c *xdr.Codec, call *Call) {
-	encodeWords(c, messageTypeCall, protocolVersion, call.Program, call.Version, call.Procedure,
-		uint32(call.Credential.Flavor))
-	xdr.Nested(c, maxAuthBodyLength, func(c *xdr.Codec) {
+	flavor := call.Credential.Flavor
+	if flavor == AuthSys && len(call.Credential.Groups) > MaxGroupCount {
+		flavor = authSysLong
+	}
+	maxBodyLength, maxGroupCount := flavor.getLimits()
+	encodeWords(c, messageTypeCall, protocolVersion, call.Program, call.Version, call.Procedure, uint32(flavor))
+	xdr.Nested(c, maxBodyLength, func(c *xdr.Codec) {
 		if call.Credential.Flavor == AuthSys {
-			call.Credential.CodeAuthSys(c)
+			call.Credential.codeParameters(c, maxGroupCount)
 		}
 	})
 	encodeWords(c, uint32(AuthNone), 0)
@@ -102,13 +107,17 @@ func encodeCallHeader(c *xdr.Codec, call *Call) {
 // status is 0 if they are acceptable.
 func decodeCredential(c *xdr.Codec, credential *Credential) AuthStatus {
 	flavor, body := decodeAuth(c)
+	_, maxGroupCount := flavor.getLimits()
+	if flavor == authSysLong {
+		flavor = AuthSys
+	}
 	credential.Flavor = flavor
 	if c.Err() != nil || (flavor != AuthNone && flavor != AuthSys) {
 		return ErrBadCredential
 	}
 	if flavor == AuthSys {
 		bodyDecoder := xdr.NewDecoder(body)
-		if credential.CodeAuthSys(bodyDecoder); bodyDecoder.Err() != nil {
+		if credential.codeParameters(bodyDecoder, maxGroupCount); bodyDecoder.Err() != nil {
 			return ErrBadCredential
 		}
 	}

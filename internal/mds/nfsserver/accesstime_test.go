@@ -1,0 +1,36 @@
+package nfsserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+)
+
+func TestOpenForReadingUpdatesOnlyAnOldAccessTime(t *testing.T) {
+	s := newTestServer(t)
+	c := s.connect("reader")
+	file := s.createInode(namespace.RootID, "reference", namespace.TypeRegular, 0o666)
+	openAndGetInode := func(access nfs4.ShareAccess) namespace.Inode {
+		c.closeFile(c.mustOpen(file, &nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: access}))
+		inode, err := s.namespace.GetInode(file)
+		require.NoError(t, err)
+		return inode
+	}
+	startTime := time.Now()
+	expected, err := s.namespace.Update(file, nil, func(inode *namespace.Inode) error {
+		inode.AccessTime = startTime.Add(-25 * time.Hour).UnixNano()
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, expected, openAndGetInode(nfs4.ShareAccessWrite))
+
+	actual := openAndGetInode(nfs4.ShareAccessRead)
+	require.GreaterOrEqual(t, actual.AccessTime, startTime.UnixNano())
+	expected.AccessTime = actual.AccessTime
+	require.Equal(t, expected, actual, "the other attributes must not change")
+	require.Equal(t, expected, openAndGetInode(nfs4.ShareAccessRead))
+}
