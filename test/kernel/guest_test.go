@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +22,9 @@ import (
 )
 
 const (
-	defaultRunGuestPath = "../../../shared/kernel-client/run-guest"
-	dropCachesPath      = "/proc/sys/vm/drop_caches"
-	guestTimeout        = 30 * time.Minute
+	runGuestPath   = "guest/run-guest"
+	dropCachesPath = "/proc/sys/vm/drop_caches"
+	guestTimeout   = 30 * time.Minute
 	// maxBootCount allows for emulated kernels that panic or hang while they boot.
 	maxBootCount = 3
 	// bootTimeout is more than 10 times the duration of a boot on an idle machine.
@@ -74,12 +73,12 @@ func bootGuest(t *testing.T, version clientVersion) (*guest, error) {
 	require.NoError(t, listener.SetDeadline(time.Now().Add(bootTimeout)))
 
 	var output bytes.Buffer
-	command := exec.Command(cmp.Or(os.Getenv(runGuestVariable), defaultRunGuestPath),
+	command := exec.Command(runGuestPath,
 		"--kernel", version.kernel, "--timeout", strconv.Itoa(int(guestTimeout.Seconds())),
 		"env", hostAddressVariable+"="+listener.Addr().String(), executable)
 	command.Stdout, command.Stderr = &output, &output
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	require.NoError(t, command.Start(), "set %s to the path of run-guest", runGuestVariable)
+	require.NoError(t, command.Start())
 	stopped, markStopped := context.WithCancelCause(context.Background())
 	go func() {
 		_ = command.Wait() // ProcessState has the exit status.

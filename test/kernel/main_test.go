@@ -7,8 +7,7 @@ import (
 )
 
 const (
-	enableVariable   = "MIRRORFS_KERNEL_TESTS"
-	runGuestVariable = "MIRRORFS_RUN_GUEST"
+	enableVariable = "MIRRORFS_KERNEL_TESTS"
 	// hostAddressVariable makes the test binary serve system calls inside a guest.
 	hostAddressVariable = "MIRRORFS_GUEST_HOST_ADDRESS"
 )
