@@ -79,7 +79,7 @@ func (c slowDeviceConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestInterruptedAppendKeepsItsTurnWhileANewDeviceIsResolved(t *testing.T) {
+func TestInterruptedAppendKeepsNextGrantWhileANewDeviceIsResolved(t *testing.T) {
 	t.Parallel()
 	const flag = os.O_WRONLY | os.O_CREATE | os.O_APPEND | os.O_SYNC
 	cluster, network := clustertest.Start(t, clustertest.Options{}), newFaultyNetwork()

@@ -14,8 +14,9 @@ import (
 var (
 	// ErrClientClosed is the result of calls that Close or Abort interrupted, and of later ones.
 	ErrClientClosed = errors.New("mirrorfs client is closed")
-	// ErrDataLost means that unsaved writes were discarded. It wraps syscall.EIO.
-	ErrDataLost = fmt.Errorf("unsaved writes were discarded because the lease expired and the file changed: %w", syscall.EIO)
+	// ErrDataLost means that unsaved writes were discarded, because another client
+	// changed the file while this one was cut off. It wraps syscall.EIO.
+	ErrDataLost = fmt.Errorf("unsaved writes were discarded because another client has changed the file since: %w", syscall.EIO)
 	// ErrAppendInterrupted means that unsaved appends may or may not be in the file,
 	// because other clients wrote to it while this one was cut off. It wraps syscall.EIO.
 	ErrAppendInterrupted = fmt.Errorf("an append was interrupted and other clients have written since: %w", syscall.EIO)

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -41,7 +41,7 @@ type File struct {
 	hasReportedEOF bool
 	// A closing File sends CLOSE once the writes through closeAfter are written.
 	isClosing, wasCloseSent, isClosed bool
-	closeAfter                        writelog.Sequence
+	closeAfter                        writeback.Sequence
 }
 
 var _ interface {
@@ -253,7 +253,7 @@ func (f *File) beginClose() bool {
 	f.isClosing = true
 	if f.isWritable() || s.locks.isHeldThrough(f) {
 		f.closeAfter = s.writes.log.GetLast()
-		s.writes.flushThrough = f.closeAfter
+		s.writes.log.Flush()
 	}
 	return true
 }

@@ -35,7 +35,6 @@ type fileState struct {
 	dataGeneration uint64
 
 	writes  writeState
-	appends appendState
 	layouts layoutState
 	reports []*errorReport
 	locks   lockState
@@ -46,15 +45,14 @@ type fileState struct {
 // fileVersion holds the attributes that tell whether a file's data changed.
 type fileVersion struct {
 	change, size uint64
-	// Recovery and repair increase change. Only a saved write alters both times:
-	// the unsaved writes of a revoked layout advance modifyTime alone.
-	modifyTime, changeTime time.Time
+	// modifyTime is only reported to the application.
+	modifyTime time.Time
 }
 
-var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify)}
+var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeModify)}
 
 func decodeVersion(wire *nfs4.Attributes) fileVersion {
-	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify), decodeTime(wire.TimeMetadata)}
+	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify)}
 }
 
 func newFileState(client *Client, handle Handle) *fileState {
@@ -74,7 +72,7 @@ func (s *fileState) advance() {
 		s.closeLostOpens()
 		s.advanceRelease()
 		s.startLayoutFetches()
-		s.startWrites(maxWritesInFlight)
+		s.startWrites()
 		s.startUpdate()
 		s.removeIfUnused()
 	}
@@ -142,13 +140,10 @@ func (s *fileState) applyOwnVersion(version fileVersion) {
 func (s *fileState) applyVersion(version fileVersion) {
 	if version.change > s.version.change {
 		// Another client may have written under a layout that excludes one of our
-		// mirrors. If the recall did not reach us, our layouts are out of date.
+		// mirrors. If the recall did not reach us, our read layout is out of date. The
+		// server reveals no version to the holder of a revoked read-write layout.
 		s.dataGeneration++
 		s.dropReadLayout()
-		isOwnChangePossible := s.update.isActive || version.modifyTime.Equal(s.version.modifyTime)
-		if s.layouts.write != nil && !isOwnChangePossible {
-			s.beginRelease(drainTimeout)
-		}
 	}
 	s.applyOwnVersion(version)
 }
@@ -159,10 +154,10 @@ func (s *fileState) mergeAttributes(attributes *Attributes) {
 	if s.id == 0 {
 		s.id = attributes.FileID
 	}
-	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime, attributes.ChangeTime})
+	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime})
 	attributes.Size, attributes.ModifyTime = s.getSize(), s.version.modifyTime
-	if s.writes.log.GetRecordCount() > 0 && s.writes.lastWriteAt.After(attributes.ModifyTime) {
-		attributes.ModifyTime = s.writes.lastWriteAt
+	if writeTime := s.writes.log.GetWriteTime(); writeTime != 0 {
+		attributes.ModifyTime = time.Unix(0, writeTime)
 	}
 }
 

@@ -4,18 +4,22 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
 	// drainTimeout is how long writes in flight may continue after a recall or a failure.
 	drainTimeout = 100 * time.Millisecond
+	// maxDrainDoublings limits how often drainTimeout doubles after recalls that let no write
+	// finish. Without the doubling, the writers of a slow disk would cancel each other forever.
+	maxDrainDoublings = 4
 	// firstUseTimeout is how long a recall waits for a new layout to be put to use.
 	firstUseTimeout = 50 * time.Millisecond
 )
@@ -29,6 +33,7 @@ type layout struct {
 	// stateID is the stateid of this grant. Writes under it are committed with no other.
 	stateID                nfs4.StateID
 	isWritable, isReadable bool
+	epochs                 object.GrantEpochs
 	// devices and mirrors are parallel, most efficient first.
 	devices []nfs4.DeviceID
 	mirrors []mirrorio.Mirror
@@ -37,9 +42,9 @@ type layout struct {
 	isResolved bool
 	// isSizeKnown means that the size was fetched after the grant.
 	isSizeKnown bool
-	// isCommitRefused means that the writes under this layout can never be saved.
-	isCommitRefused bool
-	isEnded         bool
+	// hasDrainTimer means that the cancellation of ctx is scheduled.
+	hasDrainTimer bool
+	isEnded       bool
 }
 
 func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
@@ -55,7 +60,13 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 	slices.SortStableFunc(mirrors, func(a, b nfs4.Mirror) int {
 		return cmp.Compare(b.DataServers[0].Efficiency, a.DataServers[0].Efficiency)
 	})
+	first := &mirrors[0].DataServers[0]
+	epoch, err := filehandle.DecodeEpoch(first.FileHandles[0])
+	if err != nil {
+		return nil, fmt.Errorf("layout: %w: %w", err, syscall.EPROTO)
+	}
 	decoded := &layout{
+		epochs:     nfs4.DecodeGrantEpochs(epoch, first.StateID),
 		stateID:    result.StateID,
 		isWritable: wire.IOMode == nfs4.IOModeReadWrite,
 		isReadable: wire.IOMode == nfs4.IOModeRead || wire.FlexFiles.Flags&nfs4.FlexFilesNoReadIO == 0,
@@ -73,8 +84,8 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 
 // layoutState holds a file's layouts.
 //
-// Invariants: every written record in the log was written under write. While
-// isReleasing, no I/O starts and no layout is accepted.
+// Invariants: the log has a grant exactly while write is set. While isReleasing, no
+// layout is accepted, and no I/O starts but the writes that a recall drains.
 type layoutState struct {
 	read, write *layout
 	// stateID is the newest layout stateid of the current server instance, if hasStateID.
@@ -133,9 +144,8 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 	switch {
 	case err != nil || l.isReleasing:
 		return err
-	case granted.isWritable && l.write == nil && (isSizeKnown || !s.hasMovableWrites() && !s.hasStoredWrites()):
-		s.skipStoredWrites()
-		s.relocateAppends()
+	case granted.isWritable && l.write == nil && (isSizeKnown || s.writes.log.GetRecordCount() == 0):
+		s.beginGrant(granted.epochs)
 		// An older read layout may list a mirror that this one does not write.
 		s.dropReadLayout()
 		l.write, granted.isSizeKnown = granted, isSizeKnown
@@ -191,20 +201,19 @@ func (s *fileState) dropReadLayout() {
 
 // beginRelease stops new I/O. Writes in flight are canceled after timeout, unless it is 0.
 func (s *fileState) beginRelease(timeout time.Duration) {
-	l := &s.layouts
-	if l.write != nil && !l.write.isResolved && !l.isReleasing {
-		s.renewUnusedTurn(l.write)
-	}
-	l.isReleasing = true
-	s.dropReadLayout()
-	if l.write != nil && timeout > 0 && s.writes.log.GetInFlightCount() > 0 {
-		time.AfterFunc(timeout, l.write.cancel)
-	}
+	s.writes.log.Stop()
+	s.releaseAfterDrain(timeout)
 }
 
-// isDrained reports whether no write is in flight.
-func (s *fileState) isDrained() bool {
-	return s.writes.log.GetInFlightCount() == 0
+// releaseAfterDrain is beginRelease for a log that has been stopped or is draining.
+func (s *fileState) releaseAfterDrain(timeout time.Duration) {
+	l := &s.layouts
+	l.isReleasing = true
+	s.dropReadLayout()
+	if l.write != nil && timeout > 0 && !s.writes.log.IsDrained() && !l.write.hasDrainTimer {
+		l.write.hasDrainTimer = true
+		time.AfterFunc(timeout, l.write.cancel)
+	}
 }
 
 // advanceRelease ends a release once nothing is left to tell the server.
@@ -213,11 +222,11 @@ func (s *fileState) advanceRelease() {
 	if !l.isReleasing && !s.update.isActive && s.isLastUserClosing() {
 		s.beginRelease(drainTimeout)
 	}
-	if !l.isReleasing || !s.isDrained() {
+	if !l.isReleasing || !s.writes.log.IsDrained() {
 		return
 	}
 	s.endLayout(l.write)
-	if !s.update.isActive && !l.hasStateID && len(s.reports) == 0 && s.getCommittable().Count == 0 {
+	if !s.update.isActive && !l.hasStateID && len(s.reports) == 0 && s.writes.log.GetCommittable().Count == 0 {
 		s.dropLayouts()
 	}
 }
@@ -228,8 +237,7 @@ func (s *fileState) dropLayouts() {
 	s.dropReadLayout()
 	if l.write != nil {
 		s.endLayout(l.write)
-		s.appends.writtenEnd = max(s.appends.writtenEnd, s.writes.log.GetWrittenPrefix().End)
-		s.writes.log.Rewind()
+		s.writes.log.EndGrant()
 	}
 	l.write, l.hasStateID, l.isReleasing = nil, false, false
 	l.getFetch(nfs4.IOModeReadWrite).generation++
@@ -238,9 +246,9 @@ func (s *fileState) dropLayouts() {
 
 // isAboutToWrite reports whether a read-write layout is in transit, or has not yet
 // reached the writers that asked for it.
-func (l *layoutState) isAboutToWrite() bool {
-	fetch := l.getFetch(nfs4.IOModeReadWrite)
-	return !l.isReleasing && (fetch.isInTransit || (l.write != nil && fetch.waiterCount > 0))
+func (s *fileState) isAboutToWrite() bool {
+	fetch := s.layouts.getFetch(nfs4.IOModeReadWrite)
+	return !s.layouts.isReleasing && (fetch.isInTransit || (s.writes.canAccept() && fetch.waiterCount > 0))
 }
 
 // recallLayout answers CB_LAYOUTRECALL. It never waits for a data server.
@@ -254,24 +262,23 @@ func (c *Client) recallLayout(handle Handle, stateID nfs4.StateID) nfs4.Status {
 	}
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	// Contending writers take turns, and each turn must write something.
+	// Contending writers make progress only if each grant writes something.
 	ctx, cancel := context.WithTimeout(c.lifetime, firstUseTimeout)
 	defer cancel()
-	if s.waitUntil(ctx, func() bool { return !s.layouts.isAboutToWrite() }) != nil && s.layouts.getUsable(nfs4.IOModeReadWrite) == nil && len(s.reports) == 0 {
+	if s.waitUntil(ctx, func() bool { return !s.isAboutToWrite() }) != nil && s.layouts.getUsable(nfs4.IOModeReadWrite) == nil && len(s.reports) == 0 {
 		s.dropReadLayout()
 		return nfs4.ErrDelay
 	}
-	if s.layouts.write == nil && !s.layouts.isReleasing && len(s.reports) == 0 {
+	// Unsaved writes need a return even of an unused grant, because that reserves the next one.
+	if s.layouts.write == nil && !s.layouts.isReleasing && len(s.reports) == 0 && s.writes.log.GetRecordCount() == 0 {
 		s.dropLayouts()
 		return nfs4.ErrNoMatchingLayout
 	}
 	s.layouts.adoptStateID(stateID)
-	s.writes.flushThrough = s.writes.log.GetLast()
-	if s.hasMovableWrites() {
-		// An append of several records must not be split between two turns.
-		s.startWrites(math.MaxInt)
+	if s.layouts.getUsable(nfs4.IOModeReadWrite) == nil {
+		s.beginRelease(drainTimeout)
+	} else {
+		s.releaseAfterDrain(drainTimeout << min(s.writes.log.Drain(), maxDrainDoublings))
 	}
-	s.startWrites(maxWritesInFlight)
-	s.beginRelease(drainTimeout)
 	return nfs4.OK
 }

@@ -48,14 +48,31 @@ func getShareAccess(mode nfs4.IOMode) nfs4.ShareAccess {
 	return nfs4.ShareAccessWrite
 }
 
-// awaitLayout returns a usable layout, or nil if a read must go through the metadata
-// server. It requires state.mutex, and may release it.
+// findReadyLayout returns the layout under which a read can be sent or a write
+// accepted, or nil. Only an append also waits for the addresses of the mirrors: it takes
+// its offset now, and keeps it through a loss of the metadata server only if it can be sent.
+func (s *fileState) findReadyLayout(mode nfs4.IOMode) *layout {
+	switch {
+	case mode == nfs4.IOModeRead:
+		return s.layouts.getUsable(mode)
+	case !s.writes.canAccept():
+		return nil
+	case s.writes.isAppending:
+		return s.layouts.getUsable(mode)
+	default:
+		return s.layouts.write
+	}
+}
+
+// awaitLayout waits for findReadyLayout, and returns nil if a read must go through the
+// metadata server. It requires state.mutex, and may release it.
 func (f *File) awaitLayout(ctx context.Context, mode nfs4.IOMode) (current *layout, err error) {
 	s := f.state
 	fetch := s.layouts.getFetch(mode)
 	oldRefusal := fetch.refusal
 	isDone := func() bool {
-		current, err = s.layouts.getUsable(mode), f.checkAccess(getShareAccess(mode))
+		current = s.findReadyLayout(mode)
+		err = f.checkAccess(getShareAccess(mode))
 		if err == nil && fetch.refusal != oldRefusal {
 			err = *fetch.refusal
 		}
@@ -85,7 +102,10 @@ func (s *fileState) startLayoutFetches() {
 func (s *fileState) needsLayout(mode nfs4.IOMode) bool {
 	l := &s.layouts
 	isWrite := mode == nfs4.IOModeReadWrite
-	hasDemand := l.getFetch(mode).waiterCount > 0 || (isWrite && s.writes.log.HasStartable(s.writes.flushThrough))
+	hasDemand := l.getFetch(mode).waiterCount > 0
+	if isWrite {
+		hasDemand = hasDemand && s.writes.truncateCount == 0 || s.writes.log.GetRecordCount() > 0
+	}
 	if !hasDemand || l.isReleasing || l.getUsable(mode) != nil || l.isUnavailable(mode) {
 		return false
 	}

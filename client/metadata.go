@@ -105,6 +105,11 @@ func (c *Client) SetAttributes(ctx context.Context, handle Handle, update Attrib
 // setAttributes uses the rights of file if it is not nil.
 func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, update AttributeUpdate) (Attributes, error) {
 	if state := c.files.find(handle); state != nil {
+		if update.Size != nil || update.ModifyTime != nil || update.ModifyTimeNow {
+			// A write that began now could be left unsaved behind the truncate, which would discard it.
+			state.adjustTruncateCount(1)
+			defer state.adjustTruncateCount(-1)
+		}
 		if err := state.awaitSaved(ctx); err != nil {
 			return Attributes{}, err
 		}
@@ -117,6 +122,13 @@ func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, u
 		location{base: handle}.appendTo(compound)
 		compound.Add(args, &nfs4.SetAttrResult{})
 	})
+}
+
+// adjustTruncateCount must be called without the mutex.
+func (s *fileState) adjustTruncateCount(delta int) {
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	s.writes.truncateCount += delta
 }
 
 // CheckAccess returns EACCES unless the caller has all rights in mask, a

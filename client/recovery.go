@@ -134,11 +134,7 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		}
 	default:
 		file.stateID, file.isStateLost, file.wasCloseSent = t.result.StateID, false, false
-		version := decodeVersion(&t.version.Attributes)
-		if !version.changeTime.Equal(s.version.changeTime) {
-			s.discardUnsaved(ErrDataLost)
-		}
-		s.applyVersion(version)
+		s.applyVersion(decodeVersion(&t.version.Attributes))
 	}
 	return true
 }
@@ -146,8 +142,8 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 // loseOpen records that the server has released an open, and so fenced its writes.
 func (s *fileState) loseOpen(file *File) {
 	file.isStateLost = true
-	if current := s.layouts.write; current != nil {
-		current.isCommitRefused = true
+	if s.layouts.write != nil {
+		s.writes.log.RefuseCommit()
 		s.beginRelease(drainTimeout)
 	}
 	if s.locks.isHeldThrough(file) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -31,6 +32,11 @@ func (s *fileState) reportFailures(failed *layout, failures []mirrorio.Failure) 
 		return
 	}
 	for _, failure := range failures {
+		// An expired filehandle is no fault of the mirror, and a new layout cures it. The
+		// metadata server detects a restart of the data server, which also expires it.
+		if errors.Is(failure.Err, nfs3.ErrStale) {
+			continue
+		}
 		isWrite := failure.Operation != mirrorio.OperationRead
 		deviceError := failure.ToDeviceError(failed.devices[failure.MirrorIndex])
 		if index := slices.IndexFunc(s.reports, func(r *errorReport) bool { return r.deviceError == deviceError && !r.wasSent }); index >= 0 {

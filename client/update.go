@@ -4,17 +4,12 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
-	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
-const (
-	// Written data is committed without a waiter once there is this much of it.
-	commitByteThreshold   = 8 << 20
-	commitRecordThreshold = 128
-	// maxClosesPerUpdate keeps an update within nfs4client.MaxTaskOperations.
-	maxClosesPerUpdate = 4
-)
+// maxClosesPerUpdate keeps an update within nfs4client.MaxTaskOperations.
+const maxClosesPerUpdate = 4
 
 // fileUpdate tells the metadata server whatever is due for one file, in this
 // order: an error report, the layout commit, the layout return, and closes. The
@@ -26,20 +21,20 @@ type fileUpdate struct {
 	// isUnprivileged means that the update is not sent as root.
 	isUnprivileged bool
 
-	// committed is zero once the results are applied.
-	committed writelog.Prefix
+	committed writeback.Prefix
 	closed    []*File
 	// Storage for the operations of the common case.
 	commitArgs      nfs4.LayoutCommitArgs
 	commitResult    nfs4.LayoutCommitResult
 	lastWriteOffset uint64
+	modifyTime      nfs4.Time
 }
 
 func (s *fileState) startUpdate() {
 	if s.update.isActive {
 		return
 	}
-	if !s.isReportDue() && !s.isCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
+	if !s.isReportDue() && !s.writes.log.IsCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
 		return
 	}
 	s.update.isActive, s.update.isUnprivileged = true, s.needsUnprivilegedCommit()
@@ -57,44 +52,23 @@ func (s *fileState) needsUnprivilegedCommit() bool {
 		slices.ContainsFunc(s.opens, func(file *File) bool { return file.isWritable() && file.credential.UID != 0 })
 }
 
-// getCommittable returns the written records that a commit can save.
-func (s *fileState) getCommittable() writelog.Prefix {
-	if current := s.layouts.write; current == nil || current.isCommitRefused {
-		return writelog.Prefix{}
-	}
-	return s.writes.log.GetWrittenPrefix()
-}
-
 // isReportDue reports whether an error needs LAYOUTERROR, because no layout return will carry it.
 func (s *fileState) isReportDue() bool {
 	return len(s.reports) > 0 && (!s.layouts.isReleasing || !s.layouts.hasStateID)
 }
 
-func (s *fileState) isCommitDue() bool {
-	prefix, target := s.getCommittable(), s.writes.commitTarget
-	switch {
-	case prefix.Count == 0:
-		return false
-	case s.layouts.isReleasing:
-		return s.isDrained()
-	default:
-		hasWaiter := target > s.writes.log.GetRemoved() && prefix.Last >= target
-		return hasWaiter || prefix.ByteCount >= commitByteThreshold || prefix.Count >= commitRecordThreshold
-	}
-}
-
 func (s *fileState) isReturnDue() bool {
-	return s.layouts.isReleasing && s.layouts.hasStateID && s.isDrained()
+	return s.layouts.isReleasing && s.layouts.hasStateID && s.writes.log.IsDrained()
 }
 
 // isReadyToClose reports whether a commit is all that file's close still waits for.
 func (s *fileState) isReadyToClose(file *File) bool {
-	return file.isClosing && (file.closeAfter <= s.writes.log.GetRemoved() || file.closeAfter <= s.getCommittable().Last)
+	return file.isClosing && (file.closeAfter <= s.writes.log.GetRemoved() || file.closeAfter <= s.writes.log.GetCommittable().Last)
 }
 
 // isCloseDue holds a CLOSE back while it would end the layouts before their writes and reports.
 func (s *fileState) isCloseDue(file *File) bool {
-	if s.layouts.isReleasing && (!s.isDrained() || (len(s.reports) > 1 && !s.layouts.hasStateID)) {
+	if s.layouts.isReleasing && (!s.writes.log.IsDrained() || (len(s.reports) > 1 && !s.layouts.hasStateID)) {
 		return false
 	}
 	return s.isReadyToClose(file)
@@ -131,7 +105,6 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	s := u.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.writes.unansweredThrough = max(s.writes.unansweredThrough, u.committed.Last)
 	if !u.isUnprivileged && s.needsUnprivilegedCommit() {
 		// That user's open is newer than this update, so the next update does the work.
 		u.closed = u.closed[:0]
@@ -141,10 +114,10 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	if s.isLastUserClosing() {
 		s.beginRelease(drainTimeout)
 	}
-	if s.layouts.isReleasing && s.isDrained() {
+	if s.layouts.isReleasing && s.writes.log.IsDrained() {
 		s.endLayout(s.layouts.write)
 	}
-	u.committed, u.closed = s.getCommittable(), u.closed[:0]
+	u.committed, u.closed = s.writes.log.GetCommittable(), u.closed[:0]
 	for _, file := range s.opens {
 		if len(u.closed) < maxClosesPerUpdate && !file.isStateLost && s.isCloseDue(file) {
 			u.closed = append(u.closed, file)
@@ -157,9 +130,10 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		compound.Add(&report, nil)
 	}
 	if u.committed.Count > 0 {
+		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
 		u.commitArgs = nfs4.LayoutCommitArgs{
 			Length: u.committed.End, StateID: s.layouts.write.stateID,
-			LayoutType: nfs4.LayoutTypeFlexFiles,
+			ModifyTime: &u.modifyTime, LayoutType: nfs4.LayoutTypeFlexFiles,
 		}
 		if u.committed.End > 0 {
 			u.lastWriteOffset, u.commitArgs.LastWriteOffset = u.committed.End-1, &u.lastWriteOffset
@@ -167,10 +141,14 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		compound.Add(&u.commitArgs, &u.commitResult)
 	}
 	if s.isReturnDue() {
-		compound.Add(s.newLayoutReturnArgs(s.layouts.stateID), &nfs4.LayoutReturnResult{})
+		args := s.newLayoutReturnArgs(s.layouts.stateID)
+		if s.writes.log.NeedsNextGrant() {
+			args.FlexFiles.AddUndeliveredWrites(args.StateID, s.writes.log.CountUnfinishedBytes())
+		}
+		compound.Add(args, &nfs4.LayoutReturnResult{})
 	}
 	if u.committed.Count > 0 && len(u.closed) < len(s.opens) {
-		// After a loss of the lease, this version tells whether others have written.
+		// With this version, a reply from before the commit cannot lower the size.
 		compound.Add(getVersionArgs, &nfs4.GetAttrResult{})
 	}
 	for _, file := range u.closed {
@@ -204,7 +182,6 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 		case *nfs4.GetAttrArgs:
 			if status == nfs4.OK {
 				s.applyOwnVersion(decodeVersion(&operation.Result.(*nfs4.GetAttrResult).Attributes))
-				s.appends.ownVersion = s.version
 			}
 		case *nfs4.CloseArgs:
 			if !isTemporary {
@@ -216,7 +193,6 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 	for _, file := range closed {
 		file.wasCloseSent = false
 	}
-	u.committed = writelog.Prefix{}
 	u.isActive = nfs4client.IsTemporary(results.Status)
 	return !u.isActive
 }
@@ -236,12 +212,12 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 	case status == nfs4.OK:
 		fetch.failureCount = 0
 		s.version.size = max(s.version.size, u.committed.End)
-		s.removeFromLog(u.committed.Last)
+		s.writes.log.ApplyCommit(u.committed.Last)
+		s.accountForLog()
 	case nfs4client.IsTemporary(status):
 	case status == nfs4.ErrBadLayout, status == nfs4.ErrBadIOMode, status == nfs4.ErrNoGrace, isStateIDError(status):
 		fetch.failureCount++
-		s.layouts.write.isCommitRefused = true
-		s.writes.storedThrough = max(s.writes.storedThrough, min(s.writes.unansweredThrough, u.committed.Last))
+		s.writes.log.RefuseCommit()
 		s.beginRelease(drainTimeout)
 	default:
 		s.discardUnsaved(translateError(status))

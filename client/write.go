@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"os"
 	"syscall"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writelog"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -27,19 +29,18 @@ const (
 // writeState tracks a file's unsaved writes. Every data server write is
 // FILE_SYNC; see journal/client-write-path.md.
 type writeState struct {
-	log writelog.Log
-	// Records through flushThrough are sent without waiting for more data.
-	flushThrough writelog.Sequence
-	// Records through saveThrough have a waiter. The next commit waits for the
-	// records through commitTarget, which later waiters do not postpone.
-	saveThrough, commitTarget writelog.Sequence
-	// Records through unansweredThrough were in a commit without a reply. Those through
-	// storedThrough also had its repetition refused; see journal/lost-commit-reply.md.
-	unansweredThrough, storedThrough writelog.Sequence
-	lastWriteAt                      time.Time
-	saveTimer                        *time.Timer
-	isSaveScheduled                  bool
+	log writeback.State
+	// chargedBytes is the memory of log that the client's budget counts.
+	chargedBytes int64
+	// isAppending serializes the appends of this client.
+	isAppending bool
+	// truncateCount counts this client's truncates and explicit mtimes in progress, for which writes wait.
+	truncateCount   int
+	saveTimer       *time.Timer
+	isSaveScheduled bool
 }
+
+func (w *writeState) canAccept() bool { return w.truncateCount == 0 && w.log.CanAccept() }
 
 func (w *writeState) stopTimer() {
 	if w.isSaveScheduled {
@@ -65,38 +66,61 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isApp
 		return offset, 0, err
 	}
 	if isAppend {
-		if err := s.waitUntil(ctx, func() bool { return !s.appends.isBusy }); err != nil {
+		if err := s.waitUntil(ctx, func() bool { return !s.writes.isAppending }); err != nil {
 			return offset, 0, err
 		}
-		s.appends.isBusy = true
-		defer func() { s.appends.isBusy = false }()
+		s.writes.isAppending = true
+		defer func() { s.writes.isAppending = false }()
+	}
+	// Waiting releases the mutex, which lets a recall in, so an atomic append is one piece.
+	appendPieceSize := len(data)
+	if len(data) > maxAtomicAppendSize {
+		appendPieceSize = writeback.MaxRecordSize
 	}
 	for {
-		// Waiting releases the mutex, which would let a recall split an append.
-		canWait := !isAppend || count == 0 || len(data) > maxAtomicAppendSize
-		if canWait {
-			if err := s.awaitMemory(ctx); err != nil {
-				return offset, count, err
-			}
-		}
-		if isAppend && canWait {
-			if err := f.awaitExactSize(ctx); err != nil {
-				return offset, count, err
-			}
-			offset = s.getSize()
-		}
-		if err := f.checkAccess(nfs4.ShareAccessWrite); err != nil {
+		if err := s.awaitMemory(ctx); err != nil {
 			return offset, count, err
 		}
-		if offset+uint64(len(data)-count) > object.MaxLength {
+		if err := f.awaitWriteGrant(ctx, isAppend); err != nil {
+			return offset, count, err
+		}
+		remaining := data[count:]
+		if isAppend {
+			offset = s.getSize()
+		}
+		if offset+uint64(len(remaining)) > object.MaxLength {
 			return offset, count, syscall.EFBIG
 		}
-		s.recordWriteKind(isAppend)
-		retainedCount := s.appendToLog(offset, data[count:])
-		if offset, count = offset+uint64(retainedCount), count+retainedCount; count == len(data) {
+		var retainedCount int
+		if writeTime := time.Now().UnixNano(); isAppend {
+			retainedCount = min(len(remaining), appendPieceSize)
+			s.writes.log.Append(offset, remaining[:retainedCount], writeTime)
+		} else {
+			retainedCount = s.writes.log.Write(offset, remaining, writeTime)
+		}
+		s.dataGeneration++
+		s.accountForLog()
+		s.scheduleSave()
+		offset += uint64(retainedCount)
+		if count += retainedCount; count == len(data) {
 			return offset, count, nil
 		}
 		s.advance()
+	}
+}
+
+// awaitWriteGrant returns once the log accepts a write. With needsSize, getSize then includes
+// every other client's writes. It requires state.mutex, and may release it.
+func (f *File) awaitWriteGrant(ctx context.Context, needsSize bool) error {
+	for {
+		current, err := f.awaitLayout(ctx, nfs4.IOModeReadWrite)
+		if err != nil || !needsSize || current.isSizeKnown {
+			return err
+		}
+		if err := f.state.revalidate(ctx); err != nil {
+			return err
+		}
+		current.isSizeKnown = true
 	}
 }
 
@@ -109,7 +133,7 @@ func (s *fileState) awaitMemory(ctx context.Context) error {
 	for {
 		if !hasRoom() {
 			// Half of the log keeps the pipeline full while the other half is committed.
-			s.requestSave(log.GetRemoved() + writelog.Sequence(log.GetRecordCount()+1)/2)
+			log.RequestSave(log.GetRemoved() + writeback.Sequence(log.GetRecordCount()+1)/2)
 			s.advance()
 			removed := log.GetRemoved()
 			if err := s.waitUntil(ctx, func() bool { return log.GetRemoved() > removed }); err != nil {
@@ -146,61 +170,60 @@ func (c *Client) awaitBudget(ctx context.Context, available <-chan struct{}, isF
 	}
 }
 
-func (s *fileState) appendToLog(offset uint64, data []byte) int {
+func (s *fileState) scheduleSave() {
 	w := &s.writes
-	memorySize := w.log.GetMemorySize()
-	count := w.log.Append(offset, data)
-	s.client.unsavedMemory.add(w.log.GetMemorySize() - memorySize)
-	s.dataGeneration++
-	w.lastWriteAt = time.Now()
-	if !w.isSaveScheduled {
-		w.isSaveScheduled = true
-		if w.saveTimer == nil {
-			w.saveTimer = time.AfterFunc(backgroundSaveDelay, s.saveInBackground)
-		} else {
-			w.saveTimer.Reset(backgroundSaveDelay)
-		}
-	}
-	return count
-}
-
-func (s *fileState) hasStoredWrites() bool { return s.writes.storedThrough > s.writes.log.GetRemoved() }
-
-// skipStoredWrites runs when a read-write layout arrives. Every mirror acknowledged the stored
-// writes, and the server recovers their size before it grants a layout. Writing them again
-// could overwrite what another client has saved since their first commit.
-func (s *fileState) skipStoredWrites() {
-	if !s.hasStoredWrites() {
+	if w.isSaveScheduled {
 		return
 	}
-	log := &s.writes.log
-	memorySize := log.GetMemorySize()
-	log.MarkStored(s.writes.storedThrough)
-	s.client.unsavedMemory.add(log.GetMemorySize() - memorySize)
-	s.invalidate()
+	w.isSaveScheduled = true
+	if w.saveTimer == nil {
+		w.saveTimer = time.AfterFunc(backgroundSaveDelay, s.saveInBackground)
+	} else {
+		w.saveTimer.Reset(backgroundSaveDelay)
+	}
 }
 
-// removeFromLog frees the records through last.
-func (s *fileState) removeFromLog(last writelog.Sequence) {
+// accountForLog follows each change of the log's memory.
+func (s *fileState) accountForLog() {
 	w := &s.writes
-	memorySize := w.log.GetMemorySize()
-	w.log.RemoveThrough(last)
-	s.client.unsavedMemory.add(w.log.GetMemorySize() - memorySize)
-	if w.commitTarget <= last {
-		w.commitTarget = w.saveThrough
-	}
+	s.client.unsavedMemory.add(w.log.GetMemorySize() - w.chargedBytes)
+	w.chargedBytes = w.log.GetMemorySize()
 	if w.log.GetRecordCount() == 0 {
 		w.stopTimer()
 	}
 }
 
-// discardUnsaved drops writes that cannot be saved, and tells every present open.
+// beginGrant runs when a read-write layout arrives, together with the size if there are unsaved writes.
+func (s *fileState) beginGrant(epochs object.GrantEpochs) {
+	if s.writes.log.GetRecordCount() > 0 {
+		s.dataGeneration++ // They may move.
+	}
+	switch s.writes.log.BeginGrant(epochs, s.version.size) {
+	case writeback.Kept:
+	case writeback.DataLost:
+		s.failWrites(ErrDataLost)
+	case writeback.AppendInterrupted:
+		s.failWrites(ErrAppendInterrupted)
+	}
+	s.accountForLog()
+}
+
+// discardUnsaved drops writes that cannot be saved.
 func (s *fileState) discardUnsaved(err error) {
 	if s.writes.log.GetRecordCount() == 0 {
 		return
 	}
+	s.writes.log.Discard()
+	s.accountForLog()
+	s.failWrites(err)
+	if s.layouts.write != nil {
+		s.beginRelease(drainTimeout)
+	}
+}
+
+// failWrites tells every present open that unsaved writes were discarded.
+func (s *fileState) failWrites(err error) {
 	s.client.logger.Warn("discarding unsaved writes", "file", s.id, "error", err)
-	s.removeFromLog(s.writes.log.GetLast())
 	s.invalidate()
 	for _, file := range s.opens {
 		if file.writeErr == nil {
@@ -209,26 +232,18 @@ func (s *fileState) discardUnsaved(err error) {
 	}
 }
 
-func (s *fileState) requestSave(last writelog.Sequence) {
-	w := &s.writes
-	w.flushThrough, w.saveThrough = max(w.flushThrough, last), max(w.saveThrough, last)
-	if w.commitTarget <= w.log.GetRemoved() {
-		w.commitTarget = w.saveThrough
-	}
-}
-
 // saveInBackground starts saving all writes. The mutex must not be held.
 func (s *fileState) saveInBackground() {
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	s.writes.stopTimer()
-	s.requestSave(s.writes.log.GetLast())
+	s.writes.log.RequestSave(s.writes.log.GetLast())
 }
 
 // saveAndWait returns once all earlier writes are saved or discarded.
 func (s *fileState) saveAndWait(ctx context.Context) error {
 	last := s.writes.log.GetLast()
-	s.requestSave(last)
+	s.writes.log.RequestSave(last)
 	s.advance()
 	return s.waitUntil(ctx, func() bool { return s.writes.log.GetRemoved() >= last })
 }
@@ -240,27 +255,25 @@ func (s *fileState) awaitSaved(ctx context.Context) error {
 	return s.saveAndWait(ctx)
 }
 
-// startWrites starts writes until inFlightLimit of them are in flight.
-func (s *fileState) startWrites(inFlightLimit int) {
-	current := s.layouts.getUsable(nfs4.IOModeReadWrite)
-	for current != nil && s.writes.log.GetInFlightCount() < inFlightLimit {
-		record := s.writes.log.Start(s.writes.flushThrough)
-		if record == nil {
+// startWrites fills the write pipeline.
+func (s *fileState) startWrites() {
+	current := s.layouts.write
+	for current != nil && current.isResolved && s.writes.log.GetInFlightCount() < maxWritesInFlight {
+		started, found := s.writes.log.StartWrite()
+		if !found {
 			return
 		}
-		go s.writeToMirrors(current, record)
+		go s.writeToMirrors(current, started)
 	}
 }
 
-// writeToMirrors runs without the mutex. A write that fails is never repeated
-// under the same layout, because the first attempt could still arrive.
-func (s *fileState) writeToMirrors(current *layout, record *writelog.Record) {
+// writeToMirrors runs without the mutex.
+func (s *fileState) writeToMirrors(current *layout, started writeback.Write) {
 	goroutine.GrowStack()
-	err := s.client.dataServers.WriteStable(current.ctx, current.mirrors, record.Offset, record.Data)
+	err := s.client.dataServers.WriteStable(current.ctx, current.mirrors, started.Offset, started.Data)
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	s.recordAppendOutcome(current, record, err)
-	s.writes.log.Finish(record, err == nil)
+	s.writes.log.FinishWrite(started.Sequence, classifyWrite(err, len(current.mirrors)))
 	if err != nil {
 		s.reportFailures(current, getFailures(err))
 		if !s.layouts.isReleasing {
@@ -268,4 +281,22 @@ func (s *fileState) writeToMirrors(current *layout, record *writelog.Record) {
 		}
 		s.beginRelease(drainTimeout)
 	}
+}
+
+// classifyWrite interprets the error of a write to mirrorCount mirrors. A data server checks
+// the fence and the filehandle before it writes; any other failure can follow the write.
+func classifyWrite(err error, mirrorCount int) writeback.Result {
+	if err == nil {
+		return writeback.Written
+	}
+	refusalCount := 0
+	for _, failure := range getFailures(err) {
+		if errors.Is(failure.Err, nfs3.ErrAccess) || errors.Is(failure.Err, nfs3.ErrStale) {
+			refusalCount++
+		}
+	}
+	if refusalCount == mirrorCount {
+		return writeback.Refused
+	}
+	return writeback.Unknown
 }

@@ -47,7 +47,15 @@ func TestWritersWithOppositePartitionsConverge(t *testing.T) {
 			for index := range dialers {
 				dialers[index].Block(addresses[index])
 			}
-			harness.WaitUntil(t, "both writers report errors", func() bool { return reportCounts[0].Load() > 0 && reportCounts[1].Load() > 0 })
+			hasReported := func(index int) bool { return reportCounts[index].Load() > 0 }
+			if spareCount == 0 {
+				// No mirror can be replaced, so the first writer to fail keeps the write grant until its partition ends.
+				harness.WaitUntil(t, "one writer reports errors", func() bool { return hasReported(0) || hasReported(1) })
+				c.RestartMDS()
+				first := slices.IndexFunc([]int{0, 1}, hasReported)
+				dialers[first].Restore(addresses[first])
+			}
+			harness.WaitUntil(t, "both writers report errors", func() bool { return hasReported(0) && hasReported(1) })
 			c.RestartMDS()
 			if spareCount == 0 {
 				for index := range dialers {

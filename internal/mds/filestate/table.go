@@ -25,7 +25,7 @@ type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
 	Layouts map[clientstate.Key]*Layout
-	// BackoffLevels counts the recent turns in which a Linux client saved nothing; package layout maintains it.
+	// BackoffLevels counts the recent write grants in which a Linux client saved nothing; package layout maintains it.
 	BackoffLevels map[clientstate.Key]int
 	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
 	RefreshedStatus object.Status

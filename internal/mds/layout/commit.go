@@ -41,10 +41,15 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return nil, nfs4.ErrBadLayout
 	}
-	hasGrown, err := m.recordWrite(file, end)
+	var writeTime int64
+	if args.ModifyTime != nil {
+		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
+	}
+	hasGrown, err := m.recordWrite(entry.File, end, writeTime)
 	if err != nil {
 		return nil, err
 	}
+	entry.File.RecordCommit()
 	// Linux sends an offset only after a stable write or a COMMIT.
 	if args.LastWriteOffset != nil {
 		recordFlushProgress(entry, client)
@@ -60,13 +65,14 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	return result, nil
 }
 
-// recordWrite updates the inode for saved writes that end at end.
-func (m *Manager) recordWrite(file object.FileID, end uint64) (hasGrown bool, err error) {
-	_, err = m.Namespace.Update(file, nil, func(inode *namespace.Inode) error {
+// recordWrite updates the inode for saved writes that end at end. writeTime is the
+// client's time of the last one, in Unix nanoseconds, or zero.
+func (m *Manager) recordWrite(file *recovery.File, end uint64, writeTime int64) (hasGrown bool, err error) {
+	_, err = m.Namespace.Update(file.ID, nil, func(inode *namespace.Inode) error {
 		hasGrown = end > inode.Size
 		inode.Size = max(inode.Size, end)
-		inode.ModifyTime = m.Namespace.Now()
-		inode.ChangeTime = inode.ModifyTime
+		inode.ChangeTime = m.Namespace.Now()
+		inode.ModifyTime = file.ChooseModifyTime(writeTime, inode.ModifyTime, inode.ChangeTime)
 		return nil
 	})
 	return hasGrown, err
@@ -79,7 +85,9 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		return inode, nfs4.ErrFBig
 	}
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		return m.awaitTurn(ctx, entry, recovery.AttributeWaiter, func() (err error) {
+		return m.awaitGrant(ctx, entry, recovery.AttributeWaiter, func() (err error) {
+			// A client saves its writes before it asks for this change.
+			entry.File.ReleaseReservation(client)
 			if !entry.File.CanSetAttributes() {
 				return recovery.ErrMustWait
 			}

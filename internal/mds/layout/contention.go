@@ -18,8 +18,8 @@ var holdDurations = [...]time.Duration{
 	1600 * time.Millisecond, 6400 * time.Millisecond, 25600 * time.Millisecond,
 }
 
-// beginFlushTurn returns the hold of a new turn of client, and raises its level for the next one.
-func beginFlushTurn(entry *filestate.Entry, client clientstate.Key) time.Duration {
+// beginFlushGrant returns the hold of a new write grant of client, and raises its level for the next one.
+func beginFlushGrant(entry *filestate.Entry, client clientstate.Key) time.Duration {
 	if entry.BackoffLevels == nil {
 		entry.BackoffLevels = map[clientstate.Key]int{}
 	}

@@ -78,7 +78,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			// After two lease periods of NFS4ERR_LAYOUTTRYLATER, Linux acts as if it were refused.
 			retryStatus = nfs4.ErrDelay
 		}
-		err = m.awaitTurn(ctx, entry, client, func() error {
+		err = m.awaitGrant(ctx, entry, client, func() error {
 			if err := checkRecall(); err != nil {
 				return err
 			}
@@ -92,11 +92,14 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 				return err
 			}
 			if isFlushing && grant.Epoch != previousEpoch {
-				entry.File.ExtendHold(beginFlushTurn(entry, client))
+				entry.File.ExtendHold(beginFlushGrant(entry, client))
 			}
 			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
 				body.Flags = nfs4.FlexFilesNoReadIO
+			}
+			if !isLinux {
+				attachGrantEpochs(&body, grant.GetEpochs())
 			}
 			return err
 		})
@@ -149,6 +152,13 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, nfs4.ErrTooSmall
 	}
 	return &nfs4.LayoutGetResult{ReturnOnClose: true, StateID: makeStateID(layout), Layouts: layouts}, nil
+}
+
+// attachGrantEpochs tells the Go client which of its unsaved writes it may repeat under body.
+func attachGrantEpochs(body *nfs4.FlexFilesLayout, epochs object.GrantEpochs) {
+	for _, mirror := range body.Mirrors {
+		mirror.DataServers[0].StateID = nfs4.EncodeGrantEpochs(epochs)
+	}
 }
 
 // exceedsMaxCount reports whether an array of layout alone needs more than maxCount bytes.

@@ -96,7 +96,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset 
 	const writer = recovery.ServerWriter
 	file := entry.File
 	var grant recovery.Grant
-	err := m.awaitTurn(ctx, entry, writer, func() (err error) {
+	err := m.awaitGrant(ctx, entry, writer, func() (err error) {
 		if entry.Layouts[writer] != nil {
 			return recovery.ErrMustWait
 		}
@@ -120,7 +120,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset 
 	m.Files.Resume(entry)
 
 	if err == nil && file.IsHeldBy(writer) {
-		_, err = m.recordWrite(file.ID, offset+uint64(len(data)))
+		_, err = m.recordWrite(file, offset+uint64(len(data)), 0)
 		return err
 	}
 	var mirrorErr *mirrorio.Error

@@ -120,6 +120,11 @@ func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
 		entry.File.CloseIntent(client)
 		m.Scheduler.Schedule(entry)
 	}
+	if entry.File.InterruptedWriter == client {
+		entry.File.ReleaseReservation(client)
+		m.unlock(entry)
+		return
+	}
 	m.Files.Unlock(entry)
 }
 

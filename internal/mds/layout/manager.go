@@ -190,8 +190,8 @@ func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entr
 	}
 }
 
-// awaitTurn is retryUntilAvailable for a request that takes the file from its writer.
-func (m *Manager) awaitTurn(ctx context.Context, entry *filestate.Entry, waiter clientstate.Key, attempt func() error) error {
+// awaitGrant is retryUntilAvailable for a request that takes the file from its writer.
+func (m *Manager) awaitGrant(ctx context.Context, entry *filestate.Entry, waiter clientstate.Key, attempt func() error) error {
 	isQueued := false
 	err := m.retryUntilAvailable(ctx, entry, attempt, func() {
 		entry.File.AddWaiter(waiter)

@@ -47,6 +47,10 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nfs4.ErrOldStateID
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
+			// The statistics of Linux are cumulative, so they do not tell what is still unsaved.
+			if layout.HasWrite && args.IOMode != nfs4.IOModeRead && args.FlexFiles.HasUndeliveredWrites() && !entry.File.Intent.SavesWithoutCommit {
+				entry.File.ReturnUnfinished(client)
+			}
 			m.returnModes(entry, client, args.IOMode)
 		}
 		if entry.Layouts[client] != nil {

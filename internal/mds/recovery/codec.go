@@ -5,6 +5,9 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 // maxStoredMirrorCount limits a decoded record. A file has at most one mirror on each server.
 const maxStoredMirrorCount = 4096
 
+// successionVersion is the first format version whose records have a Succession.
+const successionVersion = 4
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -23,6 +26,12 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Digest[0])
 	xdr.Uint64(c, &r.Digest[1])
 	xdr.Slice(c, &r.History, maxHistoryLength)
+	// Only a stored record has a format version, and can be older than this program.
+	if c.FormatVersion == 0 || c.FormatVersion >= successionVersion {
+		xdr.Uint64(c, &r.Succession.LastWriter)
+		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
+		xdr.Uint64(c, &r.Succession.TruncateEpoch)
+	}
 }
 
 // CodeXDR implements xdr.Value.

@@ -72,21 +72,21 @@ type Timing struct {
 	VerificationDelay time.Duration
 	// PauseBudget limits the copying that a waiting writer sits through.
 	PauseBudget time.Duration
-	// WriteTurn is how long a writer runs between two pauses of one repair.
-	WriteTurn time.Duration
-	// TurnTimeout is how long other writers wait for one that an error or a restart interrupted.
-	TurnTimeout time.Duration
+	// WriteInterval is how long a writer runs between two pauses of one repair.
+	WriteInterval time.Duration
+	// ReservationTimeout is how long other requests wait for an interrupted writer to ask for its grant.
+	ReservationTimeout time.Duration
 	// RetryDelay follows a failed fence or copy.
 	RetryDelay time.Duration
 }
 
 // DefaultTiming is the Timing of a production cluster.
 var DefaultTiming = Timing{
-	RecallTimeout:     5 * time.Second,
-	MinimumHold:       2 * time.Millisecond,
-	VerificationDelay: 200 * time.Millisecond,
-	PauseBudget:       400 * time.Millisecond,
-	WriteTurn:         time.Second,
-	TurnTimeout:       3 * time.Second,
-	RetryDelay:        50 * time.Millisecond,
+	RecallTimeout:      5 * time.Second,
+	MinimumHold:        2 * time.Millisecond,
+	VerificationDelay:  200 * time.Millisecond,
+	PauseBudget:        400 * time.Millisecond,
+	WriteInterval:      time.Second,
+	ReservationTimeout: 3 * time.Second,
+	RetryDelay:         50 * time.Millisecond,
 }

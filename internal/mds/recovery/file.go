@@ -24,10 +24,11 @@ type Record struct {
 	// Source is the Serial of the mirror that is read while the mirrors may differ.
 	Source object.Epoch
 	Intent Intent
-	// InterruptedWriter lost the latest layout to an error or a restart, and has the next turn.
+	// InterruptedWriter lost the latest layout before it had finished, and has the next write grant.
 	InterruptedWriter clientstate.Key
 	// GrantEpoch is the epoch of the latest read-write layout.
 	GrantEpoch object.Epoch
+	Succession Succession
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
 	IsUnverified bool
 	Evidence     Evidence
@@ -92,9 +93,9 @@ type File struct {
 	// hasSeenOutage means that evidence covers an outage during the current intent.
 	hasSeenOutage bool
 	waiters       []clientstate.Key
-	// turnDeadline ends the wait for InterruptedWriter; reservedSince is the start of its turns in a row.
-	turnDeadline  time.Time
-	reservedSince time.Time
+	reservation   reservation
+	// earliestWriteTime precedes the writes that the holder has yet to commit. It is in Unix nanoseconds.
+	earliestWriteTime int64
 	// avoided lists the servers that the latest writer cannot reach.
 	avoided []object.StoreID
 	// dataBytes is the space that the latest source needed, or zero after a truncate.
@@ -145,7 +146,7 @@ func (f *File) NeedsWork() bool {
 
 // NeedsPlan reports whether Plan may have anything to do.
 func (f *File) NeedsPlan() bool {
-	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter() || f.isTurnUnclaimed() ||
+	return f.NeedsWork() || f.holder == holderRecalled || f.HasIntent() && f.hasConflictingWaiter() || f.isReservationUnclaimed() ||
 		f.hasIncompleteExtra()
 }
 
@@ -167,6 +168,7 @@ func (f *File) Truncate(size uint64) {
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
 	f.dataBytes = 0
+	f.recordTruncate()
 	switch {
 	case len(f.Mirrors) == 0 || f.IsVerified() && size >= f.Length:
 		return
@@ -192,7 +194,7 @@ func (f *File) DropAllMirrors() {
 	}
 	f.dropMirrors(func(*Mirror) bool { return true })
 	f.LimitExtras(0)
-	f.Record = Record{MirrorCount: f.MirrorCount}
+	f.Record = Record{MirrorCount: f.MirrorCount, Succession: f.Succession}
 	f.holder = holderUnreclaimed
 	f.resetRound()
 	f.markChanged()

@@ -21,6 +21,8 @@ type Grant struct {
 	Mirrors []Location
 	// IsWriteOnly means that the mirrors may differ, so reads need a read layout.
 	IsWriteOnly bool
+
+	succession Succession
 }
 
 // GrantWrite records intent and returns its layout. The client failed
@@ -36,7 +38,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		return f.describeGrant(), nil
 	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
 		return Grant{}, ErrMustWait
-	case !isHolder && (f.HasIntent() || !f.hasNextTurn(intent.Client)), f.isCopying:
+	case !isHolder && (f.HasIntent() || !f.hasNextGrant(intent.Client)), f.isCopying:
 		return Grant{}, ErrMustWait
 	}
 	f.avoided = avoided
@@ -46,6 +48,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	if err := f.replaceUnusableMirrors(); err != nil {
 		return Grant{}, err
 	}
+	previousEpoch := f.GrantEpoch
 	switch {
 	case f.Evidence != 0:
 		if err := f.prepareDegradedGrant(); err != nil {
@@ -68,10 +71,14 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	if !isHolder {
 		f.Intent = intent
 	}
-	f.beginTurn(intent.Client)
+	if !isHolder && f.InterruptedWriter != intent.Client {
+		f.earliestWriteTime = now.UnixNano()
+	}
+	f.recordWriter(intent.Client, previousEpoch)
+	f.consumeReservation(intent.Client)
 	f.IsUnverified, f.extendedHold = true, 0
 	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false
-	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteTurn), time.Time{}, stalledVersion
+	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteInterval), time.Time{}, stalledVersion
 	f.isPauseOptional = f.Evidence != 0
 	f.markChanged()
 	return f.describeGrant(), nil
@@ -82,6 +89,7 @@ func (f *File) describeGrant() Grant {
 		Epoch:       f.GrantEpoch,
 		Mirrors:     f.locateAll(f.selectMirrors((*Mirror).ReceivesWrites)),
 		IsWriteOnly: f.Evidence != 0,
+		succession:  f.Succession,
 	}
 }
 

@@ -75,9 +75,7 @@ func (f *File) CompleteReclaim(client clientstate.Key) bool {
 // LoseClient records that client is gone without returning its layout. It
 // reports whether the intent was still waiting for a reclaim.
 func (f *File) LoseClient(client clientstate.Key) (wasUnreclaimed bool) {
-	if f.InterruptedWriter == client {
-		f.cancelReservedTurn()
-	}
+	f.ReleaseReservation(client)
 	// After a close, the pending fence and comparison do not depend on the client.
 	if !f.IsHeldBy(client) || f.hasHolderClosed {
 		return false
@@ -160,7 +158,7 @@ func (f *File) releaseRevokedIntent() bool {
 
 // recoverTimes makes the inode's times cover the writes of a revoked intent, whose
 // layout commit may be lost. It precedes every later writer and explicit mtime.
-// Clients take a new ctime as another client's saved write, so unsaved writes keep it.
+// The ctime is the time at which a write is saved, so unsaved writes keep it.
 func (f *File) recoverTimes() {
 	for index := range f.Mirrors {
 		if status := f.Mirrors[index].round.status; status.WriteEpoch >= f.GrantEpoch {
@@ -191,7 +189,7 @@ func (f *File) planRecall() Action {
 	case holderReclaimed:
 		// The holder has no layout to recall, so it cannot finish its writes first.
 		f.holder = holderRevoked
-		f.reserveNextTurn(f.Intent.Client)
+		f.reserveNextGrant(f.Intent.Client)
 	case holderActive:
 		recallTime := f.pauseAt
 		if f.hasConflictingWaiter() {

@@ -16,7 +16,7 @@ func TestPauseCanBePostponedUntilNewEvidence(t *testing.T) {
 	_, isDue := f.FindDuePause()
 	require.False(t, isDue)
 
-	f.now = f.now.Add(DefaultTiming.WriteTurn)
+	f.now = f.now.Add(DefaultTiming.WriteInterval)
 	source, isDue := f.FindDuePause()
 	require.True(t, isDue)
 	require.Equal(t, storeA, source)

@@ -6,8 +6,8 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // step. The caller performs one action of a file at a time.
 func (f *File) Plan() Action {
 	action := f.planMirrors()
-	if action.Kind == ActionNone && f.isTurnUnclaimed() {
-		return f.planTurnTimeout(action)
+	if f.isReservationUnclaimed() {
+		return f.planReservationTimeout(action)
 	}
 	return action
 }

@@ -45,3 +45,20 @@ func TestRevocationRecoversTheTimesOfUncommittedWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestModifyTimeComesFromTheClientUnlessItsClockIsWrong(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	grant := f.now.UnixNano()
+	now := grant + 100
+	for name, test := range map[string]struct{ writeTime, current, expected int64 }{
+		"between grant and commit": {grant + 50, grant - 1, grant + 50},
+		"after a future mtime":     {grant + 50, now + 1, grant + 50},
+		"absent":                   {0, grant - 1, now},
+		"before the grant":         {grant - 1, grant - 2, now},
+		"before the mtime":         {grant + 50, grant + 60, now},
+		"after the commit":         {now + 1, grant - 1, now},
+	} {
+		require.Equal(t, test.expected, f.ChooseModifyTime(test.writeTime, test.current, now), name)
+	}
+}

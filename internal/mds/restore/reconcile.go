@@ -67,6 +67,8 @@ func (f *backupFile) reconcile() reconciliation {
 		return result
 	}
 	result.record.GrantEpoch, result.record.History = f.record.GrantEpoch, f.record.History
+	// The grants and truncates since the backup are unknown, so no client may repeat an unsaved write.
+	result.record.Succession.TruncateEpoch = f.epoch
 	if source, found := f.findSource(); found {
 		f.adoptObjects(&result, source)
 	} else if f.hasSavedData() {

@@ -98,7 +98,7 @@ func (s *Signer) Sign(store object.StoreID, handle Handle) []byte {
 
 // Verify returns the content of a filehandle that Sign produced for store.
 func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
-	if len(encoded) != Size || encoded[versionOffset]>>accessBitCount != formatVersion {
+	if !hasKnownFormat(encoded) {
 		return Handle{}, ErrMalformed
 	}
 	access := Access(encoded[versionOffset] & (1<<accessBitCount - 1))
@@ -119,6 +119,18 @@ func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
 		FileSize:      decodeLength(encoded[fileSizeOffset:]),
 		Access:        access,
 	}, nil
+}
+
+// DecodeEpoch returns the epoch of a filehandle without verifying it, for a client that has no key.
+func DecodeEpoch(encoded []byte) (object.Epoch, error) {
+	if !hasKnownFormat(encoded) {
+		return 0, ErrMalformed
+	}
+	return object.Epoch(binary.BigEndian.Uint64(encoded[epochOffset:])), nil
+}
+
+func hasKnownFormat(encoded []byte) bool {
+	return len(encoded) == Size && encoded[versionOffset]>>accessBitCount == formatVersion
 }
 
 func encodeLength(destination []byte, length uint64) {

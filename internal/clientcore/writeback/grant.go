@@ -1,0 +1,139 @@
+package writeback
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// phase is the stage of the client's write grant.
+type phase uint8
+
+const (
+	// phaseNoGrant lasts from EndGrant to BeginGrant.
+	phaseNoGrant phase = iota
+	// phaseActive accepts and sends writes.
+	phaseActive
+	// phaseDraining sends the accepted writes, and accepts no more.
+	phaseDraining
+	// phaseStopped only lets the writes in flight finish.
+	phaseStopped
+)
+
+// Outcome is what a new grant means for the unsaved writes.
+type Outcome uint8
+
+const (
+	// Kept means that all of them can still be saved.
+	Kept Outcome = iota
+	// DataLost means that they were discarded, because they could have overwritten
+	// or followed another client's later write or truncate.
+	DataLost
+	// AppendInterrupted means that they were discarded, because they are appends
+	// that may be in the file already, wholly or in part.
+	AppendInterrupted
+)
+
+// BeginGrant starts a grant and decides the fate of the writes from earlier ones.
+// Unless there are none, fileSize must have been fetched after the grant.
+func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
+	if s.phase != phaseNoGrant {
+		panic(fmt.Sprintf("writeback: grant %d begins before grant %d has ended", epochs.Grant, s.epoch))
+	}
+	wasTruncated := epochs.Truncate > s.epoch
+	hadOtherWriter := epochs.OtherWriter > s.epoch
+	outcome := Kept
+	if wasTruncated || hadOtherWriter {
+		outcome = s.rebaseRecords(wasTruncated, fileSize)
+	}
+	if outcome != Kept {
+		s.removeThrough(s.GetLast())
+	}
+	s.phase = phaseActive
+	s.epoch = epochs.Grant
+	s.backlogThrough = s.GetLast()
+	s.isCommitRefused = false
+	return outcome
+}
+
+// rebaseRecords adapts the records to a file that another client may have changed.
+func (s *State) rebaseRecords(wasTruncated bool, fileSize uint64) Outcome {
+	if unwritten := s.records[s.writtenCount:]; len(unwritten) > 0 {
+		if wasTruncated || slices.ContainsFunc(unwritten, func(r record) bool { return !r.isAppend }) {
+			return DataLost
+		}
+		// The server has recovered the size from the mirrors, so nothing has landed beyond it.
+		mayBeInFile := fileSize > unwritten[0].offset && slices.ContainsFunc(unwritten, func(r record) bool { return r.mayHaveLanded })
+		if mayBeInFile || unwritten[0].continuesAppend {
+			return AppendInterrupted
+		}
+		moveRecords(unwritten, fileSize)
+	}
+	// The written prefix preceded the other change, and the recovered size covered
+	// it. Committing its end now could extend a file that has since been truncated.
+	s.releaseData(s.records[:s.writtenCount])
+	s.updateEnd()
+	return Kept
+}
+
+// moveRecords makes appends adjacent, from offset on.
+func moveRecords(appends []record, offset uint64) {
+	for index := range appends {
+		appends[index].offset = offset
+		appends[index].mayHaveLanded = false
+		offset = appends[index].getEnd()
+	}
+}
+
+// Drain answers a recall: the accepted writes are sent, and no others are accepted.
+// It returns the number of earlier recalls since the written prefix last grew, by
+// which the caller lengthens the time that it gives the writes before it cancels them.
+func (s *State) Drain() (stalledRecallCount int) {
+	stalledRecallCount = s.recallCount
+	if s.phase == phaseActive {
+		s.phase = phaseDraining
+		s.Flush()
+		if !s.IsDrained() {
+			s.recallCount++
+		}
+	}
+	return stalledRecallCount
+}
+
+// Stop ends the accepting and sending of writes under the current grant, if there is one.
+func (s *State) Stop() {
+	if s.phase != phaseNoGrant {
+		s.phase = phaseStopped
+	}
+}
+
+// IsDrained reports whether no write is in flight, and Drain has none left to send.
+func (s *State) IsDrained() bool {
+	return s.inFlightCount == 0 && (s.phase != phaseDraining || s.startedCount == len(s.records))
+}
+
+// CountUnfinishedBytes returns the bytes that remain unsaved after the commit of GetCommittable.
+func (s *State) CountUnfinishedBytes() (byteCount uint64) {
+	for index := s.GetCommittable().Count; index < len(s.records); index++ {
+		byteCount += uint64(len(s.records[index].data))
+	}
+	return byteCount
+}
+
+// NeedsNextGrant reports whether the return of the layout must reserve the next grant.
+func (s *State) NeedsNextGrant() bool { return s.CountUnfinishedBytes() > 0 }
+
+// EndGrant makes the records after the written prefix pending again. All records
+// become due, because other clients wait while the next grant is reserved.
+func (s *State) EndGrant() {
+	if s.inFlightCount > 0 {
+		panic(fmt.Sprintf("writeback: grant %d ends with %d writes in flight", s.epoch, s.inFlightCount))
+	}
+	for index := s.writtenCount; index < s.startedCount; index++ {
+		s.records[index].isWritten = false
+	}
+	s.startedCount = s.writtenCount
+	s.phase = phaseNoGrant
+	s.RequestSave(s.GetLast())
+}

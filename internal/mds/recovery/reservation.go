@@ -1,0 +1,116 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+)
+
+// maxReservedDuration keeps a writer that saves nothing from starving the others.
+const maxReservedDuration = 20 * time.Second
+
+// reservation is the part of Record.InterruptedWriter's claim that is not stored.
+type reservation struct {
+	// deadline ends the wait for the writer's request.
+	deadline time.Time
+	// grantTime is the time of the latest reserved grant, and usedDuration the time that
+	// the reserved grants before it took. A commit or any other grant clears both.
+	grantTime    time.Time
+	usedDuration time.Duration
+}
+
+// ReturnUnfinished is ReturnIntent for a client that still has unsaved writes, and asks
+// for the next grant. That is no evidence: it repeats those writes on every mirror.
+func (f *File) ReturnUnfinished(client clientstate.Key) {
+	if !f.IsHeldBy(client) {
+		return
+	}
+	if f.reserveNextGrant(client); f.InterruptedWriter == client {
+		f.ReturnIntent(client)
+	} else {
+		// The next writer needs a size that covers whatever part of them has landed.
+		f.AbandonIntent(client)
+	}
+}
+
+// RecordCommit records that the holder has saved data, so it may reserve further grants.
+func (f *File) RecordCommit() { f.reservation = reservation{} }
+
+// ReleaseReservation gives up the next grant if it is reserved for client.
+func (f *File) ReleaseReservation(client clientstate.Key) {
+	switch {
+	case f.InterruptedWriter == 0 || f.InterruptedWriter != client:
+	case f.IsUnverified && f.Evidence == 0 && !f.HasIntent():
+		// Plan ends it, after the verification that recovers the size.
+		f.reservation.deadline = f.environment.Now()
+	default:
+		f.cancelReservation()
+	}
+}
+
+// reserveNextGrant lets an interrupted writer finish before any other writer or a
+// truncate. After one of those it would have to discard its writes.
+func (f *File) reserveNextGrant(client clientstate.Key) {
+	if client != ServerWriter && f.reservation.usedDuration < maxReservedDuration {
+		f.InterruptedWriter = client
+		f.markChanged()
+	}
+}
+
+func (f *File) cancelReservation() {
+	f.InterruptedWriter = 0
+	f.reservation.deadline = time.Time{}
+	f.markChanged()
+}
+
+func (f *File) hasNextGrant(client clientstate.Key) bool {
+	if f.InterruptedWriter != 0 {
+		return f.InterruptedWriter == client
+	}
+	return f.isNextWaiter(client)
+}
+
+// consumeReservation accounts for a grant to client. One grant counts for at most
+// Timing.ReservationTimeout, because a longer wait is an outage and not the writer's fault.
+func (f *File) consumeReservation(client clientstate.Key) {
+	if f.InterruptedWriter != client {
+		f.reservation = reservation{}
+	} else {
+		now := f.environment.Now()
+		if previous := f.reservation.grantTime; !previous.IsZero() {
+			f.reservation.usedDuration += min(now.Sub(previous), f.timing.ReservationTimeout)
+		}
+		f.reservation.grantTime = now
+	}
+	f.cancelReservation()
+}
+
+// isReservationUnclaimed reports whether the timeout runs for an interrupted writer that has
+// not asked for its grant. It starts when another request waits. f.reservation is not stored,
+// so while it is set the timeout runs without a waiter, which keeps the file in memory.
+func (f *File) isReservationUnclaimed() bool {
+	isTimed := len(f.waiters) > 0 || f.reservation != reservation{}
+	return isTimed && f.InterruptedWriter != 0 && !f.HasIntent() && !slices.Contains(f.waiters, f.InterruptedWriter)
+}
+
+// planReservationTimeout ends an unclaimed reservation after Timing.ReservationTimeout.
+// action is the plan apart from that.
+//
+// A due verification comes first, because it recovers the size of the unfinished writes
+// for the next writer. A repair does so before any grant, and may take long.
+func (f *File) planReservationTimeout(action Action) Action {
+	now := f.environment.Now()
+	if f.reservation.deadline.IsZero() {
+		f.reservation.deadline = now.Add(f.timing.ReservationTimeout)
+	}
+	isIdle := action.Kind == ActionNone
+	switch isExpired := !now.Before(f.reservation.deadline); {
+	case isExpired && (isIdle || f.Evidence != 0):
+		f.cancelReservation()
+		return f.planMirrors() // A fence or a copy must wait until the changed record is durable.
+	case isIdle:
+		return Action{Kind: ActionWait, Until: f.reservation.deadline, Blocker: action.Blocker}
+	}
+	return action
+}

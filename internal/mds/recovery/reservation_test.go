@@ -1,0 +1,131 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// newFileRestartedInReservedGrant returns a file whose writer reported an error, got
+// the next write grant and lost that layout to a restart, and for which otherWriter waits.
+func newFileRestartedInReservedGrant(t *testing.T) *fixture {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA)
+	require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
+	f.ReturnIntent(writer)
+	f.runToEnd(true)
+	f.requireGrant(writer)
+
+	f.restartMetadataServer()
+	f.AddWaiter(otherWriter)
+	f.ReclaimOpen(writer)
+	require.True(t, f.CompleteReclaim(writer))
+	for f.HasIntent() {
+		if action := f.Plan(); action.Kind == ActionSync {
+			f.ApplySync(action)
+		} else if f.HasIntent() {
+			require.Equal(t, ActionFence, action.Kind)
+			f.applyFences(action)
+		}
+	}
+	return f
+}
+
+func TestWriterKeepsNextGrantAcrossRestart(t *testing.T) {
+	f := newFileRestartedInReservedGrant(t)
+	f.requireNoGrant(otherWriter)
+	f.requireGrant(writer)
+	f.ReturnIntent(writer)
+	f.requireGrant(otherWriter)
+}
+
+func TestUnclaimedReservationEndsAfterReservationTimeout(t *testing.T) {
+	f := newFileRestartedInReservedGrant(t)
+	start := f.now
+	f.runToEnd(true)
+	require.Equal(t, DefaultTiming.ReservationTimeout, f.now.Sub(start))
+	f.requireGrant(otherWriter)
+}
+
+// The server evicts a file without a waiter or a plan, which would restart the timeout.
+func TestReservationTimeoutContinuesBetweenRequestsOfWaiter(t *testing.T) {
+	f := newFileRestartedInReservedGrant(t)
+	require.Equal(t, ActionWait, f.Plan().Kind)
+	f.RemoveWaiter(otherWriter)
+	require.True(t, f.NeedsPlan())
+	f.runToEnd(true)
+	f.requireGrant(otherWriter)
+}
+
+// An eviction between two retries would restart maxReservedDuration.
+func TestFileNeedsPlanBetweenConsecutiveReservedGrants(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	for range 2 {
+		f.requireGrant(writer)
+		require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
+		f.ReturnIntent(writer)
+		for action := f.Plan(); !f.IsVerified(); action = f.Plan() {
+			if action.Kind == ActionSync {
+				f.ApplySync(action)
+			} else {
+				f.applyFences(action)
+			}
+		}
+	}
+	require.True(t, f.NeedsPlan())
+}
+
+func TestUnfinishedReturnHoldsBackWritersAndTruncatesWithoutEvidence(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.ReturnUnfinished(writer)
+	f.restartMetadataServer()
+	require.Zero(t, f.Evidence)
+	require.False(t, f.CanSetAttributes())
+	f.requireNoGrant(otherWriter)
+	f.writeAndReturn()
+	require.True(t, f.CanSetAttributes())
+}
+
+func TestOnlyAWriterThatSavesNothingLosesItsReservation(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	runGrant := func(duration time.Duration, hasCommit bool) (isReserved bool) {
+		f.requireGrant(writer)
+		f.now = f.now.Add(duration)
+		if hasCommit {
+			f.RecordCommit()
+		}
+		f.ReturnUnfinished(writer)
+		return f.InterruptedWriter == writer
+	}
+	for range 3 {
+		require.True(t, runGrant(time.Hour, false), "after an outage")
+	}
+	for range 100 {
+		require.True(t, runGrant(time.Second, true), "after a commit")
+	}
+	start := f.now
+	for runGrant(time.Second, false) {
+		require.LessOrEqual(t, f.now.Sub(start), maxReservedDuration)
+	}
+	f.requireNoGrant(otherWriter)
+	f.runToEnd(true)
+	f.requireGrant(otherWriter)
+}
+
+func TestSizeOfUnfinishedWritesIsRecoveredBeforeTheNextWriter(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.size--
+	f.ReturnUnfinished(writer)
+	f.LoseClient(writer)
+	f.requireNoGrant(otherWriter)
+	f.runToEnd(true)
+	require.Equal(t, f.size+1, f.TakeEffects().MinimumSize)
+	f.requireGrant(otherWriter)
+}

@@ -1,0 +1,71 @@
+# Which unsaved writes a client may repeat
+
+## Problem
+
+A client keeps each write until it is saved, and repeats it under its next write grant if the first grant ends too
+early. Release 035220a decided that from mtime, ctime and one flag for the whole log, and lost saved data in six ways:
+an overwrite in the log stopped appends from moving, a revoked or killed writer overwrote its own retry, recovered sizes
+changed no ctime, and the two records of one append moved separately. To keep the next grant, the client also reported
+an error against a healthy mirror, which caused repairs. All have one cause: the client guessed what had happened
+between its two grants.
+
+## Rule
+
+1. **A write is accepted only under a grant.** `Write` waits for one. It also waits during a recall, and until the
+   writes of the earlier grant have been repeated.
+2. **Each grant names two earlier epochs**: that of the latest grant to another client, and that of the latest truncate.
+   Both are in the file's durable record. The grant is *consecutive* if neither exceeds the client's previous epoch.
+3. **The written prefix is final.** The oldest records, as far as every mirror has acknowledged all of them, are never
+   sent again. They need only a commit.
+4. **Under a consecutive grant, the other records are repeated** at their offsets, in order.
+5. **Under any other grant**, the prefix is committed without a size. The rest moves to the end of the file if there was
+   no truncate, it consists of whole appends, and none of it is in the file. Otherwise it is discarded with an error.
+6. **A client that returns its layout with unsaved writes asks for the next grant.** Other writers and truncates wait.
+
+## Argument
+
+Grants and truncates of a file are totally ordered by their epochs. Let write W return under grant G, and let change C
+begin afterwards on another host. If C takes effect, it does so under an epoch above G: a grant below G has been
+returned or fenced, and rule 5 does not let its overwrites cross G. W reaches the mirrors only under G and grants
+consecutive to it, which all precede C's epoch. A moved append is the exception, and it overwrites nothing.
+
+The prefix is in the file, because a revocation fences a mirror that acknowledged it, so all of it precedes that fence,
+and the MDS recovers the size before the next grant. This also covers a commit whose reply was lost, or whose GETATTR
+was delayed, without the special case of [lost-commit-reply.md](lost-commit-reply.md).
+
+An append is not in the file if it was never sent, if every mirror refused it, or if the recovered size does not exceed
+its offset. Anything else cannot be decided, because two clients may append equal bytes. Appends do not move across a
+truncate: the last line of a failed job would end up in the output of its retry.
+
+Safety does not depend on rule 6. It only keeps a connected client from reaching rule 5. By rule 1 the backlog cannot
+grow while others wait, so the reserved grants end.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Where do the epochs travel? | A private operation stops tshark from decoding the rest of the compound. An attribute is read apart from the grant. The filehandle is full. | `ffds_stateid`, which an NFSv3 data server never sees. It holds distances from the epoch in the filehandle, so the zeros of an older MDS read as "not consecutive". Linux still gets zeros. |
+| How does a client ask for the next grant? | An error report is false evidence. A LAYOUTGET in the compound of the return would block the other files of the batch. | `ff_iostats4` with bytes not delivered, which is true and standard. |
+| May a write be buffered without a grant? | It was. Another host's later truncate then comes first, and a connected client would have to discard the write. | No. The LAYOUTGET was needed anyway. |
+| Discard the writes of a killed process? | A local disk keeps them, and other processes share the log. | No. They are ordered like any others. |
+| Repeat the written prefix under a consecutive grant? | It would reach a replacement mirror sooner. But a reader could see an overlapped write come back, and a 16 MiB append on a slow disk would start over at each recall. | No. An acknowledged write is as durable as a saved one, and has the same fate in a restore. |
+| What limits reserved grants? | 20 s since the first one, as before, ends the reservation of a healthy client in a long outage. | 20 s without a commit, of which one grant counts at most 3 s. |
+
+A recall gives the writer 100 ms. If a write takes longer on every attempt, two writers would cancel each other forever,
+so the time doubles, up to 1.6 s, after each recall that saved nothing.
+
+## The mtime
+
+LAYOUTCOMMIT now carries the client's time of the last write, in `loca_time_modify`. The MDS uses it if it lies between
+the grant and the commit and does not move the mtime backwards; otherwise that clock is wrong, and it uses its own. The
+ctime stays the time of the commit, because an incremental backup on another host must see it change after the data did.
+
+## What the tests found
+
+- Ending a reservation changed the record after `Plan` had chosen a copy, so `StartCopy` refused it. The simulation found
+  that in 2 of 4,000 schedules.
+- A revocation recovers the mtime from the data server's time of the last write, which is later than the client's. The
+  checker saw the mtime of a saved file move by 0.5 ms. A write from before the ctime now leaves it alone.
+- Two writers of disjoint ranges that each cannot reach a mirror, with no spare server, used to fail alternately.
+  Now the first keeps the grant for 20 s and then loses its write with an error. Tracking ranges at the MDS would
+  avoid that, at the price of a durable list for each file. It was not built: any spare server avoids it too.
