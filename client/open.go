@@ -146,6 +146,9 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 	s := o.client.files.lockState(o.client, Handle(o.handle.FileHandle))
 	defer s.advanceAndUnlock()
 	o.file.state, o.file.stateID = s, o.result.StateID
+	if o.result.Flags&nfs4.OpenResultUpdatedRemotely != 0 {
+		o.file.disableReadCaching()
+	}
 	s.opens = append(s.opens, o.file)
 	s.dataGeneration++
 	if !compound.HasSucceeded(nfs4.OpGetAttr) {

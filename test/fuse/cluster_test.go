@@ -68,6 +68,18 @@ func startCluster(t *testing.T, options clustertest.Options) *mountedCluster {
 	return &mountedCluster{clustertest.Start(t, options), t}
 }
 
+// startMultiUserCluster starts a cluster whose mounts every user can reach.
+func startMultiUserCluster(t *testing.T) *mountedCluster {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can run programs as other users")
+	}
+	cluster := startCluster(t, clustertest.Options{})
+	require.NoError(t, os.Chmod(filepath.Dir(cluster.Directory()), 0o755))
+	require.NoError(t, os.Chmod(cluster.Directory(), 0o755))
+	return cluster
+}
+
 func (c *mountedCluster) getPath(mountIndex int, names ...string) string {
 	return filepath.Join(c.NodesOfKind(localcluster.KindMount)[mountIndex].Directory, filepath.Join(names...))
 }

@@ -50,6 +50,19 @@ func TestOnlyFatalSignalEndsWaitForMetadataServer(t *testing.T) {
 	require.FileExists(t, cluster.getPath(1, "survivor"))
 }
 
+// A process that exits ignores further signals, so the first one must end its wait.
+func TestTerminatedWriterExitsDuringOutage(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writer := startProgram(t, "bash", "-c", `exec 3>&1 >"$0"; printf data; echo started >&3; while :; do printf data; done`, cluster.getPath(0, "file"))
+	writer.waitForLine("started")
+	require.NoError(t, cluster.KillNode("mds0"))
+	writer.sendSignal(syscall.SIGTERM)
+	restartTimer := time.AfterFunc(waitTimeout, func() { _ = cluster.StartNode("mds0") })
+	require.ErrorContains(t, writer.waitForExit(), "terminated")
+	require.True(t, restartTimer.Stop(), "the writer exited only after the MDS had restarted")
+	require.NoError(t, cluster.StartNode("mds0"))
+}
+
 func TestFullStoreFailsWriteOrClose(t *testing.T) {
 	const capacity = 64 << 20
 	cluster := startCluster(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: capacity})

@@ -157,12 +157,7 @@ func TestOtherHostSeesPosixFeatures(t *testing.T) {
 }
 
 func TestEachUserHasOwnPermissions(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can run programs as other users")
-	}
-	cluster := startCluster(t, clustertest.Options{})
-	require.NoError(t, os.Chmod(filepath.Dir(cluster.Directory()), 0o755))
-	require.NoError(t, os.Chmod(cluster.Directory(), 0o755))
+	cluster := startMultiUserCluster(t)
 	runAs := func(user uint32, groups []uint32, script string) (string, error) {
 		command := exec.Command("sh", "-ec", "cd \"$0\"; "+script, cluster.getPath(0))
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user, Groups: groups}}

@@ -21,6 +21,14 @@ import (
 // requestOverhead bounds the size of the headers of a WRITE, in bytes.
 const requestOverhead = 4096
 
+// CapabilitySyncFS is FUSE_HAS_SYNCFS of protocol 7.47. Without it, syncfs(2) sends no request.
+const CapabilitySyncFS = 1 << 44
+
+// Syncer is a file system that serves SYNCFS, which go-fuse lacks.
+type Syncer interface {
+	SyncFS(header *fuse.InHeader) fuse.Status
+}
+
 // Connection serves one mount.
 //
 // Invariant: exactly one worker is the reader. It passes each request to another
@@ -32,11 +40,16 @@ type Connection struct {
 	raw      syscall.RawConn
 	reader   deviceReader
 	protocol *fuse.ProtocolServer
-	logger   *log.Logger
+	// syncer may be nil.
+	syncer Syncer
+	logger *log.Logger
 	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
 	readBuffers sync.Pool
 	// inlineID is the ID of the request that the reader is serving, or 0.
-	inlineID atomic.Uint64
+	inlineID   atomic.Uint64
+	writeBacks writeBackOrder
+	// kernel is the kernel's INIT request.
+	kernel fuse.InitIn
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, so that few workers are active and their memory stays in cache.
@@ -57,6 +70,7 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 		device: os.NewFile(uintptr(descriptor), "/dev/fuse"), protocol: fuse.NewProtocolServer(fileSystem, options),
 		logger: options.Logger, ended: make(chan error, 1),
 	}
+	c.syncer, _ = fileSystem.(Syncer)
 	c.readBuffers.New = func() any { return new(make([]byte, options.MaxWrite+requestOverhead)) }
 	if c.raw, err = c.device.SyscallConn(); err == nil {
 		err = c.reader.initialize(descriptor)
@@ -73,11 +87,22 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 func (c *Connection) serveInit() error {
 	w := &worker{Connection: c}
 	current, err := w.readRequest(false)
-	if err == nil {
-		w.serveRequest(current)
+	if err != nil {
+		return err
 	}
-	return err
+	// The request of an older kernel lacks the last fields.
+	padded := make([]byte, binary.Size(&c.kernel))
+	copy(padded, current)
+	if _, err := binary.Decode(padded, binary.NativeEndian, &c.kernel); err != nil {
+		return err
+	}
+	c.writeBacks.isEnabled = c.kernel.Minor < waitingWriteBackMinorVersion
+	w.serveRequest(current)
+	return nil
 }
+
+// HasCapability reports whether the kernel offers a fuse.CAP_* flag.
+func (c *Connection) HasCapability(flag uint64) bool { return c.kernel.Flags64()&flag != 0 }
 
 // Serve returns nil once the file system is unmounted or the connection is
 // aborted. Requests may then still be in progress.

@@ -12,6 +12,14 @@ import (
 const (
 	opLookup      = 1
 	opForget      = 2
+	opSetAttr     = 4
+	opSymlink     = 6
+	opMknod       = 8
+	opMkdir       = 9
+	opUnlink      = 10
+	opRmdir       = 11
+	opRename      = 12
+	opLink        = 13
 	opRead        = 15
 	opWrite       = 16
 	opRelease     = 18
@@ -21,9 +29,11 @@ const (
 	opOpenDir     = 27
 	opReadDir     = 28
 	opReleaseDir  = 29
+	opCreate      = 35
 	opIoctl       = 39
 	opBatchForget = 42
 	opReadDirPlus = 44
+	opSyncFS      = 50
 )
 
 // Sizes in bytes.
@@ -60,14 +70,28 @@ func (r request) getMaxReplySize() int {
 	}
 }
 
+// isWriteBack reports whether the request carries pages that were changed through a mapping.
+func (r request) isWriteBack() bool {
+	return r.getOpcode() == opWrite && r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.WriteFlags))&fuse.WRITE_CACHE != 0
+}
+
+// isChange reports whether other hosts can see an effect of the request.
+func (r request) isChange() bool {
+	switch r.getOpcode() {
+	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink, opWrite, opCreate:
+		return true
+	default:
+		return false
+	}
+}
+
 // startsInline reports whether the request usually needs no wait; see Connection.
 func (r request) startsInline() bool {
 	switch r.getOpcode() {
 	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir:
 		return true
 	case opWrite:
-		return r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.Size)) <= maxInlineWriteSize &&
-			r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.WriteFlags))&fuse.WRITE_CACHE == 0
+		return r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.Size)) <= maxInlineWriteSize && !r.isWriteBack()
 	default:
 		return false
 	}

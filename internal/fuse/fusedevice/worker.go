@@ -20,6 +20,8 @@ type worker struct {
 	*Connection
 	// tasks carries a request to serve, or nil for the reader's role.
 	tasks chan request
+	// order belongs to the request in tasks.
+	order requestOrder
 	// readBuffer holds the current request, or is nil if copiedRequest does.
 	readBuffer    *[]byte
 	copiedRequest [maxCopiedRequestSize]byte
@@ -45,7 +47,9 @@ func (w *worker) run() {
 		if current == nil {
 			w.readRequests()
 		} else {
+			w.order.awaitStart()
 			w.serveRequest(current)
+			w.order.markDone()
 		}
 		if !w.becomeIdle() {
 			return
@@ -72,8 +76,10 @@ func (w *worker) readRequests() {
 			w.ended <- err
 			return
 		}
-		if wasInline = current.startsInline(); !wasInline {
+		order := w.writeBacks.addRequest(current)
+		if wasInline = current.startsInline() && order.previousDone == nil; !wasInline {
 			other := w.takeWorker()
+			other.order = order
 			other.tasks <- other.adoptRequest(current, w)
 			continue
 		}
@@ -117,11 +123,7 @@ func (w *worker) serveRequest(current request) {
 	maxSize := current.getMaxReplySize()
 	body := bufferpool.Allocate(maxSize)[:maxSize]
 	defer bufferpool.Release(body)
-	size, status := w.protocol.HandleRequest([][]byte{current}, [][]byte{w.replyHeader[:], body})
-	if !status.Ok() {
-		size, _ = binary.Encode(w.replyHeader[:], binary.NativeEndian,
-			&fuse.OutHeader{Length: uint32(replyHeaderSize), Status: -int32(status), Unique: current.getID()})
-	}
+	size := w.buildReply(current, body)
 	if size == 0 {
 		return
 	}
@@ -131,4 +133,19 @@ func (w *worker) serveRequest(current request) {
 	if errno != 0 && errno != syscall.ENOENT {
 		w.logger.Printf("the kernel refused the reply to opcode %d: %v", current.getOpcode(), errno)
 	}
+}
+
+// buildReply fills replyHeader and body. It returns their total size, or 0 if the request has no reply.
+func (w *worker) buildReply(current request, body []byte) (size int) {
+	var status fuse.Status
+	if current.getOpcode() == opSyncFS && w.syncer != nil {
+		var header fuse.InHeader
+		_, _ = binary.Decode(current, binary.NativeEndian, &header) // Every request has a header.
+		status = w.syncer.SyncFS(&header)
+	} else if size, status = w.protocol.HandleRequest([][]byte{current}, [][]byte{w.replyHeader[:], body}); status.Ok() {
+		return size
+	}
+	size, _ = binary.Encode(w.replyHeader[:], binary.NativeEndian,
+		&fuse.OutHeader{Length: uint32(replyHeaderSize), Status: -int32(status), Unique: current.getID()})
+	return size
 }

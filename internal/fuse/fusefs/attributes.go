@@ -24,7 +24,6 @@ const (
 
 func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	n.observeChange(attributes.Change)
-	n.mode.Store(attributes.Mode)
 	*out = fuse.Attr{
 		Ino:     attributes.FileID,
 		Size:    attributes.Size,
@@ -36,6 +35,9 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 		Blksize: preferredBlockSize,
 	}
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.attributes = *out
 }
 
 func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
@@ -43,7 +45,7 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, 
 		fillAttributes(&out.Attr, n, attributes)
 		out.SetTimeout(attributeTimeout)
 	}
-	return fs.toWalkStatus(header, err)
+	return fs.toNodeStatus(header, err)
 }
 
 func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -51,6 +53,14 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	defer end()
 	n := fs.nodes.get(in.NodeId)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
+	if err == nil {
+		err = fs.dropOverwrittenPages(&attributes)
+	} else if known := n.getAttributes(); known.IsDir() && fs.isDirectoryRemoved(&in.InHeader, err) {
+		// The server keeps no removed directory, but a process can still have it open.
+		out.Attr = known
+		out.Nlink = 0
+		return fuse.OK
+	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }
 
@@ -61,7 +71,9 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 	var attributes client.Attributes
 	var err error
 	if openID, hasOpen := in.GetFh(); hasOpen && update.Size != nil {
-		attributes, err = getOpen[openFile](fs, openID).file.SetAttributes(ctx, update)
+		open := getOpen[openFile](fs, openID)
+		open.isFlushExpected.Store(true)
+		attributes, err = open.file.SetAttributes(ctx, update)
 	} else {
 		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
 	}
@@ -104,7 +116,7 @@ func removeSetIDBits(mode uint32) uint32 {
 // clearSetIDBits precedes a write by an unprivileged user. The server would clear the
 // bits only at the layout commit, and the changed program could run before that.
 func (fs *fileSystem) clearSetIDBits(ctx context.Context, n *node) error {
-	if mode := n.mode.Load(); removeSetIDBits(mode) == mode {
+	if mode := n.getAttributes().Mode; removeSetIDBits(mode) == mode {
 		return nil
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
@@ -119,7 +131,9 @@ func (fs *fileSystem) clearSetIDBits(ctx context.Context, n *node) error {
 	if _, err = fs.client.SetAttributes(mountCtx, n.handle, client.AttributeUpdate{Mode: new(mode & permissionMask)}); err != nil && !errors.Is(err, unix.EPERM) {
 		return err
 	}
-	n.mode.Store(mode)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.attributes.Mode = mode
 	return nil
 }
 

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"syscall"
@@ -49,7 +50,7 @@ func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, 
 	return fs.listEntries(interrupted, in, func(entry fuse.DirEntry, attributes *client.Attributes) bool {
 		added := out.AddDirLookupEntry(entry)
 		if added != nil && attributes != nil {
-			fs.fillEntry(added, in.NodeId, attributes)
+			fs.fillEntry(added, &in.InHeader, entry.Name, attributes)
 		}
 		return added != nil
 	})
@@ -63,7 +64,9 @@ func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, 
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	// The kernel caches what READDIRPLUS returns, so an old page could undo this host's later changes.
-	if err := directory.seek(ctx, fs.client, in.Offset, fs.nameCacheTimeout > 0); err != nil {
+	if err := directory.seek(ctx, fs.client, in.Offset, fs.nameCacheTimeout > 0); errors.Is(err, syscall.ESTALE) {
+		return fuse.ENOENT // The result of getdents for a removed directory.
+	} else if err != nil {
 		return fs.toStatus(err)
 	}
 	if in.Offset == 0 {

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
@@ -18,17 +22,22 @@ type openFile struct {
 	isReadable, isWritable bool
 	// isDirect means that reads and writes bypass the page cache. A write-only
 	// file saves a copy that way, and only the client knows an append's offset.
+	// If another host is updating the file, old pages would be mixed with new ones.
 	isDirect bool
+	opener   fuse.Caller
+	// isFlushExpected means that a descriptor is known to be open, whose close will save the file.
+	isFlushExpected atomic.Bool
 }
 
-func newOpenFile(n *node, file *client.File, flags uint32) *openFile {
+func newOpenFile(n *node, file *client.File, flags uint32, opener fuse.Caller) *openFile {
 	access := flags & syscall.O_ACCMODE
 	return &openFile{
 		node:       n,
 		file:       file,
+		opener:     opener,
 		isReadable: access != syscall.O_WRONLY,
 		isWritable: access != syscall.O_RDONLY,
-		isDirect:   access == syscall.O_WRONLY || (access == syscall.O_RDWR && flags&syscall.O_APPEND != 0),
+		isDirect:   access == syscall.O_WRONLY || (access == syscall.O_RDWR && flags&syscall.O_APPEND != 0) || file.IsUpdatedRemotely(),
 	}
 }
 
@@ -36,8 +45,12 @@ func (f *openFile) adjustOpenCounts(delta int32) {
 	if f.isReadable {
 		f.node.readerCount.Add(delta)
 	}
+	if f.isWritable {
+		f.node.writerCount.Add(delta)
+	}
 	if f.isReadable && f.isWritable {
 		f.node.readWriterCount.Add(delta)
+		f.node.releaseOutdatedRanges()
 	}
 }
 
@@ -53,11 +66,26 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 		return fs.toWalkStatus(&in.InHeader, syscall.ESTALE)
 	}
 	n := fs.nodes.get(in.NodeId)
-	file, err := fs.client.OpenHandle(ctx, n.handle, toClientFlags(in.Flags))
+	file, err := fs.openNode(ctx, n, toClientFlags(in.Flags))
 	if err != nil {
 		return fs.toWalkStatus(&in.InHeader, err)
 	}
-	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags), out))
+	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Caller), out))
+}
+
+// openNode opens again after the close queue of another host has emptied, if bypassing the
+// page cache would slow many reads or, before Linux 6.6, rule out a shared mapping.
+func (fs *fileSystem) openNode(ctx context.Context, n *node, flags int) (*client.File, error) {
+	file, err := fs.client.OpenHandle(ctx, n.handle, flags)
+	if err != nil || !file.IsUpdatedRemotely() {
+		return file, err
+	}
+	if file.AttributesAtOpen().Size <= maxRequestSize && fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+		return file, nil
+	}
+	defer file.CloseInBackground()
+	time.Sleep(2 * closeDelay)
+	return fs.client.OpenHandle(ctx, n.handle, flags&^syscall.O_TRUNC)
 }
 
 func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -66,13 +94,13 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 	file, err := fs.client.OpenAt(ctx, fs.getHandle(in.NodeId), name, toClientFlags(in.Flags)|syscall.O_CREAT, in.Mode&permissionMask)
 	if errors.Is(err, syscall.ELOOP) {
 		// Another host has just created a symbolic link. ESTALE repeats the path walk.
-		err = syscall.ESTALE
+		return fs.toWalkStatus(&in.InHeader, syscall.ESTALE)
 	}
 	if err != nil {
-		return fs.toWalkStatus(&in.InHeader, err)
+		return fs.toDirectoryStatus(&in.InHeader, err)
 	}
-	n := fs.fillEntry(&out.EntryOut, in.NodeId, new(file.AttributesAtOpen()))
-	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags), &out.OpenOut); err != nil {
+	n := fs.fillEntry(&out.EntryOut, &in.InHeader, name, new(file.AttributesAtOpen()))
+	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Caller), &out.OpenOut); err != nil {
 		fs.nodes.release(n.id, 1)
 	}
 	return fs.toStatus(err)
@@ -81,13 +109,16 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 // finishOpen revalidates the kernel's cache before the reply. Leaving that to the
 // kernel, by omitting FOPEN_KEEP_CACHE, would let a concurrent open overtake it.
 func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.OpenOut) error {
-	if err := fs.revalidate(open.node, open.file.AttributesAtOpen().Change); err != nil {
+	// The counts come first, so that a concurrent write drops its pages if the revalidation does not.
+	open.adjustOpenCounts(1)
+	if err := fs.revalidate(ctx, open, open.file.AttributesAtOpen().Change); err != nil {
+		open.adjustOpenCounts(-1)
 		return errors.Join(err, open.file.CloseContext(ctx))
 	}
 	if !open.isWritable && !open.node.mayHavePages.Load() {
 		open.file.PrefetchSmallFile()
 	}
-	open.adjustOpenCounts(1)
+	open.isFlushExpected.Store(true)
 	out.Fh, out.OpenFlags = fs.registerOpen(open), fuse.FOPEN_KEEP_CACHE
 	if open.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
@@ -99,69 +130,47 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
-	open.node.mayHavePages.Store(true)
+	// The kernel names a lock owner only in a read that bypasses the page cache.
+	fillsPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0
+	requested := newByteRange(in.Offset, int(in.Size))
+	if fillsPages {
+		open.node.wasCached.Store(true)
+		open.node.mayHavePages.Store(true)
+		open.node.pages.beginFill(requested)
+	}
 	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fs.toStatus(err)
 	}
+	if fillsPages {
+		open.node.pages.endFill(requested, count)
+	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
-}
-
-func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	open := getOpen[openFile](fs, in.Fh)
-	// If the write is later discarded, the change attribute will not show it.
-	defer open.node.isStale.Store(true)
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		// These are dirty pages of a mapping, which no caller may abandon.
-		count, err := open.file.WriteAt(data, int64(in.Offset))
-		return uint32(count), fs.toStatus(err)
-	}
-	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
-	defer end()
-	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		if err := fs.clearSetIDBits(ctx, open.node); err != nil {
-			return 0, fs.toStatus(err)
-		}
-	}
-	offset, count, err := open.write(ctx, in, data)
-	if count > 0 {
-		err = errors.Join(err, fs.reconcilePageCache(open, in, offset, uint64(count)))
-	}
-	// The kernel follows a synchronous write with FSYNC only if it is cached.
-	if err == nil && open.isDirect && in.Flags&syscall.O_DSYNC != 0 {
-		err = open.file.SyncContext(ctx)
-	}
-	return uint32(count), fs.toStatus(err)
-}
-
-func (f *openFile) write(ctx context.Context, in *fuse.WriteIn, data []byte) (offset uint64, count int, err error) {
-	if in.Flags&syscall.O_APPEND != 0 {
-		return f.file.AppendContext(ctx, data)
-	}
-	count, err = f.file.WriteAtContext(ctx, data, int64(in.Offset))
-	return in.Offset, count, err
-}
-
-// reconcilePageCache drops the pages that a write at offset has made out of date.
-func (fs *fileSystem) reconcilePageCache(open *openFile, in *fuse.WriteIn, offset, length uint64) error {
-	switch {
-	case open.isDirect && open.node.readerCount.Load() > 0:
-		// Other hosts have appended the bytes between the two offsets.
-		start := min(offset, in.Offset)
-		return fs.invalidate(open.node, start, max(offset, in.Offset)+length-start)
-	case !open.isDirect && offset != in.Offset:
-		// O_APPEND was set after the open, and the kernel cached the data at the end
-		// that it knew. It keeps a page locked until the reply.
-		start := min(offset, in.Offset) // in is invalid after the reply.
-		go func() { fs.toStatus(fs.invalidate(open.node, start, 0)) }()
-	}
-	return nil
 }
 
 func (fs *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	return fs.toStatus(getOpen[openFile](fs, in.Fh).file.SyncContext(ctx))
+}
+
+// SyncFS is syncfs(2). The kernel has already written the dirty pages back.
+func (fs *fileSystem) SyncFS(header *fuse.InHeader) fuse.Status {
+	ctx, end := fs.beginRequest(nil, header)
+	defer end()
+	var saves errgroup.Group
+	for _, value := range fs.openByID.Range {
+		if open, isFile := value.(*openFile); isFile && open.isWritable {
+			saves.Go(func() error {
+				// A file that was closed meanwhile is saved.
+				if err := open.file.SyncContext(ctx); !errors.Is(err, os.ErrClosed) {
+					return err
+				}
+				return nil
+			})
+		}
+	}
+	return fs.toStatus(saves.Wait())
 }
 
 // Flush is close(2): it saves the file and releases the process's fcntl locks.
@@ -171,6 +180,7 @@ func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.
 	open := getOpen[openFile](fs, in.Fh)
 	var err error
 	if open.isWritable {
+		open.isFlushExpected.Store(false)
 		err = open.file.SyncContext(ctx)
 	}
 	return fs.toStatus(errors.Join(err, fs.releaseProcessLocks(ctx, open, in.LockOwner)))

@@ -41,7 +41,41 @@ func (fs *fileSystem) toWalkStatus(header *fuse.InHeader, err error) fuse.Status
 	return fs.toStatus(err)
 }
 
+// isDirectoryRemoved reports whether err means that the directory of a request is removed, and
+// that no repeated walk is due. Only a cached name can hide a replacement of the directory.
+func (fs *fileSystem) isDirectoryRemoved(header *fuse.InHeader, err error) bool {
+	if !errors.Is(err, syscall.ESTALE) {
+		return false
+	}
+	_, isRepeated := fs.repeatedWalkByThread.Load(header.Pid)
+	return isRepeated || fs.nameCacheTimeout == 0
+}
+
+// toDirectoryStatus is toWalkStatus for a request on the entries of a directory.
+func (fs *fileSystem) toDirectoryStatus(header *fuse.InHeader, err error) fuse.Status {
+	if fs.isDirectoryRemoved(header, err) {
+		return fuse.ENOENT
+	}
+	return fs.toWalkStatus(header, err)
+}
+
+// toNodeStatus is toWalkStatus for a request on the attributes of a node of any type.
+func (fs *fileSystem) toNodeStatus(header *fuse.InHeader, err error) fuse.Status {
+	if err != nil && new(fs.nodes.get(header.NodeId).getAttributes()).IsDir() {
+		return fs.toDirectoryStatus(header, err)
+	}
+	return fs.toWalkStatus(header, err)
+}
+
 func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	entry := entryName{header.NodeId, name}
+	knownID := fs.findDirectoryID(entry)
+	status := fs.lookupEntry(interrupted, header, name, out)
+	fs.keepDirectoryAttached(header, entry, knownID, out.NodeId)
+	return status
+}
+
+func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if _, isRepeated := fs.repeatedWalkByThread.Load(header.Pid); !isRepeated && fs.lookupAhead(interrupted, header, name, out) {
 		return fuse.OK
 	}
@@ -54,7 +88,7 @@ func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader,
 		}
 		// Either the entry's file was deleted during the lookup, or the directory is gone.
 		if _, err := fs.client.GetAttributes(ctx, fs.getHandle(header.NodeId)); err != nil {
-			return fs.toWalkStatus(header, err)
+			return fs.toDirectoryStatus(header, err)
 		}
 	}
 }
@@ -86,7 +120,10 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 			return err
 		}
 	}
-	if n := fs.fillEntry(out, header.NodeId, &attributes); target != "" {
+	if err := fs.dropOverwrittenPages(&attributes); err != nil {
+		return err
+	}
+	if n := fs.fillEntry(out, header, name, &attributes); target != "" {
 		n.symlinkTarget.Store(new(target))
 	}
 	return nil

@@ -46,19 +46,13 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-// kernelConnection is the part of fusedevice.Connection that a fileSystem uses.
-type kernelConnection interface {
-	Serve() error
-	PrepareToWait(requestID uint64)
-	InvalidateInode(nodeID uint64, offset, length int64) error
-}
-
 // fileSystem implements the FUSE operations. The embedded default answers ENOSYS
 // to the rest, which the kernel emulates or reports as unsupported.
 type fileSystem struct {
 	fuse.RawFileSystem
 	client           *client.Client
-	connection       kernelConnection
+	connection       *fusedevice.Connection
+	mountPoint       string
 	logger           *slog.Logger
 	nameCacheTimeout time.Duration
 	nodes            nodeTable
@@ -69,10 +63,14 @@ type fileSystem struct {
 	lastOpenID atomic.Uint64
 	// repeatedWalkByThread holds a *repeatedWalk for each thread that recently got ESTALE.
 	repeatedWalkByThread sync.Map
+	// detachedIDByLookup holds the directory that the first LOOKUP of a threadLookup has detached.
+	detachedIDByLookup sync.Map
 	// statAhead follows the latest listing. replyCount counts the replies that it does not make.
 	statAhead  atomic.Pointer[statAhead]
 	replyCount atomic.Uint64
 }
+
+var _ fusedevice.Syncer = (*fileSystem)(nil)
 
 // Serve mounts files at mountPoint, and serves it until it is unmounted or ctx
 // ends. In the latter case it unmounts, lazily if the mount is busy. The caller
@@ -87,7 +85,10 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	} else if !info.IsDir() {
 		return fmt.Errorf("mount point %s: %w", mountPoint, syscall.ENOTDIR)
 	}
-	fs := &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, logger: options.Logger, nameCacheTimeout: options.NameCacheTimeout}
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, mountPoint: mountPoint,
+		logger: options.Logger, nameCacheTimeout: options.NameCacheTimeout,
+	}
 	fs.nodes.acquire(&client.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: files.Root()})
 	fs.connection, err = fusedevice.Mount(fs, mountPoint, options.toMountOptions())
 	if err != nil {
@@ -125,7 +126,8 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 		// Without a name cache, a lookup would fetch the listed attributes again.
 		DisableReadDirPlus: o.NameCacheTimeout == 0,
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO,
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO |
+			fusedevice.CapabilitySyncFS,
 		// With AUTO_INVAL_DATA, a read after a write costs a GETATTR and the whole page cache.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
 		Debug:                o.LogRequests,

@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"errors"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -10,9 +12,11 @@ import (
 const permissionMask = 0o7777
 
 // fillEntry gives the kernel one reference to the node with these attributes.
-func (fs *fileSystem) fillEntry(out *fuse.EntryOut, parentID uint64, attributes *client.Attributes) *node {
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, header *fuse.InHeader, name string, attributes *client.Attributes) *node {
 	n := fs.nodes.acquire(attributes)
-	n.parentID.Store(parentID)
+	if attributes.IsDir() {
+		fs.recordDirectoryName(n, entryName{header.NodeId, name}, header.Caller)
+	}
 	out.NodeId = n.id
 	fillAttributes(&out.Attr, n, attributes)
 	out.SetAttrTimeout(attributeTimeout)
@@ -20,18 +24,18 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, parentID uint64, attributes 
 	return n
 }
 
-func (fs *fileSystem) replyEntry(out *fuse.EntryOut, parentID uint64, attributes *client.Attributes, err error) fuse.Status {
+func (fs *fileSystem) replyEntry(out *fuse.EntryOut, header *fuse.InHeader, name string, attributes *client.Attributes, err error) fuse.Status {
 	if err == nil {
-		fs.fillEntry(out, parentID, attributes)
+		fs.fillEntry(out, header, name, attributes)
 	}
-	return fs.toStatus(err)
+	return fs.toDirectoryStatus(header, err)
 }
 
 func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	attributes, err := fs.client.MkdirAt(ctx, fs.getHandle(in.NodeId), name, in.Mode&permissionMask)
-	return fs.replyEntry(out, in.NodeId, &attributes, err)
+	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }
 
 func (fs *fileSystem) Mknod(interrupted <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -39,14 +43,14 @@ func (fs *fileSystem) Mknod(interrupted <-chan struct{}, in *fuse.MknodIn, name 
 	defer end()
 	device := uint64(in.Rdev)
 	attributes, err := fs.client.MknodAt(ctx, fs.getHandle(in.NodeId), name, in.Mode, unix.Major(device), unix.Minor(device))
-	return fs.replyEntry(out, in.NodeId, &attributes, err)
+	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }
 
 func (fs *fileSystem) Symlink(interrupted <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	attributes, err := fs.client.SymlinkAt(ctx, fs.getHandle(header.NodeId), name, target)
-	return fs.replyEntry(out, header.NodeId, &attributes, err)
+	return fs.replyEntry(out, header, name, &attributes, err)
 }
 
 func (fs *fileSystem) Readlink(interrupted <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
@@ -64,20 +68,26 @@ func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name st
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	attributes, err := fs.client.LinkAt(ctx, fs.getHandle(in.Oldnodeid), fs.getHandle(in.NodeId), name)
-	return fs.replyEntry(out, in.NodeId, &attributes, err)
+	if errors.Is(err, unix.ESTALE) {
+		if _, directoryErr := fs.client.GetAttributes(ctx, fs.getHandle(in.NodeId)); directoryErr == nil {
+			// The source is deleted, but its name may have been replaced.
+			return fs.toWalkStatus(&in.InHeader, err)
+		}
+	}
+	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }
 
 func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.toStatus(fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
+	return fs.toDirectoryStatus(header, fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 // Rmdir does not rely on the kernel's check of the type: another host may have replaced the name since.
 func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.toStatus(fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name))
+	return fs.toDirectoryStatus(header, fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -87,5 +97,9 @@ func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, old
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	return fs.toStatus(fs.client.RenameAt(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName))
+	err := fs.client.RenameAt(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
+	if directory := fs.nodes.get(fs.findDirectoryID(entryName{in.NodeId, oldName})); directory != nil && err == nil {
+		fs.recordDirectoryName(directory, entryName{in.Newdir, newName}, in.Caller)
+	}
+	return fs.toDirectoryStatus(&in.InHeader, err)
 }

@@ -1,13 +1,11 @@
 package fusefs
 
 import (
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
@@ -23,12 +21,15 @@ type node struct {
 	handle client.Handle
 	// lookupCount is guarded by the mutex of the node's shard.
 	lookupCount uint64
-	// parentID is the directory in which the node was last seen.
+	// parentID is the directory in which a directory was last seen.
 	parentID atomic.Uint64
-	// mode is the st_mode that the kernel was last given.
-	mode atomic.Uint32
 	// symlinkTarget is set by lookupAndPin.
 	symlinkTarget atomic.Pointer[string]
+
+	// mutex guards attributes, which the kernel was last given, and names.
+	mutex      sync.Mutex
+	attributes fuse.Attr
+	names      directoryNames
 
 	// cacheMutex is held during a revalidation, so that none overtakes another.
 	cacheMutex   sync.Mutex
@@ -39,44 +40,24 @@ type node struct {
 	// readerCount counts the opens that can fill the page cache, and
 	// readWriterCount those of them that can dirty it through a mapping.
 	readerCount, readWriterCount atomic.Int32
+	writerCount                  atomic.Int32
+	// wasCached is false as long as the kernel has never had a page of the file.
+	wasCached atomic.Bool
+	// invalidationCount counts the invalidations in progress. hasUnsavedPages means that one has written pages back.
+	invalidationCount atomic.Int32
+	hasUnsavedPages   atomic.Bool
+
+	// writeLock makes a write and its effect on pages one step.
+	writeLock *semaphore.Weighted
+	pages     pageContents
 
 	locks lockOwners
 }
 
-// observeChange records that the kernel is given attributes with this change attribute.
-func (n *node) observeChange(change uint64) {
-	if change != n.cachedChange.Load() {
-		n.isStale.Store(true)
-	}
-}
-
-// revalidate drops the kernel's attributes and pages of n, unless they are as new as change.
-func (fs *fileSystem) revalidate(n *node, change uint64) error {
-	n.cacheMutex.Lock()
-	defer n.cacheMutex.Unlock()
-	if n.cachedChange.Swap(change) != change {
-		n.isStale.Store(true)
-	}
-	if !n.isStale.Swap(false) {
-		return nil
-	}
-	n.mayHavePages.Store(false)
-	err := fs.invalidate(n, 0, 0)
-	if err != nil {
-		n.isStale.Store(true)
-	}
-	return err
-}
-
-// invalidate makes the kernel write back and drop the pages of a range, mapped or
-// not, and drop the attributes. A length of 0 extends to the end. The kernel locks
-// each page, so a request that holds page locks (READ, a cached WRITE) must not call it.
-func (fs *fileSystem) invalidate(n *node, offset, length uint64) error {
-	// ENOENT means that the kernel has no such inode, and so no cache.
-	if err := fs.connection.InvalidateInode(n.id, int64(offset), int64(length)); err != nil && !errors.Is(err, syscall.ENOENT) {
-		return fmt.Errorf("invalidate the kernel cache of file %d: %s: %w", n.id, err.Error(), syscall.EIO)
-	}
-	return nil
+func (n *node) getAttributes() fuse.Attr {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.attributes
 }
 
 // nodeTable holds each node from the first reply that names it until the kernel
@@ -104,7 +85,7 @@ func (t *nodeTable) acquire(attributes *client.Attributes) *node {
 		if shard.nodeByID == nil {
 			shard.nodeByID = make(map[uint64]*node)
 		}
-		acquired = &node{id: attributes.FileID, handle: attributes.Handle}
+		acquired = &node{id: attributes.FileID, handle: attributes.Handle, writeLock: semaphore.NewWeighted(1)}
 		acquired.cachedChange.Store(attributes.Change)
 		shard.nodeByID[acquired.id] = acquired
 	}
@@ -112,19 +93,28 @@ func (t *nodeTable) acquire(attributes *client.Attributes) *node {
 	return acquired
 }
 
-func (t *nodeTable) release(id, lookupCount uint64) {
+// release returns the node if it has removed it.
+func (t *nodeTable) release(id, lookupCount uint64) *node {
 	shard := &t[id%nodeShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	released := shard.nodeByID[id]
 	if released == nil || id == fuse.FUSE_ROOT_ID {
-		return
+		return nil
 	}
-	if released.lookupCount -= lookupCount; released.lookupCount == 0 {
-		delete(shard.nodeByID, id)
+	if released.lookupCount -= lookupCount; released.lookupCount > 0 {
+		return nil
 	}
+	delete(shard.nodeByID, id)
+	return released
 }
 
-func (fs *fileSystem) Forget(nodeID, lookupCount uint64) { fs.nodes.release(nodeID, lookupCount) }
+func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
+	if removed := fs.nodes.release(nodeID, lookupCount); removed != nil {
+		if name, _ := removed.getDirectoryName(); name != "" {
+			fs.removeDirectoryName(nodeID, entryName{removed.parentID.Load(), name})
+		}
+	}
+}
 
 func (fs *fileSystem) getHandle(nodeID uint64) client.Handle { return fs.nodes.get(nodeID).handle }

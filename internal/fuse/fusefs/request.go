@@ -2,17 +2,14 @@ package fusefs
 
 import (
 	"context"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
 
 const (
@@ -49,7 +46,7 @@ func (fs *fileSystem) beginUncountedRequest(interrupted <-chan struct{}, header 
 // change of goroutine.
 type requestContext struct {
 	context.Context
-	connection  kernelConnection
+	connection  *fusedevice.Connection
 	requestID   uint64
 	threadID    uint32
 	interrupted <-chan struct{}
@@ -98,49 +95,21 @@ func (r *requestContext) end() {
 	}
 }
 
-// isBeingKilled reports whether a fatal signal is ending a thread. The kernel turns
-// one into a pending SIGKILL. A killed process that is closing its files sends no
-// interrupt, but still shows the signal as pending for the whole process.
-func isBeingKilled(threadID uint32, interrupted <-chan struct{}) bool {
-	status := readThreadStatus(threadID)
-	select {
-	case <-interrupted:
-		if status.hasKillSignal("SigPnd") {
-			return true
-		}
-	default:
-	}
-	return status.hasKillSignal("ShdPnd")
+// runWithTimeout returns when work has ended, or leaves it running after timeout. It
+// is for work that may need a kernel lock that is held until the caller replies.
+func runWithTimeout(timeout time.Duration, work func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() {
+		defer cancel()
+		work()
+	}()
+	<-ctx.Done()
 }
 
-// threadStatus is the content of /proc/ID/status.
-type threadStatus string
-
-// readThreadStatus returns an empty status for a kernel request, and for a thread
-// that has exited or is outside this PID namespace.
-func readThreadStatus(threadID uint32) threadStatus {
-	content, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(threadID), 10) + "/status")
-	return threadStatus(content)
-}
-
-func (s threadStatus) getField(name string) string {
-	_, rest, _ := strings.Cut(string(s), "\n"+name+":")
-	value, _, _ := strings.Cut(rest, "\n")
-	return strings.TrimSpace(value)
-}
-
-func (s threadStatus) hasKillSignal(fieldName string) bool {
-	mask, err := strconv.ParseUint(s.getField(fieldName), 16, 64)
-	return err == nil && mask&(1<<(syscall.SIGKILL-1)) != 0
-}
-
-func (s threadStatus) getGroups() (groups []uint32) {
-	for field := range strings.FieldsSeq(s.getField("Groups")) {
-		if group, err := strconv.ParseUint(field, 10, 32); err == nil {
-			groups = append(groups, uint32(group))
-		}
-	}
-	return groups
+// callerContext is a context with a caller's credentials.
+type callerContext struct {
+	context.Context
+	client.Credentials
 }
 
 // credentialCache holds the credentials of recent callers, because FUSE requests
@@ -155,7 +124,7 @@ type credentialGeneration struct {
 	contextByCaller sync.Map
 }
 
-func (c *credentialCache) getContext(caller fuse.Caller) context.Context {
+func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
 	generation := c.generation.Load()
 	if now := time.Now(); generation == nil || now.After(generation.expiresAt) {
 		generation = &credentialGeneration{expiresAt: now.Add(credentialLifetime)}
@@ -166,10 +135,10 @@ func (c *credentialCache) getContext(caller fuse.Caller) context.Context {
 		caller.Pid = 0
 	}
 	if cached, found := generation.contextByCaller.Load(caller); found {
-		return cached.(context.Context)
+		return cached.(*callerContext)
 	}
 	credentials := client.Credentials{UID: caller.Uid, GID: caller.Gid, Groups: readThreadStatus(caller.Pid).getGroups()}
-	ctx := client.WithCredentials(context.Background(), credentials)
+	ctx := &callerContext{client.WithCredentials(context.Background(), credentials), credentials}
 	generation.contextByCaller.Store(caller, ctx)
 	return ctx
 }

@@ -91,7 +91,7 @@ func (fs *fileSystem) lookupAhead(interrupted <-chan struct{}, header *fuse.InHe
 			return false
 		}
 	}
-	fs.fillEntry(out, header.NodeId, attributes)
+	fs.fillEntry(out, header, name, attributes)
 	if isPrefetched {
 		out.SetAttrTimeout(statAheadLifetime)
 	}

@@ -26,7 +26,7 @@ func (fs *fileSystem) GetXAttr(interrupted <-chan struct{}, header *fuse.InHeade
 	defer end()
 	value, err := fs.client.GetXattr(ctx, fs.getHandle(header.NodeId), name)
 	if err != nil {
-		return 0, fs.toStatus(err)
+		return 0, fs.toNodeStatus(header, err)
 	}
 	return replyValue(buffer, value)
 }
@@ -36,7 +36,7 @@ func (fs *fileSystem) ListXAttr(interrupted <-chan struct{}, header *fuse.InHead
 	defer end()
 	names, err := fs.client.ListXattrs(ctx, fs.getHandle(header.NodeId))
 	if err != nil {
-		return 0, fs.toStatus(err)
+		return 0, fs.toNodeStatus(header, err)
 	}
 	var list []byte
 	for _, name := range names {
@@ -54,7 +54,7 @@ func (fs *fileSystem) SetXAttr(interrupted <-chan struct{}, in *fuse.SetXAttrIn,
 	defer end()
 	// An abandoned call may outlive the request's buffer.
 	value = append([]byte(nil), value...)
-	return fs.toStatus(fs.client.SetXattr(ctx, fs.getHandle(in.NodeId), name, value, int(in.Flags)))
+	return fs.toNodeStatus(&in.InHeader, fs.client.SetXattr(ctx, fs.getHandle(in.NodeId), name, value, int(in.Flags)))
 }
 
 func (fs *fileSystem) RemoveXAttr(interrupted <-chan struct{}, header *fuse.InHeader, fullName string) fuse.Status {
@@ -64,5 +64,5 @@ func (fs *fileSystem) RemoveXAttr(interrupted <-chan struct{}, header *fuse.InHe
 	}
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.toStatus(fs.client.RemoveXattr(ctx, fs.getHandle(header.NodeId), name))
+	return fs.toNodeStatus(header, fs.client.RemoveXattr(ctx, fs.getHandle(header.NodeId), name))
 }

@@ -60,6 +60,7 @@ func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
 	}
 	o := h.opens[index]
 	o.access |= request.Access
+	f.hadReadWriter = f.hadReadWriter || o.access == ShareBoth
 	if request.Deny&^o.deny != 0 {
 		o.deny |= request.Deny
 		if h.unreclaimed != nil {
@@ -222,4 +223,11 @@ func (t *Table) GetAccess(client clientstate.Key, id object.FileID) (access Shar
 		}
 	}
 	return access
+}
+
+// HasOtherReadWriter reports whether a client other than client has an open of a file with both access modes.
+func (t *Table) HasOtherReadWriter(client clientstate.Key, id object.FileID) bool {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	return f.hadReadWriter && f.collectAccess(func(h *holder, o *open) bool { return h.client != client && o.access == ShareBoth }) != 0
 }

@@ -93,6 +93,8 @@ type file struct {
 	// lock or a denial, so an open of a popular file does not visit them all.
 	recorded  []*holder
 	openCount int
+	// hadReadWriter spares a file that is only read the search of HasOtherReadWriter.
+	hadReadWriter bool
 }
 
 // holder is the state of one client in one file.

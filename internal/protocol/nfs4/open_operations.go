@@ -77,6 +77,8 @@ const (
 const (
 	OpenResultPOSIXLocks       = 0x4
 	OpenResultPreserveUnlinked = 0x8
+	// OpenResultUpdatedRemotely is private to mirrorfs. Another client has the file open for reading and writing.
+	OpenResultUpdatedRemotely = 0x4000_0000
 )
 
 // OpenArgs holds the arguments of OPEN.

@@ -1,0 +1,71 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+)
+
+// observeChange records that the kernel is given attributes with this change attribute.
+func (n *node) observeChange(change uint64) {
+	if change != n.cachedChange.Load() {
+		n.isStale.Store(true)
+	}
+}
+
+// dropOverwrittenPages precedes a reply with attributes. If they show that another host
+// has overwritten an open file, a program that sees the new mtime must not read the
+// old data. The kernel drops the pages itself if the size has changed.
+func (fs *fileSystem) dropOverwrittenPages(attributes *client.Attributes) error {
+	n := fs.nodes.get(attributes.FileID)
+	if n == nil || n.readerCount.Load() == 0 || n.writerCount.Load() > 0 {
+		return nil
+	}
+	if known := n.getAttributes(); known.Size != attributes.Size || known.ModTime().Equal(attributes.ModifyTime) {
+		return nil
+	}
+	return fs.dropStaleCache(n, attributes.Change)
+}
+
+// revalidate is dropStaleCache for an open or a lock. It saves the dirty pages that this
+// writes back, because the munmap that would have saved them finds them clean.
+func (fs *fileSystem) revalidate(ctx context.Context, open *openFile, change uint64) error {
+	if err := fs.dropStaleCache(open.node, change); err != nil || !open.node.hasUnsavedPages.Swap(false) {
+		return err
+	}
+	return open.file.SyncContext(ctx)
+}
+
+// dropStaleCache drops the kernel's attributes and pages of n, unless they are as new as change.
+func (fs *fileSystem) dropStaleCache(n *node, change uint64) error {
+	n.cacheMutex.Lock()
+	defer n.cacheMutex.Unlock()
+	if n.cachedChange.Swap(change) != change {
+		n.isStale.Store(true)
+	}
+	if !n.isStale.Swap(false) {
+		return nil
+	}
+	n.mayHavePages.Store(false)
+	err := fs.invalidate(n, 0, 0)
+	if err != nil {
+		n.isStale.Store(true)
+	}
+	return err
+}
+
+// invalidate makes the kernel write back and drop the pages of a range, mapped or
+// not, and drop the attributes. A length of 0 extends to the end. The kernel locks
+// each page, so a request that holds page locks (READ, a cached WRITE) must not call it.
+func (fs *fileSystem) invalidate(n *node, offset, length uint64) error {
+	n.invalidationCount.Add(1)
+	defer n.invalidationCount.Add(-1)
+	// ENOENT means that the kernel has no such inode, and so no cache.
+	if err := fs.connection.InvalidateInode(n.id, int64(offset), int64(length)); err != nil && !errors.Is(err, syscall.ENOENT) {
+		return fmt.Errorf("invalidate the kernel cache of file %d: %s: %w", n.id, err.Error(), syscall.EIO)
+	}
+	return nil
+}

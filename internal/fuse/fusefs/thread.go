@@ -1,0 +1,76 @@
+package fusefs
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// isBeingKilled reports whether a fatal signal is ending a thread. The kernel turns
+// one into a pending SIGKILL, and interrupts the request. A thread that has begun to
+// exit accepts no more signals, not even SIGKILL, so its exit status decides.
+func isBeingKilled(threadID uint32, interrupted <-chan struct{}) bool {
+	status := readThreadStatus(threadID)
+	select {
+	case <-interrupted:
+		if status.hasKillSignal("SigPnd") {
+			return true
+		}
+	default:
+	}
+	return status.hasKillSignal("ShdPnd") || isExitingBySignal(readThreadFile(threadID, "stat"))
+}
+
+// isExitingBySignal takes the content of /proc/ID/stat. The flag PF_SIGNALED would not
+// do, because a normal exit ends the other threads of the process with a signal.
+func isExitingBySignal(stat string) bool {
+	const (
+		// The indexes count from the field after the command name, which can contain spaces.
+		flagsIndex      = 6
+		exitStatusIndex = 49
+		exitingFlag     = 0x4 // PF_EXITING
+	)
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= exitStatusIndex {
+		return false
+	}
+	// A field that is not a number counts as 0.
+	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
+	exitStatus, _ := strconv.ParseUint(fields[exitStatusIndex], 10, 32)
+	return flags&exitingFlag != 0 && syscall.WaitStatus(exitStatus).Signaled()
+}
+
+// readThreadFile returns "" for a kernel request, and for a thread that has
+// exited or is outside this PID namespace.
+func readThreadFile(threadID uint32, name string) string {
+	content, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(threadID), 10) + "/" + name)
+	return string(content)
+}
+
+// threadStatus is the content of /proc/ID/status.
+type threadStatus string
+
+func readThreadStatus(threadID uint32) threadStatus {
+	return threadStatus(readThreadFile(threadID, "status"))
+}
+
+func (s threadStatus) getField(name string) string {
+	_, rest, _ := strings.Cut(string(s), "\n"+name+":")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSpace(value)
+}
+
+func (s threadStatus) hasKillSignal(fieldName string) bool {
+	mask, err := strconv.ParseUint(s.getField(fieldName), 16, 64)
+	return err == nil && mask&(1<<(syscall.SIGKILL-1)) != 0
+}
+
+func (s threadStatus) getGroups() (groups []uint32) {
+	for field := range strings.FieldsSeq(s.getField("Groups")) {
+		if group, err := strconv.ParseUint(field, 10, 32); err == nil {
+			groups = append(groups, uint32(group))
+		}
+	}
+	return groups
+}
