@@ -119,3 +119,15 @@ func TestMappedDataIsSavedBeforeExitCode(t *testing.T) {
 		require.NoError(t, compareFile(cluster.getPath(1, name), expected))
 	}
 }
+
+func TestLockExtendsMappingToPresentSize(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writeFile(t, cluster.getPath(0, "file"), "old")
+	file := openFile(t, cluster.getPath(0, "file"), os.O_RDWR)
+	mapping := mapFile(t, file, 100, readWriteProtection)
+	writeFile(t, cluster.getPath(1, "file"), "longer")
+	require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	mapping[5] = 'R'
+	require.NoError(t, file.Close())
+	require.Equal(t, "longeR", readFile(t, cluster.getPath(1, "file")))
+}

@@ -3,6 +3,7 @@ package fuse_test
 import (
 	"bytes"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,14 @@ func TestReaderOfUpdatedFileKeepsNoOldData(t *testing.T) {
 		}
 		require.True(t, bytes.Equal(expected, actual), "round %d", round)
 	}
+}
+
+func TestNewModifyTimeImpliesNewData(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writeFile(t, cluster.getPath(0, "file"), "old")
+	mapping := mapFile(t, openFile(t, cluster.getPath(1, "file"), os.O_RDONLY), 3, syscall.PROT_READ)
+	require.Equal(t, "old", string(mapping))
+	writeFile(t, cluster.getPath(0, "file"), "new")
+	statFile(t, cluster.getPath(1, "file"))
+	require.Equal(t, "new", string(mapping))
 }

@@ -132,21 +132,4 @@ func (c *Connection) PrepareToWait(requestID uint64) {
 	}
 }
 
-// InvalidateInode makes the kernel drop the attributes of a node, and write back and
-// drop the pages of a range. A length of 0 extends to the end. It returns ENOENT
-// if the kernel has no such inode. It includes PrepareToWait.
-func (c *Connection) InvalidateInode(nodeID uint64, offset, length int64) error {
-	c.PrepareToWait(c.inlineID.Load())
-	message := invalidateInodeMessage{NotifyInvalInodeOut: fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}}
-	message.OutHeader.Length, message.Status = uint32(binary.Size(&message)), -fuse.NOTIFY_INVAL_INODE
-	encoded, err := binary.Append(nil, binary.NativeEndian, &message)
-	if err != nil {
-		return err
-	}
-	// File.Write would serialize the notifications, and one can wait for a page that needs another.
-	var writeErr error
-	err = c.raw.Control(func(descriptor uintptr) { _, writeErr = syscall.Write(int(descriptor), encoded) })
-	return errors.Join(err, writeErr)
-}
-
 func (c *Connection) startReader() { c.takeWorker().tasks <- nil }

@@ -97,12 +97,6 @@ func (r request) startsInline() bool {
 	}
 }
 
-// invalidateInodeMessage is FUSE_NOTIFY_INVAL_INODE.
-type invalidateInodeMessage struct {
-	fuse.OutHeader
-	fuse.NotifyInvalInodeOut
-}
-
 // The kernel supports single-threaded servers, so neither a non-blocking read nor
 // a reply waits for another request. These calls therefore bypass the Go
 // scheduler, which would wake its monitor thread for each.

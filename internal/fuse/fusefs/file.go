@@ -111,7 +111,7 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.OpenOut) error {
 	// The counts come first, so that a concurrent write drops its pages if the revalidation does not.
 	open.adjustOpenCounts(1)
-	if err := fs.revalidate(ctx, open, open.file.AttributesAtOpen().Change); err != nil {
+	if err := fs.revalidate(ctx, open, new(open.file.AttributesAtOpen())); err != nil {
 		open.adjustOpenCounts(-1)
 		return errors.Join(err, open.file.CloseContext(ctx))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
@@ -32,11 +33,31 @@ func (fs *fileSystem) dropOverwrittenPages(attributes *client.Attributes) error 
 
 // revalidate is dropStaleCache for an open or a lock. It saves the dirty pages that this
 // writes back, because the munmap that would have saved them finds them clean.
-func (fs *fileSystem) revalidate(ctx context.Context, open *openFile, change uint64) error {
-	if err := fs.dropStaleCache(open.node, change); err != nil || !open.node.hasUnsavedPages.Swap(false) {
+func (fs *fileSystem) revalidate(ctx context.Context, open *openFile, attributes *client.Attributes) error {
+	if open.isReadable && attributes.Size > open.node.getAttributes().Size {
+		if err := fs.raiseKernelSize(ctx, open, attributes.Size); err != nil {
+			return err
+		}
+	}
+	if err := fs.dropStaleCache(open.node, attributes.Change); err != nil || !open.node.hasUnsavedPages.Swap(false) {
 		return err
 	}
 	return open.file.SyncContext(ctx)
+}
+
+// raiseKernelSize follows another host's growth of a file. An access to a mapping fetches no
+// attributes: past the old size it would get SIGBUS, or its store would be discarded. The
+// replies to OPEN and SETLK have no size, but storing the file's last byte sets it.
+func (fs *fileSystem) raiseKernelSize(ctx context.Context, open *openFile, size uint64) error {
+	lastByte := make([]byte, 1)
+	if _, err := open.file.ReadAtContext(ctx, lastByte, int64(size-1)); errors.Is(err, io.EOF) {
+		return nil // The file has been truncated since.
+	} else if err != nil {
+		return err
+	}
+	defer open.node.isStale.Store(true)
+	open.node.raiseSize(size)
+	return translateNotificationError(open.node, fs.connection.StoreData(open.node.id, size-1, lastByte))
 }
 
 // dropStaleCache drops the kernel's attributes and pages of n, unless they are as new as change.
@@ -63,9 +84,13 @@ func (fs *fileSystem) dropStaleCache(n *node, change uint64) error {
 func (fs *fileSystem) invalidate(n *node, offset, length uint64) error {
 	n.invalidationCount.Add(1)
 	defer n.invalidationCount.Add(-1)
+	return translateNotificationError(n, fs.connection.InvalidateInode(n.id, int64(offset), int64(length)))
+}
+
+func translateNotificationError(n *node, err error) error {
 	// ENOENT means that the kernel has no such inode, and so no cache.
-	if err := fs.connection.InvalidateInode(n.id, int64(offset), int64(length)); err != nil && !errors.Is(err, syscall.ENOENT) {
-		return fmt.Errorf("invalidate the kernel cache of file %d: %s: %w", n.id, err.Error(), syscall.EIO)
+	if err != nil && !errors.Is(err, syscall.ENOENT) {
+		return fmt.Errorf("update the kernel cache of file %d: %s: %w", n.id, err.Error(), syscall.EIO)
 	}
 	return nil
 }

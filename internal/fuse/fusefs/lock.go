@@ -159,7 +159,7 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 	if err != nil {
 		return err
 	}
-	return fs.revalidate(ctx, open, attributes.Change)
+	return fs.revalidate(ctx, open, &attributes)
 }
 
 // tryLock tolerates that a flock lock outlives close(2) until the RELEASE is served.

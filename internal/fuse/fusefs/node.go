@@ -60,6 +60,13 @@ func (n *node) getAttributes() fuse.Attr {
 	return n.attributes
 }
 
+// raiseSize records that the kernel knows the file to have at least size bytes.
+func (n *node) raiseSize(size uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.attributes.Size = max(n.attributes.Size, size)
+}
+
 // nodeTable holds each node from the first reply that names it until the kernel
 // has forgotten all of them. The zero value is ready for use.
 type nodeTable [nodeShardCount]struct {

@@ -71,6 +71,7 @@ func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte)
 		return byteRange{}, err
 	}
 	written = newByteRange(offset, count)
+	n.raiseSize(in.Offset + uint64(count))
 	if !bypassesPageCache(in) {
 		n.wasCached.Store(true)
 		n.pages.recordCachedWrite(newByteRange(in.Offset, count))
