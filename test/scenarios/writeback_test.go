@@ -179,12 +179,13 @@ func TestRevokedWriterDoesNotChangeTheOutputOfItsRetry(t *testing.T) {
 				retry.writeString(expected)
 				require.NoError(t, retry.Close())
 				first.Restore(blocked...)
-				if err := first.Close(); reachesMirrors {
+				err := first.Close()
+				require.Equal(t, expected, readLogFile(t, c))
+				if reachesMirrors {
 					require.NoError(t, err)
 				} else {
 					require.ErrorIs(t, err, client.ErrDataLost)
 				}
-				require.Equal(t, expected, readLogFile(t, c))
 			}
 		})
 	}
