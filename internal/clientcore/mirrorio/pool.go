@@ -71,9 +71,11 @@ type connection struct {
 
 	pendingCount atomic.Int64
 	// The watchdog increments these while calls are pending, and a reply resets
-	// them. Replies to NULL reset only silentTickCount.
+	// them. Replies to NULL and keepalives reset only silentTickCount.
 	silentTickCount, stalledTickCount atomic.Int32
 	hasTimedOut                       atomic.Bool
+	// receivedCount is the number of received messages at the latest tick. Pool.mutex guards it.
+	receivedCount uint64
 	// Reads prefer other mirrors while slowTickCount, which counts down, is positive.
 	slowTickCount atomic.Int32
 }
@@ -196,6 +198,11 @@ func (p *Pool) checkProgress() {
 }
 
 func (c *connection) countSilentTick() {
+	// A server that has stopped reading for lack of memory sends keepalives.
+	if conn := c.rpc.Load(); conn != nil && conn.CountReceivedMessages() != c.receivedCount {
+		c.receivedCount = conn.CountReceivedMessages()
+		c.silentTickCount.Store(0)
+	}
 	silentCount, stalledCount := c.silentTickCount.Add(1), c.stalledTickCount.Add(1)
 	switch conn := c.rpc.Load(); {
 	case conn == nil:
@@ -203,11 +210,7 @@ func (c *connection) countSilentTick() {
 		c.hasTimedOut.Store(true)
 		conn.Close()
 	case silentCount == probeTickCount:
-		go func() {
-			if conn.Call(context.Background(), nullCall) == nil {
-				c.silentTickCount.Store(0)
-			}
-		}()
+		go func() { _ = conn.Call(context.Background(), nullCall) }() // The next tick sees the reply.
 	}
 }
 

@@ -100,13 +100,15 @@ func (c *Conn) reservePayload(length int) {
 }
 
 // finishRequest returns the reservations of one call and starts queued calls.
-func (c *Conn) finishRequest(argumentBytes, payloadBytes int) {
+func (c *Conn) finishRequest(request *Request) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	a := &c.admission
 	a.callCount--
-	a.argumentBytes -= argumentBytes
-	a.payloadBytes -= payloadBytes
+	a.argumentBytes -= len(request.record)
+	a.payloadBytes -= request.payloadLength
+	c.releaseMemory(request.recordMemory)
+	c.releaseMemory(request.payloadMemory)
 	c.startBacklog()
 }
 

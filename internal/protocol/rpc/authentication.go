@@ -38,10 +38,14 @@ func (c *Conn) getInFlightLimits() (callCount, byteCount int) {
 	return c.config.MaxInFlightCalls, c.config.MaxInFlightBytes
 }
 
-// reserveMessage must precede the allocation of a message of length bytes.
-func (c *Conn) reserveMessage(length int) error {
-	if length <= largeMessageSize || !c.isUnauthenticated.Load() {
+// admitLargeMessage applies the Limiter. The connection takes its slot only after
+// awaitInput, so a peer that stalls in the middle of a message delays nobody.
+func (c *Conn) admitLargeMessage(awaitInput func() error) error {
+	if !c.isUnauthenticated.Load() {
 		return nil
+	}
+	if err := awaitInput(); err != nil {
+		return err
 	}
 	c.config.Limiter.ReserveLargeMessage()
 	// Unlike Read, this reports a closed transport even if input is buffered.

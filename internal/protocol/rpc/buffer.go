@@ -22,6 +22,11 @@ func getSizeClass(length int) int {
 	return bits.Len(uint(max(length-headerAllowance-1, 0) / minimumBufferSize))
 }
 
+// getBufferCapacity returns the memory of a pooled buffer of length bytes.
+func getBufferCapacity(length int) int {
+	return minimumBufferSize<<getSizeClass(length) + headerAllowance
+}
+
 // allocateBuffer returns a buffer of length bytes with arbitrary content.
 func allocateBuffer(length int) *buffer {
 	class := getSizeClass(length)
@@ -32,7 +37,7 @@ func allocateBuffer(length int) *buffer {
 		b.data = b.data[:length]
 		return b
 	}
-	return &buffer{data: make([]byte, length, minimumBufferSize<<class+headerAllowance)}
+	return &buffer{data: make([]byte, length, getBufferCapacity(length))}
 }
 
 // release returns b, which may be nil, to its pool.

@@ -35,6 +35,7 @@ var (
 	ErrMessageTooLarge = errors.New("rpc: message too large")
 	ErrMalformed       = errors.New("rpc: malformed message")
 	ErrOverloaded      = errors.New("rpc: too many unanswered calls from the peer")
+	ErrStalled         = errors.New("rpc: the peer has held contended memory without progress")
 )
 
 // Handler serves one call, concurrently with other calls. It may block. It must
@@ -66,6 +67,9 @@ type Config struct {
 	OverloadTimeout time.Duration
 	// Limiter, if not nil, keeps the connection within low limits until Conn.MarkAuthenticated.
 	Limiter Limiter
+	// MemoryPool, if not nil, limits this connection together with others. It requires
+	// Serve, and handlers that call Request.AllocatePayload before they return.
+	MemoryPool *MemoryPool
 }
 
 // Conn is one end of an RPC connection. Its methods are safe for concurrent use.
@@ -81,6 +85,8 @@ type Conn struct {
 	handlers  sync.WaitGroup
 
 	isUnauthenticated atomic.Bool
+	receivedCount     atomic.Uint64
+	memory            memoryAccount
 
 	mutex     sync.Mutex
 	closed    bool
@@ -140,6 +146,10 @@ func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
 // connection between messages.
 func (c *Conn) Serve(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })()
+	if pool := c.config.MemoryPool; pool != nil {
+		pool.addConnection(c)
+		defer pool.removeConnection(c)
+	}
 	c.receiveMessages()
 	c.handlers.Wait()
 	return c.Err()
@@ -157,6 +167,9 @@ func (c *Conn) Done() <-chan struct{} { return c.ctx.Done() }
 
 // Err returns nil until the connection has ended, and then the reason.
 func (c *Conn) Err() error { return context.Cause(c.ctx) }
+
+// CountReceivedMessages returns the number of messages so far, keepalives included.
+func (c *Conn) CountReceivedMessages() uint64 { return c.receivedCount.Load() }
 
 // RemoteAddr returns the address of the peer.
 func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }

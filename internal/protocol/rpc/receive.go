@@ -24,6 +24,7 @@ func (c *Conn) receiveMessages() {
 			c.fail(err)
 			return
 		}
+		c.receivedCount.Add(1)
 	}
 }
 
@@ -45,11 +46,30 @@ func (c *Conn) receiveMessage() error {
 	if !isCall {
 		return c.receiveReply(xid, length)
 	}
+	c.memory.latestXID.Store(xid)
+	var reserved reservation
+	if length > largeMessageSize {
+		if reserved, err = c.reserveLargeCall(length, length); err != nil {
+			return err
+		}
+		c.memory.input.beginTransfer()
+	}
 	storage := allocateBuffer(length)
 	if err := c.reader.readFull(storage.data); err != nil {
 		return err
 	}
-	return c.admitRequest(&Request{conn: c, XID: xid, record: storage.data, recordStorage: storage})
+	return c.acceptCall(&Request{conn: c, XID: xid, record: storage.data, recordStorage: storage, recordMemory: reserved})
+}
+
+// acceptCall follows the last read of a call. A small one gets its memory only
+// now, so that it holds none while it is incomplete.
+func (c *Conn) acceptCall(request *Request) (err error) {
+	if len(request.record) > largeMessageSize {
+		c.memory.input.endTransfer()
+	} else if request.recordMemory, err = c.reserveMemory(smallCalls, callOverheadBytes+cap(request.record), nil); err != nil {
+		return err
+	}
+	return c.admitRequest(request)
 }
 
 // readRecordMark reads the header of a fragment that follows receivedLength
@@ -65,7 +85,7 @@ func (c *Conn) readRecordMark(receivedLength int) (length int, isLast bool, err 
 		return 0, false, fmt.Errorf("%w: fragment of %d bytes after %d bytes, limit %d",
 			ErrMessageTooLarge, length, receivedLength, c.config.MaxMessageSize)
 	}
-	return length, mark&lastFragmentFlag != 0, c.reserveMessage(receivedLength + length)
+	return length, mark&lastFragmentFlag != 0, nil
 }
 
 func parseMessagePrefix(record []byte) (xid uint32, isCall bool, err error) {
@@ -80,13 +100,20 @@ func parseMessagePrefix(record []byte) (xid uint32, isCall bool, err error) {
 }
 
 // receiveFragments assembles a message whose first record mark has been read.
-func (c *Conn) receiveFragments(length int, isLast bool) error {
+func (c *Conn) receiveFragments(length int, isLast bool) (err error) {
 	var record []byte
+	var reserved reservation
 	for {
 		start := len(record)
+		// The final length is unknown, and waiting for more memory while holding some could deadlock.
+		if start <= largeMessageSize && start+length > largeMessageSize {
+			if reserved, err = c.reserveLargeCall(c.config.MaxMessageSize, length); err != nil {
+				return err
+			}
+			c.memory.input.beginTransfer()
+		}
 		record = slices.Grow(record, length)[:start+length]
-		err := c.reader.readFull(record[start:])
-		if err != nil {
+		if err := c.reader.readFull(record[start:]); err != nil {
 			return err
 		}
 		if isLast {
@@ -101,8 +128,13 @@ func (c *Conn) receiveFragments(length int, isLast bool) error {
 		return err
 	}
 	if isCall {
-		return c.admitRequest(&Request{conn: c, XID: xid, record: record})
+		c.memory.latestXID.Store(xid)
+		return c.acceptCall(&Request{conn: c, XID: xid, record: record, recordMemory: reserved})
 	}
+	c.memory.input.endTransfer()
+	c.mutex.Lock()
+	c.releaseMemory(reserved)
+	c.mutex.Unlock()
 	c.completeCall(xid, record)
 	return nil
 }

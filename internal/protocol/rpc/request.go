@@ -23,6 +23,9 @@ type Request struct {
 	record        []byte
 	recordStorage *buffer // nil if record is not pooled
 	payload       *buffer
+	payloadLength int
+	recordMemory  reservation
+	payloadMemory reservation
 	reply         *message
 	completed     bool
 	inFlightCount int // of the connection, when the handler started
@@ -47,12 +50,18 @@ func (r *Request) Decode(args xdr.Value) bool {
 // AllocatePayload returns a pooled buffer with arbitrary content, at most once
 // per request. The reply then references its xdr.Payload, which must be part of
 // that buffer, instead of copying it. AllocatePayload waits while the payloads
-// of the connection exceed MaxInFlightBytes.
+// of the connection exceed MaxInFlightBytes, and for Config.MemoryPool. It returns
+// nil if the connection ends during the latter wait.
 func (r *Request) AllocatePayload(length int) []byte {
 	if r.payload != nil {
 		panic(fmt.Sprintf("rpc: second payload for XID %#x", r.XID))
 	}
 	r.conn.reservePayload(length)
+	r.payloadLength = length
+	var err error
+	if r.payloadMemory, err = r.conn.reserveMemory(replyPayloads, getBufferCapacity(length), r.conn.awaitOutputSpace); err != nil {
+		return nil
+	}
 	r.payload = allocateBuffer(length)
 	if r.reply != nil {
 		r.reply.encoder.EnablePayloadReference()
@@ -138,11 +147,7 @@ func (r *Request) complete() {
 
 // release frees the buffers and the in-flight reservations of the request.
 func (r *Request) release() {
-	payloadBytes := 0
-	if r.payload != nil {
-		payloadBytes = len(r.payload.data)
-	}
 	r.payload.release()
 	r.recordStorage.release()
-	r.conn.finishRequest(len(r.record), payloadBytes)
+	r.conn.finishRequest(r)
 }

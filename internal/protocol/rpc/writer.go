@@ -141,8 +141,10 @@ func (w *writer) writeSocket(descriptor uintptr) bool {
 	}
 	switch byteCount, errno := writeSocket(descriptor, segments); errno {
 	case 0:
+		w.conn.memory.output.endTransfer()
 		w.advanceBatch(byteCount)
 	case syscall.EAGAIN:
+		w.conn.memory.output.beginTransfer()
 		return !w.mayWait
 	default:
 		w.socketErr = os.NewSyscallError("writev", errno)
