@@ -13,9 +13,8 @@ const (
 	// probeTimeout is the time without a probe after which announcements resume.
 	probeTimeout = time.Second
 
+	// stateSaveInterval is also the longest time for which an idle DS does not measure its disk.
 	stateSaveInterval = time.Second
-	// diskCheckInterval is the longest time for which an idle DS does not sync.
-	diskCheckInterval = 2 * time.Second
 
 	scrubStepBytes = 1 << 20
 	// maxScrubDelay makes a small store finish a pass well within the scrub period.
@@ -47,17 +46,12 @@ func (s *server) runAnnouncements(ctx context.Context) {
 // saves an unchanged state, so that a hung disk shows in the sync latency of an idle DS.
 func (s *server) runStateSaves(ctx context.Context) {
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
-	saveTime := time.Now()
 	for waitForDelay(ctx, stateSaveInterval) {
 		// Until its admission a DS must not advance its sequence number, which
 		// could otherwise catch up with one that a rollback has lost.
 		if !s.admission.isAdmitted() {
 			continue
 		}
-		if s.state.getCurrentState() == s.state.getDurableState() && time.Since(saveTime) < diskCheckInterval {
-			continue
-		}
-		saveTime = time.Now()
 		if err := s.state.saveState(); err != nil {
 			warningLimit.Do(func() { s.config.Logger.Warn("background save failed", "error", err) })
 		}

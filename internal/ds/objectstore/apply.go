@@ -12,8 +12,11 @@ import (
 // object whose current entry is given. It returns the new entry and the
 // location of the data. The caller holds the object's lock exclusively.
 func (s *Store) commitRecord(entry objectEntry, r *record, parts ...[]byte) (objectEntry, location, error) {
-	if err := s.limitBacklog(); err != nil {
-		return entry, 0, err
+	// Data has waited for an overdue checkpoint in admitData, so it alone never makes a fence wait here.
+	if s.getBacklog() > 2 {
+		if err := s.limitBacklog(); err != nil {
+			return entry, 0, err
+		}
 	}
 	s.changeGate.RLock()
 	defer s.changeGate.RUnlock()

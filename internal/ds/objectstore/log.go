@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// maxQueuedBuffers bounds the memory between appends and the disk.
-const maxQueuedBuffers = 32
+// maxQueuedBuffers bounds the data that is appended without Store.admitData.
+const maxQueuedBuffers = 64
 
 // logBuffer holds consecutive frames of one segment that are not yet written.
 type logBuffer struct {
@@ -39,6 +39,7 @@ type writeLog struct {
 	salt     uint64
 	space    *spaceMap
 	writer   segmentWriter
+	queue    dataQueue
 	running  sync.WaitGroup
 
 	durableSequence atomic.Uint64
@@ -61,9 +62,9 @@ type writeLog struct {
 	// isConfirmed is true if a later frame attests that all records are durable.
 	isConfirmed           bool
 	currentSync, nextSync *syncGroup
-	// diskBusySince is zero while the writing goroutine is idle.
-	diskBusySince    time.Time
-	lastSyncDuration time.Duration
+	// currentBatch is zero while the writing goroutine is idle.
+	currentBatch batch
+	syncLatency  time.Duration
 }
 
 // startWriteLog continues the log at head, which starts a segment, after the durable frame sequence.
@@ -71,6 +72,7 @@ func startWriteLog(s *Store, head location, sequence uint64) *writeLog {
 	l := &writeLog{
 		lifetime: s.lifetime, stop: s.stop, salt: s.superblock.salt, space: s.space,
 		writer: segmentWriter{files: s.files, space: s.space},
+		queue:  newDataQueue(),
 		head:   head, sequence: sequence, isConfirmed: true,
 	}
 	l.hasWork.L, l.hasQueueSpace.L = &l.mutex, &l.mutex
@@ -105,7 +107,7 @@ func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.queued) >= maxQueuedBuffers && l.lifetime.Err() == nil {
+	for blockCount > 0 && len(l.queued) >= maxQueuedBuffers && l.lifetime.Err() == nil {
 		l.hasQueueSpace.Wait()
 	}
 	if l.lifetime.Err() != nil {
@@ -171,6 +173,7 @@ func (l *writeLog) queueOpenBuffer() {
 	}
 	l.finishFrame()
 	l.queued = append(l.queued, l.open)
+	l.queue.Charge(l.open.length)
 	l.open = nil
 	l.hasWork.Signal()
 }
@@ -258,6 +261,7 @@ func (l *writeLog) runWriter() {
 		start, firstBlock := time.Now(), l.writer.end
 		group := l.nextSync
 		l.writeQueue()
+		l.finishBatch(group != nil)
 		if group == nil {
 			continue
 		}
@@ -292,7 +296,11 @@ func (l *writeLog) writeQueue() {
 		defer close(group.done)
 	}
 	buffers := l.queued
-	l.diskBusySince = time.Now()
+	byteCount := 0
+	for _, buffer := range buffers {
+		byteCount += buffer.length
+	}
+	l.currentBatch = startBatch(l.writer.files.meter, byteCount)
 
 	l.mutex.Unlock()
 	err := l.writer.writeBuffers(buffers)
@@ -307,15 +315,18 @@ func (l *writeLog) writeQueue() {
 	}
 	if group != nil {
 		l.durableSequence.Store(group.sequence)
-		l.lastSyncDuration = time.Since(l.diskBusySince)
 	}
-	l.currentSync, l.diskBusySince = nil, time.Time{}
+	l.currentSync = nil
 	l.writtenEnd.Store(uint64(l.writer.end))
 	for _, buffer := range buffers {
 		frameBufferPool.Put(buffer.data)
 	}
 	l.queued = slices.Delete(l.queued, 0, len(buffers))
 	l.hasQueueSpace.Broadcast()
+	// A late batch counts against the disk until finishBatch has measured it.
+	l.syncLatency = l.computeSyncLatency()
+	l.queue.adaptLimit(byteCount, time.Since(l.currentBatch.startTime))
+	l.queue.Release(byteCount)
 }
 
 // readUnwritten copies blocks of one frame from memory. It returns false if they are in the files.
@@ -333,13 +344,4 @@ func (l *writeLog) readUnwritten(start location, destination []byte) bool {
 		return true
 	}
 	return copyFrom(l.open) || slices.ContainsFunc(l.queued, copyFrom)
-}
-
-func (l *writeLog) getSyncLatency() time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.diskBusySince.IsZero() {
-		return l.lastSyncDuration
-	}
-	return max(l.lastSyncDuration, time.Since(l.diskBusySince))
 }

@@ -24,6 +24,7 @@ const (
 // segmentFiles is the directory of segment files.
 type segmentFiles struct {
 	fileSystem vfs.FS
+	meter      *diskMeter
 	directory  string
 	// lastReusedSegment is the latest segment that was made from a recycled file.
 	lastReusedSegment atomic.Uint64
@@ -51,7 +52,8 @@ func (r *segmentReader) release() {
 }
 
 func newSegmentFiles(fileSystem vfs.FS, directory string) *segmentFiles {
-	return &segmentFiles{fileSystem: fileSystem, directory: directory, readerBySegment: map[segmentID]*segmentReader{}}
+	meter := &diskMeter{FS: fileSystem}
+	return &segmentFiles{fileSystem: meter, meter: meter, directory: directory, readerBySegment: map[segmentID]*segmentReader{}}
 }
 
 func (f *segmentFiles) getPath(segment segmentID) string {

@@ -24,6 +24,12 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 		return err
 	}
 	spaceError := s.waitForSpace()
+	// The log holds whole blocks.
+	queuedBytes := int(bytes.scaleDown(blockSize).end-offset/blockSize) * blockSize
+	if err := s.admitData(queuedBytes); err != nil {
+		return err
+	}
+	defer s.finishData(queuedBytes)
 	o, err := s.admitAccess(id, access, lockExclusive)
 	if err != nil {
 		return err

@@ -20,10 +20,9 @@ const (
 
 	// A disk is an outlier if its sync latency is outlierFactor times the median.
 	outlierFactor = 10
-	// An outlier is slow above slowLatency for slowProbeCount probes, and stays so for slowPeriod.
-	// At 10 IOPS, one write and its sync take 200 ms.
-	slowLatency    = 150 * time.Millisecond
-	slowProbeCount = 15
+	// An outlier is slow above control.SlowSyncLatency for slowProbeCount probes, and stays so for
+	// slowPeriod. Those probes span more than a second, so they see two syncs even of an idle server.
+	slowProbeCount = 7
 	slowPeriod     = 30 * time.Second
 	// An outlier above hungLatency counts as down.
 	hungLatency = 5 * time.Second
@@ -146,7 +145,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 		if err != nil {
 			return err
 		}
-		isOutlier := health.SyncLatency > max(slowLatency, outlierFactor*time.Duration(s.registry.medianSyncLatency.Load()))
+		isOutlier := health.SyncLatency > max(control.SlowSyncLatency, outlierFactor*time.Duration(s.registry.medianSyncLatency.Load()))
 		if isOutlier && health.SyncLatency > hungLatency {
 			return fmt.Errorf("a disk sync has taken %v", health.SyncLatency)
 		}

@@ -76,8 +76,8 @@ type ProbeReply struct {
 	ObjectCount uint64
 	// IsFull is true while the DS refuses writes for lack of space.
 	IsFull bool
-	// SyncLatency is the recent duration of a disk sync, or the age of the
-	// sync in progress if that is longer.
+	// SyncLatency is how long the disk takes for one write and its sync, without the
+	// wait behind other requests. It grows while a sync is late.
 	SyncLatency  time.Duration
 	BytesRead    uint64
 	BytesWritten uint64
@@ -90,6 +90,10 @@ type ProbeReply struct {
 	// Damaged lists some of the objects that have blocks with a wrong checksum.
 	Damaged []object.ID
 }
+
+// SlowSyncLatency is the ProbeReply.SyncLatency above which a disk can be slow.
+// At 20 IOPS, one write and its sync take 100 ms or more.
+const SlowSyncLatency = 75 * time.Millisecond
 
 // FenceRequest is a batch of at most MaxFenceCount fences.
 type FenceRequest struct {
