@@ -14,7 +14,7 @@ func (f *File) planRepair() Action {
 	if f.hasNewBlockSource() {
 		f.resetRound()
 	}
-	if fences := f.listMissingFences(object.FenceToRepair); len(fences) > 0 {
+	if fences := f.listRepairFences(); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
 	if f.HasIntent() && !f.releaseRevokedIntent() {
