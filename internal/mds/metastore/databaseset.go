@@ -3,12 +3,15 @@ package metastore
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/pebbledb"
 )
 
 // databaseSet owns a member's open databases: the current one, a snapshot that is being
@@ -16,7 +19,7 @@ import (
 type databaseSet struct {
 	directory directory
 	cache     *pebble.Cache
-	logger    libraryLogger
+	logger    *slog.Logger
 	// onFailure is called for a background I/O error or corruption.
 	onFailure func(error)
 
@@ -28,19 +31,16 @@ type databaseSet struct {
 func newDatabaseSet(config *Config, onFailure func(error)) *databaseSet {
 	return &databaseSet{
 		directory: directory{config.FileSystem, config.Directory},
-		cache:     pebble.NewCache(config.CacheBytes), logger: libraryLogger{config.Logger},
+		cache:     pebble.NewCache(config.CacheBytes), logger: config.Logger,
 		onFailure: onFailure, openByGeneration: map[uint64]*database{},
 	}
 }
 
 func (s *databaseSet) buildOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 orderedMarkerFS{s.directory.fileSystem},
+		FS:                 s.directory.fileSystem,
 		Cache:              s.cache,
-		Logger:             s.logger,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		// The Raft log is the write-ahead log.
-		DisableWAL: true,
 		// Checkpoints flush a memtable before it reaches this size.
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
@@ -54,12 +54,6 @@ func (s *databaseSet) buildOptions() *pebble.Options {
 		// Open replays the manifest, so its size is part of the restart time.
 		MaxManifestFileSize:        1 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { s.onFailure(fmt.Errorf("database flush or compaction: %w", err)) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.onFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
-			},
-		},
 	}
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
@@ -111,9 +105,13 @@ func (s *databaseSet) openDatabase(generation uint64, mustExist bool) (*database
 	options.ErrorIfNotExists = mustExist
 	scheduler := newCompactionScheduler()
 	options.Experimental.CompactionScheduler = scheduler
-	engine, err := pebble.Open(s.getPath(generation), options)
+	engine, err := pebbledb.Open(s.getPath(generation), options, pebbledb.Observer{
+		Logger:            s.logger,
+		OnBackgroundError: func(err error) { s.onFailure(fmt.Errorf("database flush or compaction: %w", err)) },
+		OnCorruption:      func(err error) { s.onFailure(fmt.Errorf("%w: %w", ErrCorrupt, err)) },
+	})
 	if err != nil {
-		return nil, fmt.Errorf("open database %s: %w", s.getPath(generation), err)
+		return nil, err
 	}
 	scheduler.startGranting()
 	opened := &database{engine: engine, generation: generation, unused: make(chan struct{}, 1)}

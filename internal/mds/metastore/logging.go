@@ -1,32 +1,24 @@
 package metastore
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/pebbledb"
 )
 
-// libraryLogger adapts slog to the logger interfaces of raft and Pebble. Their informational
-// messages are logged at debug level, and their fatal messages panic.
-type libraryLogger struct {
-	logger *slog.Logger
-}
-
-func (l libraryLogger) logMessage(level slog.Level, format string, values ...any) {
-	if l.logger.Enabled(context.Background(), level) {
-		l.logger.Log(context.Background(), level, fmt.Sprintf(format, values...))
-	}
-}
+// libraryLogger adapts slog to the logger interface of raft, with the levels of pebbledb.Logger.
+type libraryLogger pebbledb.Logger
 
 func (l libraryLogger) Debugf(string, ...any) {}
 func (l libraryLogger) Infof(format string, values ...any) {
-	l.logMessage(slog.LevelDebug, format, values...)
+	pebbledb.Logger(l).Infof(format, values...)
 }
 func (l libraryLogger) Warningf(format string, values ...any) {
-	l.logMessage(slog.LevelWarn, format, values...)
+	pebbledb.Logger(l).Logf(slog.LevelWarn, format, values...)
 }
 func (l libraryLogger) Errorf(format string, values ...any) {
-	l.logMessage(slog.LevelError, format, values...)
+	pebbledb.Logger(l).Errorf(format, values...)
 }
 func (l libraryLogger) Fatalf(format string, values ...any) { l.Panicf(format, values...) }
 func (l libraryLogger) Panicf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }

@@ -1,9 +1,11 @@
-package metastore
+package pebbledb
 
 import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
 // orderedMarkerFS syncs a directory before one of Pebble's marker files in it is created or
@@ -34,5 +36,5 @@ func (f orderedMarkerFS) syncParentOfMarker(path string) error {
 	if !strings.HasPrefix(f.PathBase(path), "marker.") {
 		return nil
 	}
-	return directory{f.FS, f.PathDir(path)}.syncEntries()
+	return durabledir.Sync(f.FS, f.PathDir(path))
 }
