@@ -61,7 +61,8 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func startUnadmittedServer(t testing.TB, config Config) *testServer {
+// launchServer returns a server without connections.
+func launchServer(t testing.TB, config Config) *testServer {
 	if config.Directory == "" {
 		config.Directory = t.TempDir()
 	}
@@ -80,6 +81,11 @@ func startUnadmittedServer(t testing.TB, config Config) *testServer {
 		return runError
 	}
 	t.Cleanup(func() { _ = s.stop() })
+	return s
+}
+
+func startUnadmittedServer(t testing.TB, config Config) *testServer {
+	s := launchServer(t, config)
 	s.control = s.dialControl()
 	var err error
 	s.identity, err = s.control.Identify(t.Context())

@@ -80,7 +80,7 @@ func loadState(store *objectstore.Store) (*stateKeeper, error) {
 			return nil, fmt.Errorf("decode service state: %w", err)
 		}
 	}
-	if !state.isUnadmitted {
+	if !state.isUnadmitted || store.GetBootSequence() < state.bootSequence {
 		state.bootSequence, state.isUnadmitted = store.GetBootSequence(), true
 	}
 	keeper := &stateKeeper{store: store, current: state}

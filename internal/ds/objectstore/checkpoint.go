@@ -56,10 +56,8 @@ func (s *Store) writeCheckpointIf(isNeeded func() bool) error {
 	return s.Err()
 }
 
-// advanceCheckpoint makes the index durable as of now, and frees the dead segments.
-func (s *Store) advanceCheckpoint() error {
-	s.changeGate.Lock()
-	head, sequence := s.log.markBoundary()
+// stageCheckpoint adds the space map and the store-wide state to the changes of the index, and returns the dead segments.
+func (s *Store) stageCheckpoint(head location, sequence uint64) []segmentID {
 	usageBySegment, deadSegments := s.space.takeChanges(head.getSegment())
 	for segment, usage := range usageBySegment {
 		s.index.setValue(makeUsageKey(segment), usage)
@@ -71,6 +69,14 @@ func (s *Store) advanceCheckpoint() error {
 		store: s.superblock.id, head: head, sequence: sequence, objectCount: uint64(s.objectCount.Load()),
 		watermark: s.getWatermark(), serviceState: *s.serviceState.Load(),
 	})
+	return deadSegments
+}
+
+// advanceCheckpoint makes the index durable as of now, and frees the dead segments.
+func (s *Store) advanceCheckpoint() error {
+	s.changeGate.Lock()
+	head, sequence := s.log.markBoundary()
+	deadSegments := s.stageCheckpoint(head, sequence)
 	snapshot := s.index.takeSnapshot()
 	s.tailBytes.Store(0)
 	s.changeGate.Unlock()
@@ -78,11 +84,15 @@ func (s *Store) advanceCheckpoint() error {
 	if err := s.log.sync(); err != nil {
 		return err
 	}
+	backupBytes, err := s.backup.writeSnapshot(snapshot, getBackupValue)
+	if err != nil {
+		return err
+	}
 	indexBytes, err := s.index.storeSnapshot(snapshot)
 	if err != nil {
 		return err
 	}
-	s.space.setIndexBytes(indexBytes)
+	s.space.setIndexBytes(indexBytes + backupBytes)
 	next := s.superblock
 	next.checkpoint = head
 	if err := writeSuperblock(s.config.FileSystem, s.config.Directory, next); err != nil {
@@ -145,7 +155,7 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 				}
 			}
 			previousSequence = sequence
-			if err := errors.Join(s.files.checkPresence(), s.refreshDiskUsage(), s.refreshDamagedObjects()); err != nil {
+			if err := errors.Join(s.files.checkPresence(), s.refreshDiskUsage(), s.growReserve(), s.refreshDamagedObjects()); err != nil {
 				return err
 			}
 		}

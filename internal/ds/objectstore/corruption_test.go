@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"path"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,7 +142,7 @@ func TestRecoveryTellsTornTailFromDamage(t *testing.T) {
 }
 
 func TestMissingFileIsRefused(t *testing.T) {
-	for _, name := range []string{"superblock", "index", "segments", "segments/00000000001", "segments/00000000002", "segments/00000000003"} {
+	for _, name := range []string{"superblock", "segments", "segments/00000000001", "segments/00000000002", "segments/00000000003"} {
 		t.Run(name, func(t *testing.T) {
 			store, fileSystem, _ := openWithThreeWrites(t)
 			require.NoError(t, store.log.startSegment())
@@ -155,26 +154,17 @@ func TestMissingFileIsRefused(t *testing.T) {
 	}
 }
 
-func TestIndexOlderThanSuperblockIsRefused(t *testing.T) {
-	store, fileSystem, _ := openWithThreeWrites(t)
+func TestIndexOlderThanSuperblockIsRebuilt(t *testing.T) {
+	store, fileSystem, data := openWithThreeWrites(t)
 	older := fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, store.Close())
 	require.NoError(t, vfs.CopyAcrossFS(fileSystem, path.Join(testDirectory, superblockName), older, path.Join(testDirectory, superblockName)))
 	require.NoError(t, durabledir.Sync(older, testDirectory))
-	requireRefusal(t, older)
-}
-
-func TestDamagedIndexTableIsRefused(t *testing.T) {
-	store, fileSystem, _ := openWithThreeWrites(t)
+	config, log := makeLoggedConfig(older)
+	store = openStore(t, config)
+	requireContent(t, store, objectA, 0, data)
 	require.NoError(t, store.Close())
-	names, err := fileSystem.List(path.Join(testDirectory, "index"))
-	require.NoError(t, err)
-	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") {
-			flipByte(t, fileSystem, path.Join(testDirectory, "index", name), 40)
-		}
-	}
-	requireRefusal(t, fileSystem)
+	require.Contains(t, log.String(), rebuildMessage)
 }
 
 func TestSuperblockRefusesDamageAndNewerVersion(t *testing.T) {

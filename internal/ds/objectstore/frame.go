@@ -120,6 +120,21 @@ func getBlockAt(data []byte, index int) []byte { return data[index*blockSize:][:
 // their data blocks. It searches block by block after a damaged header. Data
 // beyond the end of the file reads as zeros.
 func scanFrames(files *segmentFiles, start location, salt uint64, visit func(header *frameHeader, data []byte) error) error {
+	return scanSegment(files, start, salt, maxFrameBlocks, func(header *frameHeader, frame []byte) error {
+		return visit(header, frame[blockSize:header.countBlocks()*blockSize])
+	})
+}
+
+// scanFrameHeaders is scanFrames that reads few data blocks.
+func scanFrameHeaders(files *segmentFiles, start location, salt uint64, visit func(*frameHeader)) error {
+	return scanSegment(files, start, salt, 1, func(header *frameHeader, _ []byte) error {
+		visit(header)
+		return nil
+	})
+}
+
+// scanSegment gives visit at least minBlockCount blocks, from the header on.
+func scanSegment(files *segmentFiles, start location, salt uint64, minBlockCount location, visit func(header *frameHeader, frame []byte) error) error {
 	file, err := files.openDirect(start.getSegment())
 	if err != nil {
 		return err
@@ -129,11 +144,11 @@ func scanFrames(files *segmentFiles, start location, salt uint64, visit func(hea
 	if err != nil || info.Size() <= start.getFileOffset() {
 		return err
 	}
-	const windowBlocks = 4 * maxFrameBlocks
-	window := allocateAligned(windowBlocks * blockSize)
+	windowBlocks := max(4*minBlockCount, 16)
+	window := allocateAligned(int(windowBlocks) * blockSize)
 	var windowEnd location
 	for next := start; next.getFileOffset() < info.Size(); {
-		if next+maxFrameBlocks > windowEnd {
+		if next+minBlockCount > windowEnd {
 			if err := readPadded(file, window, next); err != nil {
 				return err
 			}
@@ -149,7 +164,7 @@ func scanFrames(files *segmentFiles, start location, salt uint64, visit func(hea
 			continue
 		}
 		blockCount := header.countBlocks()
-		if err := visit(header, frame[blockSize:blockCount*blockSize]); err != nil {
+		if err := visit(header, frame); err != nil {
 			return err
 		}
 		next += location(blockCount)

@@ -1,15 +1,21 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/pebbledb"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
@@ -25,6 +31,10 @@ const (
 type index struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
+	mode     openMode
+	// store is nil while recovery may still replace the index.
+	store     atomic.Pointer[Store]
+	isDamaged atomic.Bool
 
 	// databaseMutex is held shared during each use of database.
 	databaseMutex sync.RWMutex
@@ -35,44 +45,87 @@ type index struct {
 	changedBytes atomic.Int64
 }
 
-func openIndex(s *Store, mustExist bool) (*index, error) {
-	x := &index{lifetime: s.lifetime, stop: s.stop}
+type openMode int
+
+const (
+	openExisting openMode = iota
+	// openEmpty removes any previous database.
+	openEmpty
+	// openForSalvage is read-only, and damage fails only the reads that meet it.
+	openForSalvage
+)
+
+func newIndex(s *Store) *index {
+	x := &index{}
+	x.lifetime, x.stop = context.WithCancelCause(s.lifetime)
 	for i := range x.shards {
 		x.shards[i] = newIndexShard()
 	}
+	return x
+}
+
+func openIndex(s *Store, name string, mode openMode) (*index, error) {
+	if mode == openEmpty {
+		if err := s.config.FileSystem.RemoveAll(s.getPath(name)); err != nil {
+			return nil, err
+		}
+	} else if _, err := s.config.FileSystem.Stat(s.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrIndexDamaged, err)
+	}
+	x := newIndex(s)
+	x.mode = mode
 	options := &pebble.Options{
 		FS:                 s.config.FileSystem,
-		DisableWAL:         true,
-		ErrorIfNotExists:   mustExist,
+		ErrorIfNotExists:   mode != openEmpty,
+		ReadOnly:           mode == openForSalvage,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          indexCacheBytes,
 		MaxOpenFiles:       maxOpenIndexFiles,
-		Logger:             pebbleLogger{s.config.Logger},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = x.fail(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.fail(info.Details) },
-		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Checksums make up most of the index, and do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	database, err := pebble.Open(s.getIndexDirectory(), options)
+	fail := func(err error) { _ = x.fail(err) }
+	database, err := pebbledb.Open(s.getPath(name), options, pebbledb.Observer{Logger: s.config.Logger, OnBackgroundError: fail, OnCorruption: fail})
 	if err != nil {
-		return nil, x.fail(err)
+		x.stop(err)
+		// Pebble does not mark every parse error of its manifest and options as corruption.
+		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || isDamage(err) {
+			err = fmt.Errorf("%w: %w", ErrIndexDamaged, err)
+		}
+		return nil, err
 	}
 	x.database = database
 	return x, nil
 }
 
-// fail stops the store, and returns err with context.
+// isDamage reports whether err means that a database has lost some of its content.
+func isDamage(err error) bool {
+	pathError, hasPath := errors.AsType[*fs.PathError](err)
+	isUnreadable := hasPath && pathError.Op == "read" && errors.Is(err, syscall.EIO)
+	return isUnreadable || pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+// fail stops the index and its store, and returns err with context.
 func (x *index) fail(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, pebble.ErrDBDoesNotExist) {
-		err = fmt.Errorf("%w: %w", err, ErrCorrupt)
+	if isDamage(err) {
+		x.isDamaged.Store(true)
+		err = fmt.Errorf("%w: %w", ErrIndexDamaged, err)
+		if x.mode == openForSalvage {
+			return err
+		}
+	} else {
+		err = fmt.Errorf("index: %w", err)
 	}
-	err = fmt.Errorf("index: %w", err)
 	x.stop(err)
+	if store := x.store.Load(); store != nil {
+		store.stop(err)
+	}
 	return err
 }
+
+// getError returns the reason that the index has stopped, or nil.
+func (x *index) getError() error { return context.Cause(x.lifetime) }
 
 // useDatabase calls use, which must not call the index again.
 func (x *index) useDatabase(use func(*pebble.DB) error) error {
@@ -87,10 +140,13 @@ func (x *index) useDatabase(use func(*pebble.DB) error) error {
 	return nil
 }
 
-// close requires that the store has stopped.
 func (x *index) close() error {
+	x.stop(ErrClosed)
 	x.databaseMutex.Lock()
 	defer x.databaseMutex.Unlock()
+	if x.database == nil {
+		return nil
+	}
 	return x.database.Close()
 }
 
@@ -177,6 +233,23 @@ func scanValues[V indexValue](x *index, lower, upper indexKey, decode func(*deco
 	})
 }
 
+func scanTable[V indexValue](x *index, t table, decode func(*decoder) V, visit func(indexKey, V) bool) error {
+	return scanValues(x, indexKey{table: t}, getTableEnd(t), decode, visit)
+}
+
+// scanObject visits all keys of one object in t.
+func scanObject[V indexValue](x *index, t table, id object.ID, decode func(*decoder) V, visit func(position uint64, value V)) error {
+	return scanValues(x, makeKey(t, id, 0), makeKey(t, id, math.MaxUint64), decode, func(key indexKey, value V) bool {
+		visit(key.getPosition(), value)
+		return true
+	})
+}
+
+func (x *index) getCheckpoint() (checkpointState, error) {
+	checkpoint, _, err := getValue(x, indexKey{table: checkpointTable}, decodeCheckpointState)
+	return checkpoint, err
+}
+
 // indexSnapshot holds the changes of each shard.
 type indexSnapshot [indexShardCount]*changeTree
 
@@ -191,14 +264,17 @@ func (x *index) takeSnapshot() *indexSnapshot {
 	return &snapshot
 }
 
-func (snapshot *indexSnapshot) addToBatch(batch *pebble.Batch) (err error) {
+// valueFilter returns the value to store, or nil to delete the key.
+type valueFilter func(indexValue) indexValue
+
+func (snapshot *indexSnapshot) addToBatch(batch *pebble.Batch, filter valueFilter) (err error) {
 	var encoded []byte
 	for i := 0; i < len(snapshot) && err == nil; i++ {
 		snapshot[i].Scan(func(change indexChange) bool {
-			if change.value == nil {
+			if value := filter(change.value); value == nil {
 				err = batch.Delete(change.key.encode(), nil)
 			} else {
-				encoded = change.value.appendEncoding(encoded[:0])
+				encoded = value.appendEncoding(encoded[:0])
 				err = batch.Set(change.key.encode(), encoded, nil)
 			}
 			return err == nil
@@ -210,10 +286,22 @@ func (snapshot *indexSnapshot) addToBatch(batch *pebble.Batch) (err error) {
 // storeSnapshot atomically and durably writes the latest snapshot, and drops
 // its changes from memory. It returns the size of the database.
 func (x *index) storeSnapshot(snapshot *indexSnapshot) (databaseBytes uint64, err error) {
+	databaseBytes, err = x.writeSnapshot(snapshot, func(value indexValue) indexValue { return value })
+	if err != nil {
+		return 0, err
+	}
+	for i, shard := range x.shards {
+		shard.dropSnapshot(snapshot[i])
+	}
+	return databaseBytes, nil
+}
+
+// writeSnapshot atomically and durably writes a snapshot of any index. It returns the size of the database.
+func (x *index) writeSnapshot(snapshot *indexSnapshot, filter valueFilter) (databaseBytes uint64, err error) {
 	err = x.useDatabase(func(database *pebble.DB) error {
 		batch := database.NewBatch()
 		defer batch.Close()
-		if err := snapshot.addToBatch(batch); err != nil {
+		if err := snapshot.addToBatch(batch, filter); err != nil {
 			return err
 		}
 		if err := batch.Commit(pebble.NoSync); err != nil {
@@ -229,29 +317,16 @@ func (x *index) storeSnapshot(snapshot *indexSnapshot) (databaseBytes uint64, er
 		case <-x.lifetime.Done():
 		}
 		databaseBytes = database.Metrics().DiskSpaceUsage()
-		return context.Cause(x.lifetime)
+		return nil
 	})
-	if err != nil {
-		return 0, err
+	return databaseBytes, cmp.Or(err, x.getError())
+}
+
+// limitChanges stores the changes of an index that is being created, once they take much memory.
+func (x *index) limitChanges() error {
+	if x.changedBytes.Load() < checkpointChangedBytes {
+		return nil
 	}
-	for i, shard := range x.shards {
-		shard.dropSnapshot(snapshot[i])
-	}
-	return databaseBytes, nil
-}
-
-// pebbleLogger sends Pebble's messages to slog.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return. Pebble calls it when it cannot write its manifest.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("object store index: " + fmt.Sprintf(format, arguments...))
+	_, err := x.storeSnapshot(x.takeSnapshot())
+	return err
 }

@@ -103,10 +103,12 @@ type modelState = map[object.ID]modelObject
 // modelTest applies random operations to a store and to the model.
 type modelTest struct {
 	*testing.T
-	random     *rand.Rand
-	fileSystem *vfs.MemFS
-	store      *Store
-	ids        []object.ID
+	random *rand.Rand
+	// rebuildRandom selects the restarts that lose the index or its backup.
+	rebuildRandom *rand.Rand
+	fileSystem    *vfs.MemFS
+	store         *Store
+	ids           []object.ID
 	// history holds the states since the last sync. A crash must keep one of them.
 	history        []modelState
 	syncedSequence uint64
@@ -248,6 +250,9 @@ func (m *modelTest) restartStore(isCrash bool) {
 		m.history = m.history[len(m.history)-1:]
 	}
 	require.NoError(m, m.store.Close())
+	if choice := m.rebuildRandom.IntN(4); choice < 2 {
+		removeDatabases(m, m.fileSystem, []string{indexName, backupName}[choice])
+	}
 	m.store = openStore(m, makeConfig(m.fileSystem))
 	require.GreaterOrEqual(m, m.store.GetBootSequence(), m.syncedSequence)
 	ids := slices.Collect(maps.Keys(m.getState()))
@@ -275,7 +280,7 @@ func TestStoreMatchesModelAcrossCrashes(t *testing.T) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			m := &modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), fileSystem: vfs.NewCrashableMem(),
+			m := &modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), rebuildRandom: rand.New(rand.NewPCG(seed, 1)), fileSystem: vfs.NewCrashableMem(),
 				ids: []object.ID{objectA, objectB, {File: 12, Serial: 1}}, history: []modelState{{}}}
 			m.store = openStore(t, makeConfig(m.fileSystem))
 			for range 250 {

@@ -154,7 +154,7 @@ func (s *Store) ListObjects(after object.ID, limit int) ([]object.ID, error) {
 // listMarkedObjects returns up to limit objects that have a marker key in [lower, upper).
 func (s *Store) listMarkedObjects(lower, upper indexKey, limit int) ([]object.ID, error) {
 	var ids []object.ID
-	err := scanValues(s.index, lower, upper, func(*decoder) marker { return marker{} }, func(key indexKey, _ marker) bool {
+	err := scanValues(s.index, lower, upper, decodeMarker, func(key indexKey, _ marker) bool {
 		ids = append(ids, key.getObject())
 		return len(ids) < limit
 	})

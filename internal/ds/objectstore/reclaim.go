@@ -22,6 +22,11 @@ const (
 	idleCleaningThreshold       = 0.7
 	lowSpaceCleaningThreshold   = 0.9
 
+	// Deletions are spread over all segments, so a full store must also clean dense ones. While
+	// writes wait, it rewrites at most 19 bytes for each byte that it frees, and otherwise 99.
+	fullBusyDeadFraction = 0.05
+	fullIdleDeadFraction = 0.01
+
 	// A busy store with ample space cleans for a quarter of the time.
 	cleaningPauseFactor = 3
 	minCleaningStep     = 2 * time.Millisecond
@@ -138,6 +143,19 @@ func selectCleaningThreshold(totals spaceTotals, isIdle bool) float64 {
 	return busyCleaningThreshold - totals.getSurplus()*(busyCleaningThreshold-ampleSpaceCleaningThreshold)
 }
 
+// selectMaxDeadFraction returns the share of dead blocks above which a segment is cleaned
+// whatever its utilization. It rises with the free space, until the cleaning threshold takes over.
+func selectMaxDeadFraction(totals spaceTotals, isIdle bool) float64 {
+	headroom := totals.getHeadroom()
+	if totals.isFull() {
+		headroom = 0
+	}
+	if isIdle {
+		return fullIdleDeadFraction + headroom*(1-idleCleaningThreshold)
+	}
+	return fullBusyDeadFraction + headroom
+}
+
 func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, err error) {
 	s := c.store
 	threshold := selectCleaningThreshold(s.space.getTotals(), s.isIdle())
@@ -150,7 +168,8 @@ func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, er
 	if searchStart.Before(c.nextSearch) && !s.isDelayingWrites() {
 		return 0, nil
 	}
-	sparse := s.space.listSparseSegments(location(s.log.writtenEnd.Load()).getSegment(), threshold)
+	maxDeadFraction := selectMaxDeadFraction(s.space.getTotals(), s.isIdle())
+	sparse := s.space.listSparseSegments(location(s.log.writtenEnd.Load()).getSegment(), threshold, maxDeadFraction)
 	c.nextSearch = searchStart.Add(100 * time.Since(searchStart))
 
 	for _, segment := range sparse {

@@ -23,6 +23,9 @@ func (s *Store) recoverState() error {
 		return fmt.Errorf("lock the directory, which another data server may be using: %w", err)
 	}
 	s.directoryLock = lock
+	if err := s.releaseReserve(); err != nil {
+		return err
+	}
 	segments, err := s.files.listSegments()
 	if err != nil {
 		return err
@@ -65,7 +68,7 @@ func (s *Store) recoverState() error {
 			}
 		}
 	}
-	return s.refreshDamagedObjects()
+	return errors.Join(s.growReserve(), s.refreshDamagedObjects())
 }
 
 // loadCheckpoint opens the superblock, the index and the space map. A new store has the zero checkpoint.
@@ -73,41 +76,52 @@ func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState
 	if err := s.loadSuperblock(segments); err != nil {
 		return checkpoint, err
 	}
-	isNew := s.superblock.checkpoint == 0
-	if isNew {
-		// An interrupted creation may have left a database that Pebble cannot open.
-		if err := s.config.FileSystem.RemoveAll(s.getIndexDirectory()); err != nil {
-			return checkpoint, err
-		}
-	}
-	if s.index, err = openIndex(s, !isNew); err != nil {
-		return checkpoint, err
-	}
-	if checkpoint, _, err = getValue(s.index, indexKey{table: checkpointTable}, decodeCheckpointState); err != nil {
-		return checkpoint, err
-	}
-	if !isNew && (checkpoint.store != s.superblock.id || checkpoint.head < s.superblock.checkpoint) {
-		return checkpoint, fmt.Errorf("index is of store %x at log position %x, but the superblock requires store %x at %x: %w",
-			checkpoint.store, checkpoint.head, s.superblock.id, s.superblock.checkpoint, ErrCorrupt)
-	}
-	s.objectCount.Store(int64(checkpoint.objectCount))
-	s.RaiseWatermark(checkpoint.watermark)
-	s.serviceState.Store(&checkpoint.serviceState)
-
 	disk, err := s.measureDisk()
 	if err != nil {
 		return checkpoint, err
 	}
 	s.space = newSpaceMap(s.config.CapacityBytes, disk)
-	return checkpoint, scanValues(s.index, indexKey{table: usageTable}, getTableEnd(usageTable), decodeSegmentUsage,
+	if checkpoint, err = s.openIndexes(segments); err != nil {
+		return checkpoint, err
+	}
+	for _, x := range []*index{s.index, s.backup} {
+		x.store.Store(s)
+		s.stopOnError(x.getError())
+	}
+	_, err = s.config.FileSystem.Stat(s.getPath(rollbackMarkerName))
+	s.isRolledBack.Store(!errors.Is(err, fs.ErrNotExist))
+	s.objectCount.Store(int64(checkpoint.objectCount))
+	s.RaiseWatermark(checkpoint.watermark)
+	s.serviceState.Store(&checkpoint.serviceState)
+
+	return checkpoint, scanTable(s.index, usageTable, decodeSegmentUsage,
 		func(key indexKey, usage segmentUsage) bool {
 			s.space.loadSegment(segmentID(key.fields[0]), usage)
 			return true
 		})
 }
 
-func (s *Store) getIndexDirectory() string {
-	return s.config.FileSystem.PathJoin(s.config.Directory, "index")
+// openIndexes opens the index and its backup, and replaces each that is unusable.
+func (s *Store) openIndexes(segments []segmentID) (checkpoint checkpointState, err error) {
+	if s.superblock.checkpoint == 0 {
+		// An interrupted creation may have left a database that Pebble cannot open.
+		if s.index, err = openIndex(s, indexName, openEmpty); err == nil {
+			s.backup, err = openIndex(s, backupName, openEmpty)
+		}
+		return checkpoint, errors.Join(err, durabledir.Sync(s.config.FileSystem, s.config.Directory))
+	}
+	s.index, checkpoint, err = s.openCheckedIndex(indexName, openExisting, s.superblock.checkpoint)
+	if errors.Is(err, ErrIndexDamaged) {
+		s.config.Logger.Error("rebuilding the index from the segments", "segment_count", len(segments), "cause", err)
+		checkpoint, err = s.rebuildIndex(segments)
+	}
+	if err != nil {
+		return checkpoint, err
+	}
+	if err := s.removeDamagedIndexes(); err != nil {
+		return checkpoint, err
+	}
+	return checkpoint, s.openBackup(checkpoint.head)
 }
 
 // loadSuperblock writes the superblock of a new store before any other file, so
@@ -117,7 +131,7 @@ func (s *Store) loadSuperblock(segments []segmentID) (err error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if _, err := s.config.FileSystem.Stat(s.getIndexDirectory()); err == nil || len(segments) > 0 {
+	if _, err := s.config.FileSystem.Stat(s.getPath(indexName)); err == nil || len(segments) > 0 {
 		return fmt.Errorf("superblock is missing, but an index or segments exist: %w", ErrCorrupt)
 	}
 	s.superblock = newSuperblock()

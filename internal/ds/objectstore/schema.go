@@ -95,6 +95,8 @@ type marker struct{}
 
 func (marker) appendEncoding(buffer []byte) []byte { return buffer }
 
+func decodeMarker(*decoder) marker { return marker{} }
+
 // rangeStart is the offset of the first byte of a written range.
 type rangeStart uint64
 

@@ -40,6 +40,8 @@ type spaceMap struct {
 
 	mutex          sync.Mutex
 	usageBySegment map[segmentID]segmentUsage
+	// headerCountBySegment counts the frame headers that were written since Open.
+	headerCountBySegment map[segmentID]uint32
 	// changed holds the segments that the next checkpoint must store or free.
 	changed               map[segmentID]struct{}
 	blockCount, liveCount int64
@@ -63,6 +65,7 @@ func newSpaceMap(capacityBytes uint64, disk vfs.DiskUsage) *spaceMap {
 	return &spaceMap{
 		capacityBytes: capacityBytes, segmentBlocks: frameCount * maxFrameBlocks, disk: disk,
 		usageBySegment: map[segmentID]segmentUsage{}, changed: map[segmentID]struct{}{},
+		headerCountBySegment: map[segmentID]uint32{},
 	}
 }
 
@@ -83,12 +86,13 @@ func (m *spaceMap) loadSegment(segment segmentID, usage segmentUsage) {
 	}
 }
 
-// extendSegment records that the log has reached end.
+// extendSegment records that the log has reached end. The new blocks count as headers until addLiveBlocks claims them.
 func (m *spaceMap) extendSegment(end location) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	segment := end.getSegment()
 	previous := m.usageBySegment[segment]
+	m.headerCountBySegment[segment] += uint32(end.getBlock()) - previous.blockCount
 	m.bytesSinceMeasurement += (end.getBlock() - uint64(previous.blockCount)) * blockSize
 	m.setUsage(segment, previous, segmentUsage{blockCount: uint32(end.getBlock()), liveCount: previous.liveCount})
 	m.changed[segment] = struct{}{}
@@ -100,6 +104,9 @@ func (m *spaceMap) addLiveBlocks(segment segmentID, delta int) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if delta > 0 {
+		m.headerCountBySegment[segment] -= uint32(delta)
+	}
 	previous := m.usageBySegment[segment]
 	m.setUsage(segment, previous, segmentUsage{blockCount: previous.blockCount, liveCount: uint32(int(previous.liveCount) + delta)})
 	m.changed[segment] = struct{}{}
@@ -148,17 +155,25 @@ func (m *spaceMap) removeSegment(segment segmentID) {
 	defer m.mutex.Unlock()
 	m.blockCount -= int64(m.usageBySegment[segment].blockCount)
 	delete(m.usageBySegment, segment)
+	delete(m.headerCountBySegment, segment)
 	m.freedSegmentCount++
 }
 
-// listSparseSegments returns the segments before end that have live blocks and
-// a utilization below threshold, the sparsest first.
-func (m *spaceMap) listSparseSegments(end segmentID, threshold float64) []segmentID {
+// getDeadFraction returns the share of a segment that cleaning is expected to free. It
+// excludes the headers, because moved blocks need new ones: counting them would make the
+// cleaner move the same blocks forever. It requires m.mutex.
+func (m *spaceMap) getDeadFraction(segment segmentID, usage segmentUsage) float64 {
+	return 1 - float64(usage.liveCount+m.headerCountBySegment[segment])/float64(usage.blockCount)
+}
+
+// listSparseSegments returns the segments before end that have live blocks, and a
+// utilization below threshold or a dead fraction above maxDeadFraction, the sparsest first.
+func (m *spaceMap) listSparseSegments(end segmentID, threshold, maxDeadFraction float64) []segmentID {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var sparse []segmentID
 	for segment, usage := range m.usageBySegment {
-		if segment < end && usage.liveCount > 0 && usage.getUtilization() < threshold {
+		if segment < end && usage.liveCount > 0 && (usage.getUtilization() < threshold || m.getDeadFraction(segment, usage) > maxDeadFraction) {
 			sparse = append(sparse, segment)
 		}
 	}

@@ -4,10 +4,11 @@
 // where the log put them, so they reach the disk once, and one sync covers all
 // objects. An index maps each block of each object to its log location and
 // checksum. Index changes accumulate in memory, and a checkpoint writes them to
-// Pebble. Open replays the log from the last checkpoint.
+// Pebble. Open replays the log from the last checkpoint. It rebuilds a damaged
+// index from the segments and the index backup.
 //
 // There is one crash-ordering path: the log is durable up to a position, then
-// the index as of that position, then the superblock that names it, and only
+// the backup and the index as of that position, then the superblock, and only
 // then are the segments that this index does not reference removed.
 //
 // Lock order: one object lock, Store.checkpointMutex, Store.changeGate, then
@@ -40,8 +41,10 @@ var (
 	ErrTooLarge = errors.New("object is too large")
 	// ErrInvalid means that an argument is misaligned or out of range.
 	ErrInvalid = errors.New("invalid argument")
-	// ErrCorrupt means that the log or the index is damaged. The store stops, or refuses to open.
+	// ErrCorrupt means that the log or the superblock is damaged. The store stops, or refuses to open.
 	ErrCorrupt = errors.New("store is corrupt")
+	// ErrIndexDamaged means that the index or its backup is damaged. The store stops, and the next Open repairs it.
+	ErrIndexDamaged = errors.New("index is damaged")
 	// ErrClosed is returned after Close.
 	ErrClosed = errors.New("store is closed")
 )
@@ -51,8 +54,8 @@ const MaxServiceStateBytes = 1024
 
 // Config configures a Store.
 type Config struct {
-	// Directory is created if absent. The store uses only the names LOCK,
-	// superblock, superblock.new, index and segments in it.
+	// Directory is created if absent. The store uses only the names LOCK, reserve and segments
+	// in it, and those that start with superblock, index or rolled-back.
 	Directory string
 	// CapacityBytes limits the store's size. Zero means the size of the disk.
 	CapacityBytes uint64
@@ -78,6 +81,12 @@ type Store struct {
 	space *spaceMap
 	log   *writeLog
 	index *index
+	// backup receives each checkpoint of index, and is read only by a rebuild.
+	backup *index
+	// isRolledBack is true while the file rollbackMarkerName exists.
+	isRolledBack atomic.Bool
+	// reserveBytes is the size of the reserve file. After Open, only runCheckpoints uses it.
+	reserveBytes uint64
 
 	objectLocks [objectLockCount]objectLock
 	// changeGate is held shared while a record is appended and applied, and
@@ -112,6 +121,18 @@ func Open(config Config) (*Store, error) {
 	if config.FileSystem == nil {
 		config.FileSystem = vfs.Default
 	}
+	s, err := recoverStore(config)
+	// A recovery that meets damage in the index or in the backup has marked it for the next one.
+	for range 2 {
+		if errors.Is(err, ErrIndexDamaged) {
+			config.Logger.Error("recovery met a damaged index", "error", err)
+			s, err = recoverStore(config)
+		}
+	}
+	return s, err
+}
+
+func recoverStore(config Config) (*Store, error) {
 	s := &Store{config: config, backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
@@ -145,9 +166,7 @@ func (s *Store) releaseResources() error {
 	if s.log != nil {
 		err = errors.Join(err, s.log.close())
 	}
-	if s.index != nil {
-		err = errors.Join(err, s.index.close())
-	}
+	err = errors.Join(err, s.closeIndex(s.index, indexName), s.closeIndex(s.backup, backupName))
 	if s.files != nil {
 		err = errors.Join(err, s.files.close())
 	}
@@ -173,8 +192,15 @@ func (s *Store) Err() error { return context.Cause(s.lifetime) }
 // GetID returns the random identity that the store received at its creation.
 func (s *Store) GetID() object.StoreID { return s.superblock.id }
 
-// GetBootSequence returns the durable sequence number that Open recovered.
-func (s *Store) GetBootSequence() uint64 { return s.bootSequence }
+// GetBootSequence returns the durable sequence number that Open recovered. After a
+// rebuild that may have lost changes it returns zero, as an old disk would return a low
+// number. That lasts across restarts, until the caller records it with SetServiceState.
+func (s *Store) GetBootSequence() uint64 {
+	if s.isRolledBack.Load() {
+		return 0
+	}
+	return s.bootSequence
+}
 
 // GetSequence returns the durable sequence number. It covers every change that
 // a finished Sync covers, and never decreases across restarts.
@@ -197,7 +223,10 @@ func (s *Store) SetServiceState(state []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.Sync()
+	if err := s.Sync(); err != nil || !s.isRolledBack.Swap(false) {
+		return err
+	}
+	return s.config.FileSystem.Remove(s.getPath(rollbackMarkerName))
 }
 
 // RaiseWatermark expires older read accesses, and older accesses to absent

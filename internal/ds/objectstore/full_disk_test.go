@@ -1,0 +1,97 @@
+package objectstore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// fillStore writes objects of the given serial until the store is full.
+func fillStore(t *testing.T, store *Store, serial object.Epoch, data []byte) (ids []object.ID) {
+	for {
+		id := object.ID{File: object.FileID(len(ids)), Serial: serial}
+		if err := store.Write(id, makeWriteAccess(1), 0, data, false); err != nil {
+			require.ErrorIs(t, err, ErrNoSpace)
+			return ids
+		}
+		ids = append(ids, id)
+	}
+}
+
+func waitUntilWritable(t *testing.T, store *Store) {
+	require.Eventually(t, func() bool { return !store.space.getTotals().isFull() || store.Err() != nil }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, store.Err())
+}
+
+func TestScatteredDeletionsFreeSpaceInFullStore(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	data := generateData(1, 32<<10)
+	ids := fillStore(t, store, 1, data)
+	deletedCount := 0
+	for index := 0; index < len(ids); index += 14 {
+		deleteObject(t, store, ids[index])
+		deletedCount++
+	}
+	waitUntilWritable(t, store)
+	writtenCount := len(fillStore(t, store, 2, data))
+	require.Greater(t, writtenCount, deletedCount*3/4, "space %+v", store.space.getTotals())
+	requireConsistentSpaceMap(t, store)
+}
+
+func TestCleaningOfFullStoreEndsDespiteHeaders(t *testing.T) {
+	store := openStore(t, Config{Directory: testDirectory, CapacityBytes: 16 << 20, FileSystem: vfs.NewMem()})
+	fillStore(t, store, 1, generateData(1, blockSize))
+	stopBackgroundTasks(store)
+	reclaimAll(t, store)
+	expected := store.GetSequence()
+	reclaimAll(t, store)
+	require.Equal(t, expected, store.GetSequence())
+}
+
+func TestStoreStartsAndFreesSpaceOnFullDisk(t *testing.T) {
+	disk := t.TempDir()
+	if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=192m"); errors.Is(err, os.ErrPermission) {
+		t.Skip("mounting a small file system requires root")
+	} else {
+		require.NoError(t, err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, 0)) })
+	data := generateData(1, 256<<10)
+	fillDisk := func() {
+		file, err := os.CreateTemp(disk, "other")
+		require.NoError(t, err)
+		defer file.Close()
+		for err == nil {
+			_, err = file.Write(data)
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	config := Config{Directory: filepath.Join(disk, "store")}
+	store := openStore(t, config)
+	ids := fillStore(t, store, 1, data)
+	require.NoError(t, store.Close())
+	fillDisk()
+
+	store = openStore(t, config)
+	require.ErrorIs(t, store.Write(objectA, makeWriteAccess(1), 0, data, false), ErrNoSpace)
+	for index := 1; index < len(ids); index += 2 {
+		deleteObject(t, store, ids[index])
+	}
+	waitUntilWritable(t, store)
+	requireContent(t, store, ids[0], 0, data)
+	require.NoError(t, store.Close())
+
+	require.NoError(t, os.RemoveAll(filepath.Join(config.Directory, reserveName)))
+	fillDisk()
+	_, err := Open(config)
+	require.ErrorContains(t, err, "free bytes to start")
+}

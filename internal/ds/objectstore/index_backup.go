@@ -1,0 +1,76 @@
+package objectstore
+
+import (
+	"errors"
+	"slices"
+)
+
+// The index backup is a second database with everything in the index that the
+// segments cannot restore. A segment is removed once it has no live block, and
+// its fences, deletions and truncations go with it, so the log alone would bring
+// back deleted data. The record of a live block always remains, so the backup
+// omits the pages that have only stored blocks, which are nearly all of the index.
+//
+// A checkpoint reaches the backup before the index. After a crash in between, the
+// replay from the index's checkpoint changes the same keys again, so the backup
+// is complete whenever its checkpoint is not the older one.
+
+// getBackupValue returns what the backup stores for value, or nil.
+func getBackupValue(value indexValue) indexValue {
+	if p, isPage := value.(*page); isPage && !slices.ContainsFunc(p.pointers, func(b blockPointer) bool { return !b.isStored() }) {
+		return nil
+	}
+	return value
+}
+
+// openBackup opens the backup of an index whose checkpoint is at head. It
+// replaces a backup that is absent, damaged or older.
+func (s *Store) openBackup(head location) (err error) {
+	s.backup, _, err = s.openCheckedIndex(backupName, openExisting, head)
+	if !errors.Is(err, ErrIndexDamaged) {
+		return err
+	}
+	s.backup, err = s.createIndex(backupName, s.copyIndexToBackup)
+	return err
+}
+
+func (s *Store) copyIndexToBackup(backup *index) error {
+	var incompletePages []indexKey
+	err := errors.Join(
+		copyTable(s.index, backup, checkpointTable, decodeCheckpointState),
+		copyTable(s.index, backup, objectTable, decodeObjectEntry),
+		copyTable(s.index, backup, summaryTable, decodeSummary),
+		copyTable(s.index, backup, usageTable, decodeSegmentUsage),
+		copyTable(s.index, backup, writtenTable, decodeRangeStart),
+		// The summaries select the pages, so that the large page table is not read.
+		scanTable(s.index, summaryTable, decodeSummary, func(key indexKey, total summary) bool {
+			if total.dataCount-total.damagedCount < pageBlocks {
+				incompletePages = append(incompletePages, indexKey{pageTable, key.fields})
+			}
+			return true
+		}))
+	if err != nil {
+		return err
+	}
+	for _, key := range incompletePages {
+		found, _, err := getValue(s.index, key, decodePage)
+		if err == nil && getBackupValue(found) != nil {
+			backup.setValue(key, found)
+			err = backup.limitChanges()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func copyTable[V indexValue](source, target *index, t table, decode func(*decoder) V) error {
+	var writeError error
+	readError := scanTable(source, t, decode, func(key indexKey, value V) bool {
+		target.setValue(key, value)
+		writeError = target.limitChanges()
+		return writeError == nil
+	})
+	return errors.Join(readError, writeError)
+}

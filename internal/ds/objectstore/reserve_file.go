@@ -1,0 +1,57 @@
+package objectstore
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The store leaves part of its disk free, but another program can take that part.
+// The reserve file holds space that no other program can take. Open releases it,
+// so that the store can start on a full disk, delete objects and clean a segment.
+// A running store never does: the program that fills the disk would take that too.
+const (
+	reserveName     = "reserve"
+	minReserveBytes = 12 << 20
+	// A disk with more available space than this needs no reserve file yet.
+	maxAvailableBytesForReserve = 4 * maxDiskReserveBytes
+	// startupBytes covers the files that Open writes, and the first step of a segment's growth.
+	startupBytes = 2 * minPreallocationBytes
+)
+
+func (s *Store) allocateReserve(sizeBytes uint64) error {
+	file, err := s.config.FileSystem.OpenReadWrite(s.getPath(reserveName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(preallocate(file, 0, int64(sizeBytes)), file.Close())
+}
+
+// releaseReserve fails unless startupBytes are free afterwards, because Pebble panics if it cannot write its manifest.
+func (s *Store) releaseReserve() error {
+	err := s.allocateReserve(startupBytes)
+	if errors.Is(err, syscall.ENOSPC) {
+		err = fmt.Errorf("the store needs %d free bytes to start; remove other files from its disk: %w", startupBytes, err)
+	}
+	return errors.Join(err, s.config.FileSystem.RemoveAll(s.getPath(reserveName)))
+}
+
+// growReserve keeps the reserve in proportion to the store, because many small stores can share a disk.
+// It leaves twice the reserve free, so a released reserve returns only once deletions have made room.
+func (s *Store) growReserve() error {
+	totals := s.space.getTotals()
+	cleaningBytes := min(totals.usedBytes/16, reservedSegmentCount*s.space.segmentBlocks*blockSize)
+	sizeBytes := min(minReserveBytes+cleaningBytes, (totals.diskUsedBytes+totals.diskFreeBytes)/16)
+	hasRoom := totals.diskFreeBytes+s.reserveBytes > 3*sizeBytes
+	if !hasRoom || totals.diskFreeBytes > maxAvailableBytesForReserve || sizeBytes < s.reserveBytes+startupBytes {
+		return nil
+	}
+	err := s.allocateReserve(sizeBytes)
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	s.reserveBytes = sizeBytes
+	return err
+}
