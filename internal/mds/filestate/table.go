@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -46,15 +47,12 @@ type Entry struct {
 
 // Layout is the layout state of one client for one file (RFC 8881 section 12.5.3).
 type Layout struct {
-	ID       uint64
+	layoutstate.State
 	Sequence uint32
 	// GrantSequence is the seqid in the latest LAYOUTGET reply.
 	GrantSequence uint32
 	// GrantCount counts the LAYOUTGET replies.
-	GrantCount        uint64
-	HasRead, HasWrite bool
-	// IsStale means that the layout may name a mirror that lacks saved data.
-	IsStale bool
+	GrantCount uint64
 	// Returned is not nil during a recall, and is closed when the layout is gone.
 	Returned chan struct{}
 	// RecallTime is the start of the recall.

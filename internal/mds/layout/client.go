@@ -10,6 +10,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -125,7 +126,7 @@ func (m *Manager) addLayout(entry *filestate.Entry, client clientstate.Key, id u
 	if entry.Layouts == nil {
 		entry.Layouts = map[clientstate.Key]*filestate.Layout{}
 	}
-	layout := &filestate.Layout{ID: id, Sequence: 1}
+	layout := &filestate.Layout{State: layoutstate.State{ID: id}, Sequence: 1}
 	entry.Layouts[client] = layout
 	state := m.getClient(client)
 	state.mutex.Lock()

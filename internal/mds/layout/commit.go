@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -35,7 +36,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	defer m.Files.Unlock(entry)
-	if !entry.File.IsHeldBy(client) || layoutID < entry.File.Intent.LayoutID {
+	if !layoutstate.AcceptsCommit(entry.File, client, layoutID) {
 		if args.Reclaim {
 			return nil, nfs4.ErrReclaimBad
 		}
@@ -86,12 +87,9 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 	}
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
 		return m.awaitGrant(ctx, entry, recovery.AttributeWaiter, func() (err error) {
-			// A client saves its writes before it asks for this change.
-			entry.File.ReleaseReservation(client)
-			if !entry.File.CanSetAttributes() {
-				return recovery.ErrMustWait
+			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
+				return err
 			}
-			entry.File.ObserveServers()
 			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error {
 				if err := change(inode); err != nil || size == nil {
 					return err

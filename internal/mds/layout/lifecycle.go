@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -116,12 +117,7 @@ func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
 	if layout != nil {
 		m.recallUnlessUsed(client, file, layout)
 	}
-	if entry.File.IsHeldBy(client) && (layout == nil || !layout.HasWrite) {
-		entry.File.CloseIntent(client)
-		m.Scheduler.Schedule(entry)
-	}
-	if entry.File.InterruptedWriter == client {
-		entry.File.ReleaseReservation(client)
+	if layoutstate.CloseFile(entry.File, client, layout != nil && layout.HasWrite) {
 		m.unlock(entry)
 		return
 	}

@@ -32,27 +32,23 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 		}
 		return
 	}
-	if layout := entry.Layouts[effects.RecalledWriter]; layout != nil {
-		m.startRecall(entry, effects.RecalledWriter, layout)
-	}
-	// A revoked writer can still read from a mirror that could not be fenced.
-	if layout := entry.Layouts[effects.RevokedWriter]; layout != nil && layout.HasWrite {
-		m.markStale(entry, effects.RevokedWriter, layout)
-	}
-	if !effects.AreReadersStale && !effects.HasServerFailed {
+	if effects.AreReadersStale || effects.HasServerFailed {
+		for client := range entry.Layouts {
+			m.recallIfNeeded(entry, client, &effects)
+		}
 		return
 	}
-	for client, layout := range entry.Layouts {
-		if layout.HasRead && effects.AreReadersStale {
-			m.markStale(entry, client, layout)
-		} else if layout.HasRead {
-			m.startRecall(entry, client, layout)
-		}
-	}
+	// A file can have thousands of readers, and these effects concern none.
+	m.recallIfNeeded(entry, effects.RecalledWriter, &effects)
+	m.recallIfNeeded(entry, effects.RevokedWriter, &effects)
 }
 
-func (m *Manager) markStale(entry *filestate.Entry, client clientstate.Key, layout *filestate.Layout) {
-	if !layout.IsStale {
+func (m *Manager) recallIfNeeded(entry *filestate.Entry, client clientstate.Key, effects *recovery.Effects) {
+	layout := entry.Layouts[client]
+	if layout == nil || !layout.NeedsRecall(client, effects) {
+		return
+	}
+	if !layout.IsStale && layout.BecomesStale(client, effects) {
 		layout.IsStale = true
 		m.staleLayouts.Store(layoutKey{client, entry.File.ID}, nil)
 		m.staleLayoutCount.Add(1)

@@ -47,11 +47,9 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nfs4.ErrOldStateID
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
-			// The statistics of Linux are cumulative, so they do not tell what is still unsaved.
-			if layout.HasWrite && args.IOMode != nfs4.IOModeRead && args.FlexFiles.HasUndeliveredWrites() && !entry.File.Intent.SavesWithoutCommit {
-				entry.File.ReturnUnfinished(client)
+			if layout.ReturnModes(entry.File, client, args.IOMode, args.FlexFiles.HasUndeliveredWrites()) {
+				m.removeLayout(entry, client)
 			}
-			m.returnModes(entry, client, args.IOMode)
 		}
 		if entry.Layouts[client] != nil {
 			layout.Sequence++
@@ -63,15 +61,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 
 func (m *Manager) returnModes(entry *filestate.Entry, client clientstate.Key, mode nfs4.IOMode) {
 	layout := entry.Layouts[client]
-	if layout == nil {
-		return
-	}
-	if mode != nfs4.IOModeRead && layout.HasWrite {
-		layout.HasWrite = false
-		entry.File.ReturnIntent(client)
-	}
-	layout.HasRead = layout.HasRead && mode == nfs4.IOModeReadWrite
-	if !layout.HasRead && !layout.HasWrite {
+	if layout != nil && layout.ReturnModes(entry.File, client, mode, false) {
 		m.removeLayout(entry, client)
 	}
 }
