@@ -187,8 +187,18 @@ type DirectoryEntry struct {
 // ReadDirPage returns the next entries of a directory after cookie, which is 0
 // at the start. It returns at least one entry unless isEnd is true.
 func (c *Client) ReadDirPage(ctx context.Context, directory Handle, cookie uint64) (entries []DirectoryEntry, isEnd bool, err error) {
+	return c.readDirPage(ctx, directory, cookie, getAttributesArgs.Mask)
+}
+
+// ReadDirNamePage is ReadDirPage without the need for search permission. The
+// attributes of its entries hold only FileID and the type bits of Mode.
+func (c *Client) ReadDirNamePage(ctx context.Context, directory Handle, cookie uint64) (entries []DirectoryEntry, isEnd bool, err error) {
+	return c.readDirPage(ctx, directory, cookie, nfs4.NewBitmap(nfs4.AttrType, nfs4.AttrFileID))
+}
+
+func (c *Client) readDirPage(ctx context.Context, directory Handle, cookie uint64, mask nfs4.Bitmap) (entries []DirectoryEntry, isEnd bool, err error) {
 	var result nfs4.ReadDirResult
-	args := &nfs4.ReadDirArgs{Cookie: cookie, DirectoryCount: directoryPageSize, MaxCount: directoryPageSize, Mask: getAttributesArgs.Mask}
+	args := &nfs4.ReadDirArgs{Cookie: cookie, DirectoryCount: directoryPageSize, MaxCount: directoryPageSize, Mask: mask}
 	if err := c.callAt(ctx, location{base: directory}, nfs4.Operation{Args: args, Result: &result}); err != nil {
 		return nil, false, err
 	}

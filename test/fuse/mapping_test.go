@@ -131,3 +131,11 @@ func TestLockExtendsMappingToPresentSize(t *testing.T) {
 	require.NoError(t, file.Close())
 	require.Equal(t, "longeR", readFile(t, cluster.getPath(1, "file")))
 }
+
+func TestTruncatingOpenDiscardsDirtyPages(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writeFile(t, cluster.getPath(0, "file"), "old content")
+	mapFile(t, openFile(t, cluster.getPath(0, "file"), os.O_RDWR), 1, readWriteProtection)[0] = 'O'
+	writeFile(t, cluster.getPath(0, "file"), "new")
+	require.Equal(t, "new", readFile(t, cluster.getPath(1, "file")))
+}

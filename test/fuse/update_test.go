@@ -2,6 +2,8 @@ package fuse_test
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -39,4 +41,32 @@ func TestNewModifyTimeImpliesNewData(t *testing.T) {
 	writeFile(t, cluster.getPath(0, "file"), "new")
 	statFile(t, cluster.getPath(1, "file"))
 	require.Equal(t, "new", string(mapping))
+}
+
+func TestHeaderIsNeverVisibleBeforeItsRecords(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	const headerSize, recordSize, recordCount = 8, 400, 200
+	writeFile(t, cluster.getPath(0, "file"), string(make([]byte, headerSize)))
+	writer := openFile(t, cluster.getPath(0, "file"), os.O_RDWR)
+	reader := openFile(t, cluster.getPath(1, "file"), os.O_RDONLY)
+	records := generateData(1, recordSize*recordCount)
+	repeatDuring(t, func() error {
+		header := make([]byte, headerSize)
+		if _, err := reader.ReadAt(header, 0); err != nil {
+			return err
+		}
+		actual := make([]byte, binary.BigEndian.Uint64(header))
+		if count, _ := reader.ReadAt(actual, headerSize); !bytes.Equal(actual[:count], records[:len(actual)]) {
+			return fmt.Errorf("the header announces %d bytes; the %d bytes read differ from them", len(actual), count)
+		}
+		return nil
+	}, func() {
+		for offset := int64(0); offset < int64(len(records)); offset += recordSize {
+			_, err := writer.WriteAt(records[offset:][:recordSize], headerSize+offset)
+			require.NoError(t, err)
+			_, err = writer.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(offset+recordSize)), 0)
+			require.NoError(t, err)
+		}
+		require.NoError(t, writer.Sync())
+	})
 }

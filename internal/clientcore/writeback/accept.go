@@ -23,7 +23,7 @@ func (s *State) Write(offset uint64, data []byte, writeTime int64) int {
 	data = data[:min(uint64(len(data)), recordSize-offset%recordSize)]
 	tail := s.findOpenTail(false)
 	if tail == nil || offset/recordSize != tail.offset/recordSize || offset < tail.offset || offset > tail.getEnd() {
-		tail = s.addRecord(record{offset: offset}, len(data))
+		tail = s.addRecord(record{offset: offset, isOverwrite: offset < s.fileSize}, len(data))
 	}
 	s.copyInto(tail, offset, data, writeTime)
 	return len(data)
@@ -93,4 +93,6 @@ func (s *State) copyInto(target *record, offset uint64, data []byte, writeTime i
 	copy(target.data[index:], data)
 	target.writeTime = writeTime
 	s.end = max(s.end, target.getEnd())
+	target.growsFile = target.growsFile || target.getEnd() > s.fileSize
+	s.fileSize = max(s.fileSize, s.end)
 }

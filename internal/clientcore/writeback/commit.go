@@ -55,9 +55,12 @@ func (s *State) GetCommittable() Prefix {
 // IsCommitDue reports whether the caller should commit GetCommittable now.
 func (s *State) IsCommitDue() bool {
 	prefix := s.GetCommittable()
+	_, isBarrierWaiting := s.getBarrierWait()
 	switch {
 	case prefix.Count == 0:
 		return false
+	case isBarrierWaiting:
+		return true
 	case s.phase != phaseActive:
 		return s.IsDrained()
 	default:

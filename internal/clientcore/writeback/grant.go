@@ -51,6 +51,7 @@ func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
 		s.removeThrough(s.GetLast())
 	}
 	s.phase = phaseActive
+	s.fileSize = max(fileSize, s.end)
 	s.epoch = epochs.Grant
 	s.backlogThrough = s.GetLast()
 	s.isCommitRefused = false

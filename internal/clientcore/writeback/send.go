@@ -48,6 +48,9 @@ func (s *State) StartWrite() (started Write, found bool) {
 	if (s.phase != phaseActive && s.phase != phaseDraining) || !s.hasStartable() {
 		return Write{}, false
 	}
+	if needsWrites, needsCommit := s.getBarrierWait(); needsWrites || needsCommit {
+		return Write{}, false
+	}
 	next := &s.records[s.startedCount]
 	for index := s.writtenCount; index < s.startedCount; index++ {
 		if s.records[index].overlaps(next.offset, next.getEnd()) {

@@ -28,6 +28,8 @@ type record struct {
 	isAppend bool
 	// continuesAppend means that the preceding record holds the start of the same append.
 	continuesAppend bool
+	// isOverwrite means that the record starts before the end of the file, and growsFile that it ends after it.
+	isOverwrite, growsFile bool
 	// wasStarted means that data can no longer change.
 	wasStarted bool
 	isWritten  bool
@@ -59,6 +61,8 @@ type State struct {
 	inFlightCount int
 	memorySize    int64
 	end           uint64
+	// fileSize is the size of the file with all accepted writes.
+	fileSize uint64
 
 	// Records through flushThrough are sent without waiting for more data.
 	flushThrough Sequence

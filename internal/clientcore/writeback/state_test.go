@@ -56,11 +56,12 @@ func TestAdjacentWritesMergeUntilFlushed(t *testing.T) {
 
 func TestOverlappingRecordWaitsUntilTheEarlierOneCannotBeRepeated(t *testing.T) {
 	s := newGrantedState(0)
-	writeAll(s, 100, []byte("unrelated"))
+	writeAll(s, 2*blockSize, []byte("unrelated"))
 	unrelated := requireStart(t, s)
-	writeAll(s, 0, []byte("old"))
+	// Whole blocks are not barriers, so only the overlap orders them.
+	writeAll(s, 0, make([]byte, blockSize))
 	overlapped := requireStart(t, s)
-	writeAll(s, 2, []byte("new"))
+	writeAll(s, 2, make([]byte, blockSize))
 	s.Flush()
 	requireNoStart(t, s)
 	s.FinishWrite(overlapped.Sequence, Written)

@@ -49,7 +49,7 @@ func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out 
 func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return fs.listEntries(interrupted, in, func(entry fuse.DirEntry, attributes *client.Attributes) bool {
 		added := out.AddDirLookupEntry(entry)
-		if added != nil && attributes != nil {
+		if added != nil && attributes != nil && attributes.Handle != "" {
 			fs.fillEntry(added, &in.InHeader, entry.Name, attributes)
 		}
 		return added != nil
@@ -103,6 +103,9 @@ func (d *openDirectory) seek(ctx context.Context, files *client.Client, offset u
 		return nil
 	}
 	page, isLastPage, err := files.ReadDirPage(ctx, d.node.handle, cookie)
+	if errors.Is(err, syscall.EACCES) {
+		page, isLastPage, err = files.ReadDirNamePage(ctx, d.node.handle, cookie)
+	}
 	if err == nil {
 		d.page, d.pageOffset, d.isLastPage = page, offset, isLastPage
 	}

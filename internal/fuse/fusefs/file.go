@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -76,7 +77,7 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 // openNode opens again after the close queue of another host has emptied, if bypassing the
 // page cache would slow many reads or, before Linux 6.6, rule out a shared mapping.
 func (fs *fileSystem) openNode(ctx context.Context, n *node, flags int) (*client.File, error) {
-	file, err := fs.client.OpenHandle(ctx, n.handle, flags)
+	file, err := fs.openAndTruncate(ctx, n, flags)
 	if err != nil || !file.IsUpdatedRemotely() {
 		return file, err
 	}
@@ -86,6 +87,23 @@ func (fs *fileSystem) openNode(ctx context.Context, n *node, flags int) (*client
 	defer file.CloseInBackground()
 	time.Sleep(2 * closeDelay)
 	return fs.client.OpenHandle(ctx, n.handle, flags&^syscall.O_TRUNC)
+}
+
+// openAndTruncate makes O_TRUNC discard dirty pages. The kernel does so only after the
+// reply, and a write-back before it would undo the truncation.
+func (fs *fileSystem) openAndTruncate(ctx context.Context, n *node, flags int) (*client.File, error) {
+	if flags&syscall.O_TRUNC == 0 {
+		return fs.client.OpenHandle(ctx, n.handle, flags)
+	}
+	if err := n.lockWrites(ctx); err != nil {
+		return nil, err
+	}
+	defer n.unlockWrites()
+	file, err := fs.client.OpenHandle(ctx, n.handle, flags)
+	if err == nil && n.readWriterCount.Load() > 0 {
+		n.pages.markOutdated(byteRange{0, math.MaxUint64})
+	}
+	return file, err
 }
 
 func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
