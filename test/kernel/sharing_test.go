@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
@@ -119,11 +120,9 @@ func checkDisjointWriters(t *testing.T, first, second *mount, blockSize, blockCo
 	first.requireContent(name, content)
 	second.requireContent(name, content)
 	// Linux reports no write that a recall cancels, although it may have reached one mirror.
-	hasCanceledWrite := slices.ContainsFunc([]*mount{first, second}, func(m *mount) bool {
-		return len(m.guest.readTrace(t).selectEvents(`ff_layout_write_error`)) > 0
-	})
+	canceledWrites := slices.Concat(first.guest.readTrace(t), second.guest.readTrace(t)).selectEvents(`ff_layout_write_error`)
 	history := first.describeHistory(name)
-	if !hasCanceledWrite {
+	if len(canceledWrites) == 0 {
 		require.Empty(t, history, "contention without a canceled write needs no repair")
 	}
 	for _, line := range history {
@@ -134,6 +133,21 @@ func checkDisjointWriters(t *testing.T, first, second *mount, blockSize, blockCo
 	// The history keeps only its latest events, and a failed write has the same tracepoint as a canceled one.
 	status := first.waitUntilVerified()
 	require.Zero(t, status.AcceptedReportCount+status.RejectedReportCount, "error reports")
+	require.LessOrEqual(t, status.CompletedRepairCount, uint64(len(canceledWrites)), "repairs beyond the canceled writes %q", canceledWrites)
+	require.LessOrEqual(t, status.RepairBytesCopied, countBlockBytes(t, canceledWrites), "bytes copied beyond the canceled writes %q", canceledWrites)
+	t.Logf("%d canceled writes, %d repairs, %d bytes copied", len(canceledWrites), status.CompletedRepairCount, status.RepairBytesCopied)
+}
+
+// countBlockBytes sums the sizes of the blocks that each traced write touches.
+func countBlockBytes(t *testing.T, writes trace) (byteCount uint64) {
+	for _, event := range writes {
+		var offset, length uint64
+		_, fields, _ := strings.Cut(event, " offset=")
+		_, err := fmt.Sscanf(fields, "%d count=%d", &offset, &length)
+		require.NoError(t, err, event)
+		byteCount += ((offset+length-1)/object.BlockSize - offset/object.BlockSize + 1) * object.BlockSize
+	}
+	return byteCount
 }
 
 func checkOverlappingWriters(t *testing.T, first, second *mount) {
