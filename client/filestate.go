@@ -144,6 +144,9 @@ func (s *fileState) applyVersion(version fileVersion) {
 		// server reveals no version to the holder of a revoked read-write layout.
 		s.dataGeneration++
 		s.dropReadLayout()
+		if s.writes.log.GetRecordCount() > 0 && (s.layouts.write == nil || s.layouts.isReleasing) {
+			s.writes.isInDoubt = true
+		}
 	}
 	s.applyOwnVersion(version)
 }

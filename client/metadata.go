@@ -77,7 +77,9 @@ func (c *Client) callForAttributes(ctx context.Context, build func(*nfs4client.C
 		handle := Handle(reply.handle.FileHandle)
 		if !isDelayed {
 			attributes := decodeAttributes(&reply.attributes.Attributes)
-			c.mergeOpenFile(&attributes)
+			if err := c.mergeValidLog(ctx, &attributes); err != nil {
+				return Attributes{}, err
+			}
 			// If a close overtook the reply, the reply may lack writes that are no longer retained.
 			if isRepeated || !attributes.isRegular() || !c.files.wasReleasedSince(handle, releaseClock) {
 				return attributes, nil
@@ -94,6 +96,24 @@ func (c *Client) mergeOpenFile(attributes *Attributes) {
 		defer state.advanceAndUnlock()
 		state.mergeAttributes(attributes)
 	}
+}
+
+// mergeValidLog is mergeOpenFile, but waits if the attributes put the unsaved writes in doubt.
+func (c *Client) mergeValidLog(ctx context.Context, attributes *Attributes) error {
+	s := c.files.find(attributes.Handle)
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	reported := *attributes
+	if s.mergeAttributes(attributes); !s.writes.isInDoubt {
+		return nil
+	}
+	err := s.awaitValidLog(ctx)
+	*attributes = reported
+	s.mergeAttributes(attributes)
+	return err
 }
 
 // SetAttributes saves this client's unsaved writes to a node, changes its

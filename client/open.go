@@ -160,7 +160,7 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 		// The attributes may lack a commit, and the layout may have been returned.
 		return
 	}
-	o.hasAttributes = true
+	o.hasAttributes = !s.writes.isInDoubt
 	switch {
 	case o.layoutArgs.IOMode == nfs4.IOModeRead && s.layouts.write != nil:
 		// This read layout may predate the read-write one, and list a mirror that it lacks.

@@ -86,6 +86,9 @@ func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (
 			return readView{}, err
 		}
 	}
+	if err := s.awaitValidLog(ctx); err != nil {
+		return readView{}, err
+	}
 	f.hasReportedEOF = f.hasReportedEOF || isAtEnd
 	return readView{s.getSize(), s.version.change, s.dataGeneration}, nil
 }

@@ -32,6 +32,9 @@ type writeState struct {
 	log writeback.State
 	// chargedBytes is the memory of log that the client's budget counts.
 	chargedBytes int64
+	// isInDoubt means that the file has changed since the log's last grant. Only the next
+	// grant tells whether the unsaved writes still belong to its content.
+	isInDoubt bool
 	// isAppending serializes the appends of this client.
 	isAppending bool
 	// truncateCount counts this client's truncates and explicit mtimes in progress, for which writes wait.
@@ -189,6 +192,7 @@ func (s *fileState) accountForLog() {
 	s.client.unsavedMemory.add(w.log.GetMemorySize() - w.chargedBytes)
 	w.chargedBytes = w.log.GetMemorySize()
 	if w.log.GetRecordCount() == 0 {
+		w.isInDoubt = false
 		w.stopTimer()
 	}
 }
@@ -198,6 +202,7 @@ func (s *fileState) beginGrant(epochs object.GrantEpochs) {
 	if s.writes.log.GetRecordCount() > 0 {
 		s.dataGeneration++ // They may move.
 	}
+	s.writes.isInDoubt = false
 	switch s.writes.log.BeginGrant(epochs, s.version.size) {
 	case writeback.Kept:
 	case writeback.DataLost:
@@ -206,6 +211,11 @@ func (s *fileState) beginGrant(epochs object.GrantEpochs) {
 		s.failWrites(ErrAppendInterrupted)
 	}
 	s.accountForLog()
+}
+
+// awaitValidLog returns once reads and attributes may include the unsaved writes. It may release the mutex.
+func (s *fileState) awaitValidLog(ctx context.Context) error {
+	return s.waitUntil(ctx, func() bool { return !s.writes.isInDoubt })
 }
 
 // discardUnsaved drops writes that cannot be saved.

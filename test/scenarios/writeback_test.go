@@ -179,7 +179,10 @@ func TestRevokedWriterDoesNotChangeTheOutputOfItsRetry(t *testing.T) {
 				retry.writeString(expected)
 				require.NoError(t, retry.Close())
 				first.Restore(blocked...)
-				err := first.Close()
+				content, err := first.client.ReadFile(t.Context(), "log")
+				require.NoError(t, err)
+				require.Equal(t, expected, string(content), "content on the first host")
+				err = first.Close()
 				require.Equal(t, expected, readLogFile(t, c))
 				if reachesMirrors {
 					require.NoError(t, err)
