@@ -1,0 +1,200 @@
+/*
+ * Three metadata members with data servers as witnesses (internal/mds/metastore).
+ *
+ * Member 0 restarts once with an earlier copy of its disk, and then joins with the
+ * reports of both peers, or with the certificate of member 1 alone. Any step can be
+ * delayed forever, which covers crashes and partitions. A vote or an acknowledgment
+ * stays with its receiver across the rollback, as a message in transit does.
+ *
+ * Checked: no term has two leaders, and no committed entry is lost.
+ * Not modeled: changes of the witness set, empty disks and snapshots.
+ *
+ * Each WITHOUT_ macro removes one rule.
+ */
+
+#ifndef MAX_TERM
+#define MAX_TERM 2
+#endif
+#ifndef MAX_ENTRY
+#define MAX_ENTRY 2
+#endif
+#define NOBODY 3
+
+/* Entries are numbered in the order of their creation. A log is the bit set of its
+ * entries, so of two logs of one leader the longer has the higher value. */
+#define contains(outer, inner) (((outer) & (inner)) == (inner))
+#define reaches(m, t, l) (last_term[m] > (t) || last_term[m] == (t) && log[m] >= (l))
+#define NEXT ((self + 1) % 3)
+#define PREVIOUS ((self + 2) % 3)
+
+byte term[3], log[3], last_term[3];
+bool has_voted[3];
+mtype = { follower, candidate, leader };
+mtype role[3] = follower;
+
+/* The admission of member 0. */
+bool is_waiting;
+byte floor_term, floor_log;
+#define has_joined(m) (m != 0 || !is_waiting)
+#ifdef WITHOUT_FLOOR
+#define may_vote(m, c) has_joined(m)
+#else
+#define may_vote(m, c) (has_joined(m) && (m != 0 || reaches(c, floor_term, floor_log)))
+#endif
+
+typedef Record { byte highest_term; byte version; byte excluded = NOBODY };
+Record witness[3];
+
+/* History, for the assertions. */
+byte entry_count, led_terms, committed_log, committed_term;
+
+inline merge_record(w, new_version, new_excluded) {
+	if :: term[self] > witness[w].highest_term -> witness[w].highest_term = term[self] :: else fi;
+	if
+	:: new_version > witness[w].version -> witness[w].version = new_version; witness[w].excluded = new_excluded
+	:: else
+	fi
+}
+
+/* A write reaches two of the three witnesses. By symmetry the one read omits witness 2,
+ * whose record is therefore not stored. */
+inline write_witnesses(new_version, new_excluded) {
+	if
+	:: true -> merge_record(0, new_version, new_excluded)
+	:: true -> merge_record(1, new_version, new_excluded)
+#ifdef WITHOUT_QUORUM_INTERSECTION
+	:: skip
+#endif
+	fi
+}
+
+inline append_entry() {
+	log[self] = log[self] | 1 << entry_count;
+	last_term[self] = term[self];
+	acknowledged[self] = log[self];
+	entry_count++
+}
+
+inline adopt_term(m, new_term) {
+	if
+	:: new_term > term[m] -> term[m] = new_term; has_voted[m] = false; role[m] = follower
+	:: else
+	fi
+}
+
+#define can_grant(m) (role[self] == candidate && may_vote(m, self) && reaches(self, last_term[m], log[m]) && \
+	(term[m] < term[self] || term[m] == term[self] && !has_voted[m]))
+inline grant_vote(m) { adopt_term(m, term[self]); has_voted[m] = true; voters = voters | 1 << m }
+
+#define can_replicate(m) (role[self] == leader && has_joined(m) && term[m] <= term[self] && log[m] != log[self])
+inline replicate_log(m) {
+	adopt_term(m, term[self]);
+	role[m] = follower;
+	log[m] = log[self];
+	last_term[m] = last_term[self];
+	acknowledged[m] = log[self]
+}
+
+#define is_held_without(x, l) ((x == 0 || acknowledged[0] >= l) && (x == 1 || acknowledged[1] >= l) && (x == 2 || acknowledged[2] >= l))
+#ifdef WITHOUT_CATCH_UP
+#define has_caught_up(x) true
+#else
+#define has_caught_up(x) is_held_without(x, required_log)
+#endif
+#define can_record(x) (role[self] == leader && record_count < 2 && (record_count == 0 || x != excluded) && has_caught_up(x))
+inline record_exclusion(x) {
+	record_count++;
+	write_witnesses(3 * term[self] + record_count, x);
+	excluded = x;
+#ifndef WITHOUT_BARRIER
+	barrier_log = log[self]
+#endif
+}
+
+#ifdef WITHOUT_THIRD_ACKNOWLEDGMENT
+#define can_commit(l) (is_held_without(NEXT, l) || is_held_without(PREVIOUS, l))
+#else
+#define can_commit(l) (is_held_without(NOBODY, l) || l > barrier_log && is_held_without(excluded, l))
+#endif
+inline commit_log(l) {
+	assert(contains(l, committed_log) || contains(committed_log, l));
+	assert(role[NEXT] != leader || term[NEXT] < term[self] || contains(log[NEXT], l));
+	assert(role[PREVIOUS] != leader || term[PREVIOUS] < term[self] || contains(log[PREVIOUS], l));
+	if :: l > committed_log -> committed_log = l; committed_term = term[self] :: else fi;
+	if :: l > required_log -> required_log = l :: else fi
+}
+
+proctype member(byte self) {
+	byte voters, acknowledged[3], excluded = NOBODY, record_count;
+	/* required_log ends at the term's first entry or its last committed one. */
+	byte required_log, barrier_log;
+	bool is_term_recorded;
+end:
+	do
+	:: atomic { term[self] < MAX_TERM && may_vote(self, self) ->
+		term[self]++;
+		role[self] = candidate;
+		has_voted[self] = true;
+		voters = 1 << self;
+		acknowledged[0] = 0; acknowledged[1] = 0; acknowledged[2] = 0;
+		excluded = NOBODY; record_count = 0; required_log = 0; barrier_log = 0;
+		if
+		:: is_term_recorded = true;
+#ifndef WITHOUT_TERM_RECORD
+			write_witnesses(0, NOBODY)
+#endif
+		:: is_term_recorded = false
+		fi }
+	:: atomic { can_grant(NEXT) -> grant_vote(NEXT) }
+	:: atomic { can_grant(PREVIOUS) -> grant_vote(PREVIOUS) }
+	:: atomic { role[self] == candidate && (voters == 7 || is_term_recorded && voters != 1 << self) ->
+		assert(!(led_terms & 1 << term[self]));
+		assert(term[self] < committed_term || contains(log[self], committed_log));
+		led_terms = led_terms | 1 << term[self];
+		if
+		:: entry_count < MAX_ENTRY -> role[self] = leader; append_entry(); required_log = log[self]
+		:: else -> role[self] = follower
+		fi }
+	:: atomic { role[self] == leader && entry_count < MAX_ENTRY -> append_entry() }
+	:: atomic { can_replicate(NEXT) -> replicate_log(NEXT) }
+	:: atomic { can_replicate(PREVIOUS) -> replicate_log(PREVIOUS) }
+	:: atomic { can_record(NEXT) -> record_exclusion(NEXT) }
+	:: atomic { can_record(PREVIOUS) -> record_exclusion(PREVIOUS) }
+	:: atomic { can_record(NOBODY) -> record_exclusion(NOBODY) }
+	:: atomic { role[self] == leader && can_commit(acknowledged[NEXT]) -> commit_log(acknowledged[NEXT]) }
+	:: atomic { role[self] == leader && can_commit(acknowledged[PREVIOUS]) -> commit_log(acknowledged[PREVIOUS]) }
+	od
+}
+
+inline read_report(m) {
+	if :: term[m] > term[0] -> term[0] = term[m] :: else fi;
+	if :: reaches(m, floor_term, floor_log) -> floor_term = last_term[m]; floor_log = log[m] :: else fi
+}
+
+inline read_witness(w) {
+#ifndef WITHOUT_TERM_ADOPTION
+	if :: witness[w].highest_term > term[0] -> term[0] = witness[w].highest_term :: else fi;
+#endif
+	if :: witness[w].version > version -> version = witness[w].version; excluded = witness[w].excluded :: else fi
+}
+
+init {
+	byte old_term, old_log, old_last_term, version, excluded = NOBODY;
+	atomic { run member(0); run member(1); run member(2) }
+	atomic { old_term = term[0]; old_log = log[0]; old_last_term = last_term[0] }
+	atomic {
+		term[0] = old_term; log[0] = old_log; last_term[0] = old_last_term;
+		old_term = 0; old_log = 0; old_last_term = 0;
+		role[0] = follower;
+		is_waiting = true
+	}
+	if
+	:: atomic { read_report(2) }
+	:: atomic { read_witness(0) }
+		atomic { read_witness(1) }
+#ifndef WITHOUT_EXCLUSION_CHECK
+end:		excluded != 1
+#endif
+	fi;
+	atomic { read_report(1); has_voted[0] = true; is_waiting = false; version = 0; excluded = NOBODY }
+}
