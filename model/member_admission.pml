@@ -18,6 +18,10 @@
 #ifndef MAX_ENTRY
 #define MAX_ENTRY 2
 #endif
+/* The number of exclusion records in one term. */
+#ifndef MAX_RECORD
+#define MAX_RECORD 1
+#endif
 #define NOBODY 3
 
 /* Entries are numbered in the order of their creation. A log is the bit set of its
@@ -68,92 +72,105 @@ inline write_witnesses(new_version, new_excluded) {
 	fi
 }
 
+/* The volatile state of a candidate or a leader. */
+typedef Leadership {
+	byte voters, acknowledged[3], excluded = NOBODY, record_count;
+	/* required_log ends at the term's first entry or its last committed one. */
+	byte required_log, barrier_log;
+	bool is_term_recorded
+};
+Leadership leadership[3];
+#define OWN leadership[self]
+
+inline step_down(m) {
+	role[m] = follower;
+	leadership[m].voters = 0; leadership[m].is_term_recorded = false;
+	leadership[m].acknowledged[0] = 0; leadership[m].acknowledged[1] = 0; leadership[m].acknowledged[2] = 0;
+	leadership[m].excluded = NOBODY; leadership[m].record_count = 0;
+	leadership[m].required_log = 0; leadership[m].barrier_log = 0
+}
+
 inline append_entry() {
 	log[self] = log[self] | 1 << entry_count;
 	last_term[self] = term[self];
-	acknowledged[self] = log[self];
+	OWN.acknowledged[self] = log[self];
 	entry_count++
 }
 
 inline adopt_term(m, new_term) {
 	if
-	:: new_term > term[m] -> term[m] = new_term; has_voted[m] = false; role[m] = follower
+	:: new_term > term[m] -> term[m] = new_term; has_voted[m] = false; step_down(m)
 	:: else
 	fi
 }
 
 #define can_grant(m) (role[self] == candidate && may_vote(m, self) && reaches(self, last_term[m], log[m]) && \
 	(term[m] < term[self] || term[m] == term[self] && !has_voted[m]))
-inline grant_vote(m) { adopt_term(m, term[self]); has_voted[m] = true; voters = voters | 1 << m }
+inline grant_vote(m) { adopt_term(m, term[self]); has_voted[m] = true; OWN.voters = OWN.voters | 1 << m }
 
 #define can_replicate(m) (role[self] == leader && has_joined(m) && term[m] <= term[self] && log[m] != log[self])
 inline replicate_log(m) {
 	adopt_term(m, term[self]);
-	role[m] = follower;
+	step_down(m);
 	log[m] = log[self];
 	last_term[m] = last_term[self];
-	acknowledged[m] = log[self]
+	OWN.acknowledged[m] = log[self]
 }
 
-#define is_held_without(x, l) ((x == 0 || acknowledged[0] >= l) && (x == 1 || acknowledged[1] >= l) && (x == 2 || acknowledged[2] >= l))
+#define is_held_without(x, l) ((x == 0 || OWN.acknowledged[0] >= l) && (x == 1 || OWN.acknowledged[1] >= l) && (x == 2 || OWN.acknowledged[2] >= l))
 #ifdef WITHOUT_CATCH_UP
 #define has_caught_up(x) true
 #else
-#define has_caught_up(x) is_held_without(x, required_log)
+#define has_caught_up(x) is_held_without(x, OWN.required_log)
 #endif
-#define can_record(x) (role[self] == leader && record_count < 2 && (record_count == 0 || x != excluded) && has_caught_up(x))
+#define can_record(x) (role[self] == leader && OWN.record_count < MAX_RECORD && (OWN.record_count == 0 || x != OWN.excluded) && has_caught_up(x))
 inline record_exclusion(x) {
-	record_count++;
-	write_witnesses(3 * term[self] + record_count, x);
-	excluded = x;
+	OWN.record_count++;
+	write_witnesses(3 * term[self] + OWN.record_count, x);
+	OWN.excluded = x;
 #ifndef WITHOUT_BARRIER
-	barrier_log = log[self]
+	OWN.barrier_log = log[self]
 #endif
 }
 
 #ifdef WITHOUT_THIRD_ACKNOWLEDGMENT
 #define can_commit(l) (is_held_without(NEXT, l) || is_held_without(PREVIOUS, l))
 #else
-#define can_commit(l) (is_held_without(NOBODY, l) || l > barrier_log && is_held_without(excluded, l))
+#define can_commit(l) (is_held_without(NOBODY, l) || l > OWN.barrier_log && is_held_without(OWN.excluded, l))
 #endif
 inline commit_log(l) {
 	assert(contains(l, committed_log) || contains(committed_log, l));
 	assert(role[NEXT] != leader || term[NEXT] < term[self] || contains(log[NEXT], l));
 	assert(role[PREVIOUS] != leader || term[PREVIOUS] < term[self] || contains(log[PREVIOUS], l));
 	if :: l > committed_log -> committed_log = l; committed_term = term[self] :: else fi;
-	if :: l > required_log -> required_log = l :: else fi
+	if :: l > OWN.required_log -> OWN.required_log = l :: else fi
 }
 
 proctype member(byte self) {
-	byte voters, acknowledged[3], excluded = NOBODY, record_count;
-	/* required_log ends at the term's first entry or its last committed one. */
-	byte required_log, barrier_log;
-	bool is_term_recorded;
 end:
 	do
 	:: atomic { term[self] < MAX_TERM && may_vote(self, self) ->
 		term[self]++;
+		step_down(self);
 		role[self] = candidate;
 		has_voted[self] = true;
-		voters = 1 << self;
-		acknowledged[0] = 0; acknowledged[1] = 0; acknowledged[2] = 0;
-		excluded = NOBODY; record_count = 0; required_log = 0; barrier_log = 0;
+		OWN.voters = 1 << self;
 		if
-		:: is_term_recorded = true;
+		:: OWN.is_term_recorded = true;
 #ifndef WITHOUT_TERM_RECORD
 			write_witnesses(0, NOBODY)
 #endif
-		:: is_term_recorded = false
+		:: OWN.is_term_recorded = false
 		fi }
 	:: atomic { can_grant(NEXT) -> grant_vote(NEXT) }
 	:: atomic { can_grant(PREVIOUS) -> grant_vote(PREVIOUS) }
-	:: atomic { role[self] == candidate && (voters == 7 || is_term_recorded && voters != 1 << self) ->
+	:: atomic { role[self] == candidate && (OWN.voters == 7 || OWN.is_term_recorded && OWN.voters != 1 << self) ->
 		assert(!(led_terms & 1 << term[self]));
 		assert(term[self] < committed_term || contains(log[self], committed_log));
 		led_terms = led_terms | 1 << term[self];
 		if
-		:: entry_count < MAX_ENTRY -> role[self] = leader; append_entry(); required_log = log[self]
-		:: else -> role[self] = follower
+		:: entry_count < MAX_ENTRY -> step_down(self); role[self] = leader; append_entry(); OWN.required_log = log[self]
+		:: else -> step_down(self)
 		fi }
 	:: atomic { role[self] == leader && entry_count < MAX_ENTRY -> append_entry() }
 	:: atomic { can_replicate(NEXT) -> replicate_log(NEXT) }
@@ -161,8 +178,8 @@ end:
 	:: atomic { can_record(NEXT) -> record_exclusion(NEXT) }
 	:: atomic { can_record(PREVIOUS) -> record_exclusion(PREVIOUS) }
 	:: atomic { can_record(NOBODY) -> record_exclusion(NOBODY) }
-	:: atomic { role[self] == leader && can_commit(acknowledged[NEXT]) -> commit_log(acknowledged[NEXT]) }
-	:: atomic { role[self] == leader && can_commit(acknowledged[PREVIOUS]) -> commit_log(acknowledged[PREVIOUS]) }
+	:: atomic { role[self] == leader && can_commit(OWN.acknowledged[NEXT]) -> commit_log(OWN.acknowledged[NEXT]) }
+	:: atomic { role[self] == leader && can_commit(OWN.acknowledged[PREVIOUS]) -> commit_log(OWN.acknowledged[PREVIOUS]) }
 	od
 }
 
@@ -185,12 +202,12 @@ init {
 	atomic {
 		term[0] = old_term; log[0] = old_log; last_term[0] = old_last_term;
 		old_term = 0; old_log = 0; old_last_term = 0;
-		role[0] = follower;
+		step_down(0);
 		is_waiting = true
 	}
 	if
-	:: atomic { read_report(2) }
-	:: atomic { read_witness(0) }
+	:: atomic { true -> read_report(2) }
+	:: atomic { true -> read_witness(0) }
 		atomic { read_witness(1) }
 #ifndef WITHOUT_EXCLUSION_CHECK
 end:		excluded != 1

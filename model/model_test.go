@@ -1,4 +1,4 @@
-// Package model holds the Spin model of the repair order, and the test that verifies it.
+// Package model holds the Spin models, and the tests that verify them.
 package model
 
 import (
@@ -11,14 +11,13 @@ import (
 )
 
 // verifyModel searches all states of the model with the given macros and returns the verifier's report.
-func verifyModel(t *testing.T, macros ...string) string {
+func verifyModel(t *testing.T, modelName string, macros ...string) string {
 	t.Parallel()
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("%s is not installed", tool)
 		}
 	}
-	const modelName = "repair_order.pml"
 	directory := t.TempDir()
 	source, err := os.ReadFile(modelName)
 	require.NoError(t, err)
@@ -43,18 +42,33 @@ func verifyModel(t *testing.T, macros ...string) string {
 	return string(output)
 }
 
-func TestRepairOrderHoldsInAllStates(t *testing.T) {
-	report := verifyModel(t)
+func requireNoCounterexample(t *testing.T, modelName string) {
+	report := verifyModel(t, modelName)
 	require.Contains(t, report, "errors: 0")
 	require.NotContains(t, report, "Search not completed")
 	require.NotContains(t, report, "max search depth too small")
 }
 
-func TestRemovingAnyPreconditionYieldsCounterexample(t *testing.T) {
-	for _, macro := range []string{
-		"WITHOUT_DURABLE_EVIDENCE", "WITHOUT_SOURCE_FENCE", "WITHOUT_TARGET_FENCE",
-		"WITHOUT_INTENT_RELEASE", "WITHOUT_GRANT_GATE", "WITHOUT_EPOCH_CHECK",
-	} {
-		t.Run(macro, func(t *testing.T) { require.Contains(t, verifyModel(t, macro), "pan:1: assertion violated") })
+func requireCounterexamples(t *testing.T, modelName string, macros ...string) {
+	for _, macro := range macros {
+		t.Run(macro, func(t *testing.T) { require.Contains(t, verifyModel(t, modelName, macro), "pan:1: assertion violated") })
 	}
+}
+
+func TestRepairOrderHoldsInAllStates(t *testing.T) { requireNoCounterexample(t, "repair_order.pml") }
+
+func TestRemovingAnyPreconditionYieldsCounterexample(t *testing.T) {
+	requireCounterexamples(t, "repair_order.pml",
+		"WITHOUT_DURABLE_EVIDENCE", "WITHOUT_SOURCE_FENCE", "WITHOUT_TARGET_FENCE",
+		"WITHOUT_INTENT_RELEASE", "WITHOUT_GRANT_GATE", "WITHOUT_EPOCH_CHECK")
+}
+
+func TestMemberAdmissionHoldsInAllStates(t *testing.T) {
+	requireNoCounterexample(t, "member_admission.pml")
+}
+
+func TestRemovingAnyAdmissionRuleYieldsCounterexample(t *testing.T) {
+	requireCounterexamples(t, "member_admission.pml",
+		"WITHOUT_FLOOR", "WITHOUT_THIRD_ACKNOWLEDGMENT", "WITHOUT_EXCLUSION_CHECK", "WITHOUT_CATCH_UP",
+		"WITHOUT_BARRIER", "WITHOUT_TERM_RECORD", "WITHOUT_TERM_ADOPTION", "WITHOUT_QUORUM_INTERSECTION")
 }

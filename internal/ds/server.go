@@ -36,6 +36,7 @@ type server struct {
 	store     *objectstore.Store
 	state     *stateKeeper
 	admission *admissionGate
+	witnesses *witnessStore
 	signer    *filehandle.Signer
 	writes    *writeFilter
 	throttle  *throttle.Throttle
@@ -94,6 +95,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 	s := &server{
 		config: config, boot: boot, store: store, state: state, startTime: time.Now(),
 		admission: &admissionGate{boot: boot, state: state},
+		witnesses: newWitnessStore(config),
 		signer:    filehandle.NewSigner(config.Key),
 		writes:    newWriteFilter(),
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),

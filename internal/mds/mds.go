@@ -19,6 +19,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
@@ -128,6 +129,7 @@ func Run(ctx context.Context, config Config) error {
 	store, err := metastore.Open(metastore.Config{
 		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.Key.GuardListener(config.RaftListener),
 		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
+		CallWitness: serverregistry.NewWitnessCall(config.Key.ClientTLSConfig()),
 	})
 	if err != nil {
 		return err

@@ -103,6 +103,7 @@ func (s *service) run() {
 			s.nfs.Run(s.ctx)
 		}
 	})
+	tasks.Go(s.registry.RunWitnessSelection)
 	tasks.Go(s.repairs.Run)
 	tasks.Go(s.layouts.RunExtraMirrors)
 	tasks.Go(s.layouts.RunQuotaChecks)

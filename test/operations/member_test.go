@@ -50,10 +50,32 @@ func TestEveryMemberCanBeReplacedInTurn(t *testing.T) {
 	}
 }
 
+func TestTwoMembersServeAfterEachRestartsWhileTheThirdAndAWitnessAreLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
+	c.waitForAllMembers()
+	c.destroyNode("mds2")
+	c.destroyNode("ds0")
+	for index, names := range [][]string{{"mds0"}, {"mds1"}, {"mds0", "mds1"}} {
+		path := fmt.Sprint("/", index)
+		c.writeFile(path, 0, []byte(path))
+		for _, name := range names {
+			c.runCommand("node", "kill", name)
+		}
+		for _, name := range names {
+			require.NoError(t, c.StartNode(name))
+		}
+		c.requireContent(path, []byte(path))
+	}
+}
+
 func TestStatusNamesMemberThatOthersWaitFor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
-	for _, name := range []string{"mds0", "mds1", "mds2"} {
+	// mds1 lacks this file, so it cannot prove that the disk of mds0 is current.
+	c.runCommand("node", "kill", "mds1")
+	c.writeFile("/file", 0, []byte("content"))
+	for _, name := range []string{"mds0", "mds2"} {
 		c.runCommand("node", "kill", name)
 	}
 	require.NoError(t, c.StartNode("mds0"))

@@ -15,13 +15,18 @@ type memberReport struct {
 	LineageID   uint64
 	// IsSeed is true if the log is exactly as Restore created it.
 	IsSeed bool
+	// IsVoter is memberState.IsVoter. IsWaiting is true until the member has joined.
+	IsVoter, IsWaiting bool
+	// Certificate is the latest one that the member has issued.
+	Certificate certificate
 }
 
 // admission decides what a starting member, whose disk may be empty or rolled back, may do. It
 // performs no I/O.
 //
 // Every vote that the member has forgotten went to a peer, and every committed entry that it has
-// forgotten is in a peer's log. It therefore waits for a report from each peer, and then:
+// forgotten is in a peer's log. It therefore waits for a report from each peer, or for one report
+// with a certificate, which stands in for the other. Then:
 //
 //   - It adopts their highest term with the vote spent, so it cannot vote twice in a term or
 //     acknowledge a deposed leader.
@@ -52,13 +57,15 @@ func (a *admission) recordReport(peerID uint64, report memberReport) {
 
 // tryJoin returns the state with which the member, whose log ends at last, starts raft. The
 // error says what it is waiting for.
-func (a *admission) tryJoin(state memberState, last entryID) (memberState, error) {
+func (a *admission) tryJoin(state memberState, last entryID, incarnation uint64) (memberState, error) {
 	missingIDs := slices.DeleteFunc(slices.Clone(a.peerIDs), func(id uint64) bool {
 		_, hasReported := a.floorsByPeer[id]
 		return hasReported
 	})
-	if len(missingIDs) > 0 {
-		return state, fmt.Errorf("members %v must be reachable to verify this member's disk; "+
+	isCertified := slices.ContainsFunc(a.peerIDs, func(id uint64) bool { return a.floorsByPeer[id].Certificate.Incarnation == incarnation })
+	if len(missingIDs) > 0 && !isCertified {
+		return state, fmt.Errorf("members %v must be reachable to verify this member's disk, "+
+			"unless the data servers confirm that one reachable member holds all metadata; "+
 			"to replace a lost member, start an empty one with its ID", missingIDs)
 	}
 	hasLineage := last.Index > 0
@@ -71,8 +78,9 @@ func (a *admission) tryJoin(state memberState, last entryID) (memberState, error
 			}
 			state.LineageID, hasLineage = report.LineageID, true
 		}
-		if report.Term > state.Term {
-			state.Term, state.Vote = report.Term, 0
+		if term := max(report.Term, report.Certificate.ElectionTerm); term > state.Term {
+			state.Term = term
+			state.Vote = 0
 		}
 	}
 	if state.Vote == 0 {

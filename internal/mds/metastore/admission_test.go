@@ -12,7 +12,7 @@ func joinWithReports(t *testing.T, state memberState, second, third memberReport
 	a.recordReport(2, second)
 	a.recordReport(3, third)
 	state.Identity.MemberID = 1
-	state, err := a.tryJoin(state, entryID{})
+	state, err := a.tryJoin(state, entryID{}, 1)
 	require.NoError(t, err)
 	return a, state
 }

@@ -159,6 +159,13 @@ func (q *commitQueue) enqueueLocked(batch *preparedBatch) {
 	}
 }
 
+// openGroup makes sure that there is a group to propose, which may be empty.
+func (q *commitQueue) openGroup() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.getOpenGroupLocked()
+}
+
 func (q *commitQueue) getOpenGroupLocked() *group {
 	open := q.open.Load()
 	if open == nil {

@@ -31,6 +31,8 @@ type Config struct {
 	Listener net.Listener
 	// ServerTLS and ClientTLS must authenticate both ends. Three members require them.
 	ServerTLS, ClientTLS *tls.Config
+	// CallWitness reaches the servers that Leader.SetWitnesses has named. It may be nil if there never were any.
+	CallWitness WitnessCall
 	// CacheBytes is the size of the block cache; 0 means 768 MiB.
 	CacheBytes int64
 	// FileSystem holds Directory; nil means that of the operating system.

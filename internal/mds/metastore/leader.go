@@ -27,6 +27,8 @@ type Leader struct {
 	queue          *commitQueue
 	committedIndex atomic.Uint64
 	idCounter      atomic.Uint64
+	// witnesses is nil with one member.
+	witnesses *witnessWriter
 }
 
 // Term returns the leadership term, which is higher than that of every earlier Leader.

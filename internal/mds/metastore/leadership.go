@@ -20,6 +20,10 @@ const (
 // leadership is the node's state for one term in which raft is the leader.
 type leadership struct {
 	term uint64
+	// gate and witnesses are nil with one member. isRecording is set during a write of the gate's exclusion.
+	gate        *commitGate
+	witnesses   *witnessWriter
+	isRecording bool
 	// proposedIndex is the last entry of the term; initially the empty entry that raft appends.
 	proposedIndex uint64
 	// nextProposalTime applies while proposedIndex is uncommitted. proposalTimer, which may be nil, ends that wait.
@@ -53,6 +57,10 @@ func (n *node) updateLeadership(readStates []raft.ReadState) {
 	}
 	if n.leadership == nil {
 		n.leadership = &leadership{term: n.state.Term, proposedIndex: n.lastID.Index, finishedIndex: n.lastID.Index}
+		if n.config.isReplicated() {
+			n.leadership.gate = newCommitGate(n.config.getMemberIDs(), n.lastID, n.state.Commit)
+			n.leadership.witnesses = n.campaign.witnesses
+		}
 	}
 	current := n.leadership
 	if current.leader == nil {
@@ -89,6 +97,11 @@ func (n *node) advanceLeadership() {
 	if current == nil || n.raft.HasReady() || n.supervisor.ctx.Err() != nil {
 		return
 	}
+	if current.gate != nil {
+		if n.advanceExclusion(); current.gate.isBarrierDue(current.proposedIndex) {
+			n.proposeBarrier()
+		}
+	}
 	if current.leader == nil {
 		n.publishLeader()
 		return
@@ -104,15 +117,38 @@ func (n *node) advanceLeadership() {
 	if current.proposedIndex > n.state.Commit && (n.pendingRequestCount > 0 || time.Now().Before(current.nextProposalTime)) {
 		return
 	}
-	if sealed := queue.sealGroup(current.proposedIndex + 1); sealed != nil {
-		current.proposedIndex++
+	if current.proposedIndex < n.state.Commit+maxUncommittedCount {
+		n.proposeOpenGroup()
+	}
+}
+
+// proposeBarrier proposes an entry without the usual delays, because the leader's own disk may be the excluded one.
+func (n *node) proposeBarrier() {
+	if current := n.leadership; current.leader == nil {
+		current.finishedIndex++
+		n.proposeEntry(nil)
+	} else {
+		current.leader.queue.openGroup()
+		n.proposeOpenGroup()
+	}
+}
+
+func (n *node) proposeOpenGroup() {
+	current := n.leadership
+	if sealed := current.leader.queue.sealGroup(current.proposedIndex + 1); sealed != nil {
 		data := bytes.Join(sealed.batches, nil)
 		if len(data) >= busyEntryBytes && n.config.isReplicated() {
 			current.delayNextProposal(n.wakeup)
 		}
-		if err := n.raft.Propose(data); err != nil {
-			panic(fmt.Sprintf("metastore: leader of term %d cannot propose entry %d: %v", current.term, current.proposedIndex, err))
-		}
+		n.proposeEntry(data)
+	}
+}
+
+func (n *node) proposeEntry(data []byte) {
+	current := n.leadership
+	current.proposedIndex++
+	if err := n.raft.Propose(data); err != nil {
+		panic(fmt.Sprintf("metastore: leader of term %d cannot propose entry %d: %v", current.term, current.proposedIndex, err))
 	}
 }
 
@@ -135,6 +171,7 @@ func (n *node) publishLeader() {
 		return
 	}
 	current.leader = &Leader{term: current.term, database: applied.database, queue: newCommitQueue(n.config.isReplicated(), n.wakeup)}
+	current.leader.witnesses = current.witnesses
 	current.leader.committedIndex.Store(n.state.Commit)
 	n.leader.setValue(current.leader)
 }

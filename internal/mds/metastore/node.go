@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -24,10 +25,13 @@ const (
 	// lets recovery tell corruption of the last entries from a torn write.
 	idleFrameTicks = 4
 
-	maxAppendBytes   = 1 << 20
-	maxInflightBytes = 16 << 20
-	maxInflightCount = 1024
-	eventQueueLength = 256
+	maxAppendBytes = 1 << 20
+	// Raft regards an entry as in flight until the commitGate permits its commit. The limits
+	// exceed all uncommitted entries, so that the barrier entry can always be sent.
+	maxInflightBytes    = maxMessageBytes
+	maxInflightCount    = 1024
+	maxUncommittedCount = maxInflightCount / 2
+	eventQueueLength    = 256
 )
 
 // node drives raft on one goroutine, which never waits for the network, nor for a write if it has
@@ -69,6 +73,12 @@ type node struct {
 	// leadership is nil unless raft is in the leader state.
 	leadership *leadership
 	election   earlyElection
+	// campaign is this member's latest candidacy, or nil.
+	campaign *campaign
+	// certificate is the latest one that this member has issued.
+	certificate         certificate
+	isCertifying        bool
+	witnessWarningLimit rate.Sometimes
 	// receivedSnapshot is the database of the snapshot message that is being stepped.
 	receivedSnapshot *database
 }
@@ -81,6 +91,7 @@ func newNode(config *Config, supervisor *supervisor, writer *logWriter, state me
 		admission: admission{floorsByPeer: map[uint64]memberReport{}}, incarnation: rand.Uint64() | 1,
 		peersByID: map[uint64]*peer{}, state: state, requestedState: state, isVoterDurable: state.IsVoter, lastID: writer.log.index.getLastID(),
 	}
+	n.witnessWarningLimit.Interval = warningInterval
 	for _, id := range config.getMemberIDs() {
 		if id != config.MemberID {
 			n.admission.peerIDs = append(n.admission.peerIDs, id)
@@ -139,7 +150,7 @@ func (n *node) writeLogInline(ctx context.Context) {
 
 // tryJoin starts raft if admission permits it.
 func (n *node) tryJoin() {
-	state, err := n.admission.tryJoin(n.state, n.lastID)
+	state, err := n.admission.tryJoin(n.state, n.lastID, n.incarnation)
 	if err != nil {
 		if n.waitReason != err.Error() {
 			n.waitReason = err.Error()
@@ -171,7 +182,12 @@ func (n *node) updateCaughtUp() {
 }
 
 func (n *node) handleTick() {
-	n.raft.Tick()
+	if !n.isRecordingTerm() {
+		n.raft.Tick()
+	}
+	if n.leadership != nil && n.leadership.gate != nil {
+		n.leadership.gate.handleTick()
+	}
 	n.tickEarlyElection()
 	n.pinLog()
 	n.logAgeTicks++
@@ -192,6 +208,7 @@ func (n *node) advanceRaft() {
 		for n.advanceLeadership(); n.raft.HasReady(); n.advanceLeadership() {
 			n.handleReady(n.raft.Ready())
 		}
+		n.advanceCampaign()
 	}
 	n.publishState()
 }
@@ -218,7 +235,11 @@ func (n *node) handleReady(ready raft.Ready) {
 			n.applier.enqueueEntries(message.Entries)
 			n.deliverResponses(message.Responses)
 		default:
-			n.sendMessage(message)
+			if message.GetType() == raftpb.MsgVote {
+				n.holdVoteRequest(message)
+			} else {
+				n.sendMessage(message)
+			}
 		}
 	}
 }
@@ -283,7 +304,20 @@ func (n *node) deliverResponses(responses []*raftpb.Message) {
 	}
 }
 
+// stepMessage passes message to raft, through the rules that are stricter than a majority.
 func (n *node) stepMessage(message *raftpb.Message) {
+	isGated := n.leadership != nil && n.leadership.gate != nil && n.leadership.term == message.GetTerm()
+	switch {
+	case message.GetType() == raftpb.MsgAppResp && !message.GetReject() && isGated:
+		n.handleAcknowledgment(message)
+	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && message.GetFrom() != n.config.MemberID:
+		n.handleVote(message)
+	default:
+		n.stepRaft(message)
+	}
+}
+
+func (n *node) stepRaft(message *raftpb.Message) {
 	if err := n.raft.Step(message); err != nil {
 		n.logger.Warn("raft refused a message", "type", message.GetType(), "from", message.GetFrom(), "error", err)
 	}
@@ -293,7 +327,8 @@ func (n *node) publishState() {
 	n.committedIndex.Store(n.state.Commit)
 	n.report.setValue(memberReport{
 		Incarnation: n.incarnation, Term: n.state.Term, Last: n.lastID, LineageID: n.state.LineageID,
-		IsSeed: n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
+		IsSeed:  n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
+		IsVoter: n.state.IsVoter, IsWaiting: n.raft == nil, Certificate: n.certificate,
 	})
 	status := Status{MemberID: n.config.MemberID, Role: RoleWaiting, Term: n.state.Term, WaitReason: n.waitReason}
 	if n.raft != nil {

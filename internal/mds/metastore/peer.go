@@ -36,6 +36,7 @@ func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftp
 		}
 		sender.report, sender.outbox = report, outbox
 		n.admission.recordReport(peerID, report)
+		n.certifyIfRequired(sender)
 		if n.raft == nil {
 			n.tryJoin()
 		}
@@ -82,6 +83,9 @@ func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool 
 	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if message.GetType() == raftpb.MsgPreVote && n.isRecordingTerm() {
+			return false
+		}
 		return n.admission.allowsVote(n.state.IsVoter, entryID{message.GetLogTerm(), message.GetIndex()})
 	case raftpb.MsgApp:
 		return n.applier.queuedBytes.Load() < maxQueuedBytes

@@ -7,9 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// maxFollowerLag is the number of committed entries that a follower may lack and still count as caught up.
-const maxFollowerLag = 16
-
 // PeerStatus is the leader's view of another member.
 type PeerStatus struct {
 	IsReachable, IsCaughtUp bool
@@ -42,7 +39,7 @@ func (n *node) getPeerStatuses() map[uint64]PeerStatus {
 		if other := n.peersByID[id]; other != nil {
 			statuses[id] = PeerStatus{
 				IsReachable: other.outbox != nil,
-				IsCaughtUp:  progress.State == tracker.StateReplicate && progress.Match+maxFollowerLag >= n.state.Commit,
+				IsCaughtUp:  progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && !n.leadership.gate.mayBeExcluded(id),
 			}
 		}
 	})

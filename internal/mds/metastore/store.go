@@ -13,7 +13,7 @@ import (
 type Role string
 
 const (
-	// RoleWaiting is a member that has not yet compared its disk with all other members.
+	// RoleWaiting is a member that has not yet compared its disk with the other members.
 	RoleWaiting Role = "waiting"
 	// RoleCatchingUp is a member whose log is behind what the others held when it started.
 	RoleCatchingUp Role = "catching-up"

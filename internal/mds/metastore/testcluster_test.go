@@ -30,6 +30,7 @@ type testCluster struct {
 	serverTLS, clientTLS *tls.Config
 	stallTimeout         time.Duration
 	load                 workload
+	witnesses            testWitnesses
 	// members is indexed by member ID.
 	members [1 + replicatedMemberCount]testMember
 }
@@ -71,6 +72,7 @@ func (c *testCluster) startMembers(ids ...uint64) {
 		config := buildTestConfig(interceptLog(member.disk, errorfs.OpFileSyncData, member.syncGate.waitUntilOpen))
 		config.MemberID, config.Peers = id, map[uint64]string{1: "1", 2: "2", 3: "3"}
 		config.Listener, config.ServerTLS, config.ClientTLS = listener, c.serverTLS, c.clientTLS
+		config.CallWitness = c.witnesses.mergeRecord
 		config.tuning.stallTimeout = c.stallTimeout
 		config.tuning.dial = func(ctx context.Context, _, name string) (net.Conn, error) { return c.dialMember(ctx, member, name) }
 		store, err := Open(config)

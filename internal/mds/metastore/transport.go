@@ -19,6 +19,7 @@ import (
 const (
 	outboxLength         = 2 * maxInflightCount
 	redialInterval       = 25 * time.Millisecond
+	warningInterval      = 30 * time.Second
 	maxInboundCount      = 64
 	snapshotAcknowledged = byte(1)
 )
@@ -75,7 +76,6 @@ func (t *transport) run(ctx context.Context) error {
 }
 
 func (t *transport) maintainLink(ctx context.Context, peerID uint64) {
-	const warningInterval = 30 * time.Second
 	var lastWarning time.Time
 	for ctx.Err() == nil {
 		err := t.runLink(ctx, peerID)

@@ -19,7 +19,7 @@ import (
 // snapshot connection, the dialer sends one message and a dump, and the acceptor one byte when it
 // has imported the dump.
 const (
-	wireVersion     = 2
+	wireVersion     = 3
 	maxMessageBytes = maxBacklogCost + MaxBatchBytes + maxAppendBytes
 	reportInterval  = 100 * time.Millisecond
 	// linkTimeout limits connection setup and the wait for a report.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -29,6 +30,7 @@ const (
 	procedureEndCopy
 	procedureFindDifferences
 	procedureReadDifferences
+	procedureMergeWitnessRecord
 )
 
 const (
@@ -47,6 +49,7 @@ type Service interface {
 	Fence(context.Context, FenceRequest) (FenceReply, error)
 	Copy(context.Context, CopyRequest) (object.CopyResult, error)
 	List(context.Context, ListRequest) (ListReply, error)
+	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
@@ -95,6 +98,8 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		})
 	case procedureList:
 		serveCall(ctx, call, service.List)
+	case procedureMergeWitnessRecord:
+		serveCall(ctx, call, service.MergeWitnessRecord)
 	case procedureBeginCopy:
 		serveNotice(ctx, call, service.BeginCopy)
 	case procedureEndCopy:

@@ -1,0 +1,85 @@
+package serverregistry
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
+)
+
+const (
+	// minWitnessCount is the smallest set whose reads and writes both tolerate an absent server.
+	minWitnessCount = 3
+	// maxWitnessCount bounds the connections that an election opens.
+	maxWitnessCount = 8
+)
+
+// NewWitnessCall returns the function with which a member calls a data server as its witness.
+func NewWitnessCall(tlsConfig *tls.Config) metastore.WitnessCall {
+	return func(ctx context.Context, target metastore.Witness, update witness.Record) (witness.Record, error) {
+		client, err := control.Dial(ctx, target.Address, tlsConfig)
+		if err != nil {
+			return witness.Record{}, err
+		}
+		defer client.Close()
+		return client.MergeWitnessRecord(ctx, control.WitnessRequest{Store: object.StoreID(target.ID), Record: update})
+	}
+}
+
+// RunWitnessSelection keeps reachable data servers as the witnesses of the members until the term ends.
+func (r *Registry) RunWitnessSelection() {
+	var current []metastore.Witness
+	for r.ctx.Err() == nil {
+		changed := r.Changed()
+		var retry <-chan time.Time
+		if selected := selectWitnesses(r.ListViews()); len(selected) > 0 && !slices.Equal(selected, current) {
+			// A failure means unreachable servers, which their monitors log.
+			if r.config.Leader.SetWitnesses(r.ctx, selected) == nil {
+				current = selected
+			} else {
+				retry = time.After(probeInterval)
+			}
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// selectWitnesses spreads the witnesses over the failure domains. It selects a server that is down
+// only to reach minWitnessCount, and none at all before every server has been contacted.
+func selectWitnesses(views []*View) []metastore.Witness {
+	var up, down []*View
+	rankByView := map[*View]int{}
+	countByDomain := map[string]int{}
+	for _, view := range views {
+		switch view.State {
+		case recovery.ServerConnecting:
+			return nil
+		case recovery.ServerUp:
+			rankByView[view] = countByDomain[view.FailureDomain]
+			countByDomain[view.FailureDomain]++
+			up = append(up, view)
+		case recovery.ServerDown:
+			down = append(down, view)
+		case recovery.ServerDead:
+		}
+	}
+	slices.SortStableFunc(up, func(a, b *View) int { return cmp.Compare(rankByView[a], rankByView[b]) })
+	count := min(max(len(up), minWitnessCount), len(up)+len(down), maxWitnessCount)
+	var witnesses []metastore.Witness
+	for _, view := range slices.Concat(up, down)[:count] {
+		witnesses = append(witnesses, metastore.Witness{ID: uint64(view.Store), Address: view.ControlAddress})
+	}
+	slices.SortFunc(witnesses, func(a, b metastore.Witness) int { return cmp.Compare(a.ID, b.ID) })
+	return witnesses
+}
