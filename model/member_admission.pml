@@ -18,7 +18,10 @@
 #ifndef MAX_ENTRY
 #define MAX_ENTRY 2
 #endif
-/* The number of exclusion records in one term. */
+/* The number of exclusion records in one term. A member can be behind only at the second. */
+#ifdef WITHOUT_CATCH_UP
+#define MAX_RECORD 2
+#endif
 #ifndef MAX_RECORD
 #define MAX_RECORD 1
 #endif

@@ -9,8 +9,8 @@ package formatversion
 const (
 	// Log covers the payload of Raft log frames and the encoding of batches.
 	Log = 1
-	// Database covers the applied position, and Pebble's format major version and options.
-	Database = 1
+	// Database covers the applied position, the witness set, and Pebble's format major version and options.
+	Database = 2
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs and quotas.

@@ -44,6 +44,8 @@ func (w *testWitnesses) setDown(ids ...uint64) {
 func (c *testCluster) startWithWitnesses() (uint64, *Leader) {
 	id, leader := c.startAll()
 	require.NoError(c.t, leader.SetWitnesses(newTestContext(c.t), []Witness{{ID: 1}, {ID: 2}, {ID: 3}}))
+	// The log frame of this entry records that the witness set is committed.
+	commitValue(c.t, leader, "a", "0")
 	c.waitUntilCaughtUp(leader, testMemberIDs...)
 	return id, leader
 }
