@@ -44,10 +44,23 @@ func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery)
 
 // Reopen opens the files whose reclaim was refused, because the lease had expired.
 func (h stateHolder) Reopen(ctx context.Context, recovery *nfs4client.Recovery) error {
+	if err := h.reopenFiles(ctx, recovery, true); err != nil {
+		return err
+	}
+	// A file's mode does not affect an existing open. If it now denies the opener, as
+	// that of a file created with 0444 does, the client's own identity may still suffice.
+	return h.reopenFiles(ctx, recovery, false)
+}
+
+func (h stateHolder) reopenFiles(ctx context.Context, recovery *nfs4client.Recovery, isAsOpener bool) error {
 	return h.runTasks(ctx, recovery, func(s *fileState, tasks *taskList) {
 		for _, file := range s.opens {
+			credential := h.client.credential
+			if isAsOpener {
+				credential = file.credential
+			}
 			if file.isStateLost && file.err == nil {
-				tasks.add(file.credential, &openTask{file: file, claim: nfs4.ClaimFH})
+				tasks.add(credential, &openTask{file: file, claim: nfs4.ClaimFH, hasFallback: isAsOpener})
 			}
 		}
 	})
@@ -97,6 +110,8 @@ type openTask struct {
 	claim   nfs4.ClaimType
 	result  nfs4.OpenResult
 	version *nfs4.GetAttrResult
+	// hasFallback means that another attempt follows if access is denied.
+	hasFallback bool
 }
 
 func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
@@ -122,6 +137,7 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		s.abandon(translateError(results.Status))
 	case results.Status != nfs4.OK && t.claim == nfs4.ClaimPrevious:
 		s.loseOpen(file)
+	case results.Status == nfs4.ErrAccess && t.hasFallback:
 	case results.Status != nfs4.OK:
 		file.err = fmt.Errorf("reopen after the lease expired: %w", translateError(results.Status))
 		if file.isWritable() {

@@ -150,3 +150,13 @@ func TestSignalInterruptsLockWait(t *testing.T) {
 	waiter := startProgram(t, "flock", "--timeout", "0.2", "--conflict-exit-code", "75", cluster.getPath(1, "file"), "true")
 	require.ErrorContains(t, waiter.waitForExit(), "exit status 75")
 }
+
+func TestFailedFlockUpgradeDropsSharedLock(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	first := int(openFile(t, cluster.getPath(0, "file"), os.O_CREATE|os.O_RDWR).Fd())
+	second := int(openFile(t, cluster.getPath(1, "file"), os.O_RDWR).Fd())
+	require.NoError(t, syscall.Flock(first, syscall.LOCK_SH))
+	require.NoError(t, syscall.Flock(second, syscall.LOCK_SH))
+	require.ErrorIs(t, syscall.Flock(first, syscall.LOCK_EX|syscall.LOCK_NB), syscall.EAGAIN)
+	require.NoError(t, syscall.Flock(second, syscall.LOCK_EX|syscall.LOCK_NB))
+}

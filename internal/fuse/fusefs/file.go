@@ -24,21 +24,21 @@ type openFile struct {
 	// isDirect means that reads and writes bypass the page cache. A write-only
 	// file saves a copy that way, and only the client knows an append's offset.
 	// If another host is updating the file, old pages would be mixed with new ones.
-	isDirect bool
-	opener   fuse.Caller
+	isDirect       bool
+	openerThreadID uint32
 	// isFlushExpected means that a descriptor is known to be open, whose close will save the file.
 	isFlushExpected atomic.Bool
 }
 
-func newOpenFile(n *node, file *client.File, flags uint32, opener fuse.Caller) *openFile {
+func newOpenFile(n *node, file *client.File, flags uint32, openerThreadID uint32) *openFile {
 	access := flags & syscall.O_ACCMODE
 	return &openFile{
-		node:       n,
-		file:       file,
-		opener:     opener,
-		isReadable: access != syscall.O_WRONLY,
-		isWritable: access != syscall.O_RDONLY,
-		isDirect:   access == syscall.O_WRONLY || (access == syscall.O_RDWR && flags&syscall.O_APPEND != 0) || file.IsUpdatedRemotely(),
+		node:           n,
+		file:           file,
+		openerThreadID: openerThreadID,
+		isReadable:     access != syscall.O_WRONLY,
+		isWritable:     access != syscall.O_RDONLY,
+		isDirect:       access == syscall.O_WRONLY || (access == syscall.O_RDWR && flags&syscall.O_APPEND != 0) || file.IsUpdatedRemotely(),
 	}
 }
 
@@ -71,7 +71,7 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	if err != nil {
 		return fs.toWalkStatus(&in.InHeader, err)
 	}
-	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Caller), out))
+	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Pid), out))
 }
 
 // openNode opens again after the close queue of another host has emptied, if bypassing the
@@ -118,7 +118,7 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 		return fs.toDirectoryStatus(&in.InHeader, err)
 	}
 	n := fs.fillEntry(&out.EntryOut, &in.InHeader, name, new(file.AttributesAtOpen()))
-	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Caller), &out.OpenOut); err != nil {
+	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Pid), &out.OpenOut); err != nil {
 		fs.nodes.release(n.id, 1)
 	}
 	return fs.toStatus(err)

@@ -148,8 +148,15 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 		}
 	}
 	err := open.tryLock(ctx, lock)
+	if _, isHolder := open.node.locks.get(lock.Owner); isHolder && lock.Offset == flockOffset && errors.Is(err, syscall.EAGAIN) {
+		// flock(2) drops the old lock even if it fails, so two upgrades cannot block each other.
+		if err := fs.unlock(ctx, open, lock); err != nil {
+			return err
+		}
+	}
 	if isBlocking && errors.Is(err, syscall.EAGAIN) {
-		err = fs.waitForLock(ctx, interrupted, open, lock)
+		// Any signal ends this wait, because programs bound it with alarm(2).
+		err = open.file.Lock(&fuse.Context{Cancel: interrupted}, lock)
 	}
 	if err != nil {
 		return err
@@ -171,17 +178,6 @@ func (f *openFile) tryLock(ctx context.Context, lock client.Lock) error {
 			return err
 		}
 	}
-}
-
-// waitForLock ends at any signal, because programs bound the wait with alarm(2).
-func (fs *fileSystem) waitForLock(ctx context.Context, interrupted <-chan struct{}, open *openFile, lock client.Lock) error {
-	if lock.Offset == flockOffset {
-		// flock(2) drops the old lock before it waits, so two upgrades cannot deadlock.
-		if err := fs.unlock(ctx, open, lock); err != nil {
-			return err
-		}
-	}
-	return open.file.Lock(&fuse.Context{Cancel: interrupted}, lock)
 }
 
 func (fs *fileSystem) unlock(ctx context.Context, open *openFile, lock client.Lock) error {

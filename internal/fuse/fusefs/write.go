@@ -127,7 +127,7 @@ func (fs *fileSystem) writeDirtyPages(open *openFile, offset uint64, data []byte
 		return nil
 	}
 	// The request names no thread. The opener is the likeliest to be waiting for it.
-	ctx, end := fs.beginRequest(nil, &fuse.InHeader{Caller: open.opener})
+	ctx, end := fs.beginRequest(nil, &fuse.InHeader{Caller: fuse.Caller{Pid: open.openerThreadID}})
 	defer end()
 	if err := open.file.SyncContext(ctx); ctx.Err() == nil {
 		return err
