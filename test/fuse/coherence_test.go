@@ -2,13 +2,16 @@ package fuse_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -153,6 +156,22 @@ func TestOpenNeverFailsWhileFileIsReplaced(t *testing.T) {
 		}
 		require.NoError(t, writers.Wait())
 	})
+}
+
+// O_PATH separates the lookup of each attempt from its open.
+func TestRepeatedOpenOfReplacedFileSurvivesPause(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	writeFile(t, cluster.getPath(0, "file"), "content")
+	openAfterReplacement := func(pause time.Duration) error {
+		found := openFile(t, cluster.getPath(1, "file"), unix.O_PATH)
+		runProgram(t, "sh", "-c", `printf content >"$0.new"; mv "$0.new" "$0"`, cluster.getPath(0, "file"))
+		time.Sleep(pause)
+		return compareFile(fmt.Sprint("/proc/self/fd/", found.Fd()), []byte("content"))
+	}
+	waitUntil(t, "an attempt gets ESTALE", func() bool { return errors.Is(openAfterReplacement(50*time.Millisecond), syscall.ESTALE) })
+	require.NoError(t, openAfterReplacement(2*time.Second))
 }
 
 func TestNameCacheShowsNewNamesAndClosedWrites(t *testing.T) {

@@ -71,6 +71,10 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	if err != nil {
 		return fs.toWalkStatus(&in.InHeader, err)
 	}
+	// Threads outside this PID namespace share the ID 0, and so one walk.
+	if walk := fs.findRepeatedWalk(in.Pid); walk != nil && in.Pid != 0 {
+		walk.end()
+	}
 	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Pid), out))
 }
 

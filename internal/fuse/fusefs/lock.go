@@ -147,18 +147,7 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 			return err
 		}
 	}
-	err := open.tryLock(ctx, lock)
-	if _, isHolder := open.node.locks.get(lock.Owner); isHolder && lock.Offset == flockOffset && errors.Is(err, syscall.EAGAIN) {
-		// flock(2) drops the old lock even if it fails, so two upgrades cannot block each other.
-		if err := fs.unlock(ctx, open, lock); err != nil {
-			return err
-		}
-	}
-	if isBlocking && errors.Is(err, syscall.EAGAIN) {
-		// Any signal ends this wait, because programs bound it with alarm(2).
-		err = open.file.Lock(&fuse.Context{Cancel: interrupted}, lock)
-	}
-	if err != nil {
+	if err := fs.acquireLock(ctx, interrupted, open, lock, isBlocking); err != nil {
 		return err
 	}
 	open.node.locks.add(open, lock)
@@ -167,6 +156,31 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 		return err
 	}
 	return fs.revalidate(ctx, open, &attributes)
+}
+
+// acquireLock starts a blocking request with the wait, because TryLock would overtake the server's queue.
+func (fs *fileSystem) acquireLock(ctx context.Context, interrupted <-chan struct{}, open *openFile, lock client.Lock, isBlocking bool) error {
+	if _, isHolder := open.node.locks.get(lock.Owner); isHolder && lock.Offset == flockOffset {
+		if err := open.tryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		// flock(2) drops the old lock even if it fails, so two upgrades cannot block each other.
+		if err := fs.unlock(ctx, open, lock); err != nil {
+			return err
+		}
+	}
+	if !isBlocking {
+		return open.tryLock(ctx, lock)
+	}
+	// Any signal ends the wait, because programs bound it with alarm(2).
+	if err := open.file.Lock(&fuse.Context{Cancel: interrupted}, lock); client.ToErrno(err) != syscall.EINTR {
+		return err
+	}
+	// A last attempt leaves the queue, and keeps a signal from failing the request for a free lock.
+	if err := open.tryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+		return err
+	}
+	return syscall.EINTR
 }
 
 // tryLock tolerates that a flock lock outlives close(2) until the RELEASE is served.

@@ -19,8 +19,11 @@ import (
 // finds, so that a name that is atomically replaced can always be opened.
 
 const (
-	// pinDuration bounds both the wait for the repeated walk and the life of a pin.
-	pinDuration = time.Second
+	// pinDuration bounds a repeated walk that ends without an open. It must outlast
+	// a pause of the caller or the mount, and an outage of the server.
+	pinDuration = time.Minute
+	// repetitionTimeout is the time after ESTALE in which a thread's request counts as the repetition.
+	repetitionTimeout = time.Second
 	// maxPinCount bounds the files that one repeated walk pins. The kernel looks a
 	// replaced name up twice: to revalidate the old entry, and to create the new one.
 	maxPinCount = 4
@@ -29,14 +32,29 @@ const (
 )
 
 // repeatedWalk is a thread's path walk after ESTALE.
-type repeatedWalk struct{ pinCount atomic.Int32 }
+type repeatedWalk struct {
+	startedAt time.Time
+	pinCount  atomic.Int32
+	// The pins are released when lifetime ends.
+	lifetime context.Context
+	end      context.CancelFunc
+}
+
+// findRepeatedWalk returns nil unless the thread has recently got ESTALE.
+func (fs *fileSystem) findRepeatedWalk(threadID uint32) *repeatedWalk {
+	value, _ := fs.repeatedWalkByThread.Load(threadID)
+	walk, _ := value.(*repeatedWalk)
+	return walk
+}
 
 // toWalkStatus is toStatus for a request of a path walk.
 func (fs *fileSystem) toWalkStatus(header *fuse.InHeader, err error) fuse.Status {
 	if errors.Is(err, syscall.ESTALE) {
-		threadID, walk := header.Pid, new(repeatedWalk)
+		threadID := header.Pid
+		walk := &repeatedWalk{startedAt: time.Now()}
+		walk.lifetime, walk.end = context.WithTimeout(context.Background(), pinDuration)
 		fs.repeatedWalkByThread.Store(threadID, walk)
-		time.AfterFunc(pinDuration, func() { fs.repeatedWalkByThread.CompareAndDelete(threadID, walk) })
+		context.AfterFunc(walk.lifetime, func() { fs.repeatedWalkByThread.CompareAndDelete(threadID, walk) })
 	}
 	return fs.toStatus(err)
 }
@@ -47,8 +65,8 @@ func (fs *fileSystem) isDirectoryRemoved(header *fuse.InHeader, err error) bool 
 	if !errors.Is(err, syscall.ESTALE) {
 		return false
 	}
-	_, isRepeated := fs.repeatedWalkByThread.Load(header.Pid)
-	return isRepeated || fs.nameCacheTimeout == 0
+	walk := fs.findRepeatedWalk(header.Pid)
+	return fs.nameCacheTimeout == 0 || (walk != nil && time.Since(walk.startedAt) < repetitionTimeout)
 }
 
 // toDirectoryStatus is toWalkStatus for a request on the entries of a directory.
@@ -76,7 +94,7 @@ func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader,
 }
 
 func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if _, isRepeated := fs.repeatedWalkByThread.Load(header.Pid); !isRepeated && fs.lookupAhead(interrupted, header, name, out) {
+	if fs.findRepeatedWalk(header.Pid) == nil && fs.lookupAhead(interrupted, header, name, out) {
 		return fuse.OK
 	}
 	ctx, end := fs.beginRequest(interrupted, header)
@@ -98,7 +116,7 @@ func isReplacedError(err error) bool {
 }
 
 // lookupAndPin looks name up. In a repeated walk it also keeps a regular file open
-// for pinDuration, and reads the target of a symbolic link.
+// until the walk ends, and reads the target of a symbolic link.
 func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) error {
 	parent := fs.getHandle(header.NodeId)
 	attributes, err := fs.client.Lookup(ctx, parent, name)
@@ -106,11 +124,11 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 		return err
 	}
 	var target string
-	if walk, isRepeated := fs.repeatedWalkByThread.Load(header.Pid); isRepeated {
+	if walk := fs.findRepeatedWalk(header.Pid); walk != nil {
 		switch fileType := attributes.Mode & syscall.S_IFMT; {
-		case fileType == syscall.S_IFREG && walk.(*repeatedWalk).pinCount.Load() < maxPinCount:
-			if err = fs.pinFile(ctx, parent, name, &attributes); !isReplacedError(err) {
-				walk.(*repeatedWalk).pinCount.Add(1)
+		case fileType == syscall.S_IFREG && walk.pinCount.Load() < maxPinCount:
+			if err = fs.pinFile(ctx, walk, parent, name, &attributes); !isReplacedError(err) {
+				walk.pinCount.Add(1)
 			}
 		case fileType == syscall.S_IFLNK:
 			target, err = fs.client.ReadlinkHandle(ctx, attributes.Handle)
@@ -130,13 +148,13 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 }
 
 // pinFile replaces attributes with those of the file that it opens.
-func (fs *fileSystem) pinFile(ctx context.Context, parent client.Handle, name string, attributes *client.Attributes) error {
+func (fs *fileSystem) pinFile(ctx context.Context, walk *repeatedWalk, parent client.Handle, name string, attributes *client.Attributes) error {
 	file, err := fs.client.OpenAt(ctx, parent, name, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
 	*attributes = file.AttributesAtOpen()
 	// Nothing was written, so a failed close loses nothing.
-	time.AfterFunc(pinDuration, func() { _ = file.Close() })
+	context.AfterFunc(walk.lifetime, file.CloseInBackground)
 	return nil
 }
