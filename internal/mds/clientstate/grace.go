@@ -9,6 +9,10 @@ import (
 // maxReclaimInterval is how long a client's grace outlasts its latest reclaim.
 const maxReclaimInterval = 5 * time.Second
 
+// absenceStepCount divides the period into the steps in which absence is counted, 10 s by default.
+// A shorter term counts nothing, because a live client may be between two connection attempts.
+const absenceStepCount = 9
+
 // Grace is the per-client grace period that follows a metadata server restart
 // (RFC 8881 section 8.4.2.1). It performs no I/O and reads no clock.
 //
@@ -19,8 +23,8 @@ type Grace struct {
 	startTime time.Time
 	period    time.Duration
 	endTime   time.Time
-	// missing holds the deadline of each client in grace. It is between one
-	// and two periods after startTime.
+	// missing holds the deadline of each client in grace. It is at most
+	// two periods after startTime.
 	missing map[Key]time.Time
 }
 
@@ -37,6 +41,17 @@ func NewGrace(now time.Time, period time.Duration, clients []Key) *Grace {
 		grace.missing[client] = now.Add(period)
 	}
 	return grace
+}
+
+// ShortenPeriod subtracts the time for which client was absent in earlier terms.
+func (g *Grace) ShortenPeriod(client Key, absentTime time.Duration) {
+	g.missing[client] = g.startTime.Add(max(g.period-absentTime, g.period/absenceStepCount))
+}
+
+// GetAbsentTime returns the argument of ShortenPeriod for the next term, if client has not connected in this one.
+func (g *Grace) GetAbsentTime(now time.Time, client Key) time.Duration {
+	earlierTime := g.period - g.missing[client].Sub(g.startTime)
+	return earlierTime + now.Sub(g.startTime).Truncate(g.period/absenceStepCount)
 }
 
 // IsActive reports whether any client is still in grace.

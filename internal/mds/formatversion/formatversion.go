@@ -18,7 +18,7 @@ const (
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 4
 	// Client covers the records of clients that may reclaim.
-	Client = 2
+	Client = 3
 	// Reclaimable covers the records of locks and share denials.
 	Reclaimable = 1
 	// Replay covers the stored replies of session slots.

@@ -37,6 +37,8 @@ type client struct {
 	host netip.Addr
 	// recordedLease is the lease period in the durable record, or 0 without one.
 	recordedLease time.Duration
+	// absentTime is that of the durable record.
+	absentTime time.Duration
 	// hasUnchangedRecord means that the client was confirmed with its record from an
 	// earlier term. It is set together with key.
 	hasUnchangedRecord bool
@@ -190,7 +192,7 @@ func (m *Manager) confirmClient(c *client) {
 	if previous != nil && previous.id == 0 && previous.identity == c.identity {
 		c.key, c.recordedLease = previous.key, previous.recordedLease
 		c.isInGrace.Store(true)
-		if c.host.As16() != previous.host.As16() {
+		if c.host.As16() != previous.host.As16() || previous.absentTime != 0 {
 			c.recordedLease = 0 // The record is out of date.
 		}
 		c.hasUnchangedRecord = c.recordedLease == m.leasePeriod

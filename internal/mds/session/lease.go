@@ -42,6 +42,7 @@ func (m *Manager) Tick(now time.Time) {
 	for _, key := range m.grace.ListExpiredClients(m.toServiceTime(now)) {
 		m.revokeClient(m.findClient(key), "grace period expired")
 	}
+	m.saveAbsentTimes(m.toServiceTime(now))
 	for _, c := range m.clientByID {
 		// A request renews the lease before it stops being in progress, so
 		// this order of the two checks cannot miss it.

@@ -134,6 +134,9 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 	}
 	m.lastTickTime = time.Now()
 	m.grace = clientstate.NewGrace(m.lastTickTime, gracePeriod, keys)
+	for _, c := range m.confirmedByOwner {
+		m.grace.ShortenPeriod(c.key, c.absentTime)
+	}
 	m.graceClientCount = len(keys)
 	if m.grace.IsActive() {
 		m.isGraceActive.Store(true)

@@ -36,6 +36,8 @@ type record struct {
 	leasePeriod time.Duration
 	// host is the client's address in IPv6 form.
 	host [16]byte
+	// absentTime is the grace time that has passed since the client last connected.
+	absentTime time.Duration
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -45,18 +47,37 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.principal)
 	xdr.Int64(c, &r.leasePeriod)
 	xdr.FixedOpaque(c, r.host[:])
+	if c.FormatVersion >= 3 {
+		xdr.Int64(c, &r.absentTime)
+	}
 }
 
 func makeRecordKey(key clientstate.Key) []byte {
 	return binary.BigEndian.AppendUint64([]byte{recordPrefix}, uint64(key))
 }
 
-// saveRecord submits the record of c unless it is already up to date.
+// saveRecord submits the record of a connected client unless it is already up to date.
 func (m *Manager) saveRecord(c *client) {
 	if c.recordedLease != m.leasePeriod {
 		c.recordedLease = m.leasePeriod
-		records.Set(m.leader, makeRecordKey(c.key), &record{identity: c.identity, leasePeriod: m.leasePeriod, host: c.host.As16()})
+		m.submitRecord(c)
 	}
+}
+
+// saveAbsentTimes records the grace time of the clients that have not reconnected, so that
+// repeated restarts do not keep the files of a dead client blocked.
+func (m *Manager) saveAbsentTimes(now time.Time) {
+	for _, key := range m.grace.ListMissingClients() {
+		c := m.findClient(key)
+		if absentTime := m.grace.GetAbsentTime(now, key); c.id == 0 && absentTime > c.absentTime {
+			c.absentTime = absentTime
+			m.submitRecord(c)
+		}
+	}
+}
+
+func (m *Manager) submitRecord(c *client) {
+	records.Set(m.leader, makeRecordKey(c.key), &record{identity: c.identity, leasePeriod: c.recordedLease, host: c.host.As16(), absentTime: c.absentTime})
 }
 
 func (m *Manager) loadRecord(key, value []byte) error {
@@ -67,6 +88,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	c := newClient(loaded.identity, 0)
 	c.key = clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	c.recordedLease, c.host = loaded.leasePeriod, netip.AddrFrom16(loaded.host).Unmap()
+	c.absentTime = loaded.absentTime
 	c.isInGrace.Store(true)
 	m.registerClient(c)
 	return nil
