@@ -79,6 +79,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		State:       stateHolder{c},
 		Logger:      options.Logger,
 	}
+	config.NotifyLock = c.notifyLock
 	if options.CachesDirectories {
 		c.directories = new(directoryCache)
 		config.RecallDirectory = c.directories.recall

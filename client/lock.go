@@ -6,11 +6,16 @@ import (
 	"maps"
 	"math"
 	"strconv"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
+
+// lockPollInterval limits the wait for a notification, which a restart or a broken connection can lose.
+const lockPollInterval = 200 * time.Millisecond
 
 // LockType is the type of an advisory byte-range lock.
 type LockType int
@@ -38,6 +43,13 @@ func (t LockType) toWire() nfs4.LockType {
 	return nfs4.LockRead
 }
 
+func (t LockType) toBlockingWire() nfs4.LockType {
+	if t == WriteLock {
+		return nfs4.LockWriteBlocking
+	}
+	return nfs4.LockReadBlocking
+}
+
 // lockOwner holds the locks of one owner on one file.
 type lockOwner struct {
 	// file is the open that the owner last locked through. Closing it releases the locks.
@@ -53,6 +65,27 @@ type lockState struct {
 	isBusy    bool
 	// weaken, if not nil, applies the unlock or downgrade in progress to its owner's ranges.
 	weaken func()
+	// notificationCount counts the calls of notifyLock.
+	notificationCount atomic.Uint64
+}
+
+func (c *Client) notifyLock(handle nfs4.FileHandle) {
+	if s := c.files.find(Handle(handle)); s != nil {
+		s.mutex.Lock()
+		s.locks.notificationCount.Add(1)
+		s.advanceAndUnlock()
+	}
+}
+
+// awaitLockNotification waits until notificationCount exceeds previousCount, or for lockPollInterval.
+func (s *fileState) awaitLockNotification(ctx context.Context, previousCount uint64) error {
+	pollCtx, cancel := context.WithTimeout(ctx, lockPollInterval)
+	defer cancel()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The next request reports a closed client.
+	_ = s.waitUntil(pollCtx, func() bool { return s.locks.notificationCount.Load() > previousCount })
+	return ctx.Err()
 }
 
 // settleBeforeReclaim gives up what the request in progress may already have
@@ -122,20 +155,28 @@ func (f *File) TryLock(ctx context.Context, lock Lock) error {
 	return f.wrapError("lock", f.acquireLock(ctx, lock, false))
 }
 
-// Lock is like TryLock, but polls until the lock is free. It detects no deadlocks.
+// Lock is like TryLock, but waits until the lock is free. The waiters of all clients are served
+// in the order of their arrival. It detects no deadlocks.
 func (f *File) Lock(ctx context.Context, lock Lock) error {
 	return f.wrapError("lock", f.acquireLock(ctx, lock, true))
 }
 
 func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) error {
+	request := func(lock Lock) error { return f.requestLock(lock, isBlocking) }
 	for attempt := 0; ; attempt++ {
-		err := f.changeLocks(ctx, lock, f.requestLock, f.undoLock)
+		notificationCount := f.state.locks.notificationCount.Load()
+		err := f.changeLocks(ctx, lock, request, f.undoLock)
 		// GRACE means that a conflicting lock may still be reclaimed.
 		isConflict := errors.Is(err, nfs4.ErrDenied) || errors.Is(err, nfs4.ErrGrace)
-		if !errors.Is(err, nfs4.ErrDelay) && (!isConflict || !isBlocking) {
+		switch {
+		case errors.Is(err, nfs4.ErrDelay):
+			err = nfs4client.WaitBeforeRetry(ctx, attempt)
+		case isConflict && isBlocking:
+			err = f.state.awaitLockNotification(ctx, notificationCount)
+		default:
 			return translateError(err)
 		}
-		if err := nfs4client.WaitBeforeRetry(ctx, attempt); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -200,7 +241,7 @@ func (f *File) undoLock(lock Lock, earlier lockRanges) (err error) {
 	for _, held := range earlier {
 		added = added.remove(held)
 		if held.overlaps(locked) && held.lockType == ReadLock && lock.Type == WriteLock {
-			err = errors.Join(err, f.requestLock(held.toLock(lock.Owner)))
+			err = errors.Join(err, f.requestLock(held.toLock(lock.Owner), false))
 		}
 	}
 	for _, part := range added {
@@ -215,7 +256,7 @@ func (s *fileState) isLocked(lock Lock) bool {
 	return owner != nil && owner.ranges.overlaps(newLockRange(lock))
 }
 
-func (f *File) requestLock(lock Lock) error {
+func (f *File) requestLock(lock Lock, isBlocking bool) error {
 	s, locked := f.state, newLockRange(lock)
 	if err := f.lockAndCheckAccess(nfs4.ShareAccessBoth); err != nil {
 		return err
@@ -227,7 +268,11 @@ func (f *File) requestLock(lock Lock) error {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			compound.Add(&s.putFH, nil)
-			compound.Add(f.newLockArgs(compound.ClientID, lock.Owner, locked), &result)
+			args := f.newLockArgs(compound.ClientID, lock.Owner, locked)
+			if isBlocking {
+				args.Type = lock.Type.toBlockingWire()
+			}
+			compound.Add(args, &result)
 			if owner := s.locks.ownerByID[lock.Owner]; owner != nil && lock.Type == ReadLock {
 				s.locks.weaken = func() { owner.ranges = owner.ranges.downgrade(locked) }
 			}

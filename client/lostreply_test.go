@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"sync"
@@ -36,6 +37,9 @@ func newLostReplyFixture(t *testing.T) *lostReplyFixture {
 // loseReply runs meanwhile after the next request that contains trigger has been executed, then restarts the server.
 func (f *lostReplyFixture) loseReply(trigger string, meanwhile func() error) {
 	f.network.getConnection(f.cluster.MDSAddresses()[0]).loseReplyTo(trigger, sync.OnceFunc(func() {
+		// On a busy machine, the client would otherwise replace the silent connection and get the reply.
+		f.network.setBlocked(true, f.cluster.MDSAddresses()...)
+		defer f.network.setBlocked(false, f.cluster.MDSAddresses()...)
 		assert.NoError(f.t, meanwhile())
 		assert.NoError(f.t, f.cluster.KillNode("mds0"))
 		assert.NoError(f.t, f.cluster.StartNode("mds0"))
@@ -194,4 +198,47 @@ func TestInterruptedUnlinkIsNotRepeated(t *testing.T) {
 	require.NoError(t, f.files.Unlink(ctx, "parent/marker"))
 	require.ErrorIs(t, f.files.Unlink(ctx, "parent/marker"), syscall.EISDIR)
 	require.NoError(t, f.files.Rmdir(ctx, "parent/marker"))
+}
+
+func TestInterruptedCreationOfDeletedFileKeepsItsInodeNumber(t *testing.T) {
+	for name, isLeaseLost := range map[string]bool{"restart": false, "lost lease": true} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := newLostReplyFixture(t), t.Context()
+			seenID := make(chan uint64, 1)
+			deleteFile := func() error {
+				attributes, err := f.peer.Lookup(ctx, f.peer.Root(), "marker")
+				seenID <- attributes.FileID
+				return errors.Join(err, f.peer.Remove(ctx, "marker"))
+			}
+			f.loseReply("marker", func() error {
+				if isLeaseLost {
+					return errors.Join(f.cluster.Admin().EvictClient(ctx, lostReplyClientName), deleteFile())
+				}
+				return errors.Join(f.peer.WriteFile(ctx, "marker", []byte("saved"), 0o644), deleteFile(), f.peer.Close())
+			})
+			file := openFile(t, f.files, "marker", os.O_CREATE|os.O_EXCL|os.O_RDONLY)
+			require.Equal(t, <-seenID, file.AttributesAtOpen().FileID)
+			content, err := io.ReadAll(file)
+			if isLeaseLost {
+				require.ErrorIs(t, err, syscall.ESTALE)
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, "saved", string(content))
+			}
+		})
+	}
+}
+
+func TestGrantWhoseReplyIsLostIsNoMissingReclaim(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	for _, flag := range []int{os.O_CREATE | os.O_EXCL, os.O_CREATE, 0} {
+		f.loseReply("marker", func() error { return nil })
+		file := openFile(t, f.files, "marker", os.O_WRONLY|flag)
+		writeAt(t, file, []byte("data"), 0)
+		require.NoError(t, file.Close())
+		requireIdenticalMirrors(t, f.cluster)
+		status, err := f.cluster.Admin().GetStatus(ctx)
+		require.NoError(t, err)
+		require.Zero(t, status.UnreclaimedIntentCount, "flag %#x", flag)
+	}
 }

@@ -150,6 +150,10 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 		o.file.disableReadCaching()
 	}
 	s.opens = append(s.opens, o.file)
+	if o.result.Flags&nfs4.OpenResultPreserveUnlinked == 0 && o.file.access&nfs4.ShareAccessRead != 0 {
+		// The lease expired during this create, and another client deleted the file with its content.
+		o.file.err = syscall.ESTALE
+	}
 	s.dataGeneration++
 	if !compound.HasSucceeded(nfs4.OpGetAttr) {
 		return

@@ -35,6 +35,10 @@ func (s *Session) serveCallback(_ context.Context, request *rpc.Request) {
 			if s.config.RecallDirectory != nil {
 				s.config.RecallDirectory(args.FileHandle, args.Name)
 			}
+		case *nfs4.CallbackNotifyLockArgs:
+			if s.config.NotifyLock != nil {
+				s.config.NotifyLock(args.FileHandle)
+			}
 		case *nfs4.CallbackLayoutRecallArgs:
 			if status = nfs4.ErrNotSupp; args.RecallType == nfs4.ReturnFile {
 				status = s.config.State.RecallLayout(args.FileHandle, args.StateID)

@@ -24,7 +24,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only RecallDirectory is optional.
+// Config configures a Session. Only RecallDirectory and NotifyLock are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -35,6 +35,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// RecallDirectory ends the use of a directory delegation.
 	RecallDirectory func(directory nfs4.FileHandle, name string)
+	// NotifyLock reports that a lock of file, which was denied, may now be granted.
+	NotifyLock func(file nfs4.FileHandle)
 }
 
 // StateHolder owns the opens, locks and layouts of a session.

@@ -55,14 +55,17 @@ func (n *Namespace) Destroy(id object.FileID, batch *metastore.Batch) error {
 	return nil
 }
 
-// CreateOrphan creates an empty regular file without a link.
-func (n *Namespace) CreateOrphan(caller Credentials, attributes Attributes) (Inode, error) {
-	id := object.FileID(n.leader.AllocateID())
-	t, err := n.beginTransaction(id)
+// RecreateOrphan creates an empty regular file without a link under the ID of a destroyed one.
+// It returns EEXIST if that file exists.
+func (n *Namespace) RecreateOrphan(caller Credentials, id object.FileID, attributes Attributes) (Inode, error) {
+	t, err := n.beginTransaction(0, id)
 	if err != nil {
 		return Inode{}, err
 	}
 	defer t.release()
+	if t.getMember(id).exists {
+		return Inode{}, syscall.EEXIST
+	}
 	var noDirectory Inode
 	now := n.Now()
 	inode := t.insertInode(n.makeInode(id, &noDirectory, &CreateRequest{Type: TypeRegular}, now))

@@ -57,6 +57,8 @@ type compound struct {
 	hasRequest bool
 	// replayed is the record of the change that this compound made earlier.
 	replayed *replayRecord
+	// hasReplayRecord means that this execution has submitted such a record.
+	hasReplayRecord bool
 
 	view            namespace.View
 	current, saved  fileCursor

@@ -32,6 +32,7 @@ type interruptedCreate struct {
 // interruptedCreates holds the files that an OPEN created just before its session
 // was lost. An OPEN returns state, so it cannot be replayed on the lost session;
 // its repetition on the next session opens that file instead of creating another.
+// Until then the file is not destroyed, as if it were open.
 type interruptedCreates struct {
 	leader   *metastore.Leader
 	lifetime time.Duration
@@ -75,6 +76,20 @@ func (i *interruptedCreates) findFile(key createKey) (object.FileID, bool) {
 	return create.file, found && time.Now().Before(create.expiry)
 }
 
+func (i *interruptedCreates) hasFile(file object.FileID) bool {
+	if i.count.Load() == 0 {
+		return false
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, create := range i.byKey {
+		if create.file == file {
+			return true
+		}
+	}
+	return false
+}
+
 // removeWhere removes the matching entries together with batch.
 func (i *interruptedCreates) removeWhere(batch *metastore.Batch, isRemoved func(createKey, interruptedCreate) bool) {
 	i.mutex.Lock()
@@ -89,9 +104,19 @@ func (i *interruptedCreates) removeWhere(batch *metastore.Batch, isRemoved func(
 	i.count.Store(int64(len(i.byKey)))
 }
 
-func (i *interruptedCreates) removeExpired() {
+func (s *Server) removeExpiredCreates() {
 	now := time.Now()
-	i.removeWhere(new(metastore.Batch), func(_ createKey, create interruptedCreate) bool { return now.After(create.expiry) })
+	var files []object.FileID
+	s.interruptedCreates.removeWhere(new(metastore.Batch), func(_ createKey, create interruptedCreate) bool {
+		isExpired := now.After(create.expiry)
+		if isExpired {
+			files = append(files, create.file)
+		}
+		return isExpired
+	})
+	for _, file := range files {
+		s.releaseUnlinkedFile(file)
+	}
 }
 
 // computeCreateHash returns the requestHash of the compound's first creating OPEN, if it has one.
@@ -107,19 +132,6 @@ func (c *compound) computeCreateHash() (hash uint64, found bool) {
 		}
 	}
 	return 0, false
-}
-
-// recordInterruptedCreate runs for a compound on a lost session, and reports whether it has created a file.
-func (c *compound) recordInterruptedCreate() (isRecorded bool, err error) {
-	hash, isCreate := c.computeCreateHash()
-	if !isCreate {
-		return false, nil
-	}
-	record, err := c.readReplayRecord()
-	if record != nil {
-		c.interruptedCreates.addFile(createKey{record.identityHash, hash}, record.file)
-	}
-	return record != nil, err
 }
 
 // resumeInterruptedCreate opens the file that an earlier attempt of this OPEN
@@ -140,7 +152,10 @@ func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err err
 		err = o.registerCreator(&inode, size)
 	}
 	if errors.Is(err, syscall.ESTALE) || errors.Is(err, errNameChanged) {
-		err = o.openReplacement(size)
+		// The file was destroyed while its creator had no lease. Other clients may have
+		// written to it, and the missing flag tells the creator that this content is gone.
+		o.result.Flags &^= nfs4.OpenResultPreserveUnlinked
+		err = o.openReplacement(file, size)
 	}
 	if err == nil {
 		var batch metastore.Batch
@@ -150,14 +165,14 @@ func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err err
 	return true, err
 }
 
-// openReplacement serves a creator whose file another client has removed before
-// it was open. The creator gets an unlinked file, as if it had been open all along.
-func (o *opening) openReplacement(size *uint64) error {
+// openReplacement serves a creator whose file another client has removed before it was open.
+// The creator gets an empty, unlinked file with the same ID, which others may have seen.
+func (o *opening) openReplacement(file object.FileID, size *uint64) error {
 	decoded, err := decodeSettableAttributes(&o.args.Attributes)
 	if err != nil {
 		return err
 	}
-	inode, err := o.namespace.CreateOrphan(o.credentials, decoded.changes)
+	inode, err := o.namespace.RecreateOrphan(o.credentials, file, decoded.changes)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	}
 	if c.hasRequest {
 		c.request.NoteLayoutGet(inode.ID)
+		c.recordOpenWithGrant(inode.ID)
 	}
 	result, err := c.layouts.GetLayout(c.ctx, c.client, inode.ID, args)
 	if err == nil {

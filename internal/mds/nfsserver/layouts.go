@@ -20,7 +20,7 @@ const layoutStateIDKind = 'L'
 // Afterwards it waits for durability. Errors are nfs4.Status or syscall.Errno
 // values. Byte slices in arguments are valid only during the call.
 type Layouts interface {
-	openstate.Observer
+	openstate.DataObserver
 
 	// GetLayout may block for seconds. It is not called before the client's
 	// RECLAIM_COMPLETE. A stateid that is not a layout stateid has been checked.
@@ -39,6 +39,8 @@ type Layouts interface {
 
 	// ReclaimOpen reports that a CLAIM_PREVIOUS open with write access succeeded.
 	ReclaimOpen(client clientstate.Key, file object.FileID)
+	// ReturnUndeliveredGrant precedes CompleteReclaim for a file whose OPEN and LAYOUTGET were not answered.
+	ReturnUndeliveredGrant(client clientstate.Key, file object.FileID)
 	// CompleteReclaim reports a RECLAIM_COMPLETE, after the client has left grace.
 	CompleteReclaim(client clientstate.Key)
 	// ReleaseClient is the last call for a client. See session.StateKeeper.

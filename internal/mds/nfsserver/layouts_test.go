@@ -107,6 +107,10 @@ func (f *fakeLayouts) ReclaimOpen(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "ReclaimOpen", client: client, file: file})
 }
 
+func (f *fakeLayouts) ReturnUndeliveredGrant(client clientstate.Key, file object.FileID) {
+	f.recordCall(layoutCall{method: "ReturnUndeliveredGrant", client: client, file: file})
+}
+
 func (f *fakeLayouts) CompleteReclaim(client clientstate.Key) {
 	f.recordCall(layoutCall{method: "CompleteReclaim", client: client})
 }

@@ -8,8 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// resolveLock returns the current file and the lock that the arguments
-// describe. A blocking request is answered like any other, and the client polls.
+// resolveLock returns the current file and the lock that the arguments describe.
 func (c *compound) resolveLock(lockType nfs4.LockType, offset, length uint64) (object.FileID, openstate.Lock, error) {
 	inode, err := c.getCurrentRegularFile()
 	if err != nil {
@@ -58,6 +57,7 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 		IsNewOwner: args.IsNewOwner,
 		Owner:      args.Owner.Owner,
 		IsReclaim:  args.Reclaim,
+		IsBlocking: args.Type == nfs4.LockReadBlocking || args.Type == nfs4.LockWriteBlocking,
 	})
 	denied, err := c.describeConflict(err)
 	return &nfs4.LockResult{StateID: c.current.stateID, Denied: denied}, err

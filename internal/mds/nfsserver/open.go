@@ -75,7 +75,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 // preserve unlinked files, so that Linux does not rename them to .nfsXXXX.
 func newOpenResult(args *nfs4.OpenArgs) *nfs4.OpenResult {
 	result := &nfs4.OpenResult{
-		Flags:          nfs4.OpenResultPOSIXLocks | nfs4.OpenResultPreserveUnlinked,
+		Flags:          nfs4.OpenResultPOSIXLocks | nfs4.OpenResultPreserveUnlinked | nfs4.OpenResultMayNotifyLock,
 		DelegationType: nfs4.DelegationNoneExtended,
 	}
 	switch args.ShareAccess & nfs4.ShareAccessDelegationMask {
@@ -162,7 +162,7 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 		o.result.ChangeInfo, o.result.AttributesSet, o.request.IsCreator = change, attributesSet, true
 		if err = o.registerCreator(&inode, size); errors.Is(err, errNameChanged) {
 			// The creation has taken effect, so it must not be repeated.
-			return o.openReplacement(size)
+			return o.openReplacement(inode.ID, size)
 		}
 		return err
 	}
@@ -288,6 +288,6 @@ func (c *compound) closeFile(args *nfs4.CloseArgs) (*nfs4.CloseResult, error) {
 }
 
 // releaseUnlinkedFile deletes a file that has lost its last link, unless it is open.
-func (c *compound) releaseUnlinkedFile(file object.FileID) {
-	c.logFailure("release unlinked file", c.opens.ReleaseUnlinkedFile(file))
+func (s *Server) releaseUnlinkedFile(file object.FileID) {
+	s.logFailure("release unlinked file", s.opens.ReleaseUnlinkedFile(file))
 }

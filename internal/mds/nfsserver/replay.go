@@ -29,7 +29,8 @@ type replayRecord struct {
 	fingerprint uint64
 	client      clientstate.Key
 	file        object.FileID
-	// identityHash finds the client again after its key has changed.
+	// identityHash finds the client again after its key has changed. It is 0 in the
+	// record of an OPEN that changed nothing, which exists only for undeliveredGrants.
 	identityHash uint64
 }
 
@@ -72,12 +73,15 @@ func (c *compound) isReplayable() bool {
 // addReplayRecord adds the record of this compound to the batch of its change.
 func (c *compound) addReplayRecord(batch *metastore.Batch, file object.FileID) {
 	if _, isCreate := c.computeCreateHash(); isCreate || c.isReplayable() {
-		record := replayRecord{
-			sequenceID: c.sequence.SequenceID, fingerprint: c.computeFingerprint(),
-			client: c.client, file: file, identityHash: c.request.ComputeIdentityHash(),
-		}
-		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(&record))
+		record := c.newReplayRecord(file)
+		record.identityHash = c.request.ComputeIdentityHash()
+		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(record))
+		c.hasReplayRecord = true
 	}
+}
+
+func (c *compound) newReplayRecord(file object.FileID) *replayRecord {
+	return &replayRecord{sequenceID: c.sequence.SequenceID, fingerprint: c.computeFingerprint(), client: c.client, file: file}
 }
 
 // takeReplayedResult reports whether the change of this compound has already
@@ -105,11 +109,31 @@ func (c *compound) readReplayRecord() (*replayRecord, error) {
 	return record, nil
 }
 
+// recordInterruptedOpen notes what the OPEN of a compound on a lost session has done.
+func (c *compound) recordInterruptedOpen() (isCreateRecorded bool, err error) {
+	hash, isCreate := c.computeCreateHash()
+	if !isCreate && !c.isOpenWithGrant() {
+		return false, nil
+	}
+	record, err := c.readReplayRecord()
+	if record == nil {
+		return false, err
+	}
+	if c.isOpenWithGrant() && c.sessions.IsInGrace(record.client) {
+		c.undeliveredGrants.addFile(record.client, record.file)
+	}
+	if !isCreate || record.identityHash == 0 {
+		return false, nil
+	}
+	c.interruptedCreates.addFile(createKey{record.identityHash, hash}, record.file)
+	return true, nil
+}
+
 // handleLostSession answers a compound whose session does not exist. For a
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
 	var record *replayRecord
-	isCreateRecorded, err := c.recordInterruptedCreate()
+	isCreateRecorded, err := c.recordInterruptedOpen()
 	if err == nil && c.isReplayable() {
 		record, err = c.readReplayRecord()
 	}

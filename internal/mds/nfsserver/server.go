@@ -46,6 +46,7 @@ type Server struct {
 	opens              *openstate.Table
 	delegations        *delegation.Table
 	interruptedCreates *interruptedCreates
+	undeliveredGrants  undeliveredGrants
 	scope              string
 	logger             *slog.Logger
 	latencies          requestLatencies
@@ -54,10 +55,6 @@ type Server struct {
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
 func New(config Config) (*Server, error) {
-	opens, err := openstate.New(config.Leader, config.Sessions, config.Namespace, config.Layouts)
-	if err != nil {
-		return nil, err
-	}
 	interrupted, err := loadInterruptedCreates(config.Leader, 2*config.Sessions.GetLeasePeriod())
 	if err != nil {
 		return nil, err
@@ -68,11 +65,14 @@ func New(config Config) (*Server, error) {
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,
 		layouts:            config.Layouts,
-		opens:              opens,
 		delegations:        newDelegationTable(config),
 		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},
 		scope:              config.ServerScope,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+	}
+	s.opens, err = openstate.New(config.Leader, config.Sessions, config.Namespace, openObserver{config.Layouts, s})
+	if err != nil {
+		return nil, err
 	}
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	return s, nil
@@ -94,7 +94,7 @@ func (s *Server) Run(ctx context.Context) {
 		var sweeper replaySweeper
 		runPeriodically(ctx, replayRetention, func() { s.logFailure("sweep replay records", sweeper.sweepRecords(s)) })
 	})
-	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.interruptedCreates.removeExpired) })
+	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.removeExpiredCreates) })
 	tasks.Go(func() { runPeriodically(ctx, delegation.SweepInterval, s.delegations.RemoveExpired) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }
@@ -130,6 +130,7 @@ func (k stateKeeper) HasState(client clientstate.Key) bool { return k.server.ope
 // ReleaseClient revokes the layouts first, so that Layouts.CheckExclusion delays
 // the next holder of a lock until the previous holder is fenced.
 func (k stateKeeper) ReleaseClient(client clientstate.Key) {
+	k.server.undeliveredGrants.takeFiles(client)
 	k.server.layouts.ReleaseClient(client)
 	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))
 }

@@ -59,6 +59,7 @@ func (c *compound) completeReclaim(args *nfs4.ReclaimCompleteArgs) error {
 	if err := c.sessions.CompleteReclaim(&c.request); err != nil {
 		return err
 	}
+	c.returnUndeliveredGrants()
 	c.layouts.CompleteReclaim(c.client)
 	c.opens.CompleteReclaim(c.client)
 	return nil

@@ -30,6 +30,8 @@ type LockRequest struct {
 	// Owner names the lock-owner if IsNewOwner.
 	Owner     string
 	IsReclaim bool
+	// IsBlocking means that the client repeats a denied request, which then keeps its position in a queue.
+	IsBlocking bool
 }
 
 // ConflictError describes the lock that denies a request.
@@ -52,7 +54,8 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	if err != nil {
 		return nfs4.StateID{}, err
 	}
-	if err := f.checkLock(request.Client, owner.name, request.Lock); err != nil {
+	defer t.notifyWaiters(f)
+	if err := f.admitLock(request, owner.name); err != nil {
 		if request.IsReclaim {
 			err = nfs4.ErrReclaimConflict
 		}

@@ -87,6 +87,10 @@ func (t *Table) saveRecord(f *file, h *holder) {
 		records.Delete(t.leader, makeRecordKey(h.client, f.id))
 		f.recorded = slices.Delete(f.recorded, index, index+1)
 	}
+	if len(h.opens) == 0 {
+		f.waiters = slices.DeleteFunc(f.waiters, func(waiter *lockWaiter) bool { return waiter.client == h.client })
+	}
+	t.notifyWaiters(f)
 }
 
 func (t *Table) loadRecord(key, value []byte) error {

@@ -47,9 +47,9 @@ type Inodes interface {
 	ScanOrphans(visit func(object.FileID) bool) error
 }
 
-// Observer manages the data of files. Its methods run under the Table's lock of
+// DataObserver manages the data of files. Its methods run under the Table's lock of
 // their file, so no OPEN, LOCK or release of the file is concurrent with them.
-type Observer interface {
+type DataObserver interface {
 	// CheckExclusion returns an error while a client that has lost its state may
 	// still change file. A new lock or denial of writes would not exclude that client.
 	CheckExclusion(file object.FileID) error
@@ -58,6 +58,13 @@ type Observer interface {
 	// DeleteFile reports that file has no link and no open, and never will
 	// again. It may be called more than once for a file.
 	DeleteFile(file object.FileID)
+}
+
+// Observer receives the events of a Table.
+type Observer interface {
+	DataObserver
+	// NotifyLock tells a lock-owner to repeat its blocking request. It must not block.
+	NotifyLock(client clientstate.Key, file object.FileID, owner string)
 }
 
 // Table is the open state of one leadership term. It is safe for concurrent
@@ -93,6 +100,8 @@ type file struct {
 	// lock or a denial, so an open of a popular file does not visit them all.
 	recorded  []*holder
 	openCount int
+	// waiters is in the order of arrival. Each belongs to a holder with an open.
+	waiters []*lockWaiter
 	// hadReadWriter spares a file that is only read the search of HasOtherReadWriter.
 	hadReadWriter bool
 }

@@ -116,22 +116,27 @@ func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file ob
 		Length:     nfs4.LengthToEOF,
 		StateID:    stateID,
 	}
-	return m.sendRecall(ctx, key, file, recall)
+	return m.sendFileCallback(ctx, key, file, recall)
 }
 
 // RecallDirectory is like RecallLayout, for a directory delegation.
 func (m *Manager) RecallDirectory(ctx context.Context, key clientstate.Key, directory object.FileID, handle nfs4.FileHandle, name string) error {
-	return m.sendRecall(ctx, key, directory, &nfs4.CallbackRecallDirectoryArgs{FileHandle: handle, Name: name})
+	return m.sendFileCallback(ctx, key, directory, &nfs4.CallbackRecallDirectoryArgs{FileHandle: handle, Name: name})
 }
 
-func (m *Manager) sendRecall(ctx context.Context, key clientstate.Key, file object.FileID, recall nfs4.Args) error {
+// NotifyLock sends CB_NOTIFY_LOCK for a lock-owner, and waits for the reply.
+func (m *Manager) NotifyLock(ctx context.Context, key clientstate.Key, file object.FileID, handle nfs4.FileHandle, owner string) error {
+	return m.sendFileCallback(ctx, key, file, &nfs4.CallbackNotifyLockArgs{FileHandle: handle, Owner: nfs4.StateOwner{ClientID: m.GetClientID(key), Owner: owner}})
+}
+
+func (m *Manager) sendFileCallback(ctx context.Context, key clientstate.Key, file object.FileID, args nfs4.Args) error {
 	c := m.findClient(key)
 	if c == nil {
 		return fmt.Errorf("client key %x: %w", uint64(key), ErrUnknownClient)
 	}
 	referringCalls := c.listReferringCalls(file)
 	for _, s := range slices.Backward(c.getSessions()) {
-		if err := s.sendCallback(ctx, recall, referringCalls); !errors.Is(err, ErrNoBackchannel) {
+		if err := s.sendCallback(ctx, args, referringCalls); !errors.Is(err, ErrNoBackchannel) {
 			return err
 		}
 	}

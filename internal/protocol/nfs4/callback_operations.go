@@ -102,3 +102,18 @@ func (v *CallbackLayoutRecallArgs) CodeXDR(c *xdr.Codec) {
 		c.FailInvalid("recall type", uint32(v.RecallType))
 	}
 }
+
+// CallbackNotifyLockArgs holds the arguments of CB_NOTIFY_LOCK.
+type CallbackNotifyLockArgs struct {
+	FileHandle FileHandle
+	Owner      StateOwner
+}
+
+// Opcode implements Args.
+func (*CallbackNotifyLockArgs) Opcode() Opcode { return OpCallbackNotifyLock }
+
+// CodeXDR implements xdr.Value.
+func (v *CallbackNotifyLockArgs) CodeXDR(c *xdr.Codec) {
+	v.FileHandle.CodeXDR(c)
+	v.Owner.CodeXDR(c)
+}

@@ -68,6 +68,7 @@ const (
 const (
 	OpCallbackLayoutRecall Opcode = 5
 	OpCallbackSequence     Opcode = 11
+	OpCallbackNotifyLock   Opcode = 13
 )
 
 // Bounds of the opcodes that each minor version defines.
@@ -153,6 +154,7 @@ var operationTypeByOpcode = [lastOpcode42 + 1]operationType{
 var callbackTypeByOpcode = [lastCallbackOpcode42 + 1]operationType{
 	OpCallbackLayoutRecall: {"CB_LAYOUTRECALL", newArgs[CallbackLayoutRecallArgs]},
 	OpCallbackSequence:     {"CB_SEQUENCE", newArgs[CallbackSequenceArgs]},
+	OpCallbackNotifyLock:   {"CB_NOTIFY_LOCK", newArgs[CallbackNotifyLockArgs]},
 }
 
 // String returns the name of a fore channel operation.

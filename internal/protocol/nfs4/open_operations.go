@@ -77,6 +77,7 @@ const (
 const (
 	OpenResultPOSIXLocks       = 0x4
 	OpenResultPreserveUnlinked = 0x8
+	OpenResultMayNotifyLock    = 0x20
 	// OpenResultUpdatedRemotely is private to mirrorfs. Another client has the file open for reading and writing.
 	OpenResultUpdatedRemotely = 0x4000_0000
 )

@@ -220,5 +220,6 @@ func getCallbackSamples() []sample {
 			list(5, 4, 3, 0, 1, "handle", u64(5), u64(6), stateID), nil, nil},
 		{&CallbackLayoutRecallArgs{LayoutType: LayoutTypeFlexFiles, IOMode: IOModeAny, Changed: true, RecallType: ReturnFSID, FSID: FSID{Major: 5, Minor: 6}},
 			list(5, 4, 3, 1, 2, u64(5), u64(6)), nil, nil},
+		{&CallbackNotifyLockArgs{FileHandle: testHandle, Owner: StateOwner{ClientID: 5, Owner: "owner"}}, list(13, "handle", u64(5), "owner"), nil, nil},
 	}
 }

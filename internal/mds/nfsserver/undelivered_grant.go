@@ -1,0 +1,68 @@
+package nfsserver
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// undeliveredGrants holds the write grants that a restart has lost together with the reply to their
+// OPEN. The client knows neither the open nor the filehandle, so it cannot reclaim the intent. It
+// does retransmit the request on the lost session, which proves that it never had the layout.
+type undeliveredGrants struct {
+	mutex         sync.Mutex
+	filesByClient map[clientstate.Key][]object.FileID
+}
+
+func (u *undeliveredGrants) addFile(client clientstate.Key, file object.FileID) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.filesByClient == nil {
+		u.filesByClient = map[clientstate.Key][]object.FileID{}
+	}
+	if !slices.Contains(u.filesByClient[client], file) {
+		u.filesByClient[client] = append(u.filesByClient[client], file)
+	}
+}
+
+func (u *undeliveredGrants) takeFiles(client clientstate.Key) []object.FileID {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	files := u.filesByClient[client]
+	delete(u.filesByClient, client)
+	return files
+}
+
+// isOpenWithGrant reports whether the compound has an OPEN and then asks for a read-write layout.
+func (c *compound) isOpenWithGrant() bool {
+	hasOpen := false
+	for _, op := range c.operations {
+		hasOpen = hasOpen || op.opcode == nfs4.OpOpen
+		if args, isLayoutGet := op.args.(*nfs4.LayoutGetArgs); isLayoutGet && args.IOMode == nfs4.IOModeReadWrite {
+			return hasOpen
+		}
+	}
+	return false
+}
+
+// recordOpenWithGrant precedes a grant on file. Batches commit in order, so an intent is never durable without the record.
+func (c *compound) recordOpenWithGrant(file object.FileID) {
+	if !c.hasReplayRecord && c.isOpenWithGrant() {
+		records.Set(c.leader, makeReplayKey(c.sequence), c.newReplayRecord(file))
+	}
+}
+
+// returnUndeliveredGrants spares the intents of files that the client has reclaimed through another
+// open, because it may have written under an earlier layout.
+func (c *compound) returnUndeliveredGrants() {
+	for _, file := range c.undeliveredGrants.takeFiles(c.client) {
+		if c.opens.GetAccess(c.client, file)&openstate.ShareWrite == 0 {
+			c.layouts.ReturnUndeliveredGrant(c.client, file)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package openstate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+)
+
+const (
+	// lockClaimTimeout is how long a notified waiter keeps its position without repeating its request.
+	lockClaimTimeout = time.Second
+	// maxLockWaiterCount limits the queue of one file. Further requests poll without a position.
+	maxLockWaiterCount = 4096
+)
+
+// lockWaiter is a blocking request that was denied (RFC 8881 section 9.6).
+//
+// A later blocking request yields to it only while no held lock conflicts with it, which is as if
+// it had been granted. The queue therefore adds no deadlock. A request that does not block ignores
+// the queue, so that a waiter that has given up never causes a false conflict.
+//
+// The queue is not durable. After a restart, the waiters take new positions when they poll.
+type lockWaiter struct {
+	client clientstate.Key
+	owner  string
+	lock   Lock
+	// requestTime is that of its latest request.
+	requestTime time.Time
+	// expiry runs from a notification until the next request, and is otherwise nil.
+	expiry *time.Timer
+}
+
+func (f *file) isGrantable(waiter *lockWaiter) bool {
+	return f.checkLock(waiter.client, waiter.owner, waiter.lock) == nil
+}
+
+// findWaiter returns the position of a request in the queue, which is its end for a new one.
+func (f *file) findWaiter(request LockRequest, owner string) int {
+	for index, waiter := range f.waiters {
+		if waiter.client == request.Client && waiter.owner == owner && waiter.lock == request.Lock {
+			return index
+		}
+	}
+	return len(f.waiters)
+}
+
+// checkQueue returns a *ConflictError if a waiter before position has precedence over lock.
+func (f *file) checkQueue(position int, lock Lock) error {
+	for _, earlier := range f.waiters[:position] {
+		if earlier.lock.conflictsWith(lock) && f.isGrantable(earlier) {
+			return &ConflictError{Client: earlier.client, Owner: earlier.owner, Lock: earlier.lock}
+		}
+	}
+	return nil
+}
+
+// admitLock returns the conflict of request. It keeps the request in the queue if, and only if, it blocks and has one.
+func (f *file) admitLock(request LockRequest, owner string) error {
+	position := f.findWaiter(request, owner)
+	err := f.checkLock(request.Client, owner, request.Lock)
+	isBlocking := request.IsBlocking && !request.IsReclaim
+	if err == nil && isBlocking {
+		err = f.checkQueue(position, request.Lock)
+	}
+	var replacement []*lockWaiter
+	if err != nil && isBlocking && position < maxLockWaiterCount {
+		replacement = append(replacement, &lockWaiter{client: request.Client, owner: owner, lock: request.Lock, requestTime: time.Now()})
+	}
+	if position < len(f.waiters) && f.waiters[position].expiry != nil {
+		f.waiters[position].expiry.Stop()
+	}
+	f.waiters = slices.Replace(f.waiters, position, min(position+1, len(f.waiters)), replacement...)
+	return err
+}
+
+// notifyWaiters must follow every change of the locks or the queue of f. It notifies the waiters
+// whose request would succeed. It also notifies those behind them that have not polled recently,
+// so that many abandoned requests expire together and not one after the other.
+func (t *Table) notifyWaiters(f *file) {
+	for position, waiter := range f.waiters {
+		if waiter.expiry != nil || !f.isGrantable(waiter) {
+			continue
+		}
+		if time.Since(waiter.requestTime) > lockClaimTimeout || f.checkQueue(position, waiter.lock) == nil {
+			waiter.expiry = time.AfterFunc(lockClaimTimeout, func() {
+				f := t.lockFile(f.id)
+				defer t.unlockFile(f)
+				f.waiters = slices.DeleteFunc(f.waiters, func(other *lockWaiter) bool { return other == waiter })
+				t.notifyWaiters(f)
+			})
+			t.observer.NotifyLock(waiter.client, f.id, waiter.owner)
+		}
+	}
+}
