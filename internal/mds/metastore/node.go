@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -152,6 +153,10 @@ func (n *node) writeLogInline(ctx context.Context) {
 func (n *node) tryJoin() {
 	state, err := n.admission.tryJoin(n.state, n.lastID, n.incarnation)
 	if err != nil {
+		for _, id := range n.admission.peerIDs {
+			// Such a member is not lost, so the advice to replace it must not appear.
+			err = cmp.Or(n.peersByID[id].versionErr, err)
+		}
 		if n.waitReason != err.Error() {
 			n.waitReason = err.Error()
 			n.logger.Info("metadata member is waiting", "reason", n.waitReason)

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,8 @@ type peer struct {
 	outbox chan<- *raftpb.Message
 	// cancelSnapshot ends the latest snapshot transfer, or is nil.
 	cancelSnapshot context.CancelFunc
+	// versionErr is set from a refused greeting of another release until the next report.
+	versionErr error
 }
 
 // The node implements transportHandler.
@@ -35,6 +38,7 @@ func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftp
 			n.resetProgress(peerID)
 		}
 		sender.report, sender.outbox = report, outbox
+		sender.versionErr = nil
 		n.admission.recordReport(peerID, report)
 		n.certifyIfRequired(sender)
 		if n.raft == nil {
@@ -49,6 +53,15 @@ func (n *node) onDisconnect(peerID uint64) {
 		n.peersByID[peerID].outbox = nil
 		if n.raft != nil && n.raft.BasicStatus().Lead == peerID && n.raft.ForgetLeader() == nil {
 			n.startEarlyElection()
+		}
+	})
+}
+
+func (n *node) onVersionMismatch(peerID uint64, err error) {
+	n.postEvent(func() {
+		if sender := n.peersByID[peerID]; sender != nil && n.raft == nil {
+			sender.versionErr = fmt.Errorf("member %d runs another release (%w); restart all members with the same release", peerID, err)
+			n.tryJoin()
 		}
 	})
 }

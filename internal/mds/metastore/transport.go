@@ -31,6 +31,7 @@ type transportHandler interface {
 	// onReport also passes the queue of the connection on which report arrived.
 	onReport(peerID uint64, report memberReport, outbox chan<- *raftpb.Message)
 	onDisconnect(peerID uint64)
+	onVersionMismatch(peerID uint64, err error)
 	onMessage(incarnation uint64, message *raftpb.Message)
 	onSnapshot(ctx context.Context, incarnation uint64, message *raftpb.Message, input io.Reader) error
 }
@@ -206,6 +207,9 @@ func (t *transport) serveConnection(ctx context.Context, raw net.Conn) error {
 	}
 	if err := t.checkHello(greeting); err != nil {
 		t.config.Logger.Warn("refused raft connection", "address", raw.RemoteAddr(), "error", err)
+		if errors.Is(err, ErrUnsupportedVersion) {
+			t.handler.onVersionMismatch(greeting.Sender.MemberID, err)
+		}
 		waitForDuration(ctx, linkTimeout) // Limits the rate of this warning.
 		return nil
 	}

@@ -1,10 +1,12 @@
 package metastore
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +57,16 @@ func TestMemberRefusesAPeerWithAnotherStoreVersion(t *testing.T) {
 	receiver := transport{config: &Config{MemberID: 1}}
 	err := receiver.checkHello(hello{Version: wireVersion, StoreVersion: formatversion.Store + 1})
 	require.ErrorIs(t, err, ErrUnsupportedVersion)
+}
+
+func TestWaitingMemberNamesAPeerOfAnotherRelease(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.startMembers(1)
+	connection, err := (&tls.Dialer{Config: c.clientTLS}).DialContext(t.Context(), "tcp", *c.members[1].address.Load())
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, newWireConnection(connection).sendValue(hello{Version: wireVersion - 1, Sender: identity{MemberID: 2}}))
+	waitUntil(t, "the reason names the release", func() bool {
+		return strings.HasPrefix(c.members[1].store.GetStatus().WaitReason, "member 2 runs another release")
+	})
 }
