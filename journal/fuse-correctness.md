@@ -85,3 +85,7 @@ the opener's user and its thread's later groups. It also found the mtime of the 
 It leaves out the set-ID bits of files. The mount clears them at a commit while any unprivileged
 writer has the file open, and keeps `S_ISGID` without `S_IXGRP`; POSIX allows both. It calls `fstat` before an
 append that moves the position, and repeats a lock that a RELEASE in transit still blocks.
+
+Seeds 1 to 240 of 1,000 calls passed except 174, the credential cache. After that fix, 170 to 409 passed.
+Six seeds of 600 calls passed on 6.12 without the mtimes, because the guest's clock differs. On 6.1 five
+stopped at the reference, a tmpfs without `user.*` attributes or `O_DIRECT`, and one at `ENODEV` for a mapping.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -34,6 +35,7 @@ func TestWritesSurviveStoresToSamePage(t *testing.T) {
 		"DirectSet":     {os.O_RDWR, syscall.O_DIRECT},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			path := cluster.getPath(0, name)
 			writeFile(t, path, "-")
 			if test.laterFlags&os.O_APPEND == 0 {
@@ -51,6 +53,8 @@ func TestWritesSurviveStoresToSamePage(t *testing.T) {
 				for index := range int64(writeCount) {
 					_, err := unix.Pwrite(int(writer.Fd()), []byte("W"), 1+index)
 					require.NoError(t, err)
+					// The next write must find the page dirty again.
+					time.Sleep(time.Millisecond)
 				}
 			})
 			require.NoError(t, writer.Close())

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -50,6 +51,7 @@ func TestHeaderIsNeverVisibleBeforeItsRecords(t *testing.T) {
 	writer := openFile(t, cluster.getPath(0, "file"), os.O_RDWR)
 	reader := openFile(t, cluster.getPath(1, "file"), os.O_RDONLY)
 	records := generateData(1, recordSize*recordCount)
+	var verifiedSize atomic.Int64
 	repeatDuring(t, func() error {
 		header := make([]byte, headerSize)
 		if _, err := reader.ReadAt(header, 0); err != nil {
@@ -59,6 +61,7 @@ func TestHeaderIsNeverVisibleBeforeItsRecords(t *testing.T) {
 		if count, _ := reader.ReadAt(actual, headerSize); !bytes.Equal(actual[:count], records[:len(actual)]) {
 			return fmt.Errorf("the header announces %d bytes; the %d bytes read differ from them", len(actual), count)
 		}
+		verifiedSize.Store(int64(len(actual)))
 		return nil
 	}, func() {
 		for offset := int64(0); offset < int64(len(records)); offset += recordSize {
@@ -68,5 +71,6 @@ func TestHeaderIsNeverVisibleBeforeItsRecords(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, writer.Sync())
+		waitUntil(t, "the reader has verified all records", func() bool { return verifiedSize.Load() == int64(len(records)) })
 	})
 }
