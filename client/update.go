@@ -6,6 +6,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // maxClosesPerUpdate keeps an update within nfs4client.MaxTaskOperations.
@@ -20,6 +21,10 @@ type fileUpdate struct {
 	isActive bool
 	// isUnprivileged means that the update is not sent as root.
 	isUnprivileged bool
+
+	// receipts outlive their layout, because a refused commit is repeated under the
+	// next one without its writes. sentReceipts are those in the latest commit.
+	receipts, sentReceipts nfs4.Receipts
 
 	committed writeback.Prefix
 	closed    []*File
@@ -131,7 +136,9 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	}
 	if u.committed.Count > 0 {
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
+		u.sentReceipts = append(u.sentReceipts[:0], u.receipts...)
 		u.commitArgs = nfs4.LayoutCommitArgs{
+			Body:   xdr.Append(u.commitArgs.Body[:0], &u.sentReceipts),
 			Length: u.committed.End, StateID: s.layouts.write.stateID,
 			ModifyTime: &u.modifyTime, LayoutType: nfs4.LayoutTypeFlexFiles,
 		}
@@ -211,6 +218,7 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 	switch {
 	case status == nfs4.OK:
 		fetch.failureCount = 0
+		u.receipts.RemoveCommitted(u.sentReceipts)
 		s.version.size = max(s.version.size, u.committed.End)
 		s.writes.log.ApplyCommit(u.committed.Last)
 		s.accountForLog()
@@ -220,6 +228,7 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 		s.writes.log.RefuseCommit()
 		s.beginRelease(drainTimeout)
 	default:
+		u.receipts.RemoveCommitted(u.sentReceipts)
 		s.discardUnsaved(translateError(status))
 		s.beginRelease(drainTimeout)
 	}

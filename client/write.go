@@ -280,17 +280,20 @@ func (s *fileState) startWrites() {
 // writeToMirrors runs without the mutex.
 func (s *fileState) writeToMirrors(current *layout, started writeback.Write) {
 	goroutine.GrowStack()
-	err := s.client.dataServers.WriteStable(current.ctx, current.mirrors, started.Offset, started.Data)
+	sequences := make([]object.SignedSequence, len(current.mirrors))
+	err := s.client.dataServers.WriteWithSequences(current.ctx, current.mirrors, started.Offset, started.Data, sequences)
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	s.writes.log.FinishWrite(started.Sequence, classifyWrite(err, len(current.mirrors)))
-	if err != nil {
-		s.reportFailures(current, getFailures(err))
-		if !s.layouts.isReleasing {
-			s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
-		}
-		s.beginRelease(drainTimeout)
+	if err == nil {
+		s.update.receipts.AddWrite(current.devices, sequences)
+		return
 	}
+	s.reportFailures(current, getFailures(err))
+	if !s.layouts.isReleasing {
+		s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
+	}
+	s.beginRelease(drainTimeout)
 }
 
 // classifyWrite interprets the error of a write to mirrorCount mirrors. A data server checks

@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // MaxTransferSize is the most data in one call. Longer I/O is split.
@@ -22,6 +23,12 @@ type Mirror struct {
 // WriteStable writes data to all mirrors in parallel, and returns nil once it is
 // durable on each. It waits for every mirror, also after one has failed.
 func (p *Pool) WriteStable(ctx context.Context, mirrors []Mirror, offset uint64, data []byte) error {
+	return p.WriteWithSequences(ctx, mirrors, offset, data, make([]object.SignedSequence, len(mirrors)))
+}
+
+// WriteWithSequences is WriteStable. It also fills sequences, which is parallel to
+// mirrors, with the sequence numbers that cover the write.
+func (p *Pool) WriteWithSequences(ctx context.Context, mirrors []Mirror, offset uint64, data []byte, sequences []object.SignedSequence) error {
 	if len(mirrors) == 0 {
 		return errors.New("write without mirrors")
 	}
@@ -30,10 +37,10 @@ func (p *Pool) WriteStable(ctx context.Context, mirrors []Mirror, offset uint64,
 	for index := 1; index < len(mirrors); index++ {
 		others.Go(func() {
 			goroutine.GrowStack()
-			errs[index] = p.writeMirror(ctx, mirrors[index], offset, data)
+			errs[index] = p.writeMirror(ctx, mirrors[index], offset, data, &sequences[index])
 		})
 	}
-	errs[0] = p.writeMirror(ctx, mirrors[0], offset, data)
+	errs[0] = p.writeMirror(ctx, mirrors[0], offset, data, &sequences[0])
 	others.Wait()
 
 	var failures []Failure
@@ -50,7 +57,7 @@ func (p *Pool) WriteStable(ctx context.Context, mirrors []Mirror, offset uint64,
 	return combineFailures(ctx, failures)
 }
 
-func (p *Pool) writeMirror(ctx context.Context, mirror Mirror, offset uint64, data []byte) error {
+func (p *Pool) writeMirror(ctx context.Context, mirror Mirror, offset uint64, data []byte, sequence *object.SignedSequence) error {
 	var call struct {
 		args   nfs3.WriteArgs
 		result nfs3.WriteResult
@@ -68,5 +75,6 @@ func (p *Pool) writeMirror(ctx context.Context, mirror Mirror, offset uint64, da
 			return fmt.Errorf("server wrote %d of %d bytes with stability %d, expected %d", result.Count, len(piece), result.Stability, nfs3.FileSync)
 		}
 	}
+	*sequence = call.result.GetDurableSequence()
 	return nil
 }

@@ -114,12 +114,20 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset 
 
 	m.Scheduler.Schedule(entry)
 	m.Files.Suspend(entry)
+	sequences := make([]object.SignedSequence, len(grant.Mirrors))
 	if err = m.Leader.WaitDurable(ctx); err == nil {
-		err = m.DataServers.WriteStable(ctx, m.describeMirrors(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite, 0), offset, data)
+		err = m.DataServers.WriteWithSequences(ctx, m.describeMirrors(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite, 0), offset, data, sequences)
 	}
 	m.Files.Resume(entry)
 
 	if err == nil && file.IsHeldBy(writer) {
+		receipts := make(nfs4.Receipts, len(sequences))
+		for index, location := range grant.Mirrors {
+			receipts[index] = nfs4.Receipt{Device: makeDeviceID(location.Store, location.Boot), Sequence: sequences[index]}
+		}
+		if m.recordReceipts(entry, receipts) != nil {
+			return recovery.ErrMustWait
+		}
 		_, err = m.recordWrite(file, offset+uint64(len(data)), 0)
 		return err
 	}

@@ -27,10 +27,19 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Digest[1])
 	xdr.Slice(c, &r.History, maxHistoryLength)
 	// Only a stored record has a format version, and can be older than this program.
-	if c.FormatVersion == 0 || c.FormatVersion >= successionVersion {
+	isCurrentFormat := c.FormatVersion == 0 || c.FormatVersion >= successionVersion
+	for index := range r.Mirrors {
+		if isCurrentFormat {
+			xdr.Bool(c, &r.Mirrors[index].HasUnwitnessedWrites)
+		} else {
+			r.Mirrors[index].HasUnwitnessedWrites = r.IsUnverified
+		}
+	}
+	if isCurrentFormat {
 		xdr.Uint64(c, &r.Succession.LastWriter)
 		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
 		xdr.Uint64(c, &r.Succession.TruncateEpoch)
+		xdr.Uint64(c, &r.UncomparedStore)
 	}
 }
 

@@ -35,6 +35,9 @@ type Record struct {
 	// HasUndecidedWrites is true from the revocation of a writer until the choice of a
 	// source. Meanwhile its writes can still change the content and size that readers see.
 	HasUndecidedWrites bool
+	// UncomparedStore is the latest server whose restarted mirror became the source
+	// without a comparison with another mirror, or zero; see witness.go.
+	UncomparedStore object.StoreID
 	// Length is a lower bound of the length of every complete mirror. Unless
 	// IsUnverified, Length and Digest describe their content exactly.
 	Length  uint64

@@ -262,6 +262,9 @@ func (f *File) locateReadableMirrors() ([]Location, error) {
 	readable := f.selectMirrors(func(mirror *Mirror) bool {
 		return isCertainlyComplete(mirror) && !mirror.hasTruncate() && f.getServer(mirror).State == ServerUp
 	})
+	if len(readable) == 0 {
+		readable = f.selectWitnessedMirrors()
+	}
 	if fast := slices.DeleteFunc(slices.Clone(readable), func(mirror *Mirror) bool { return f.getServer(mirror).IsSlow }); len(fast) > 0 {
 		readable = fast
 	}

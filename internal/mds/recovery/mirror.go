@@ -48,6 +48,9 @@ type Mirror struct {
 	// or that a revoked writer could still reach the mirror. It is a source only as a last resort.
 	IsSuspect     bool
 	UnfencedState UnfencedState
+	// HasUnwitnessedWrites means that the admission of an old disk could miss a write that
+	// is saved or was read; see witness.go. It lasts until the mirror is next found complete.
+	HasUnwitnessedWrites bool
 	// HasError means that the writer reported an error on this mirror.
 	HasError bool
 	// IsLeaving means that the repair should replace the mirror.

@@ -86,6 +86,7 @@ func (f *File) planVerification() Action {
 func (f *File) settle(status object.Status) {
 	for index := range f.Mirrors {
 		f.Mirrors[index].IsSuspect = false
+		f.Mirrors[index].HasUnwitnessedWrites = false
 	}
 	if f.Length != status.Length || f.Digest != status.Digest {
 		f.LimitExtras(0)
@@ -169,10 +170,14 @@ func (f *File) checkAgainstRecord(mirror *Mirror) {
 
 // publish records that a fenced mirror holds all saved data.
 func (f *File) publish(mirror *Mirror) {
-	if isCertainlyComplete(mirror) && !mirror.HasError {
+	if isCertainlyComplete(mirror) && !mirror.HasError && !mirror.HasUnwitnessedWrites {
 		return
 	}
-	mirror.Coverage, mirror.Until = CoverageFull, 0
-	mirror.IsSuspect, mirror.HasError, mirror.UnfencedState = false, false, UnfencedState{}
+	mirror.Coverage = CoverageFull
+	mirror.Until = 0
+	mirror.IsSuspect = false
+	mirror.HasUnwitnessedWrites = false
+	mirror.HasError = false
+	mirror.UnfencedState = UnfencedState{}
 	f.markChanged()
 }

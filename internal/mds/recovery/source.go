@@ -14,6 +14,7 @@ func (f *File) establishSource() Action {
 	if len(candidates) == 0 {
 		return f.planComposite((*Mirror).canSupplyData)
 	}
+	isCompared := len(candidates) > 1
 	source := slices.MaxFunc(candidates, f.compareSources)
 	if source.isDamaged() {
 		if action := f.planHealing(source, candidates); action.Kind == ActionCopy {
@@ -25,8 +26,11 @@ func (f *File) establishSource() Action {
 		}
 	}
 	if source.IsSuspect {
-		if action, isNeeded := f.planRollbackCheck(source); isNeeded {
+		if action, isNeeded := f.planRollbackCheck(source, isCompared); isNeeded {
 			return action
+		}
+		if !isCompared {
+			f.UncomparedStore = source.Store
 		}
 	}
 	f.publish(source)
@@ -93,13 +97,16 @@ func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
 }
 
 // planRollbackCheck handles a best source whose server restarted with unverified
-// writes. Another mirror may hold saved writes that it lacks, so the repair
-// waits for every such mirror, and the ranges written to a partial mirror win.
-func (f *File) planRollbackCheck(source *Mirror) (action Action, isNeeded bool) {
+// writes. The ranges written to a partial mirror win. The repair waits for unreachable
+// mirrors unless the source's writes are witnessed, or isCompared: it has at least the
+// writes of another complete mirror, and only one of the two disks can be old.
+func (f *File) planRollbackCheck(source *Mirror, isCompared bool) (action Action, isNeeded bool) {
 	for _, other := range f.selectMirrors((*Mirror).ReceivesWrites) {
 		switch {
 		case !other.isFenced():
-			if f.getServer(other).State != ServerDead {
+			// An earlier source has unsaved writes that readers may have seen, which no comparison covers.
+			isEarlierSource := other.Serial == f.Source && !other.HasUnwitnessedWrites
+			if source.mayHideRollback() && (!isCompared || isEarlierSource) && f.getServer(other).State != ServerDead {
 				return blockOnServer(other), true
 			}
 		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged(), other.IsExposed():
@@ -113,7 +120,7 @@ func (f *File) planRollbackCheck(source *Mirror) (action Action, isNeeded bool) 
 // planComposite rebuilds a complete mirror from usable mirrors, none of which is
 // complete: it writes the partial mirrors, oldest first, over the newest replaced
 // mirror. It starts only if their coverage reaches the present without a gap.
-// A suspect part may lack saved writes, so it is used only once no complete
+// A part that may hide a rollback is used only once no complete
 // mirror is expected back.
 func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	blocked := Action{Blocker: Blocker{Cause: BlockedByNoSource}}
@@ -122,8 +129,8 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 		return blocked
 	}
 	base := slices.MaxFunc(bases, func(a, b *Mirror) int { return cmp.Compare(a.Until, b.Until) })
-	var first *Mirror
-	isSuspect := base.IsSuspect
+	var first, last *Mirror
+	mayHideRollback := base.mayHideRollback()
 	for covered := base.Until; covered != 0; {
 		next := f.findMirror(func(mirror *Mirror) bool {
 			return isUsable(mirror) && mirror.Coverage == CoveragePartial &&
@@ -132,10 +139,17 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 		if next == nil {
 			return blocked
 		}
-		first, covered, isSuspect = cmp.Or(first, next), next.Until, isSuspect || next.IsSuspect
+		first = cmp.Or(first, next)
+		covered = next.Until
+		mayHideRollback = mayHideRollback || next.mayHideRollback()
+		last = next
 	}
-	if awaited := f.findAwaitedMirror(); isSuspect && awaited != nil {
+	if awaited := f.findAwaitedMirror(); mayHideRollback && awaited != nil {
 		return blockOnServer(awaited)
+	}
+	if last.IsSuspect && f.UncomparedStore != last.Store {
+		f.UncomparedStore = last.Store
+		f.markChanged()
 	}
 	return f.planCopy(object.CopyWrittenRanges, first, base)
 }

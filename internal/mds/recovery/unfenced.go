@@ -37,7 +37,10 @@ func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.IsExposed() }
 func (f *File) exposeUnfencedMirrors() {
 	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
 		if !mirror.isFenced() {
-			mirror.IsSuspect, mirror.UnfencedState = true, UnfencedState{RevokeTime: f.environment.Now().UnixNano()}
+			mirror.IsSuspect = true
+			// The source's unsaved writes become part of the file, and no receipt covers them.
+			mirror.HasUnwitnessedWrites = true
+			mirror.UnfencedState = UnfencedState{RevokeTime: f.environment.Now().UnixNano()}
 		}
 	}
 }

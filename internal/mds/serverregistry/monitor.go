@@ -100,6 +100,10 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
 			record.RollbackEpoch, record.Sequence = r.AllocateEpoch(), identity.BootSequence
 		}
+		if record.Boot != identity.Boot {
+			record.PreviousBoot = record.Boot
+			record.BootSequence = identity.BootSequence
+		}
 		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress
 		record.Boot, record.IsReplaced = identity.Boot, false
 	})

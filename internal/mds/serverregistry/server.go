@@ -41,7 +41,13 @@ type serverRecord struct {
 	// IsReplaced means that another store was admitted under the same name
 	// since, or that the operator removed this one. Its next admission clears it.
 	IsReplaced bool
+	// PreviousBoot is the run that was admitted before Boot. Its writes up to BootSequence have survived.
+	PreviousBoot object.BootID
+	BootSequence uint64
 }
+
+// previousBootVersion is the first format version whose server records have a PreviousBoot.
+const previousBootVersion = 4
 
 // CodeXDR implements xdr.Value.
 func (r *serverRecord) CodeXDR(c *xdr.Codec) {
@@ -55,6 +61,10 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.ScannedRollbackEpoch)
 	xdr.Uint32(c, &r.Policy)
 	xdr.Bool(c, &r.IsReplaced)
+	if c.FormatVersion == 0 || c.FormatVersion >= previousBootVersion {
+		xdr.Uint64(c, &r.PreviousBoot)
+		xdr.Uint64(c, &r.BootSequence)
+	}
 }
 
 func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
@@ -136,11 +146,16 @@ func (s *server) update(change func()) {
 	before := s.record
 	change()
 	if s.record != before && s.record.Boot != 0 {
-		var batch metastore.Batch
-		records.SetValue(&batch, records.MakeKey(records.PrefixServer, uint64(s.record.Store)), &s.record)
-		s.registry.config.Leader.Submit(&batch)
+		s.submitRecord()
 	}
 	s.publish()
+}
+
+// submitRecord needs s.mutex.
+func (s *server) submitRecord() {
+	var batch metastore.Batch
+	records.SetValue(&batch, records.MakeKey(records.PrefixServer, uint64(s.record.Store)), &s.record)
+	s.registry.config.Leader.Submit(&batch)
 }
 
 func (s *server) updateRecord(change func(*serverRecord)) { s.update(func() { change(&s.record) }) }

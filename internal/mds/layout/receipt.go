@@ -1,0 +1,35 @@
+package layout
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// recordCommitBody is recordReceipts for the body of a LAYOUTCOMMIT.
+func (m *Manager) recordCommitBody(entry *filestate.Entry, body []byte) error {
+	var receipts nfs4.Receipts
+	if len(body) == 0 {
+		entry.File.RecordWritesWithoutReceipts()
+		m.Files.Flush(entry)
+	} else if xdr.Unmarshal(body, &receipts) != nil {
+		return nfs4.ErrBadXDR
+	}
+	return m.recordReceipts(entry, receipts)
+}
+
+// recordReceipts must precede the inode change of the writes that receipts cover.
+// It returns nfs4.ErrIO if the file went on from an old disk without those writes.
+func (m *Manager) recordReceipts(entry *filestate.Entry, receipts nfs4.Receipts) error {
+	for _, receipt := range receipts {
+		store, boot := parseDeviceID(receipt.Device)
+		if m.Signer.IsValidSequence(store, boot, receipt.Sequence) && m.Registry.RecordReceipt(store, boot, receipt.Sequence.Number) {
+			continue
+		}
+		if !entry.File.RecordUnconfirmedReceipt(store) {
+			return nfs4.ErrIO
+		}
+		m.Files.Flush(entry)
+	}
+	return nil
+}

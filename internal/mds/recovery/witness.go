@@ -1,0 +1,53 @@
+package recovery
+
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+
+// A data server that restarts may have an old disk. Its admission detects that if the
+// disk's sequence number is below the recorded one. A write is witnessed if the recorded
+// number covers it before it counts as saved, which the receipts in a layout commit ensure.
+// An admitted mirror whose saved writes are all witnessed therefore holds them, and needs
+// no comparison with another mirror. model/rollback_witness.pml checks these rules.
+
+// mayHideRollback reports whether only another mirror can show that m holds all saved writes.
+func (m *Mirror) mayHideRollback() bool { return m.IsSuspect && m.HasUnwitnessedWrites }
+
+// RecordWritesWithoutReceipts records that the holder of the intent saves writes without receipts.
+func (f *File) RecordWritesWithoutReceipts() {
+	for index := range f.Mirrors {
+		if mirror := &f.Mirrors[index]; mirror.ReceivesWrites() {
+			f.markUnwitnessed(mirror)
+		}
+	}
+}
+
+// RecordUnconfirmedReceipt records a commit of writes that the admitted run of store may lack.
+// It returns false if the commit must be refused, because that store has been the only
+// source since, so that no mirror is known to have the writes.
+func (f *File) RecordUnconfirmedReceipt(store object.StoreID) bool {
+	if store == f.UncomparedStore {
+		return false
+	}
+	if mirror := f.findMirrorOnStore(store); mirror != nil {
+		f.markUnwitnessed(mirror)
+	}
+	return true
+}
+
+func (f *File) markUnwitnessed(mirror *Mirror) {
+	if mirror.HasUnwitnessedWrites {
+		return
+	}
+	mirror.HasUnwitnessedWrites = true
+	if mirror.IsSuspect {
+		f.invalidateReaders()
+	}
+	f.markChanged()
+}
+
+// selectWitnessedMirrors returns the reachable mirrors that hold all saved data, restarted
+// ones included. Those are a last resort: they may lack unsaved writes that a reader has seen.
+func (f *File) selectWitnessedMirrors() []*Mirror {
+	return f.selectMirrors(func(mirror *Mirror) bool {
+		return mirror.IsComplete() && !mirror.mayHideRollback() && !mirror.hasTruncate() && f.getServer(mirror).State == ServerUp
+	})
+}

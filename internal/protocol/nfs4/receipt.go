@@ -1,0 +1,49 @@
+package nfs4
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// maxReceiptCount is the most Receipts that fit in the body of a LAYOUTCOMMIT.
+const maxReceiptCount = (MaxTextLength - 4) / 32
+
+// Receipt states that a client's writes to one run of a data server are on its
+// disk if the disk's sequence number is at least Sequence.
+type Receipt struct {
+	Device   DeviceID
+	Sequence object.SignedSequence
+}
+
+// Receipts is the body of a LAYOUTCOMMIT from a mirrorfs client; RFC 8435 leaves it
+// empty. It covers the committed writes that no earlier commit's Receipts covered.
+type Receipts []Receipt
+
+// CodeXDR implements xdr.Value.
+func (v *Receipt) CodeXDR(c *xdr.Codec) {
+	xdr.FixedOpaque(c, v.Device[:])
+	xdr.Uint64(c, &v.Sequence.Number)
+	xdr.Uint64(c, &v.Sequence.Signature)
+}
+
+// CodeXDR implements xdr.Value.
+func (v *Receipts) CodeXDR(c *xdr.Codec) { xdr.Slice(c, (*[]Receipt)(v), maxReceiptCount) }
+
+// AddWrite adds the receipts of one write. devices and sequences are parallel.
+func (v *Receipts) AddWrite(devices []DeviceID, sequences []object.SignedSequence) {
+	for mirrorIndex, sequence := range sequences {
+		device := devices[mirrorIndex]
+		if index := slices.IndexFunc(*v, func(receipt Receipt) bool { return receipt.Device == device }); index < 0 {
+			*v = append(*v, Receipt{Device: device, Sequence: sequence})
+		} else if sequence.Number > (*v)[index].Sequence.Number {
+			(*v)[index].Sequence = sequence
+		}
+	}
+}
+
+// RemoveCommitted removes the receipts in committed that no write has raised since.
+func (v *Receipts) RemoveCommitted(committed Receipts) {
+	*v = slices.DeleteFunc(*v, func(receipt Receipt) bool { return slices.Contains(committed, receipt) })
+}
