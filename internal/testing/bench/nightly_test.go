@@ -54,7 +54,7 @@ func TestRestartRepairsExactlyTheFaultyFiles(t *testing.T) {
 		t.Run(clusterFlags, func(t *testing.T) {
 			t.Parallel()
 			report, fields := runReport(t, smallLoad+"--data-servers 4 --grace-period 10s --recall-timeout 2s "+clusterFlags)
-			for _, name := range []string{"error_count", "wrong_byte_count", "repair_order_violation_count", "clean_file_repair_count", "clean_file_bytes_copied"} {
+			for _, name := range []string{"error_count", "wrong_byte_count", "repair_order_violation_count", "clean_file_repair_count", "clean_file_bytes_copied", "false_report_count"} {
 				require.Equal(t, 0.0, fields[name], name)
 			}
 			for _, name := range []string{"saved_writes_per_second", "p99_ms", "longest_stall_ms"} {
@@ -62,7 +62,7 @@ func TestRestartRepairsExactlyTheFaultyFiles(t *testing.T) {
 			}
 			restart := report.MDSRestart
 			faultyFileCount := restart.DeadClientFileCount + restart.RetainedReportCount + restart.StaleReportCount
-			require.Equal(t, faultyFileCount+report.Accounting.InterruptedCreateCount, report.RepairedFileCount)
+			require.Equal(t, faultyFileCount, report.RepairedFileCount)
 			require.Positive(t, report.Accounting.RejectedReports.Actual)
 			require.GreaterOrEqual(t, restart.DeadClientFileWaitMS, restart.GracePeriodMS)
 		})
@@ -164,6 +164,7 @@ func TestEveryFindingFailsTheRun(t *testing.T) {
 		"wrong_byte_count":             {Findings: workload.Findings{WrongByteCount: 1}},
 		"repair_order_violation_count": {Result: &history.Result{ViolationCount: 1}},
 		"clean_file_repair_count":      {Result: &history.Result{CleanFileRepairCount: 1}},
+		"false_report_count":           {Result: &history.Result{FalseReportCount: 1}},
 		"accounting_error_count":       {Result: &history.Result{AccountingErrorCount: 1}},
 	} {
 		require.ErrorContains(t, report.Check(), name+" is 1")

@@ -120,6 +120,7 @@ func checkCounts(findings workload.Findings, repairs *history.Result) error {
 	if repairs != nil {
 		requireZero("repair_order_violation_count", uint64(repairs.ViolationCount))
 		requireZero("clean_file_repair_count", uint64(repairs.CleanFileRepairCount))
+		requireZero("false_report_count", uint64(repairs.FalseReportCount))
 		requireZero("accounting_error_count", uint64(repairs.AccountingErrorCount))
 	}
 	if len(failures) > 0 {

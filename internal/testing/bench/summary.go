@@ -63,9 +63,10 @@ func PrintRepairs(output io.Writer, r *history.Result) {
 	printRow("Repair order", "%d violations in %d repaired files, with %d copies of %s in total",
 		r.ViolationCount, r.RepairedFileCount, r.CopyCount, humanize.IBytes(r.BytesCopied))
 	printRow("Clean files repaired", "%d, with %d bytes copied", r.CleanFileRepairCount, r.CleanFileBytesCopied)
-	printRow("Write intents", "%s reclaimed, %s unreclaimed (%d of interrupted creates), %d left", formatComparison(accounting.ReclaimedIntents),
-		formatComparison(accounting.UnreclaimedIntents), accounting.InterruptedCreateCount, accounting.FinalWriteIntentCount)
-	printRow("Error reports", "%s accepted, %s rejected", formatComparison(accounting.AcceptedReports), formatComparison(accounting.RejectedReports))
+	printRow("Write intents", "%s reclaimed, %s unreclaimed, %d left", formatComparison(accounting.ReclaimedIntents),
+		formatComparison(accounting.UnreclaimedIntents), accounting.FinalWriteIntentCount)
+	printRow("Error reports", "%s accepted, %s rejected, %d without an injected fault",
+		formatComparison(accounting.AcceptedReports), formatComparison(accounting.RejectedReports), r.FalseReportCount)
 	for _, problem := range r.Problems {
 		printRow("Problem", "%s", problem)
 	}

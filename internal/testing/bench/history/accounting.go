@@ -25,22 +25,19 @@ func (c *Comparison) countCase(isCertain bool) {
 
 // Accounting compares the intents and reports of the clients with the counters of the MDS.
 type Accounting struct {
-	ReclaimedIntents   Comparison `json:"reclaimed_intents"`
-	UnreclaimedIntents Comparison `json:"unreclaimed_intents"`
-	AcceptedReports    Comparison `json:"accepted_reports"`
-	RejectedReports    Comparison `json:"rejected_reports"`
-	// InterruptedCreateCount is the number of files that were repaired because the
-	// crash lost the reply to their create.
-	InterruptedCreateCount int `json:"interrupted_create_count"`
-	FinalWriteIntentCount  int `json:"final_write_intent_count"`
+	ReclaimedIntents      Comparison `json:"reclaimed_intents"`
+	UnreclaimedIntents    Comparison `json:"unreclaimed_intents"`
+	AcceptedReports       Comparison `json:"accepted_reports"`
+	RejectedReports       Comparison `json:"rejected_reports"`
+	FinalWriteIntentCount int        `json:"final_write_intent_count"`
 }
 
-func checkAccounting(input Input, repairs map[object.FileID]*fileRepair, result *Result) {
+func checkAccounting(input Input, result *Result) {
 	accounting, errorCount := &result.Accounting, &result.AccountingErrorCount
 	for id, file := range input.Files {
 		cause := input.Injections[id].Cause
 		if input.Crash != nil {
-			countIntent(id, file, input.Faults, repairs[id] != nil, result)
+			countIntent(id, file, input.Faults, result)
 		}
 		if cause != CauseMissingReclaim {
 			countReports(id, file, cause, result)
@@ -72,7 +69,7 @@ func checkAccounting(input Input, repairs map[object.FileID]*fileRepair, result 
 }
 
 // countIntent classifies the intent that a file had at the crash.
-func countIntent(id object.FileID, file *File, faults Faults, isRepaired bool, result *Result) {
+func countIntent(id object.FileID, file *File, faults Faults, result *Result) {
 	accounting := &result.Accounting
 	wasHeld := slices.ContainsFunc(file.Layouts, func(layout Layout) bool {
 		return layout.Start < faults.Crash.Start && layout.End > faults.Crash.End
@@ -86,11 +83,6 @@ func countIntent(id object.FileID, file *File, faults Faults, isRepaired bool, r
 		accounting.ReclaimedIntents.countCase(wasHeld || cause == CauseRetainedReport)
 	case wasHeld:
 		result.addProblem(&result.AccountingErrorCount, "file %d: a live client held its layout at the crash, but did not reclaim it", id)
-	case faults.isInterruptedCreate(file):
-		accounting.UnreclaimedIntents.countCase(isRepaired)
-		if isRepaired {
-			accounting.InterruptedCreateCount++
-		}
 	}
 }
 

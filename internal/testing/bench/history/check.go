@@ -63,16 +63,18 @@ type Input struct {
 type Result struct {
 	ViolationCount int `json:"repair_order_violation_count"`
 	// CleanFileRepairCount is the number of files with a repair fence or a copy,
-	// although no client observed a cause. Cleanly reclaimed files are among them.
+	// although no injected fault explains it. Cleanly reclaimed files are among them.
 	CleanFileRepairCount int    `json:"clean_file_repair_count"`
 	CleanFileBytesCopied uint64 `json:"clean_file_bytes_copied"`
-	RepairedFileCount    int    `json:"repaired_file_count"`
-	CopyCount            int    `json:"copy_count"`
-	BytesCopied          uint64 `json:"repair_bytes_copied"`
+	// FalseReportCount is the number of error reports that no injected fault explains.
+	FalseReportCount  int    `json:"false_report_count"`
+	RepairedFileCount int    `json:"repaired_file_count"`
+	CopyCount         int    `json:"copy_count"`
+	BytesCopied       uint64 `json:"repair_bytes_copied"`
 
 	AccountingErrorCount int        `json:"accounting_error_count"`
 	Accounting           Accounting `json:"accounting"`
-	// Problems describes the first violations, clean file repairs and accounting errors.
+	// Problems describes the first violations, clean file repairs, false reports and accounting errors.
 	Problems []string `json:"repair_problems"`
 }
 
@@ -94,43 +96,56 @@ func Check(input Input) Result {
 	for id, file := range input.Files {
 		repair := repairs[id]
 		checkRequiredRepair(id, file, &input, repair, &result)
+		checkReports(id, file, &input, &result)
 		if repair == nil {
 			continue
 		}
 		result.RepairedFileCount++
 		result.BytesCopied += repair.bytesCopied
 		checkCopyTimes(id, file, &input, repair, &result)
-		if !input.hasRepairCause(id, file) {
+		if !input.hasRepairCause(id, file, repair) {
 			result.CleanFileBytesCopied += repair.bytesCopied
 			result.addProblem(&result.CleanFileRepairCount, "file %d: repaired without a cause (reclaimed: %t, bytes copied: %d)",
 				id, file.IsReclaimed, repair.bytesCopied)
 		}
 	}
-	checkAccounting(input, repairs, &result)
+	checkAccounting(input, &result)
 	return result
 }
 
-func (f Faults) hasRepairCause(id object.FileID, file *File) bool {
-	_, isInjected := f.Injections[id]
-	return isInjected || len(file.Reports) > 0 || f.isInterruptedCreate(file) || file.HasLayoutOn(f.LostServerAddress) ||
-		f.mayBePlacedOnLostServer(file)
-}
-
-// mayBePlacedOnLostServer reports whether the loss overlaps the time from the creation
-// of the file to its first observed layout. The MDS can then replace a mirror
-// on the lost server before a client has used a layout that lists it.
-func (f Faults) mayBePlacedOnLostServer(file *File) bool {
-	placement := Interval{file.Creation.Start, Never}
-	for _, layout := range file.Layouts {
-		placement.End = min(placement.End, layout.Start)
+// hasRepairCause reports whether an injected fault explains the repair of a file. A report
+// is no cause by itself, because the client may have invented it.
+func (i *Input) hasRepairCause(id object.FileID, file *File, repair *fileRepair) bool {
+	if _, isInjected := i.Injections[id]; isInjected {
+		return true
 	}
-	return f.LostServerAddress != "" && placement.overlaps(f.ServerLoss)
+	return i.isAfterServerLoss(repair.firstFenceAt) && (file.HasLayoutOn(i.LostServerAddress) || i.wasPlacedOnLostServer(file, repair))
 }
 
-// isInterruptedCreate reports whether the crash may have lost the reply that
-// created the file. Its client cannot reclaim an intent that it never learned of.
-func (f Faults) isInterruptedCreate(file *File) bool {
-	return f.Crash != nil && !file.IsReclaimed && file.Creation.overlaps(*f.Crash)
+func (i *Input) isAfterServerLoss(eventTime int64) bool {
+	return i.LostServerAddress != "" && eventTime+i.ClockTolerance.Nanoseconds() >= i.ServerLoss.Start
+}
+
+// wasPlacedOnLostServer recognizes a new file whose mirror on the lost server was replaced
+// before any client used a layout that listed it. Such a file was created before the server
+// was declared dead, and its repair began before its first observed layout.
+func (i *Input) wasPlacedOnLostServer(file *File, repair *fileRepair) bool {
+	tolerance := i.ClockTolerance.Nanoseconds()
+	precedesRepair := func(layout Layout) bool { return layout.Start+tolerance < repair.firstFenceAt }
+	return file.Creation.Start <= i.ServerLoss.End+tolerance && !slices.ContainsFunc(file.Layouts, precedesRepair)
+}
+
+// checkReports verifies that each error report names a mirror that an injected fault made fail.
+func checkReports(id object.FileID, file *File, input *Input, result *Result) {
+	if _, isInjected := input.Injections[id]; isInjected {
+		return
+	}
+	for _, report := range file.Reports {
+		if report.MirrorAddress != input.LostServerAddress || !input.isAfterServerLoss(report.CreatedAt) {
+			result.addProblem(&result.FalseReportCount, "file %d: a client reported %s at %s without an injected fault: %s",
+				id, report.MirrorAddress, time.Unix(0, report.CreatedAt).UTC().Format(time.RFC3339Nano), report.Message)
+		}
+	}
 }
 
 func checkRequiredRepair(id object.FileID, file *File, input *Input, repair *fileRepair, result *Result) {

@@ -63,7 +63,7 @@ func newCorrectRestart() *Input {
 		}
 		return layouts
 	}
-	newReports := func(isAcknowledged bool) []Report { return []Report{{"target:1", 50, isAcknowledged}} }
+	newReports := func(isAcknowledged bool) []Report { return []Report{{"target:1", 50, isAcknowledged, ""}} }
 	input := &Input{
 		Faults: Faults{Crash: &Interval{100, 101}, Injections: map[object.FileID]Injection{
 			reportedFile: {Cause: CauseRetainedReport, EvidenceAt: 110, RevocableAt: 110, IsDiverged: true},
@@ -78,10 +78,10 @@ func newCorrectRestart() *Input {
 			interruptedFile: {Creation: Interval{99, 130}, Layouts: newLayouts(Interval{130, 300})},
 		},
 		EventsByServer: map[string][]eventlog.Event{},
-		After:          admin.Status{ReclaimedIntentCount: 2, UnreclaimedIntentCount: 2, AcceptedReportCount: 1, RejectedReportCount: 1},
+		After:          admin.Status{ReclaimedIntentCount: 2, UnreclaimedIntentCount: 1, AcceptedReportCount: 1, RejectedReportCount: 1},
 	}
 	addRepair(input, staleFile, 75, repairEpoch-1)
-	for _, file := range []object.FileID{reportedFile, staleFile, interruptedFile} {
+	for _, file := range []object.FileID{reportedFile, staleFile} {
 		addRepair(input, file, 120, repairEpoch)
 	}
 	addRepair(input, deadFile, 210, repairEpoch)
@@ -90,10 +90,10 @@ func newCorrectRestart() *Input {
 
 func TestCorrectRestartPasses(t *testing.T) {
 	require.Equal(t, Result{
-		RepairedFileCount: 4, CopyCount: 5, BytesCopied: 5 * 4096, Problems: []string{},
+		RepairedFileCount: 3, CopyCount: 4, BytesCopied: 4 * 4096, Problems: []string{},
 		Accounting: Accounting{
-			ReclaimedIntents: Comparison{2, 2, 2}, UnreclaimedIntents: Comparison{2, 2, 2},
-			AcceptedReports: Comparison{1, 1, 1}, RejectedReports: Comparison{1, 1, 1}, InterruptedCreateCount: 1,
+			ReclaimedIntents: Comparison{2, 2, 2}, UnreclaimedIntents: Comparison{1, 1, 1},
+			AcceptedReports: Comparison{1, 1, 1}, RejectedReports: Comparison{1, 1, 1},
 		},
 	}, Check(*newCorrectRestart()))
 }
@@ -123,6 +123,13 @@ func TestLossOfAServerExplainsOnlyTheRepairsOfItsFiles(t *testing.T) {
 	addRepair(input, cleanFile, 30, repairEpoch)
 	input.LostServerAddress, input.ServerLoss = "lost:1", Interval{25, 26}
 	require.Empty(t, Check(*input).Problems)
+	input.ServerLoss = Interval{31, 32}
+	require.Equal(t, 1, Check(*input).CleanFileRepairCount, "repair before the loss")
+	input.ServerLoss = Interval{25, 26}
+	for report, expectedCount := range map[Report]int{{"lost:1", 27, true, ""}: 0, {"lost:1", 24, true, ""}: 1, {"source:1", 27, true, ""}: 1} {
+		input.Files[cleanFile].Reports = []Report{report}
+		require.Equal(t, expectedCount, Check(*input).FalseReportCount, "%+v", report)
+	}
 	input.LostServerAddress = "other:1"
 	result := Check(*input)
 	require.Equal(t, 1, result.CleanFileRepairCount)
@@ -130,13 +137,16 @@ func TestLossOfAServerExplainsOnlyTheRepairsOfItsFiles(t *testing.T) {
 }
 
 func TestLossOfAServerExplainsTheRepairOfAFilePlacedDuringIt(t *testing.T) {
-	file := &File{Creation: Interval{10, 12}, Layouts: []Layout{{Interval{15, 20}, []string{"source:1", "target:1"}}}}
-	input := &Input{Files: Files{cleanFile: file}, EventsByServer: map[string][]eventlog.Event{}}
-	addRepair(input, cleanFile, 30, repairEpoch)
-	for loss, expectedCount := range map[Interval]int{{5, 9}: 1, {9, 11}: 0, {13, 14}: 0, {16, 18}: 1} {
-		input.Faults = Faults{LostServerAddress: "lost:1", ServerLoss: loss}
-		require.Equal(t, expectedCount, Check(*input).CleanFileRepairCount, "loss during %v", loss)
+	countCleanRepairs := func(loss Interval, layoutStart int64) int {
+		file := &File{Creation: Interval{10, 12}, Layouts: []Layout{{Interval{layoutStart, layoutStart + 5}, []string{"source:1", "target:1"}}}}
+		input := &Input{Faults: Faults{LostServerAddress: "lost:1", ServerLoss: loss}, Files: Files{cleanFile: file}, EventsByServer: map[string][]eventlog.Event{}}
+		addRepair(input, cleanFile, 30, repairEpoch)
+		return Check(*input).CleanFileRepairCount
 	}
+	require.Zero(t, countCleanRepairs(Interval{9, 11}, 40))
+	require.Zero(t, countCleanRepairs(Interval{13, 14}, 40))
+	require.Equal(t, 1, countCleanRepairs(Interval{5, 9}, 40), "created after the loss")
+	require.Equal(t, 1, countCleanRepairs(Interval{9, 11}, 15), "placed on other servers")
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
@@ -148,6 +158,10 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 			removeRepairs(input, file)
 			addRepair(input, file, start, repairEpoch)
 		}
+	}
+	inventReport := func(input *Input) {
+		input.Files[cleanFile].Reports = []Report{{"target:1", 110, true, "EIO"}}
+		addRepair(input, cleanFile, 310, repairEpoch)
 	}
 	for _, test := range []struct {
 		name            string
@@ -179,17 +193,19 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		{"missing reclaim treated as clean", func(input *Input) { removeRepairs(input, deadFile) }, getViolations, "no repair fence followed its missing reclaim"},
 		{"stale report dropped", moveRepair(staleFile, 75), getViolations, "no repair fence followed its stale error report"},
 		{"diverged file not copied", func(input *Input) { removeRepairs(input, deadFile, eventlog.KindCopyEnd) }, getViolations, "no finished copy"},
-		{"report of an ordinary client ignored", func(input *Input) { input.Files[cleanFile].Reports = []Report{{"target:1", 150, true}} }, getViolations, "followed its error report"},
+		{"report of an ordinary client ignored", func(input *Input) { input.Files[cleanFile].Reports = []Report{{"target:1", 150, true, ""}} }, getViolations, "followed its error report"},
 		{"clean file fenced", func(input *Input) {
 			addRepair(input, cleanFile, 112, repairEpoch)
 			removeRepairs(input, cleanFile, eventlog.KindCopyStart, eventlog.KindCopyEnd)
 		}, getCleanRepairs, "without a cause (reclaimed: true"},
-		{"create that the crash did not interrupt", func(input *Input) { input.Files[interruptedFile].Creation.Start = 102 }, getCleanRepairs, "without a cause (reclaimed: false"},
+		{"interrupted create repaired", moveRepair(interruptedFile, 120), getCleanRepairs, "without a cause (reclaimed: false"},
+		{"invented report", inventReport, func(result Result) int { return result.FalseReportCount }, "without an injected fault: EIO"},
+		{"repair after an invented report", inventReport, getCleanRepairs, "without a cause (reclaimed: true"},
 		{"stale report accepted", func(input *Input) { input.After.AcceptedReportCount, input.After.RejectedReportCount = 2, 0 }, getAccountingErrors, "counts 0 rejected reports"},
 		{"report not counted", func(input *Input) { input.After.AcceptedReportCount-- }, getAccountingErrors, "counts 0 accepted reports"},
 		{"report not acknowledged", func(input *Input) { input.Files[reportedFile].Reports[0].IsAcknowledged = false }, getAccountingErrors, "never acknowledged"},
 		{"reclaim dropped", func(input *Input) { input.After.ReclaimedIntentCount-- }, getAccountingErrors, "counts 1 reclaimed intents"},
-		{"unknown unreclaimed intent", func(input *Input) { input.After.UnreclaimedIntentCount++ }, getAccountingErrors, "counts 3 unreclaimed intents"},
+		{"unknown unreclaimed intent", func(input *Input) { input.After.UnreclaimedIntentCount++ }, getAccountingErrors, "counts 2 unreclaimed intents"},
 		{"layout not reclaimed", func(input *Input) { input.Files[cleanFile].IsReclaimed = false }, getAccountingErrors, "did not reclaim it"},
 		{"intent left", func(input *Input) { input.After.WriteIntentCount = 1 }, getAccountingErrors, "1 write intents remain"},
 		{"restart that was not injected", func(input *Input) { input.Crash, input.After.Term = nil, 2 }, getAccountingErrors, "term changed"},

@@ -7,7 +7,7 @@ import (
 
 // fileRepair is what all data servers logged of the repairs of one file.
 type fileRepair struct {
-	lastFenceAt, lastFinishedCopyAt int64
+	firstFenceAt, lastFenceAt, lastFinishedCopyAt int64
 	// copies has one interval for each side of each copy. A copy that failed or
 	// has no end may outlive the fence that stopped it, so only its start counts.
 	copies      []Interval
@@ -48,7 +48,7 @@ func collectRepairs(input Input, result *Result) map[object.FileID]*fileRepair {
 				continue
 			}
 			if repairs[id] == nil {
-				repairs[id] = &fileRepair{}
+				repairs[id] = &fileRepair{firstFenceAt: Never}
 			}
 			log.applyEvent(event, repairs[id])
 			if started := startedByRole[event.Role]; started != nil && event.Kind == eventlog.KindCopyStart {
@@ -82,6 +82,7 @@ func (l *serverLog) applyEvent(event eventlog.Event, repair *fileRepair) {
 			l.fences[objectEpoch{event.Object, event.Epoch}] = event
 		}
 		l.highestFences[event.Object] = max(l.highestFences[event.Object], event.Epoch)
+		repair.firstFenceAt = min(repair.firstFenceAt, now)
 		repair.lastFenceAt = max(repair.lastFenceAt, now)
 	case eventlog.KindCopyStart:
 		l.checkFence(event)

@@ -5,6 +5,7 @@
 package history
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ type Report struct {
 	MirrorAddress  string
 	CreatedAt      int64
 	IsAcknowledged bool
+	Message        string
 }
 
 // File is what clients observed of one file.
@@ -151,7 +153,7 @@ func (r *Recorder) recordReclaim(fileID uint64, isWritable bool) {
 func (r *Recorder) recordReport(report client.ErrorReport) {
 	if report.IsWrite {
 		r.VisitFile(object.FileID(report.FileID), func(file *File) {
-			file.Reports = append(file.Reports, Report{MirrorAddress: report.MirrorAddress, CreatedAt: time.Now().UnixNano()})
+			file.Reports = append(file.Reports, Report{MirrorAddress: report.MirrorAddress, CreatedAt: time.Now().UnixNano(), Message: fmt.Sprint(report.Err)})
 		})
 	}
 }

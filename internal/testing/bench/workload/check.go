@@ -101,30 +101,40 @@ func (c *Checker) compareMirrors(ctx context.Context, file *File) (result compar
 	return result, err
 }
 
-func (c *Checker) checkFile(ctx context.Context, path string, file *File) (findings Findings) {
+func (c *Checker) checkFile(ctx context.Context, path string, file *File) Findings {
 	result, err := c.compareMirrors(ctx, file)
+	findings := result.getFindings(path, err)
+	if err == nil {
+		findings.CheckedFileCount = 1
+		findings.CheckedByteCount = file.getSize()
+	}
+	return findings
+}
+
+// getFindings describes the result and the error of compareMirrors.
+func (c comparison) getFindings(path string, err error) (findings Findings) {
 	if err != nil {
 		findings.AddError("check %s: %v", path, err)
 		return findings
 	}
-	findings.CheckedFileCount, findings.CheckedByteCount = 1, file.getSize()
-	findings.addWrongBytes(path, result.wrongByteCount+result.unreadByteCount)
-	for _, problem := range result.Problems {
+	findings.addWrongBytes(path, c.wrongByteCount+c.unreadByteCount)
+	for _, problem := range c.Problems {
 		findings.AddError("%s: %s", path, problem)
 	}
 	return findings
 }
 
-// checkSample checks a file while faults may be in progress. A mirror that
-// cannot be read is no error then, but the file does not count as sampled.
-func (c *Checker) checkSample(ctx context.Context, path string, file *File) (findings Findings) {
-	result, err := c.compareMirrors(ctx, file)
-	if err != nil {
-		return findings
+// checkSample checks a file while faults may be in progress. Wrong bytes count at once. An outage
+// can explain every other problem, so that counts only if it lasts until ctx ends.
+func (c *Checker) checkSample(ctx context.Context, path string, file *File) Findings {
+	for {
+		result, err := c.compareMirrors(ctx, file)
+		findings := result.getFindings(path, err)
+		if len(findings.Problems) == 0 {
+			return Findings{SampledFileCount: 1}
+		}
+		if (err == nil && result.wrongByteCount > 0) || SleepUntil(ctx, time.Now().Add(settlePollInterval)) != nil {
+			return findings
+		}
 	}
-	findings.addWrongBytes(path, result.wrongByteCount)
-	if len(result.Problems) == 0 {
-		findings.SampledFileCount = 1
-	}
-	return findings
 }

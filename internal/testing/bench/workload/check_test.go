@@ -60,9 +60,13 @@ func TestCheckerCountsWrongBytes(t *testing.T) {
 		{"one mirror missing", fakeMirrors{saved, verify.FileResult{Size: size, Problems: []string{"missing"}}}, 0, 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			findings := (&Checker{test.mirrors}).checkFile(t.Context(), "/a", file)
-			require.Equal(t, test.expectedWrongBytes, findings.WrongByteCount)
-			require.Equal(t, test.expectedErrors, findings.ErrorCount)
+			checker := &Checker{test.mirrors}
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			for _, findings := range []Findings{checker.checkFile(t.Context(), "/a", file), checker.checkSample(ctx, "/a", file)} {
+				require.Equal(t, test.expectedWrongBytes, findings.WrongByteCount)
+				require.Equal(t, test.expectedErrors, findings.ErrorCount)
+			}
 		})
 	}
 }

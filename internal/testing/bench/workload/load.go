@@ -23,7 +23,6 @@ const (
 	// One in sampleInterval files is checked before its deletion, at most maxSampleCount at once.
 	sampleInterval = 16
 	maxSampleCount = 16
-	sampleTimeout  = 10 * time.Second
 	// retainedFileCount is the number of finished files that each client keeps.
 	retainedFileCount = 2
 	// maxFileBlockCount limits the size of a file when LiveBytes would permit more.
@@ -274,7 +273,7 @@ func (l *Load) startSample(ctx context.Context, owner *Client, file *File) bool 
 	}
 	l.samples.Go(func() {
 		defer func() { <-l.sampleSlots }()
-		checkCtx, cancel := context.WithTimeout(ctx, sampleTimeout)
+		checkCtx, cancel := context.WithTimeout(ctx, l.config.Timeout)
 		defer cancel()
 		path := owner.GetPath(file.Name)
 		l.addFindings(l.checker.checkSample(checkCtx, path, file))
