@@ -20,6 +20,9 @@ type Intent struct {
 	// SavesWithoutCommit means that the client reports writes as saved before their
 	// layout commit, as Linux does. Other clients repeat the writes of a lost commit.
 	SavesWithoutCommit bool
+	// IsClosed means that the client has closed its last open since the latest grant, without
+	// returning the layout. It ignores a grant that races with an earlier return, for example.
+	IsClosed bool
 }
 
 // holderState is the state of the client that holds the intent.
@@ -64,6 +67,12 @@ func (f *File) CompleteReclaim(client clientstate.Key) bool {
 	}
 	if f.holder == holderReclaiming {
 		f.holder = holderReclaimed
+		return true
+	}
+	if f.holder == holderUnreclaimed && f.Intent.IsClosed {
+		// No reclaim is missing, because the client had no open to reclaim.
+		f.holder = holderReclaimed
+		f.CloseIntent(client)
 		return true
 	}
 	if f.holder == holderUnreclaimed {
@@ -115,6 +124,14 @@ func (f *File) CloseIntent(client clientstate.Key) {
 	f.AbandonIntent(client)
 	if f.IsHeldBy(client) && f.holder == holderRevoked {
 		f.hasHolderClosed = true
+	}
+}
+
+// MarkIntentClosed sets Intent.IsClosed, if client holds the intent.
+func (f *File) MarkIntentClosed(client clientstate.Key) {
+	if f.IsHeldBy(client) && !f.Intent.IsClosed {
+		f.Intent.IsClosed = true
+		f.markChanged()
 	}
 }
 
