@@ -55,3 +55,15 @@ encode a retry afresh.
   data that another client had saved in between. It now has one, as does an OPEN that truncates.
 - The server does not promise `CREATE_SESSION4_FLAG_PERSIST`. With it, Linux would replace exclusive
   creations by guarded ones.
+
+## A file that is deleted during its create
+
+The unlinked replacement had a new inode number, although other clients had seen the first.
+
+- After a restart, the file was destroyed between the creator's RECLAIM_COMPLETE and its repeated OPEN. The note now
+  keeps it, with its content.
+- After a lease expiry, the file is destroyed before any note exists. Keeping every file of a replay record would hold
+  the space of a dead client's deleted files for hours, and still not cover a longer partition. The replacement now has
+  the old number. Its OPEN lacks `OPEN4_RESULT_PRESERVE_UNLINKED`, and the Go client then fails a readable open's I/O
+  with `ESTALE`, as it does for any deleted file after an expiry. Failing the OPEN itself was rejected, because the
+  kernel repeats an open after `ESTALE`, which would create the name twice.

@@ -18,3 +18,13 @@ serve. Only a witness outside that disk can tell. The data servers learned the l
 The window is now about 10 ms instead of 200 ms, for at most 100 small calls a second. Those figures are the intervals,
 not measurements. It is still 200 ms while a call waits for a hung data server, and about a second if the data servers
 crash too. No option closes it without a wait in each commit.
+
+## Why no design closes it for free
+
+Take a commit whose reply is sent before any other server has stored anything that depends on it. Delay all other
+messages, let the client receive the reply and exit, and restore the member's disk to the moment before the commit. Every
+surviving disk and process is now in the state of a second run, in which the member crashed just before the request
+arrived. In that run it must serve, so it serves in both. Detection therefore needs a message to another server, and
+its answer, between the arrival of each change and its reply; to survive a power loss, that server must also sync.
+
+That is the cost of three members, which [detect every rollback of one disk](member-witnesses.md) and keep the data too.

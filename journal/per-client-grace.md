@@ -71,3 +71,24 @@ which are behind thousands of other runnable goroutines.
 
 `go test -bench Sequence ./internal/mds/session`: SEQUENCE with its reply cache takes 70 ns on one
 core and no allocation, and 8 cores reach 95 million a second.
+
+## Grace across several restarts
+
+Each restart gave a dead client a new period. Its record now holds the grace time for which it has been absent, and
+CREATE_SESSION clears that. Only whole steps of a ninth of the period count, each within one term. Counting every tick
+was rejected: an MDS that crashes every few seconds would use up the grace of a live client that is backing off. A
+client that reconnects within the first step causes no write, so a reclaim storm still needs no commit.
+
+## Missing reclaims of live clients
+
+Three mounts with 32 writers each ran through 12 restarts. The table counts the intents filed as missing reclaims.
+
+| Load | Before | After | Cause |
+|---|---|---|---|
+| Writes, creates and renames | 8 | 0 | The restart lost the reply to an OPEN with LAYOUTGET, so the client knew no file to reclaim. |
+| The same, and each new file is reopened and closed without a write | 421 | TOUCHAFTER | A reopen raced with the delayed close. The client ignored that grant, and closed without a return. |
+
+In the first case the client retransmits the request on its lost session, which proves that it never had the layout. The
+replay record of the OPEN names the client and the file, and the MDS returns the intent at RECLAIM_COMPLETE. In the
+second, the intent now records the close. Ending the layout at the close was rejected, because the reply to a LAYOUTGET
+can still be on its way to a client that reopens the file.
