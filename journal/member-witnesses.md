@@ -19,7 +19,7 @@ So either they serve in both runs, or something beyond A and C was written befor
 
 ## Rules
 
-`model/member_admission.pml` came before the code. Removing any one rule gives a counterexample.
+`model/member_admission.pml` was written before the code. Removing any one rule gives a counterexample.
 
 | Rule | Without it |
 |---|---|

@@ -73,7 +73,7 @@ without that entry, so A and B must not form a quorum. The options:
   for a log that is as up to date as the better of them. `admission.go` has the rules.
 
 The price is that while one member is down, the restart of a second one stops the cluster until the
-first returns or is replaced by an empty member.
+first returns or is replaced by an empty member. [Witnesses](member-witnesses.md) later removed that price.
 
 Raft never lowers a follower's acknowledged index, and a rolled-back follower panics on the next
 heartbeat. Forcing a new term would turn each follower restart into a failover, so the leader

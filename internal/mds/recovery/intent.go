@@ -70,9 +70,9 @@ func (f *File) CompleteReclaim(client clientstate.Key) bool {
 		return true
 	}
 	if f.holder == holderUnreclaimed && f.Intent.IsClosed {
-		// No reclaim is missing, because the client had no open to reclaim.
-		f.holder = holderReclaimed
-		f.CloseIntent(client)
+		// No reclaim is missing, because the client had no open to reclaim. The intent ends as in CloseIntent.
+		f.holder = holderRevoked
+		f.hasHolderClosed = true
 		return true
 	}
 	if f.holder == holderUnreclaimed {
