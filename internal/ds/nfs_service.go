@@ -128,6 +128,7 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 	result := nfs3.WriteResult{Status: convertToStatus(err), Count: uint32(len(args.Data)), Verifier: c.getVerifier()}
 	if args.Stability != nfs3.Unstable {
 		result.Stability = nfs3.FileSync
+		result.SetDurableSequence(c.signer.SignSequence(c.store.GetID(), c.boot, c.store.GetSequence()))
 	}
 	result.CodeXDR(request.BeginReply())
 	request.SendReply()

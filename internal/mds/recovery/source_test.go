@@ -45,6 +45,7 @@ func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
 	for _, restarted := range []object.StoreID{storeB, storeC} {
 		f := newFileWithPartialMirror(t)
 		f.setState(storeB, ServerUp)
+		require.True(t, f.RecordUnconfirmedReceipt(restarted))
 		f.restartServer(restarted)
 		f.setState(storeA, ServerDown)
 		require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByServer, Store: storeA}}, f.planPastFences())
@@ -71,6 +72,7 @@ func TestRestartedMirrorWithMostWritesIsSource(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeA, storeB)
+	f.RecordWritesWithoutReceipts()
 	oldDisk := f.statuses[storeA]
 	f.appendTo(storeA, storeB)
 	f.ReportWriteErrors(writer, []object.StoreID{storeB})
