@@ -29,10 +29,10 @@ const (
 // snapshot and connection between members states it.
 const Store = Log + Database + Dump + Namespace + Keyed + Client + Reclaimable + Replay
 
-// firstReleasedStore is the value of Store in the first release.
-const firstReleasedStore = 14
+// FirstReleasedStore is the value of Store in the first release.
+const FirstReleasedStore = 14
 
 // IsReadable reports whether this program reads metadata with the given store version.
 func IsReadable(storeVersion uint32) bool {
-	return firstReleasedStore <= storeVersion && storeVersion <= Store
+	return FirstReleasedStore <= storeVersion && storeVersion <= Store
 }

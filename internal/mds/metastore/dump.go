@@ -40,8 +40,10 @@ type chunkHeader struct {
 	Checksum uint64
 }
 
+// computeChecksum covers the version through its seed, which is 0 for the first release.
 func (h dumpHeader) computeChecksum() uint64 {
-	return xxh3.Hash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, h.Applied.Term), h.Applied.Index))
+	position := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, h.Applied.Term), h.Applied.Index)
+	return xxh3.HashSeed(position, uint64(h.Version-formatversion.FirstReleasedStore))
 }
 
 // writeDump writes the contents of iterator, which hold all entries up to applied.
