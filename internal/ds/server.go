@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	defer config.NFSListener.Close()
 	defer config.ControlListener.Close()
 	config = config.applyDefaults()
-	if err := runWithStore(ctx, config); err != nil {
+	if err := runWithRestart(ctx, config); err != nil {
 		return fmt.Errorf("data server %q: %w", config.Name, err)
 	}
 	return nil
