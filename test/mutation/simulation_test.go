@@ -8,7 +8,19 @@ func newSimulationMutation(name, invariant string, patches ...patch) mutation {
 	}
 }
 
+// newHostMutation is newSimulationMutation for the schedules of testName, which run the production write-back.
+func newHostMutation(name, testName, invariant string, patches ...patch) mutation {
+	m := newSimulationMutation(name, invariant, patches...)
+	m.testName = testName
+	return m
+}
+
 var simulationMutations = []mutation{
+	newHostMutation("keep appends in place beside an overwrite", "TestContendingHostsKeepInvariants", "append overwrites nothing",
+		repeatLateWrites, returnWithoutDraining, reserveNoGrant),
+	newHostMutation("repeat a revoked write after another client's change", "TestFailingHostsKeepInvariants", "no late write", repeatLateWrites),
+	newHostMutation("overlook another client's write grant", "TestFailingHostsKeepInvariants", "append overwrites nothing", ignoreOtherWriter),
+	newHostMutation("reserve no grant for unfinished writes", "TestContendingHostsKeepInvariants", "no error while connected", reserveNoGrant),
 	newSimulationMutation("admit a fenced write", "no saved byte lost", admitFencedWrite),
 	newSimulationMutation("admit a stalled copy", "repair order",
 		patch{"internal/ds/fencing/fencing.go", "access.Mode == Copy && access.Epoch != s.MinimumEpoch", "false"}),

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +33,12 @@ type client struct {
 	pausedUntil      time.Duration
 	// generation grows to discard the continuations of an aborted operation.
 	generation int
+	// callGeneration grows to discard only the call to the metadata server.
+	callGeneration int
+	// wasDisconnected means that a pause or a partition has hit this client.
+	wasDisconnected bool
+	// host replaces the choice of operations, unless it is nil.
+	host *host
 	clientState
 }
 
@@ -54,6 +61,10 @@ type clientState struct {
 
 func newClient(w *world, index int, isActive bool) *client {
 	c := &client{world: w, index: index, isLinux: w.drawChance(50), goal: goalClose, isIdle: true}
+	if w.Workload != WorkloadBlocks {
+		c.isLinux = false
+		c.host = newHost(c)
+	}
 	if isActive {
 		c.setGoal(goalRandom)
 	}
@@ -82,7 +93,13 @@ func (c *client) schedule(delay time.Duration, work func()) {
 	})
 }
 
-func (c *client) continueWork() { c.schedule(c.drawDuration(150*time.Millisecond), c.startOperation) }
+func (c *client) continueWork() {
+	if c.host != nil {
+		c.schedule(0, c.host.resume)
+	} else {
+		c.schedule(c.drawDuration(150*time.Millisecond), c.startOperation)
+	}
+}
 
 func (c *client) hasLayout() bool { return len(c.grant.Mirrors) > 0 || len(c.readLayout) > 0 }
 
@@ -120,7 +137,7 @@ func (c *client) sleep() { c.schedule(c.drawDuration(time.Second), c.startOperat
 // call runs serve on the metadata server, and onReply once the reply is durable
 // and has arrived. A crash of the server aborts the call.
 func (c *client) call(serve func(m *metadataServer, respond func(error)), onReply func(error)) {
-	m, key, generation := c.mds, c.key, c.generation
+	m, key, generation := c.mds, c.key, c.callGeneration
 	if m == nil || key != 0 && c.sessionTerm != c.term {
 		c.continueWork()
 		return
@@ -128,17 +145,17 @@ func (c *client) call(serve func(m *metadataServer, respond func(error)), onRepl
 	c.isCalling = true
 	reply := func(receive func()) {
 		m.waitDurable(func() {
-			if generation == c.generation {
-				c.schedule(c.drawLatency(), func() {
+			c.schedule(c.drawLatency(), func() {
+				if generation == c.callGeneration {
 					c.isCalling = false
 					receive()
-				})
-			}
+				}
+			})
 		})
 	}
 	m.schedule(c.drawLatency(), func() {
 		switch {
-		case generation != c.generation:
+		case generation != c.callGeneration:
 		case key != 0 && m.state.clientKeys[c.index] != key:
 			reply(func() {
 				c.clientState = clientState{failedStores: c.failedStores}
@@ -164,7 +181,7 @@ func (c *client) callAndContinue(serve func(*metadataServer), onReply func()) {
 func (c *client) abortCall() {
 	if c.isCalling {
 		c.isCalling = false
-		c.generation++
+		c.callGeneration++
 		c.continueWork()
 	}
 }
@@ -180,11 +197,12 @@ func (c *client) register() {
 // reclaimState reclaims the open, sends the retained reports, and completes the reclaim.
 func (c *client) reclaimState() {
 	c.sessionTerm, c.grant, c.readLayout, c.isRecalled, c.hasFailed = c.term, recovery.Grant{}, nil, false, false
-	if c.isOpen && c.isFaulty && c.drawChance(15) {
+	if c.isOpen && c.host == nil && c.isFaulty && c.drawChance(15) {
 		c.isOpen, c.uncommittedEnd = false, 0
 	}
 	c.trace("client %d: reclaims, open %t", c.key, c.isOpen)
 	reports := c.listReports()
+	reportCount := len(c.failedStores)
 	c.call(func(m *metadataServer, respond func(error)) {
 		if c.isOpen {
 			m.updateFile(func(file *recovery.File) { file.ReclaimOpen(c.key) })
@@ -194,7 +212,7 @@ func (c *client) reclaimState() {
 		c.callAndContinue(func(m *metadataServer) {
 			m.reportErrors(c.key, reports)
 			m.completeReclaim(c.key, c.isOpen)
-		}, func() { c.failedStores = nil })
+		}, func() { c.failedStores = c.failedStores[reportCount:] })
 	})
 }
 
@@ -207,7 +225,9 @@ func (c *client) listReports() []object.StoreID {
 }
 
 func (c *client) commitLayout() {
-	c.call(func(m *metadataServer, respond func(error)) { respond(m.commitLayout(c.key, c.uncommittedEnd)) }, func(err error) {
+	c.call(func(m *metadataServer, respond func(error)) {
+		respond(m.commitLayout(c.key, math.MaxUint64, c.uncommittedEnd))
+	}, func(err error) {
 		c.uncommittedEnd, c.hasFailed = 0, c.hasFailed || err != nil && c.hasLayout()
 		c.continueWork()
 	})
@@ -223,7 +243,7 @@ func (c *client) returnLayout() {
 	}
 	c.callAndContinue(func(m *metadataServer) {
 		m.reportErrors(c.key, reports)
-		m.returnLayout(c.index)
+		m.returnLayout(c.index, false)
 	}, func() { c.isRecalled, c.hasFailed, c.failedStores = false, false, nil })
 }
 
@@ -233,7 +253,7 @@ func (c *client) closeFile() {
 		return
 	}
 	c.grant, c.readLayout = recovery.Grant{}, nil
-	c.callAndContinue(func(m *metadataServer) { m.abandonLayout(c.index, c.key) }, func() { c.isOpen, c.isRecalled = false, false })
+	c.callAndContinue(func(m *metadataServer) { m.closeFile(c.index, c.key) }, func() { c.isOpen, c.isRecalled = false, false })
 }
 
 func (c *client) truncateFile() {
@@ -241,8 +261,8 @@ func (c *client) truncateFile() {
 		c.returnLayout()
 		return
 	}
-	size := c.random.Uint64N(blockCount + 1)
-	c.call(func(m *metadataServer, respond func(error)) { m.truncateFile(size, respond) }, func(error) { c.continueWork() })
+	size := c.random.Uint64N(randomBlockCount + 1)
+	c.call(func(m *metadataServer, respond func(error)) { m.truncateFile(c.key, size, respond) }, func(error) { c.continueWork() })
 }
 
 // receiveRecall reports whether the client answers that it has no such layout.
@@ -250,16 +270,25 @@ func (c *client) receiveRecall(key clientstate.Key) (isForgotten bool) {
 	if key != c.key || c.now < c.pausedUntil {
 		return false
 	}
+	if c.host != nil {
+		return c.host.answerRecall()
+	}
 	c.isRecalled = c.hasLayout()
 	return !c.hasLayout() && !c.isCalling
 }
 
-// pause stops the client. Its lease expires if the pause is long enough.
+// pause stops the client.
 func (c *client) pause(duration time.Duration) {
 	c.trace("client %d: pauses for %v", c.key, duration)
 	c.pausedUntil = max(c.pausedUntil, c.now+duration)
-	if m, key := c.mds, c.key; m != nil && duration > leasePeriod {
-		m.schedule(leasePeriod, func() { m.releaseClient(key) })
+	c.disconnect(duration)
+}
+
+// disconnect lets the lease expire if duration is long enough.
+func (c *client) disconnect(duration time.Duration) {
+	c.wasDisconnected = true
+	if m, key := c.mds, c.key; m != nil && duration > c.leaseDuration {
+		m.schedule(c.leaseDuration, func() { m.releaseClient(key) })
 	}
 }
 
@@ -271,6 +300,10 @@ func (c *client) die() {
 	c.trace("client %d: dies", c.key)
 	c.pause(pickValue(c.world, time.Second, leasePeriod+time.Second))
 	c.clientState = clientState{}
+	if c.host != nil {
+		c.host.resetState()
+	}
+	c.callGeneration++
 	c.generation++
 	c.continueWork()
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // callStores runs serve on the store of each location, and then onResult with one
-// error for each. A request that has timed out can still arrive later.
-func (c *client) callStores(locations []recovery.Location, serve func(*store, recovery.Location) error, onResult func([]error)) {
+// error for each. A request that has timed out or is canceled can still arrive later.
+func (c *client) callStores(locations []recovery.Location, serve func(*store, recovery.Location) error, onResult func([]error)) (cancel func()) {
 	results, remainingCount, generation := make([]error, len(locations)), len(locations), c.generation
 	finish := func() {
 		if remainingCount >= 0 {
@@ -25,7 +25,7 @@ func (c *client) callStores(locations []recovery.Location, serve func(*store, re
 			continue
 		}
 		c.sendRepeatable(func() {
-			s.runWhenAwake(func() {
+			s.runAfterDiskLatency(func() {
 				err := serve(s, location)
 				if generation != c.generation {
 					return
@@ -46,6 +46,14 @@ func (c *client) callStores(locations []recovery.Location, serve func(*store, re
 		timeout = 6 * time.Second
 	}
 	c.schedule(timeout, finish)
+	return func() {
+		for index := 0; remainingCount > 0 && index < len(results); index++ {
+			if errors.Is(results[index], errTimeout) {
+				results[index] = errCanceled
+			}
+		}
+		finish()
+	}
 }
 
 // callMirrors runs serve on every mirror of the read-write layout, then onSuccess unless one failed.
@@ -89,7 +97,7 @@ func (c *client) writeBlocks() {
 	}
 	var writeNext func()
 	writeNext = func() {
-		id := c.oracle.addWrite(epoch, c.random.Uint64N(blockCount))
+		id := c.oracle.addWrite(&c.grant, c.random.Uint64N(randomBlockCount))
 		ids = append(ids, id)
 		then := commit
 		if len(ids) == 1 && c.drawChance(30) {
@@ -104,7 +112,7 @@ func (c *client) getWriteLayout() {
 	c.isOpen = true
 	var grant recovery.Grant
 	c.call(func(m *metadataServer, respond func(error)) {
-		m.getWriteLayout(c.index, c.key, c.avoided, &grant, respond)
+		m.getWriteLayout(c.index, recovery.Intent{Client: c.key, SavesWithoutCommit: c.isLinux}, c.avoided, &grant, respond)
 	}, func(err error) {
 		if err != nil {
 			c.continueWork()
@@ -129,15 +137,10 @@ func (c *client) readBlock() {
 		c.getReadLayout()
 		return
 	}
-	read := observedRead{block: c.random.Uint64N(blockCount)}
+	read := observedRead{block: c.random.Uint64N(randomBlockCount)}
 	c.call(func(m *metadataServer, respond func(error)) {
-		if held := m.layouts[c.index]; held == nil || held.isStale {
-			c.count("withheld attributes")
-			respond(errRecallConflict)
-			return
-		}
 		read.floor, read.change = c.getFloor(read.block), m.state.change
-		respond(nil)
+		respond(m.checkAttributeAccess(c.index))
 	}, func(err error) {
 		if err != nil {
 			c.hasFailed = true

@@ -28,10 +28,10 @@ var faults = []func(*world){
 }
 
 func (w *world) runFaultPhase() {
-	enabled := slices.DeleteFunc(slices.Clone(faults), func(func(*world)) bool { return w.drawChance(50) })
+	enabled := slices.DeleteFunc(w.listFaults(), func(func(*world)) bool { return w.drawChance(50) })
 	enabled = append(enabled, func(w *world) { w.pickStore().scheduleProbe() })
 	if w.IsolatesRevokedWriter {
-		enabled = []func(*world){(*world).isolateRevokedWriter}
+		enabled = []func(*world){pickValue(w, (*world).isolateRevokedWriter, (*world).leaveOnlyUnfencedMirror)}
 	}
 	maxGap := pickValue(w, 300*time.Millisecond, time.Second, 3*time.Second)
 	faultTime := 2 * time.Second
@@ -59,13 +59,18 @@ func (w *world) drawOutage() time.Duration {
 
 // setFlagTemporarily sets a flag of s for the duration of an outage.
 func (w *world) setFlagTemporarily(s *store, name string, flag *bool) {
+	w.setFlagFor(w.drawOutage(), s, name, flag)
+}
+
+func (w *world) setFlagFor(duration time.Duration, s *store, name string, flag *bool) {
 	setFlag := func(value bool) {
 		w.trace("store %d: %s: %t", s.id, name, value)
 		*flag = value
 		s.scheduleProbe()
 	}
+	s.hadFault = true
 	setFlag(true)
-	w.schedule(w.drawOutage(), func() { setFlag(false) })
+	w.schedule(duration, func() { setFlag(false) })
 }
 
 func (w *world) restartStore() {
@@ -84,6 +89,7 @@ func (w *world) restartAllNodes() {
 
 func (w *world) pauseStore() {
 	s := w.pickStore()
+	s.hadFault = true
 	s.pausedUntil = max(s.pausedUntil, w.now+w.drawOutage())
 	w.trace("store %d: pauses until %.3f", s.id, s.pausedUntil.Seconds())
 	s.scheduleProbe()
@@ -97,7 +103,9 @@ func (w *world) cutStoreFromMDS() {
 
 func (w *world) cutStoreFromClient() {
 	s := w.pickStore()
-	w.setFlagTemporarily(s, "cut from a client", &s.isCutFromClient[w.random.IntN(clientCount)])
+	c := pickValue(w, w.clients[:]...)
+	c.wasDisconnected = true
+	w.setFlagTemporarily(s, "cut from a client", &s.isCutFromClient[c.index])
 }
 
 func (w *world) fillStore() {
@@ -193,7 +201,8 @@ func (w *world) corruptBlock() {
 	if s == nil {
 		return
 	}
-	block := w.random.Uint64N(blockCount)
+	block := w.random.Uint64N(randomBlockCount)
+	s.hadFault = true
 	w.count("corruptions")
 	w.trace("store %d: block %d of each object is corrupted", s.id, block)
 	for _, content := range []*disk{&s.current, s.getDurableDisk()} {
@@ -234,6 +243,27 @@ func (w *world) isolateRevokedWriter() {
 			pickValue(w, w.wipeStore, w.restartStore)()
 		}
 	})
+}
+
+// leaveOnlyUnfencedMirror is isolateRevokedWriter with the times in order: the writer
+// resumes after its revocation, the fenced mirror is lost, and the other one returns.
+func (w *world) leaveOnlyUnfencedMirror() {
+	record := w.log.durable.record
+	index := slices.IndexFunc(w.clients[:], func(c *client) bool { return record.IsHeldBy(c.key) })
+	if index < 0 || slices.ContainsFunc(w.stores, func(s *store) bool { return s.isCutFromMDS }) {
+		return
+	}
+	pause := leasePeriod + w.drawDuration(3*time.Second)
+	w.clients[index].pause(pause)
+	unfenced := w.getStore(pickValue(w, record.Mirrors...).Store)
+	w.setFlagFor(pause+2*time.Second, unfenced, "cut from the mds", &unfenced.isCutFromMDS)
+	w.schedule(pause+time.Second, w.wipeStore)
+	// No other store can become a complete mirror meanwhile.
+	for _, s := range w.stores {
+		if !slices.ContainsFunc(record.Mirrors, func(mirror recovery.Mirror) bool { return mirror.Store == s.id }) {
+			w.schedule(w.drawDuration(pause), func() { w.setFlagFor(pause, s, "full", &s.isFull) })
+		}
+	}
 }
 
 func (w *world) killClient() { pickValue(w, w.clients[:]...).die() }

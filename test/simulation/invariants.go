@@ -24,7 +24,7 @@ func (w *world) checkMirrors() {
 			continue
 		}
 		stored := w.getDurableObject(mirror)
-		for block := range min(blockCount, mirror.TruncateLength) {
+		for block := range min(w.oracle.usedBlockCount, mirror.TruncateLength) {
 			floor := w.getFloor(block)
 			if mirror.Coverage == recovery.CoveragePartial && (floor.id == 0 || floor.epoch < mirror.From) {
 				continue
@@ -60,7 +60,10 @@ func (w *world) checkDurableState() {
 	if isIntact && w.isLossContained() {
 		w.loss = dataLoss{}
 	}
-	for block := range uint64(blockCount) {
+	if w.Workload != WorkloadBlocks {
+		w.checkFileRead(&fileRead{beginTime: w.now, size: state.size, blocks: content.blocks})
+	}
+	for block := range w.oracle.usedBlockCount {
 		actual, cached := w.getVersion(block, content.blocks[block]), w.oracle.cached[block]
 		w.checkNotLate(content.blocks[block])
 		switch {
@@ -87,6 +90,9 @@ func (w *world) isLossContained() bool {
 
 // checkRecordChange verifies that only a completed repair or the removal of all objects clears evidence.
 func (m *metadataServer) checkRecordChange(previous, current *recovery.Record, effects recovery.Effects) {
+	if m.Workload == WorkloadContention && current.Evidence != 0 {
+		m.fail("true evidence", "evidence %q without a fault", current.Evidence)
+	}
 	if effects.IsRepairComplete {
 		m.count("completed repairs")
 	} else if previous.Evidence&^current.Evidence != 0 && len(current.Mirrors) > 0 {
@@ -201,7 +207,9 @@ func (w *world) checkFinalState() {
 		stored := w.getDurableObject(&mirror)
 		return stored.corrupt != 0 || stored.Length != record.Length || stored.getStatus().Digest != record.Digest
 	})
-	if record.Evidence != 0 || record.IsUnverified || len(record.Mirrors) != int(record.MirrorCount) || isLossListed ||
+	// A file gets its mirrors with the first grant after a truncate to zero.
+	lacksMirrors := len(record.Mirrors) != int(record.MirrorCount) && record.GrantEpoch != 0
+	if record.Evidence != 0 || record.IsUnverified || lacksMirrors || isLossListed ||
 		record.CountCompleteExtras() < len(record.Extras) {
 		w.fail("repair converges", "final record %v", describeRecord(record))
 	}

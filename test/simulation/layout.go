@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
-	holdTimeout    = 3 * time.Second
-	recallInterval = 500 * time.Millisecond
+	holdTimeout             = 3 * time.Second
+	recallInterval          = 500 * time.Millisecond
+	returnAfterCloseTimeout = time.Second
 )
 
 var (
@@ -22,16 +25,16 @@ var (
 
 // layout is the metadata server's state of one client's layout.
 type layout struct {
-	key                 clientstate.Key
-	hasRead, hasWrite   bool
-	isStale, isRecalled bool
+	layoutstate.State
+	key        clientstate.Key
+	isRecalled bool
 }
 
 // waiter is a request that the metadata server holds until the file is available.
 type waiter struct {
-	// key is the request's name in the file's queue, if takesTurn.
+	// key is the request's name in the file's queue, if needsGrant.
 	key                clientstate.Key
-	takesTurn          bool
+	needsGrant         bool
 	attempt            func() error
 	respond            func(error)
 	isWaiting, isWoken bool
@@ -43,7 +46,7 @@ func (m *metadataServer) holdRequest(request *waiter) {
 		m.endRequest(request, err)
 		return
 	}
-	if request.takesTurn {
+	if request.needsGrant {
 		m.file.AddWaiter(request.key)
 	}
 	request.isWaiting = true
@@ -68,7 +71,7 @@ func (m *metadataServer) attemptRequest(request *waiter) error {
 
 func (m *metadataServer) endRequest(request *waiter, err error) {
 	m.updateFile(func(file *recovery.File) {
-		if request.isWaiting && request.takesTurn {
+		if request.isWaiting && request.needsGrant {
 			file.RemoveWaiter(request.key)
 		}
 		request.isWaiting = false
@@ -106,19 +109,24 @@ func (m *metadataServer) checkLayoutGet(index int, key clientstate.Key) error {
 
 func (m *metadataServer) addLayout(index int, key clientstate.Key) *layout {
 	if m.layouts[index] == nil {
-		m.layouts[index] = &layout{key: key}
+		m.layouts[index] = &layout{State: layoutstate.State{ID: m.allocateID()}, key: key}
 	}
 	return m.layouts[index]
 }
 
-func (m *metadataServer) getWriteLayout(index int, key clientstate.Key, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
-	m.holdRequest(&waiter{key: key, takesTurn: true, respond: respond, attempt: func() (err error) {
+func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
+	key := intent.Client
+	m.holdRequest(&waiter{key: key, needsGrant: true, respond: respond, attempt: func() (err error) {
 		if err := m.checkLayoutGet(index, key); err != nil {
 			return err
 		}
-		if *grant, err = m.file.GrantWrite(recovery.Intent{Client: key}, avoided); err == nil {
+		intent.LayoutID = m.allocateID()
+		if held := m.layouts[index]; held != nil {
+			intent.LayoutID = held.ID
+		}
+		if *grant, err = m.file.GrantWrite(intent, avoided); err == nil {
 			m.checkGrant(key, *grant)
-			m.addLayout(index, key).hasWrite = true
+			m.addLayout(index, key).HasWrite = true
 		}
 		return err
 	}})
@@ -135,18 +143,17 @@ func (m *metadataServer) getReadLayout(index int, key clientstate.Key, locations
 			return err
 		}
 		if err == nil {
-			m.addLayout(index, key).hasRead = true
+			m.addLayout(index, key).HasRead = true
 		}
 		return err
 	}})
 }
 
-func (m *metadataServer) truncateFile(size uint64, respond func(error)) {
-	m.holdRequest(&waiter{key: recovery.AttributeWaiter, takesTurn: true, respond: respond, attempt: func() error {
-		if !m.file.CanSetAttributes() {
-			return recovery.ErrMustWait
+func (m *metadataServer) truncateFile(key clientstate.Key, size uint64, respond func(error)) {
+	m.holdRequest(&waiter{key: recovery.AttributeWaiter, needsGrant: true, respond: respond, attempt: func() error {
+		if err := layoutstate.AdmitAttributeChange(m.file, key); err != nil {
+			return err
 		}
-		m.file.ObserveServers()
 		m.flushEffects()
 		m.count("truncates")
 		m.trace("mds: truncates to %d", size)
@@ -161,10 +168,13 @@ func (m *metadataServer) truncateFile(size uint64, respond func(error)) {
 	}})
 }
 
-func (m *metadataServer) commitLayout(key clientstate.Key, end uint64) error {
-	if !m.state.record.IsHeldBy(key) {
+func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64) error {
+	file := m.loadFile()
+	defer m.unlockFile()
+	if !layoutstate.AcceptsCommit(file, key, layoutID) {
 		return errNoLayout
 	}
+	file.RecordCommit()
 	m.state.size = max(m.state.size, end)
 	m.state.change++
 	return nil
@@ -184,18 +194,40 @@ func (m *metadataServer) reportErrors(key clientstate.Key, stores []object.Store
 	})
 }
 
-func (m *metadataServer) returnLayout(index int) {
+func (m *metadataServer) returnLayout(index int, hasUndeliveredWrites bool) {
 	if held := m.layouts[index]; held != nil {
 		m.updateFile(func(file *recovery.File) {
-			m.layouts[index] = nil
-			if held.hasWrite {
-				file.ReturnIntent(held.key)
+			if held.ReturnModes(file, held.key, nfs4.IOModeAny, hasUndeliveredWrites) {
+				m.layouts[index] = nil
 			}
 		})
 	}
 }
 
-// abandonLayout handles the last CLOSE, and a recall that the client answers with NOMATCHING_LAYOUT.
+// closeFile handles the last CLOSE. A layout that outlives it is recalled.
+func (m *metadataServer) closeFile(index int, key clientstate.Key) {
+	held := m.layouts[index]
+	hasWriteLayout := held != nil && held.HasWrite
+	m.updateFile(func(file *recovery.File) {
+		if file.IsHeldBy(key) && !hasWriteLayout {
+			m.closedEpoch = file.GrantEpoch
+		}
+		layoutstate.CloseFile(file, key, hasWriteLayout)
+	})
+	if held != nil {
+		m.schedule(returnAfterCloseTimeout, func() { m.startRecall(index, held) })
+	}
+}
+
+func (m *metadataServer) checkAttributeAccess(index int) error {
+	if held := m.layouts[index]; held == nil || held.IsStale {
+		m.count("withheld attributes")
+		return errRecallConflict
+	}
+	return nil
+}
+
+// abandonLayout handles a recall that the client answers with NOMATCHING_LAYOUT.
 func (m *metadataServer) abandonLayout(index int, key clientstate.Key) {
 	m.updateFile(func(file *recovery.File) {
 		m.layouts[index] = nil
@@ -225,10 +257,13 @@ func (m *metadataServer) releaseClient(key clientstate.Key) {
 	m.log.submit(m.state, nil)
 	m.grace.RemoveClient(m.Now(), key)
 	m.updateFile(func(file *recovery.File) {
-		m.layouts[index] = nil
-		if file.IsHeldBy(key) {
-			m.count("lost writers")
+		isHolder := file.IsHeldBy(key)
+		if isHolder || m.layouts[index] != nil {
 			file.LoseClient(key)
+		}
+		m.layouts[index] = nil
+		if isHolder && m.closedEpoch != file.GrantEpoch {
+			m.count("lost writers")
 			m.checkEvidence("the loss of the writer")
 		}
 	})
@@ -236,15 +271,18 @@ func (m *metadataServer) releaseClient(key clientstate.Key) {
 
 func (m *metadataServer) recallLayouts(effects recovery.Effects) {
 	for index, held := range m.layouts {
-		if held == nil {
-			continue
+		if held != nil && held.NeedsRecall(held.key, &effects) {
+			held.IsStale = held.IsStale || held.BecomesStale(held.key, &effects)
+			m.startRecall(index, held)
 		}
-		held.isStale = held.isStale || held.hasWrite && held.key == effects.RevokedWriter || held.hasRead && effects.AreReadersStale
-		if !held.isRecalled && (held.isStale || held.key == effects.RecalledWriter || held.hasRead && effects.HasServerFailed) {
-			held.isRecalled = true
-			m.wakeWaiters()
-			m.repeatRecall(index, held)
-		}
+	}
+}
+
+func (m *metadataServer) startRecall(index int, held *layout) {
+	if !held.isRecalled {
+		held.isRecalled = true
+		m.wakeWaiters()
+		m.repeatRecall(index, held)
 	}
 }
 

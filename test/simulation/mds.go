@@ -27,6 +27,8 @@ type metadataServer struct {
 	waiters       []*waiter
 	driver        *driver
 	isCopyRunning bool
+	// closedEpoch is the latest grant whose holder closed the file before its intent ended.
+	closedEpoch object.Epoch
 
 	servers         [maxStoreCount]serverView
 	registryVersion uint64

@@ -27,6 +27,8 @@ type write struct {
 	// isLate means that the write reached its first store after its client was
 	// revoked and another layout was received.
 	hasArrived, isLate bool
+	// missingCount is the number of mirrors of its layout that have not applied the write.
+	missingCount int
 }
 
 // observedRead is a read with what was known when its client got the attributes.
@@ -47,17 +49,20 @@ type cachedBlock struct {
 // write or any later write, saved or not.
 type oracle struct {
 	writes []write
-	saved  [blockCount]version
-	cached [blockCount]cachedBlock
+	// usedBlockCount exceeds every block that was ever written.
+	usedBlockCount uint64
+	saved          [blockCount]version
+	cached         [blockCount]cachedBlock
 	// revokedEpochs holds the revoked layouts that precede a read-write layout which a client has received.
 	revokedEpochs []object.Epoch
 	// hasAcceptedLateWrites is set by the operator's command.
 	hasAcceptedLateWrites bool
 }
 
-func (o *oracle) addWrite(epoch object.Epoch, block uint64) writeID {
+func (o *oracle) addWrite(grant *recovery.Grant, block uint64) writeID {
 	id := writeID(len(o.writes) + 1)
-	o.writes = append(o.writes, write{version: version{epoch, id}, block: block})
+	o.writes = append(o.writes, write{version: version{grant.Epoch, id}, block: block, missingCount: len(grant.Mirrors)})
+	o.usedBlockCount = max(o.usedBlockCount, block+1)
 	return id
 }
 
@@ -87,6 +92,7 @@ func (w *world) recordArrival(id writeID) {
 		w.count("late writes of revoked writers")
 		arrived.isLate = true
 	}
+	arrived.missingCount--
 	arrived.hasArrived = true
 }
 

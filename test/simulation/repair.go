@@ -62,6 +62,9 @@ func (d *driver) interruptWait() {
 }
 
 func (d *driver) runPlan() {
+	if _, isDue := d.file.FindDuePause(); isDue && d.drawChance(20) {
+		d.file.PostponePause(d.drawDuration(time.Second)) // for the pacer
+	}
 	action := d.file.Plan()
 	if action.Blocker.Cause != recovery.NotBlocked {
 		d.count(blockerNames[action.Blocker.Cause])

@@ -1,6 +1,6 @@
-// Package simulation runs the production recovery.File, clientstate.Grace and
-// fencing rules against in-memory models of the metadata log, the data servers
-// and the clients, in virtual time. One schedule has one file, a phase of random
+// Package simulation runs the production packages recovery, layoutstate, clientstate,
+// fencing and writeback against in-memory models of the metadata log, the data servers
+// and the network, in virtual time. One schedule has one file, a phase of random
 // faults, and a phase without faults in which everything must converge. A Config
 // determines the schedule completely.
 package simulation
@@ -26,7 +26,8 @@ const (
 
 // Config selects one schedule.
 type Config struct {
-	Seed uint64
+	Seed     uint64
+	Workload Workload
 	// CrashSyncNumber, if positive, also crashes the metadata server at that sync of its log.
 	CrashSyncNumber int
 	// IsolatesRevokedWriter replaces the random kinds of fault by isolateRevokedWriter.
@@ -63,6 +64,10 @@ type world struct {
 	// longDelayPercent is the share of messages that are delayed by seconds.
 	longDelayPercent int
 	isFaulty         bool
+	leaseDuration    time.Duration
+	// These settings apply to hosts only.
+	appendPercent  int
+	maxDiskLatency time.Duration
 
 	log     metadataLog
 	mds     *metadataServer // nil while it is down
@@ -70,6 +75,7 @@ type world struct {
 	stores  []*store
 	clients [clientCount]*client
 	oracle  oracle
+	changes history
 	// lastID is the latest epoch, client key or boot ID.
 	lastID uint64
 	loss   dataLoss
@@ -101,12 +107,17 @@ func Run(config Config, coverage Coverage) (violation *Violation) {
 
 func (w *world) startCluster() {
 	w.longDelayPercent = pickValue(w, 0, 1, 5)
+	w.leaseDuration = leasePeriod
 	for range 3 + w.random.IntN(3) {
 		w.addStore()
 	}
 	w.log.initialize(w, pickValue[uint32](w, 2, 2, 3))
 	w.startMetadataServer()
 	activeCount := 1 + w.random.IntN(clientCount)
+	if w.Workload != WorkloadBlocks {
+		w.configureHosts()
+		activeCount = max(activeCount, 2)
+	}
 	for index := range w.clients {
 		w.clients[index] = newClient(w, index, index < activeCount)
 	}

@@ -19,6 +19,7 @@ var (
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of its first schedule")
 	replaySeed    = flag.Uint64("seed", 0, "seed whose trace TestReplaySeed prints")
 	isolates      = flag.Bool("isolate", false, "whether TestReplaySeed replays a schedule of TestRevokedWritersKeepInvariants")
+	workload      = flag.Int("workload", 0, "Workload of TestReplaySeed")
 	crashSync     = flag.Int("crash-sync", 0, "sync of the log at which TestReplaySeed crashes the metadata server")
 )
 
@@ -56,8 +57,8 @@ func runSchedules(t *testing.T, count uint64, getConfig func(index uint64) Confi
 				if violation := Run(config, coverage); violation != nil {
 					mutex.Lock()
 					if failureCounts[violation.Invariant]++; failureCounts[violation.Invariant] <= maxReportCount {
-						t.Errorf("-run ReplaySeed -seed %d -crash-sync %d -isolate=%t: %v",
-							config.Seed, config.CrashSyncNumber, config.IsolatesRevokedWriter, violation)
+						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t: %v",
+							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, violation)
 					}
 					mutex.Unlock()
 				}
@@ -98,6 +99,25 @@ func TestRevokedWritersKeepInvariants(t *testing.T) {
 	}
 }
 
+func runHostSchedules(t *testing.T, workload Workload, requiredCounters ...string) {
+	coverage := runSchedules(t, *scheduleCount, func(index uint64) Config { return Config{Seed: *firstSeed + index, Workload: workload} })
+	for _, name := range append(requiredCounters, "synced changes", "checked file reads", "canceled writes", "truncates") {
+		t.Logf("%12d %s", coverage[name], name)
+		require.Positive(t, coverage[name], name)
+	}
+}
+
+func TestContendingHostsKeepInvariants(t *testing.T) { runHostSchedules(t, WorkloadContention) }
+
+func TestFailingHostsKeepInvariants(t *testing.T) {
+	runHostSchedules(t, WorkloadHostFaults, "discarded writes", "interrupted appends", "moved appends",
+		"moved appends of several records", "processes killed with unsaved writes", "evidence: recall timeout", "lost writers")
+}
+
+func TestHostsKeepInvariantsUnderAllFaults(t *testing.T) {
+	runHostSchedules(t, WorkloadAllFaults, "moved appends", "partial mirrors", "composite sources", "hidden rollbacks")
+}
+
 func TestCrashAtEverySyncKeepsInvariants(t *testing.T) {
 	const seedCount = 10
 	var configs []Config
@@ -125,7 +145,7 @@ func TestReplaySeed(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("needs -seed")
 	}
-	if violation := Run(Config{Seed: *replaySeed, CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, Trace: os.Stdout}, Coverage{}); violation != nil {
+	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, Trace: os.Stdout}, Coverage{}); violation != nil {
 		t.Fatal(violation)
 	}
 }

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -13,17 +16,21 @@ import (
 )
 
 // blockCount is the largest length of the file. All lengths and offsets are in blocks.
-const blockCount = 6
+const blockCount = 32
+
+// randomBlockCount limits the offsets that clients draw, so that their writes often overlap.
+const randomBlockCount = 6
 
 var (
 	errTimeout   = errors.New("timeout")
+	errCanceled  = errors.New("canceled")
 	errWrongBoot = errors.New("wrong boot or not admitted")
 	errNoSpace   = errors.New("no space")
 	errDamaged   = errors.New("damaged block")
 )
 
 // blockSet has one bit for each block.
-type blockSet uint8
+type blockSet uint32
 
 func (s blockSet) has(block uint64) bool { return s&(1<<block) != 0 }
 
@@ -43,14 +50,19 @@ type storedObject struct {
 
 func (o *storedObject) getStatus() object.Status {
 	status := object.Status{
-		Length: o.Length, DamagedBlockCount: uint64(bits.OnesCount8(uint8(o.damaged))),
+		Length: o.Length, DamagedBlockCount: uint64(bits.OnesCount32(uint32(o.damaged))),
 		WriteEpoch: o.writeEpoch, WriteCount: o.writeCount, WriteTime: o.writeTime,
 	}
+	var encoded [2 * blockCount]byte
 	for block, id := range o.blocks {
 		if o.damaged.has(uint64(block)) {
 			id = ^writeID(0)
 		}
-		status.Digest[block/4] |= uint64(id) << (16 * (block % 4))
+		binary.LittleEndian.PutUint16(encoded[2*block:], uint16(id))
+	}
+	// The digest of an object without data is zero.
+	if encoded != [len(encoded)]byte{} {
+		status.Digest[0] = xxh3.Hash(encoded[:])
 	}
 	return status
 }
@@ -106,6 +118,7 @@ type store struct {
 	isRunning, isDestroyed bool
 	isFull, isSlow         bool
 	isCutFromMDS           bool
+	hadFault               bool
 	isDamageProbeDue       bool
 	isCutFromClient        [clientCount]bool
 	pausedUntil            time.Duration
@@ -141,6 +154,7 @@ func (s *store) crash() {
 		s.count("store crashes that lose unsynced changes")
 	}
 	s.trace("store %d: crashes", s.id)
+	s.hadFault = true
 	s.isRunning = false
 	s.scheduleProbe()
 }
@@ -168,6 +182,14 @@ func (s *store) runWhenAwake(work func()) {
 		return
 	}
 	work()
+}
+
+func (s *store) runAfterDiskLatency(work func()) {
+	if s.maxDiskLatency == 0 || !s.isFaulty {
+		s.runWhenAwake(work)
+	} else {
+		s.schedule(s.drawDuration(s.maxDiskLatency), func() { s.runWhenAwake(work) })
+	}
 }
 
 // admitAccess returns the object at location if the server admits access to it.

@@ -1,0 +1,185 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// change is a write, an append or a truncate, as its process sees it.
+type change struct {
+	number, hostIndex int
+	isAppend          bool
+	// offset is the size of a truncate, and the position at which an append was last sent.
+	offset, length        uint64
+	beginTime, returnTime time.Duration
+	// confirmTime is when the change was saved or first read.
+	confirmTime time.Duration
+}
+
+func (c *change) String() string {
+	if c == nil {
+		return "no data"
+	}
+	return fmt.Sprintf("change %d {host %d, append %t, offset %d, length %d, time %.3f}",
+		c.number, c.hostIndex, c.isAppend, c.offset, c.length, c.returnTime.Seconds())
+}
+
+// precedes reports whether c must take effect before later, if at all (invariant 12).
+// An append may move past another host's write until it is confirmed, but never past a truncate.
+func (c *change) precedes(later *change) bool {
+	switch isTruncate := later.length == 0; {
+	case c.hostIndex == later.hostIndex && c.length > 0:
+		return c.number < later.number
+	case c.isAppend && !isTruncate:
+		return c.confirmTime < later.beginTime
+	}
+	return c.returnTime < later.beginTime
+}
+
+// content is one block of a change. The zero content is a hole, or lies beyond the size.
+type content struct {
+	*change
+	index uint64
+}
+
+// confirmation says that a block had a content at a time, because it was saved or read.
+type confirmation struct {
+	content
+	time    time.Duration
+	isSaved bool
+	// onlyStore is the source from which an unsaved append was read that some other mirror lacked, or nil.
+	onlyStore *store
+}
+
+// isBinding reports whether a read that began at beginTime must reflect c.
+func (c *confirmation) isBinding(beginTime time.Duration) bool {
+	return c.time < beginTime && (c.onlyStore == nil || !c.onlyStore.hadFault)
+}
+
+// history checks what the processes see against what they have done. Unlike
+// oracle, it knows nothing about epochs and mirrors.
+type history struct {
+	changeCount int
+	truncates   []*change
+	// contentByWrite is indexed by writeID.
+	contentByWrite map[writeID]content
+	confirmations  [blockCount][]confirmation
+}
+
+// fileRead is the whole file, as it was at some time from beginTime on.
+type fileRead struct {
+	beginTime time.Duration
+	size      uint64
+	blocks    [blockCount]writeID
+	// store is nil if all mirrors had this content.
+	store *store
+}
+
+func (w *world) beginChange(hostIndex int) *change {
+	w.changes.changeCount++
+	return &change{number: w.changes.changeCount, hostIndex: hostIndex, beginTime: w.now, returnTime: never, confirmTime: never}
+}
+
+// recordTruncate notes a truncate that takes effect now, unless a crash loses it before its reply.
+func (w *world) recordTruncate(truncate *change) {
+	truncate.returnTime = w.now
+	w.changes.truncates = append(w.changes.truncates, truncate)
+}
+
+func (w *world) recordTransmission(id writeID, sent content, block uint64) {
+	w.changes.contentByWrite[id] = sent
+	if block == sent.offset+sent.index {
+		return
+	}
+	w.count("moved appends")
+	if sent.length > recordSize {
+		w.count("moved appends of several records")
+	}
+	if !sent.isAppend || sent.index > 0 || sent.confirmTime != never {
+		w.fail("append whole and once", "block %d of %v is sent to block %d", sent.index, sent.change, block)
+	}
+	sent.offset = block
+}
+
+func (w *world) recordSavedChange(saved *change) {
+	w.count("synced changes")
+	w.trace("host %d: has synced %v", saved.hostIndex, saved)
+	for index := range saved.length {
+		w.confirmBlock(saved.offset+index, confirmation{content: content{saved, index}, isSaved: true})
+	}
+}
+
+func (w *world) confirmBlock(block uint64, confirmed confirmation) {
+	confirmed.time = w.now
+	if confirmed.onlyStore == nil {
+		confirmed.confirmTime = min(confirmed.confirmTime, w.now)
+	}
+	list := w.changes.confirmations[block]
+	if last := len(list) - 1; confirmed.isSaved || last < 0 || list[last].content != confirmed.content || list[last].onlyStore != nil {
+		w.changes.confirmations[block] = append(list, confirmed)
+	}
+}
+
+func (w *world) checkFileRead(read *fileRead) {
+	w.trace("reader: sees writes %v", read.blocks[:read.size])
+	for block := range w.oracle.usedBlockCount {
+		var actual content
+		if block < read.size {
+			actual = w.changes.contentByWrite[read.blocks[block]]
+		}
+		for _, earlier := range w.changes.confirmations[block] {
+			if earlier.isBinding(read.beginTime) && earlier.content != actual && !w.canReplace(actual, earlier.change, block) {
+				w.fail(nameViolation(actual, earlier), "block %d holds %v, but held %v", block, actual.change, earlier.change)
+			}
+		}
+		if actual.change == nil {
+			continue
+		}
+		if block != actual.offset+actual.index {
+			w.fail("append whole and once", "block %d holds block %d of %v", block, actual.index, actual.change)
+		}
+		for _, truncate := range w.changes.truncates {
+			if truncate.confirmTime < read.beginTime && truncate.offset <= block && actual.precedes(truncate) {
+				w.fail("no late write", "block %d holds %v after the truncate %v", block, actual.change, truncate)
+			}
+		}
+		// An overwrite that is still in flight can be read from any mirror that has it, and no source
+		// is chosen yet. An append is visible only after a commit, or after the choice of a source.
+		switch {
+		case read.store == nil || w.oracle.getWrite(read.blocks[block]).missingCount == 0:
+			w.confirmBlock(block, confirmation{content: actual})
+		case actual.isAppend:
+			w.confirmBlock(block, confirmation{content: actual, onlyStore: read.store})
+		}
+	}
+}
+
+// canReplace reports whether block may hold actual after it held earlier. An append
+// replaces nothing, so like a hole it needs a truncate in between.
+func (w *world) canReplace(actual content, earlier *change, block uint64) bool {
+	if actual.change != nil && !actual.isAppend {
+		return !actual.precedes(earlier)
+	}
+	for _, truncate := range slices.Backward(w.changes.truncates) {
+		if truncate.offset <= block && !truncate.precedes(earlier) && (actual.change == nil || !actual.precedes(truncate)) {
+			return true
+		}
+	}
+	return false
+}
+
+func nameViolation(actual content, earlier confirmation) string {
+	switch {
+	case !earlier.isSaved:
+		return "read data stays"
+	case actual.change == nil:
+		return "no saved byte lost"
+	case actual.isAppend:
+		return "append overwrites nothing"
+	}
+	return "no late write"
+}
