@@ -28,6 +28,8 @@ type host struct {
 // hostState is what a host loses when it crashes.
 type hostState struct {
 	writes writeback.State
+	// written holds the records of the written prefix, whose receipts outlive their layout.
+	written []*sentRecord
 	// writeLayout is not nil exactly while writes has a grant.
 	writeLayout *writeLayout
 	size        uint64
@@ -123,8 +125,7 @@ func (h *host) requestWriteLayout() {
 			h.recordGrant(granted.Epoch)
 			h.beginGrant(granted, size)
 		case errors.Is(err, recovery.ErrNoSpace) && h.writes.GetRecordCount() > 0:
-			h.writes.Discard()
-			h.process.hasWriteError = true
+			h.discardUnsaved()
 		}
 		h.advance()
 	})
@@ -160,6 +161,12 @@ func (h *host) sendUpdate(isReturnDue bool) {
 	committed := h.writes.GetCommittable()
 	needsNextGrant := h.writes.NeedsNextGrant()
 	held := h.writeLayout
+	var receipts []receipt
+	var ids []writeID
+	for _, sent := range h.listWritten(committed.Last) {
+		receipts = append(receipts, sent.receipts...)
+		ids = append(ids, sent.ids...)
+	}
 	h.trace("host %d: commits %+v, returns %t, needs the next grant %t, reports %v", h.index, committed, isReturnDue, needsNextGrant, reports)
 	h.call(func(m *metadataServer, respond func(error)) {
 		if isReportDue {
@@ -167,7 +174,7 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		}
 		var err error
 		if committed.Count > 0 {
-			err = m.commitLayout(h.key, held.id, committed.End)
+			err = m.commitLayout(h.key, held.id, committed.End, receipts)
 		}
 		if isReturnDue && err == nil {
 			m.reportErrors(h.key, reports)
@@ -183,15 +190,27 @@ func (h *host) sendUpdate(isReturnDue bool) {
 			h.hasStateID = false
 			h.isRecalled = false
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errRolledBack):
+			h.discardUnsaved()
+			h.beginRelease()
+		case err != nil:
 			h.writes.RefuseCommit()
 			h.beginRelease()
-		} else if committed.Count > 0 {
+		case committed.Count > 0:
 			h.size = max(h.size, committed.End)
 			h.writes.ApplyCommit(committed.Last)
+			for _, id := range ids {
+				h.recordSavedWrite(id)
+			}
 		}
 		h.advance()
 	})
+}
+
+func (h *host) discardUnsaved() {
+	h.writes.Discard()
+	h.process.hasWriteError = true
 }
 
 func (h *host) beginRelease() {

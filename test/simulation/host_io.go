@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
@@ -11,7 +12,9 @@ import (
 var errUnreachable = errors.New("connection refused")
 
 type sentRecord struct {
+	sequence  writeback.Sequence
 	ids       []writeID
+	receipts  []receipt
 	isWritten bool
 	cancel    func()
 }
@@ -32,7 +35,7 @@ func (h *host) writeToMirrors(started writeback.Write) {
 		h.recordTransmission(ids[index], h.process.contentByValue[value], block)
 	}
 	h.trace("host %d: sends writes %v to block %d with epoch %d", h.index, ids, started.Offset, held.Epoch)
-	sent := &sentRecord{ids: ids}
+	sent := &sentRecord{sequence: started.Sequence, ids: ids}
 	held.sent = append(held.sent, sent)
 	serve := func(s *store, location recovery.Location) error {
 		if !s.isRunning {
@@ -44,6 +47,9 @@ func (h *host) writeToMirrors(started writeback.Write) {
 			}
 		}
 		s.sync()
+		if !sent.isWritten {
+			sent.receipts = append(sent.receipts, receipt{location, s.current.sequence})
+		}
 		return nil
 	}
 	sent.cancel = h.callStores(held.Mirrors, serve, func(errs []error) {
@@ -53,20 +59,23 @@ func (h *host) writeToMirrors(started writeback.Write) {
 			h.beginRelease()
 		} else {
 			sent.isWritten = true
-			h.recordWrittenPrefix(held)
+			h.extendWrittenPrefix(held)
 		}
 		h.advance()
 	})
 }
 
-// recordWrittenPrefix treats the written prefix as saved, because it is never sent again.
-func (h *host) recordWrittenPrefix(held *writeLayout) {
+func (h *host) extendWrittenPrefix(held *writeLayout) {
 	for len(held.sent) > 0 && held.sent[0].isWritten {
-		for _, id := range held.sent[0].ids {
-			h.recordSavedWrite(id)
-		}
+		h.written = append(h.written, held.sent[0])
 		held.sent = held.sent[1:]
 	}
+}
+
+// listWritten returns the unsaved records of the written prefix, through last.
+func (h *host) listWritten(last writeback.Sequence) []*sentRecord {
+	h.written = slices.DeleteFunc(h.written, func(sent *sentRecord) bool { return sent.sequence <= h.writes.GetRemoved() })
+	return slices.DeleteFunc(slices.Clone(h.written), func(sent *sentRecord) bool { return sent.sequence > last })
 }
 
 // classifyWrite also retains the error reports.

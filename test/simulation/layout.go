@@ -20,6 +20,7 @@ const (
 
 var (
 	errRecallConflict = errors.New("the layout is recalled")
+	errRolledBack     = errors.New("the file went on without the writes")
 	errNoLayout       = errors.New("no such layout")
 )
 
@@ -126,6 +127,9 @@ func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoid
 		}
 		if *grant, err = m.file.GrantWrite(intent, avoided); err == nil {
 			m.checkGrant(key, *grant)
+			if m.clients[index].host == nil && !intent.SavesWithoutCommit {
+				m.file.RecordWritesWithoutReceipts()
+			}
 			m.addLayout(index, key).HasWrite = true
 		}
 		return err
@@ -168,12 +172,22 @@ func (m *metadataServer) truncateFile(key clientstate.Key, size uint64, respond 
 	}})
 }
 
-func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64) error {
+func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64, receipts []receipt) error {
 	file := m.loadFile()
 	defer m.unlockFile()
 	if !layoutstate.AcceptsCommit(file, key, layoutID) {
 		return errNoLayout
 	}
+	if len(receipts) == 0 {
+		file.RecordWritesWithoutReceipts()
+	}
+	for _, received := range receipts {
+		if !m.recordReceipt(received) && !file.RecordUnconfirmedReceipt(received.Store) {
+			m.count("commits refused after a rollback")
+			return errRolledBack
+		}
+	}
+	m.flushEffects()
 	file.RecordCommit()
 	m.state.size = max(m.state.size, end)
 	m.state.change++

@@ -28,6 +28,8 @@ type metadata struct {
 type serverRecord struct {
 	boot          object.BootID
 	sequence      uint64
+	previousBoot  object.BootID
+	bootSequence  uint64
 	rollbackEpoch object.Epoch
 	isDraining    bool
 }

@@ -88,6 +88,8 @@ func (m *metadataServer) probeStore(s *store) {
 				m.count("detected rollbacks")
 				record.rollbackEpoch, record.sequence = m.AllocateEpoch(), s.bootSequence
 			}
+			record.previousBoot = record.boot
+			record.bootSequence = s.bootSequence
 			record.boot = s.boot
 			s.scheduleProbe()
 		default:
@@ -97,6 +99,21 @@ func (m *metadataServer) probeStore(s *store) {
 			m.reportDamagedObjects(s)
 		}
 	})
+}
+
+// receipt is the durable sequence number with which a mirror acknowledged a write.
+type receipt struct {
+	recovery.Location
+	sequence uint64
+}
+
+func (m *metadataServer) recordReceipt(received receipt) (isConfirmed bool) {
+	record := &m.state.servers[received.Store-1]
+	if received.Boot != record.boot {
+		return received.Boot == record.previousBoot && received.sequence <= record.bootSequence
+	}
+	record.sequence = max(record.sequence, received.sequence)
+	return true
 }
 
 // reportDamagedObjects repeats for as long as a listed object has known damage, as probes do.
