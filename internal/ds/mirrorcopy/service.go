@@ -12,6 +12,7 @@ package mirrorcopy
 
 import (
 	"crypto/tls"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -46,6 +47,9 @@ type Config struct {
 
 // Service runs the copies of one data server. It is safe for concurrent use.
 type Service struct {
+	// scrubOffsets maps the object.ID of a damaged target to the uint64 offset that scrubTarget has reached.
+	scrubOffsets sync.Map
+
 	config Config
 	// Urgent copies never queue behind throttled ones.
 	urgent, throttled priorityClass

@@ -95,6 +95,9 @@ func (t *transfer) runToEnd(ctx context.Context) (object.CopyResult, error) {
 	if err != nil {
 		return object.CopyResult{}, err
 	}
+	if isFinished || info.Status.DamagedBlockCount == 0 {
+		t.service.scrubOffsets.Delete(t.request.Target)
+	}
 	if err := t.store.Sync(); err != nil {
 		return object.CopyResult{}, err
 	}
@@ -105,6 +108,9 @@ func (t *transfer) runToEnd(ctx context.Context) (object.CopyResult, error) {
 }
 
 func (t *transfer) transferData(ctx context.Context) (isFinished bool, err error) {
+	if isFinished, err := t.scrubTarget(ctx); !isFinished {
+		return false, err
+	}
 	if err := t.copyChunks(ctx); errors.Is(err, errBudgetExhausted) {
 		return false, nil
 	} else if err != nil {

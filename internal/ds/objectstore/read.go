@@ -166,6 +166,7 @@ func (o *lockedObject) markDamaged(failures []blockFailure) error {
 		if _, err := o.commitRecord(record{header: o.entry.header, damagedBlocks: span{failure.block, failure.block + 1}}); err != nil {
 			return err
 		}
+		o.store.damagedSegments.Store(failure.location.getSegment(), nil)
 		markedCount++
 	}
 	if markedCount == 0 {
@@ -187,27 +188,44 @@ type ScrubCursor struct {
 // the zero ScrubCursor when the pass has ended.
 func (s *Store) Scrub(cursor ScrubCursor, maxBytes uint64) (next ScrubCursor, bytesRead uint64, err error) {
 	for {
-		var found indexKey
-		err := scanValues(s.index, makeKey(summaryTable, cursor.Object, cursor.Offset/pageBytes), getTableEnd(summaryTable), decodeSummary,
-			func(key indexKey, _ summary) bool {
-				found = key
-				return false
-			})
+		next, found, err := s.findNextPage(cursor)
+		if !found {
+			return next, bytesRead, err
+		}
+		pageBytesRead, err := s.scrubPage(next.Object, next.Offset/pageBytes)
 		if err != nil {
 			return cursor, bytesRead, err
 		}
-		if found == (indexKey{}) {
-			return ScrubCursor{}, bytesRead, nil
-		}
-		pageBytesRead, err := s.scrubPage(found.getObject(), found.getPosition())
-		if err != nil {
-			return cursor, bytesRead, err
-		}
-		cursor = ScrubCursor{Object: found.getObject(), Offset: (found.getPosition() + 1) * pageBytes}
+		cursor = ScrubCursor{Object: next.Object, Offset: next.Offset + pageBytes}
 		if bytesRead += pageBytesRead; bytesRead >= maxBytes {
 			return cursor, bytesRead, nil
 		}
 	}
+}
+
+// ScrubObject is Scrub for at most 1 MiB of one object, from offset on. It returns
+// the offset at which to continue, which is object.MaxLength at the object's end.
+func (s *Store) ScrubObject(id object.ID, offset uint64) (nextOffset uint64, err error) {
+	next, found, err := s.findNextPage(ScrubCursor{Object: id, Offset: offset})
+	if !found || next.Object != id {
+		return object.MaxLength, err
+	}
+	_, err = s.scrubPage(id, next.Offset/pageBytes)
+	return next.Offset + pageBytes, err
+}
+
+// findNextPage returns the first page from cursor on that has data, or the zero ScrubCursor.
+func (s *Store) findNextPage(cursor ScrubCursor) (next ScrubCursor, found bool, err error) {
+	err = scanValues(s.index, makeKey(summaryTable, cursor.Object, cursor.Offset/pageBytes), getTableEnd(summaryTable), decodeSummary,
+		func(key indexKey, _ summary) bool {
+			next = ScrubCursor{Object: key.getObject(), Offset: key.getPosition() * pageBytes}
+			found = true
+			return false
+		})
+	if err != nil {
+		return cursor, false, err
+	}
+	return next, found, nil
 }
 
 func (s *Store) scrubPage(id object.ID, number uint64) (bytesRead uint64, err error) {

@@ -101,6 +101,8 @@ type Store struct {
 	serviceStateMutex sync.Mutex
 	serviceState      atomic.Pointer[[]byte]
 	damagedObjects    atomic.Pointer[[]object.ID]
+	// damagedSegments has a segmentID key for each segment that runNeighborScrubs must check.
+	damagedSegments sync.Map
 	// idleTickCount is the number of maintenance intervals since the last Write.
 	idleTickCount atomic.Int64
 
@@ -144,6 +146,7 @@ func recoverStore(config Config) (*Store, error) {
 	s.stopBackground = cancel
 	s.background.Go(func() { s.stopOnError(s.runCheckpoints(ctx)) })
 	s.background.Go(func() { s.stopOnError(s.runReclamation(ctx)) })
+	s.background.Go(func() { s.runNeighborScrubs(ctx) })
 	return s, nil
 }
 
