@@ -1,7 +1,8 @@
 # Making close mean saved on Linux
 
-[The checker found](checker.md#linux-closes-a-file-with-unsaved-writes) that `close` can succeed with unsaved data. No
-change to a server fixes it, so the documented mount line has `sync`.
+[The checker found](checker.md#linux-closes-a-file-with-unsaved-writes) that `close` can succeed with unsaved data. The
+first release concluded that no change to a server fixes it, and required the mount option `sync`. That was wrong; see
+[the barrier](#the-barrier). The sections before it describe the first attempt.
 
 ## The kernel path
 
@@ -62,3 +63,36 @@ guest spun while it enabled its tracepoints.
 
 The first version of the test required a CLOSE in the trace when `close` returned. A finished request can hold the open context
 a little longer, so that could blame a saved file. The test now requires that no WRITE or COMMIT follows the return.
+
+## The barrier
+
+Without `sync`, `cp` past a quota exited 0 with a short file (28 of 28), a paused DS undid a truncate (6 of 6), and another host
+read zeros after a DS failure (9 of 11) or beside a second writer (8 of 8). Three of the verdicts above were wrong:
+
+- Linux does report canceled writes. Each LAYOUTRETURN carries `ff_iostats4`, in which a WRITE counts as requested when it is
+  sent (`ff_layout_write_prepare_common`) and as completed when it is stable (`nfs4_ff_layout_stat_io_end_write`).
+- A count of 0 is the right reply if the write can never succeed: `nfs_writeback_result` turns it into `EIO`.
+- An explicit unlock was always safe: `do_unlk` calls `nfs_iocounter_wait`.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which files wait after an MDS restart? | Those with a stored mark, and those for which a DS has an unstable WRITE without a COMMIT, a refused request, or another WRITE count than its peer. The DS is asked when a request needs the answer, or after 2 s. | Every reclaimed file: 45 s for all. A recent write time: it marks every busy file and compares two clocks. |
+| How does a DS know a Linux writer? | The layout's synthetic user ID, which also carries the policy for a full disk. Other clients' writes cost two comparisons. | A filehandle bit or a probe field, which a DS of the first release refuses during an upgrade. |
+| How does an OPEN avoid overtaking the report? | Its GETATTR asks every mirror, and waits after a failure, during a recall, and for a flush without progress. | A hook in OPEN: every client sends GETATTR with it, and a cached open sends only GETATTR. |
+| When does a mark end while the file stays open? | After 40 s, if the host answers a callback and its mirrors are idle. | At the next complete flush. The rest of the interrupted flush, and an `O_SYNC` write of another descriptor, look the same but leave the pages dirty. |
+| When is a writer recalled for a waiter? | During its LAYOUTCOMMIT, whose reply waits for the callback's; when idle; or by a limit. | The growing hold of [the first release](linux-client.md#the-hang-of-two-writers), which interrupted flushes by design. |
+| What bounds starvation? | A queued change waits for one mark, and passes the second. | No bound: a streaming writer is interrupted by each recall, and then has priority again. |
+| How does a quota stop Linux? | The mirrors fail its writes, and the recall follows. A marked file may grow by 1 GiB. | A recall alone, which was the fault. A count of 0 alone: `nfs_file_write` returns only `EDQUOT`, `EFBIG` and `ENOSPC`, so a program would write until its `close`. |
+
+### What no server can do
+
+Line numbers are those of Debian's 6.12.124.
+
+- **Save the pages before `close` returns.** `nfs4_file_flush` (`fs/nfs/nfs4file.c:111`) calls `nfs_wb_all` (`write.c:2023`) once,
+  and `nfs_redirty_request` (`write.c:1404`) records no error. The table of options lists the attempts; FILE_SYNC replies did not
+  help either. If the host dies first, `status` names the file.
+- **See a WRITE that is canceled before it is sent.** `ff_layout_write_prepare_common` (`flexfilelayout.c:1759`) exits on an invalid
+  segment before it counts the request, and `ff_layout_io_track_ds_error` (`:1397`) ignores `EAGAIN`. `initiate_file_draining`
+  (`callback_proc.c:249`) gives the same answer for a segment in use and for an idle one that has statistics. Only a segment
+  without earlier I/O differs, and the MDS uses that. Marking every recalled writer would close the gap, but would delay
+  each handover of a shared file, and each repair of an open one, by 40 s.

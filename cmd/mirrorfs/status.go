@@ -118,6 +118,8 @@ func printStatus(output io.Writer, status admin.Status) {
 		blocked.print(output)
 	}
 
+	printInterruptedFlushes(output, status)
+
 	var servers table
 	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK")
 	for _, server := range status.DataServers {
@@ -130,6 +132,26 @@ func printStatus(output io.Writer, status admin.Status) {
 	}
 	fmt.Fprintln(output)
 	servers.print(output)
+}
+
+func printInterruptedFlushes(output io.Writer, status admin.Status) {
+	if len(status.InterruptedFlushes) == 0 {
+		return
+	}
+	var flushes table
+	flushes.addRow("INTERRUPTED FLUSH", "FILE ID", "STATE")
+	for _, flush := range status.InterruptedFlushes {
+		state := "waits for the write-back of a Linux host"
+		if flush.IsLost {
+			state = "may be incomplete: write it again, or remove it"
+		}
+		flushes.addRow(flush.Path, flush.File, state)
+	}
+	fmt.Fprintln(output)
+	flushes.print(output)
+	if omittedCount := status.InterruptedFlushCount + status.LostFlushCount - len(status.InterruptedFlushes); omittedCount > 0 {
+		fmt.Fprintf(output, "and %d more\n", omittedCount)
+	}
 }
 
 func formatBacklog(status admin.Status) string {

@@ -37,9 +37,24 @@ type Status struct {
 	Rebalance RebalanceStatus `json:"rebalance"`
 	Members   []Member        `json:"members"`
 
+	// InterruptedFlushCount is the number of files that wait for the write-back of a Linux
+	// host, and LostFlushCount that of the files whose write-back will not come.
+	InterruptedFlushCount int `json:"interrupted_flush_count"`
+	LostFlushCount        int `json:"lost_flush_count"`
+	// InterruptedFlushes lists some files of both kinds, the lost ones first.
+	InterruptedFlushes []InterruptedFlush `json:"interrupted_flushes"`
+
 	// BlockedRepairs lists some of the pending repairs that cannot proceed.
 	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`
 	DataServers    []DataServer    `json:"data_servers"`
+}
+
+// InterruptedFlush is a file for which close may have succeeded on a Linux host that has not saved all its data.
+type InterruptedFlush struct {
+	File object.FileID `json:"file"`
+	Path string        `json:"path"`
+	// IsLost means that the host has lost its lease, or that its write-back found no space.
+	IsLost bool `json:"lost"`
 }
 
 // IsVerified reports whether grace has ended and no verification or repair is pending.

@@ -114,7 +114,10 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 	}
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
-		err = c.writeObject(ctx, request, handle, &args)
+		if err = c.writes.flushes.beginWrite(request, handle); err == nil {
+			err = c.writeObject(ctx, request, handle, &args)
+		}
+		err = c.writes.flushes.endWrite(request, handle, args.Stability == nfs3.Unstable, err)
 	}
 	if errors.Is(err, errConnectionAbandoned) {
 		request.Drop()
@@ -126,6 +129,10 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 		}
 	}
 	result := nfs3.WriteResult{Status: convertToStatus(err), Count: uint32(len(args.Data)), Verifier: c.getVerifier()}
+	if errors.Is(err, errWriteFailed) {
+		result.Status = nfs3.OK
+		result.Count = 0
+	}
 	if args.Stability != nfs3.Unstable {
 		result.Stability = nfs3.FileSync
 		result.SetDurableSequence(c.signer.SignSequence(c.store.GetID(), c.boot, c.store.GetSequence()))
@@ -163,7 +170,7 @@ func (c *nfsConnection) serveCommit(request *rpc.Request) {
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
 		startTime := c.throttle.BeginClientIO()
-		err = c.store.Commit(handle.Object, convertToAccess(handle))
+		err = c.writes.flushes.trackCommit(request, handle, func() error { return c.store.Commit(handle.Object, convertToAccess(handle)) })
 		c.endClientIO(&c.latencies.commit, startTime)
 	}
 	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: c.getVerifier()}

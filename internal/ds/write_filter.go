@@ -35,6 +35,8 @@ var errConnectionAbandoned = errors.New("client has closed the connection")
 //
 // A lock for each object makes these checks atomic with the write.
 type writeFilter struct {
+	flushes flushTable
+
 	seed                 maphash.Seed
 	objectLocks          [objectLockCount]sync.Mutex
 	appliedWrites        *recentMap[writeFingerprint, struct{}]

@@ -107,6 +107,7 @@ func (s *service) run() {
 	tasks.Go(s.repairs.Run)
 	tasks.Go(s.layouts.RunExtraMirrors)
 	tasks.Go(s.layouts.RunQuotaChecks)
+	tasks.Go(func() { s.layouts.RunFlushChecks(s.nfs) })
 	tasks.Go(s.operator.run)
 	tasks.Go(func() {
 		if err := s.namespace.RunQuotaAccounting(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {

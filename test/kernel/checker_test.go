@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"errors"
 	"flag"
 	"testing"
 	"time"
@@ -19,21 +18,8 @@ var (
 	checkerDuration = flag.Duration("checker-duration", 20*time.Second, "duration of the checker's faults")
 )
 
+// The checker runs on the host with all its faults. Two guests and a Go client share its files.
 func TestCheckerPassesThroughMounts(t *testing.T) {
-	runChecker(t, syncMountOptions, func(file guestFile) load.Descriptor { return file })
-}
-
-// Without the option sync, dirty pages outlast the faults, and only fsync saves them.
-func TestCheckerPassesWithFsyncOnAsyncMounts(t *testing.T) {
-	runChecker(t, mountOptions, func(file guestFile) load.Descriptor { return fsyncOnCloseFile{file} })
-}
-
-type fsyncOnCloseFile struct{ guestFile }
-
-func (f fsyncOnCloseFile) Close() error { return errors.Join(f.Sync(), f.guestFile.Close()) }
-
-// runChecker runs the checker on the host with all its faults. Two guests and a Go client share its files.
-func runChecker(t *testing.T, guestMountOptions string, wrapFile func(guestFile) load.Descriptor) {
 	requireKernelTests(t)
 	guests := []*guest{startGuest(t, linux612V42), startGuest(t, linux61V41)}
 	options := clustertest.Options{MDSMemberCount: 3, DataServerCount: 4, LeasePeriod: shortLeaseOptions.LeasePeriod, GracePeriod: shortLeaseOptions.LeasePeriod}
@@ -41,10 +27,10 @@ func runChecker(t *testing.T, guestMountOptions string, wrapFile func(guestFile)
 	cluster := clustertest.Start(t, options)
 	var mounts []load.Mount
 	for index, g := range guests {
-		directory := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[index], guestMountOptions).directory
+		directory := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[index], defaultMountOptions).directory
 		mounts = append(mounts, load.Mount{Directory: directory, IsNFS: true, OpenFile: func(path string, flag int) (load.Descriptor, error) {
 			reply, err := g.call("Open", Request{Path: path, Flags: flag})
-			return wrapFile(guestFile{guest: g, descriptor: reply.Descriptor}), err
+			return guestFile{guest: g, descriptor: reply.Descriptor}, err
 		}})
 	}
 	report, err := checker.Run(t.Context(), checker.Config{

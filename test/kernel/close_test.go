@@ -3,71 +3,166 @@ package kernel
 import (
 	"context"
 	"errors"
+	"fmt"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 const (
-	writePattern           = `nfs4_(pnfs_)?(write|commit|commit_ds):`
+	outputName = "output.bam"
+
 	successfulWritePattern = `nfs4_pnfs_write: error=0`
 	// failedWritePattern matches a WRITE or COMMIT that failed or that a recall canceled.
 	failedWritePattern = `nfs4_pnfs_(write|commit_ds): error=-`
 )
 
-// Each subtest makes a write fail, and never calls fsync for it. Each fails without the mount option sync.
-func TestCloseSavesDataAfterAFailedWrite(t *testing.T) {
+// No subtest calls fsync for the data that another host then reads.
+func TestOtherHostReadsWhatCloseHasWritten(t *testing.T) {
 	runOnVersions(t, clientVersions, func(t *testing.T, g *guest) {
+		// The write-back after an interrupted flush then takes 7 s instead of 35 s.
+		g.writeFile(t, "/proc/sys/vm/dirty_expire_centisecs", []byte("600"))
+		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("100"))
 		g.runSubtest(t, "killed", func(t *testing.T, g *guest) {
-			m := g.mountWithSync(t)
-			closeThroughFault(m, m.cluster.KillNode, m.cluster.StartNode)
+			m := g.mountWithoutOptions(t, clustertest.Options{})
+			content, _ := interruptFlush(m, guestFile.Close, m.cluster.KillNode)
+			m.requireContentOnOtherHost(outputName, content)
 		})
 		g.runSubtest(t, "restarted", func(t *testing.T, g *guest) {
-			m := g.mountWithSync(t)
-			closeThroughFault(m, m.cluster.Cluster.RestartNode, skipNodeAction)
+			m := g.mountWithoutOptions(t, clustertest.Options{})
+			content, _ := interruptFlush(m, guestFile.Close, m.cluster.Cluster.RestartNode)
+			m.requireContentOnOtherHost(outputName, content)
+			m.requireContent(outputName, content)
 		})
-		g.runSubtest(t, "paused", func(t *testing.T, g *guest) {
-			m := g.mountWithSync(t)
-			closeThroughFault(m, skipNodeAction, m.cluster.ResumeNode)
+		g.runSubtest(t, "paused_then_mds_restart", func(t *testing.T, g *guest) {
+			m := g.mountWithoutOptions(t, clustertest.Options{})
+			content, server := interruptFlush(m, guestFile.Close, skipNodeAction)
+			m.cluster.RestartNode("mds0")
+			m.requireContentOnOtherHost(outputName, content)
+			require.NoError(t, m.cluster.ResumeNode(server))
+			require.NoError(t, m.cluster.WaitUntilReady(t.Context()))
+			m.requireContent(outputName, content)
 		})
-		g.runSubtest(t, "recalled", checkCloseUnderRecalls)
+		g.runSubtest(t, "drained", checkCloseDuringDrain)
+		g.runSubtest(t, "second_writer", checkCloseBesideSecondWriter)
+	})
+}
+
+// The guest keeps its default write-back times, on which the end of the barrier depends.
+func TestInterruptedFlushDoesNotUndoTruncate(t *testing.T) {
+	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+		const size = 210_859
+		m := g.mountWithoutOptions(t, clustertest.Options{})
+		content, _ := interruptFlush(m, func(file guestFile) error {
+			return errors.Join(file.Truncate(size), file.Sync(), file.Close())
+		}, skipNodeAction)
+		m.requireContentOnOtherHost(outputName, content[:size])
+	})
+}
+
+func TestStatusNamesFileWhoseHostDiedBeforeItsWriteBack(t *testing.T) {
+	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
+		m := g.mountWithoutOptions(t, shortLeaseOptions)
+		interruptFlush(m, guestFile.Close, m.cluster.KillNode)
+		g.kill()
+		m.waitForStatus("a file has a lost flush", func(status admin.Status) bool { return status.LostFlushCount == 1 })
+		output, err := m.cluster.RunCommand("status")
+		require.NoError(t, err)
+		require.Regexp(t, "/"+outputName+` +\d+ +may be incomplete`, output)
+	})
+}
+
+func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
+	// The first sync repeats interrupted flushes, and the second one those that were interrupted again.
+	const copyScript = `head -c %dM /dev/urandom >/run/source
+		copied=()
+		while cp /run/source "copy${#copied[@]}" 2>/run/error; do copied+=("copy${#copied[@]}"); done
+		sync; sync; echo 3 >/proc/sys/vm/drop_caches
+		for name in "${copied[@]}"; do cmp /run/source "$name"; done
+		cat /run/error`
+	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+		g.runSubtest(t, "full_cluster", func(t *testing.T, g *guest) {
+			m := g.mountWithoutOptions(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: 64 * mebibyte})
+			require.Regexp(t, "Input/output error|No space left", m.runScript(fmt.Sprintf(copyScript, 3)))
+		})
+		g.runSubtest(t, "quota", func(t *testing.T, g *guest) {
+			m := g.mountWithoutOptions(t, clustertest.Options{})
+			for index := range 6 {
+				directory := fmt.Sprint("project", index)
+				m.runScript("mkdir " + directory)
+				_, err := m.cluster.RunCommand("quota", "set", "/"+directory, "--bytes", "1MiB")
+				require.NoError(t, err)
+				require.Regexp(t, "Input/output error|quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
+			}
+		})
 	})
 }
 
 func skipNodeAction(string) error { return nil }
 
-func (g *guest) mountWithSync(t *testing.T) *mount {
-	cluster := clustertest.Start(t, clustertest.Options{DataServerCount: 4})
-	return g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], syncMountOptions)
+func (g *guest) mountWithoutOptions(t *testing.T, options clustertest.Options) *mount {
+	cluster := clustertest.Start(t, options)
+	return g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], defaultMountOptions)
 }
 
-// closeThroughFault pauses the server of one mirror, and calls injectFault while a write waits for it.
-func closeThroughFault(m *mount, injectFault, removeFault func(server string) error) {
-	const name = "output.bam"
-	t, content := m.t, generateBytes(1, 300*kibibyte)
-	file := m.createFile(name, generateBytes(2, kibibyte))
-	server := m.explainFile(name).Mirrors[0].ServerName
+// interruptFlush writes a file, pauses the server of one mirror, and calls injectFault while flush waits for that server.
+func interruptFlush(m *mount, flush func(guestFile) error, injectFault func(server string) error) (content []byte, server string) {
+	t := m.t
+	content = generateBytes(1, 3*mebibyte)
+	file := m.createFile(outputName, generateBytes(2, kibibyte))
+	server = m.explainFile(outputName).Mirrors[0].ServerName
 	m.guest.clearTrace(t)
+	require.NoError(t, file.Write(0, content))
 	require.NoError(t, m.cluster.PauseNode(server))
-	closed := startCall(func() error { return errors.Join(file.Write(0, content), file.Close()) })
-	waitUntil(t, "the other mirror has the write", func() bool { return len(m.guest.readTrace(t).selectEvents(successfulWritePattern)) > 0 })
+	flushed := startCall(func() error { return flush(file) })
+	m.waitForWrite()
 	require.NoError(t, injectFault(server))
-	require.NoError(t, <-closed)
-	require.NotEmpty(t, m.requireNoWriteAfterClose().selectEvents(failedWritePattern))
-
-	require.NoError(t, removeFault(server))
-	require.NoError(t, m.cluster.WaitUntilReady(t.Context()))
-	m.requireContent(name, content)
+	require.NoError(t, <-flushed)
+	require.NotEmpty(t, m.guest.readTrace(t).selectEvents(failedWritePattern))
+	return content, server
 }
 
-// checkCloseUnderRecalls needs no fault: another client writes to the end of the same file.
-func checkCloseUnderRecalls(t *testing.T, g *guest) {
+func (m *mount) waitForWrite() {
+	m.t.Helper()
+	waitUntil(m.t, "a mirror has a write", func() bool { return len(m.guest.readTrace(m.t).selectEvents(successfulWritePattern)) > 0 })
+}
+
+// requireContentOnOtherHost must follow close at once. It also requires that no write follows the read, because
+// that write would undo the other host's changes. Linux sends CLOSE only after its last write.
+func (m *mount) requireContentOnOtherHost(name string, expected []byte) {
+	t := m.t
+	t.Helper()
+	content, err := m.cluster.NewClient(client.Options{}).ReadFile(t.Context(), path.Join("/", name))
+	require.NoError(t, err)
+	requireEqualBytes(t, expected, content, name+" on another host")
+	writeCount := len(m.guest.readTrace(t).selectEvents(successfulWritePattern))
+	waitUntil(t, "Linux sends CLOSE", func() bool { return len(m.guest.readTrace(t).selectEvents(`nfs4_close:`)) > 0 })
+	require.Len(t, m.guest.readTrace(t).selectEvents(successfulWritePattern), writeCount, "WRITEs at the CLOSE, against those at the read")
+}
+
+func checkCloseDuringDrain(t *testing.T, g *guest) {
+	m := g.mountWithoutOptions(t, clustertest.Options{})
+	content := generateBytes(1, 24*mebibyte)
+	file := m.openFile(outputName, unix.O_WRONLY|unix.O_CREAT)
+	require.NoError(t, file.Write(0, content))
+	closed := startCall(file.Close)
+	m.waitForWrite()
+	require.NoError(t, m.cluster.Admin().SetServerState(t.Context(), m.explainFile(outputName).Mirrors[0].ServerName, admin.ServerDraining))
+	require.NoError(t, <-closed)
+	m.requireContentOnOtherHost(outputName, content)
+}
+
+// checkCloseBesideSecondWriter needs no fault: another client writes to the end of the same file.
+func checkCloseBesideSecondWriter(t *testing.T, g *guest) {
 	const name, size = "shared.h5", 4 * mebibyte
-	m := g.mountWithSync(t)
+	m := g.mountWithoutOptions(t, clustertest.Options{})
 	content := generateBytes(0, size+1)
 	require.NoError(t, m.createFile(name, content).Close())
 	other, err := m.cluster.NewClient(client.Options{}).OpenFile(t.Context(), "/"+name, unix.O_RDWR, 0)
@@ -83,27 +178,14 @@ func checkCloseUnderRecalls(t *testing.T, g *guest) {
 	})
 
 	var expected []byte
-	var seed byte
-	waitUntil(t, "a recall cancels a write", func() bool {
-		seed++
-		expected = overwriteBytes(content, 0, generateBytes(seed, size))
-		g.clearTrace(t)
+	for round := range byte(4) {
+		expected = overwriteBytes(content, 0, generateBytes(round+1, size))
 		file := m.openFile(name, unix.O_WRONLY)
+		g.clearTrace(t)
 		require.NoError(t, errors.Join(file.Write(0, expected[:size]), file.Close()))
-		return len(m.requireNoWriteAfterClose().selectEvents(failedWritePattern)) > 0
-	})
+		m.requireContentOnOtherHost(name, expected)
+	}
 	stopWriter()
 	require.NoError(t, <-stopped)
 	m.requireContent(name, expected)
-}
-
-// requireNoWriteAfterClose must follow close at once, and returns the trace up to then. Each unsaved
-// page references the open file, so Linux sends CLOSE only after its last write.
-func (m *mount) requireNoWriteAfterClose() trace {
-	m.t.Helper()
-	events := m.guest.readTrace(m.t)
-	waitUntil(m.t, "Linux sends CLOSE", func() bool { return len(m.guest.readTrace(m.t).selectEvents(`nfs4_close:`)) > 0 })
-	writeCount := len(m.guest.readTrace(m.t).selectEvents(writePattern))
-	require.Equal(m.t, len(events.selectEvents(writePattern)), writeCount, "WRITE and COMMIT count at the return of close, and at the CLOSE")
-	return events
 }

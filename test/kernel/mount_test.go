@@ -23,11 +23,10 @@ const (
 	kibibyte = 1 << 10
 	mebibyte = 1 << 20
 
-	// syncMountOptions are the options that docs/linux-client.md recommends, without actimeo,
-	// which would hide a missing revalidation.
-	syncMountOptions = mountOptions + ",sync"
-	// mountOptions lacks sync, so that a test can hold dirty pages across a fault.
-	mountOptions = "hard,lookupcache=positive"
+	// defaultMountOptions adds nothing to the version and the port.
+	defaultMountOptions = "defaults"
+	// mountOptions shows another host's new names at once.
+	mountOptions = "lookupcache=positive"
 
 	waitTimeout           = 2 * time.Minute
 	pollInterval          = 50 * time.Millisecond

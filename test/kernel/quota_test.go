@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,16 +38,23 @@ func TestQuotaStopsWriterThatNeverCommits(t *testing.T) {
 		require.NoError(t, err)
 		file, block := m.openFile("reads", unix.O_WRONLY|unix.O_CREAT), generateBytes(1, 64*kibibyte)
 		offset := 0
-		waitUntil(t, "a write fails", func() bool {
+		savedLength := 0
+		// A data server can only cause EIO. The recall follows, and the next layout is refused.
+		waitUntil(t, "a write fails with another error than EIO", func() bool {
 			if err = file.Write(offset, block); err == nil {
 				err = file.SyncData()
 			}
 			offset += len(block)
-			return err != nil
+			if err == nil {
+				require.Equal(t, savedLength+len(block), offset, "a write succeeded after a failed one")
+				savedLength = offset
+			}
+			return err != nil && !errors.Is(err, unix.EIO)
 		})
 		require.ErrorContains(t, err, unix.EDQUOT.Error())
-		t.Log("bytes written:", offset)
+		t.Log("bytes written:", savedLength)
 		_ = file.Close() // Linux can repeat the error.
+		requireEqualBytes(t, bytes.Repeat(block, savedLength/len(block)), m.readMirrors("reads")[:savedLength], "saved part of reads")
 		m.verifyAllFiles()
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -26,8 +27,10 @@ type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
 	Layouts map[clientstate.Key]*Layout
-	// BackoffLevels counts the recent write grants in which a Linux client saved nothing; package layout maintains it.
-	BackoffLevels map[clientstate.Key]int
+	// Barrier holds the interrupted flushes of Linux hosts; package layout maintains it.
+	Barrier flushbarrier.Barrier
+	// ChangeCount is the number of queued requests to write or truncate; package layout maintains it.
+	ChangeCount int
 	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
 	RefreshedStatus object.Status
 	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
@@ -57,6 +60,12 @@ type Layout struct {
 	Returned chan struct{}
 	// RecallTime is the start of the recall.
 	RecallTime time.Time
+	// RecallAnswered is closed once the client has accepted the recall, or has no layout.
+	RecallAnswered chan struct{}
+	// LinuxGrant is the latest write grant of a Linux host, or nil.
+	LinuxGrant *flushbarrier.Grant
+	// IsRecallDeferred means that a goroutine waits for the moment to recall LinuxGrant.
+	IsRecallDeferred bool
 	// CancelWrite stops the write of recovery.ServerWriter.
 	CancelWrite func()
 }

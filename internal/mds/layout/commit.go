@@ -42,6 +42,9 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return nil, nfs4.ErrBadLayout
 	}
+	if err := m.recordCommitBody(entry, args.Body); err != nil {
+		return nil, err
+	}
 	var writeTime int64
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
@@ -51,18 +54,12 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	entry.File.RecordCommit()
-	// Linux sends an offset only after a stable write or a COMMIT.
-	if args.LastWriteOffset != nil {
-		recordFlushProgress(entry, client)
-		if entry.File.EndExtendedHold() {
-			m.Scheduler.Schedule(entry)
-		}
-	}
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {
 		result.NewSize = &end
 		m.enforceQuota(entry)
 	}
+	m.recallDuringCommit(entry, client)
 	return result, nil
 }
 
@@ -86,7 +83,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		return inode, nfs4.ErrFBig
 	}
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		return m.awaitGrant(ctx, entry, recovery.AttributeWaiter, func() (err error) {
+		return m.awaitChange(ctx, entry, client, recovery.AttributeWaiter, func() (err error) {
 			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
 				return err
 			}
@@ -105,6 +102,9 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		})
 	})
 	if err == nil && size != nil {
+		if *size == 0 {
+			m.clearLostFlush(file)
+		}
 		m.awaitRecall(ctx, client, file)
 	}
 	return inode, toStatus(err, nfs4.ErrDelay)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -60,6 +61,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 
 	var body nfs4.FlexFilesLayout
 	var layoutID uint64
+	var linuxGrant *flushbarrier.Grant
 	retryStatus := nfs4.ErrLayoutTryLater
 	// A client returns a recalled layout only after its LAYOUTGET has been answered.
 	checkRecall := func() error {
@@ -78,31 +80,32 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			// After two lease periods of NFS4ERR_LAYOUTTRYLATER, Linux acts as if it were refused.
 			retryStatus = nfs4.ErrDelay
 		}
-		err = m.awaitGrant(ctx, entry, client, func() error {
+		err = m.awaitChange(ctx, entry, client, client, func() error {
 			if err := checkRecall(); err != nil {
 				return err
 			}
-			if err := m.Namespace.CheckWriteQuota(file); err != nil {
+			if err := m.checkWriteQuota(entry, client); err != nil {
 				return err
 			}
 			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: isLinux}
-			previousEpoch := entry.File.GrantEpoch
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
 			if err != nil {
 				return err
-			}
-			if isFlushing && grant.Epoch != previousEpoch {
-				entry.File.ExtendHold(beginFlushGrant(entry, client))
 			}
 			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
 				body.Flags = nfs4.FlexFilesNoReadIO
 			}
-			if !isLinux {
+			if isLinux {
+				linuxGrant = m.beginLinuxGrant(entry, client, grant, isFlushing, &body)
+			} else {
 				attachGrantEpochs(&body, grant.GetEpochs())
 			}
 			return err
 		})
+		if isFlushing {
+			m.recordRefusal(entry, client, err)
+		}
 	} else {
 		err = m.retryUntilAvailable(ctx, entry, func() error {
 			if len(entry.File.Mirrors) == 0 && !entry.File.PlaceMirrors() {
@@ -140,6 +143,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		layout = m.addLayout(entry, client, layoutID)
 	} else if hasLayoutStateID && !isTooLarge {
 		layout.Sequence++
+	}
+	if linuxGrant != nil {
+		layout.LinuxGrant = linuxGrant
 	}
 	layout.GrantCount++
 	layout.GrantSequence = layout.Sequence

@@ -64,6 +64,7 @@ func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileI
 	}
 	switch {
 	case err == nil:
+		m.bytesRead.Add(uint64(len(data)))
 		return data, eof, nil
 	case isKnownDamage:
 		return nil, false, nfs4.ErrIO
@@ -73,18 +74,19 @@ func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileI
 
 // Write serves a WRITE that a client sends to the metadata server. The server
 // takes the file's intent like any other writer, for this one write.
-func (m *Manager) Write(ctx context.Context, _ clientstate.Key, file object.FileID, offset uint64, data []byte) error {
+func (m *Manager) Write(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error {
 	if offset > object.MaxLength || offset+uint64(len(data)) > object.MaxLength {
 		return nfs4.ErrFBig
 	}
 	if len(data) == 0 {
 		return nil
 	}
-	if err := m.Namespace.CheckWriteQuota(file); err != nil {
-		return err
-	}
 	for deadline := time.Now().Add(holdTimeout); ; {
-		err := m.UpdateFile(file, func(entry *filestate.Entry) error { return m.writeOnce(ctx, entry, offset, data) })
+		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
+			err := m.writeOnce(ctx, entry, client, offset, data)
+			m.recordRefusal(entry, client, err)
+			return err
+		})
 		if !errors.Is(err, recovery.ErrMustWait) || time.Now().After(deadline) || ctx.Err() != nil {
 			return toStatus(err, nfs4.ErrDelay)
 		}
@@ -92,11 +94,14 @@ func (m *Manager) Write(ctx context.Context, _ clientstate.Key, file object.File
 }
 
 // writeOnce returns recovery.ErrMustWait if the write must be repeated under a new intent.
-func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset uint64, data []byte) error {
+func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client clientstate.Key, offset uint64, data []byte) error {
 	const writer = recovery.ServerWriter
 	file := entry.File
+	if err := m.checkWriteQuota(entry, client); err != nil {
+		return err
+	}
 	var grant recovery.Grant
-	err := m.awaitGrant(ctx, entry, writer, func() (err error) {
+	err := m.awaitChange(ctx, entry, client, writer, func() (err error) {
 		if entry.Layouts[writer] != nil {
 			return recovery.ErrMustWait
 		}
@@ -128,6 +133,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, offset 
 		if m.recordReceipts(entry, receipts) != nil {
 			return recovery.ErrMustWait
 		}
+		m.bytesWritten.Add(uint64(len(data)))
 		_, err = m.recordWrite(file, offset+uint64(len(data)), 0)
 		return err
 	}

@@ -47,6 +47,8 @@ func (m *Manager) CompleteReclaim(client clientstate.Key) {
 			if !entry.File.IsHeldBy(client) {
 				return
 			}
+			// Linux discards its layouts in the reclaim, in the middle of a flush too.
+			m.suspectWriter(entry, client)
 			if entry.File.CompleteReclaim(client) {
 				m.reclaimedIntentCount.Add(1)
 			} else {
@@ -83,8 +85,8 @@ func (m *Manager) ReleaseClient(client clientstate.Key) {
 }
 
 func (m *Manager) loseClient(entry *filestate.Entry, client clientstate.Key) {
+	m.loseLinuxWriter(entry, client)
 	m.removeLayout(entry, client)
-	delete(entry.BackoffLevels, client)
 	if entry.File.LoseClient(client) {
 		m.unreclaimedIntentCount.Add(1)
 	}
@@ -113,6 +115,7 @@ func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
 	if entry == nil {
 		return
 	}
+	m.closeMark(entry, client)
 	layout := entry.Layouts[client]
 	if layout != nil {
 		m.recallUnlessUsed(client, file, layout)

@@ -76,10 +76,18 @@ type Manager struct {
 	// readRotation spreads the first readers of files over the mirrors.
 	readRotation atomic.Uint32
 	hotFiles     hotFiles
+	// storedMarks holds the layoutKey of each durable flushbarrier.Mark, and
+	// lostFlushes the object.FileID of each file whose mark ended without a write-back.
+	storedMarks sync.Map
+	lostFlushes sync.Map
+	// opens is valid once opensAttached is closed.
+	opens         Opens
+	opensAttached chan struct{}
 
 	reclaimedIntentCount, unreclaimedIntentCount atomic.Uint64
 	acceptedReportCount, rejectedReportCount     atomic.Uint64
 	reclaimDuration                              atomic.Int64
+	bytesRead, bytesWritten                      atomic.Uint64
 }
 
 // Counters summarizes the recovery of the current term.
@@ -88,11 +96,13 @@ type Counters struct {
 	AcceptedReports, RejectedReports     uint64
 	// ReclaimDuration is the time until the latest verdict on a reclaimed intent.
 	ReclaimDuration time.Duration
+	// BytesRead and BytesWritten count the file data that has passed through the metadata server.
+	BytesRead, BytesWritten uint64
 }
 
 // New returns a Manager that knows the stored intents. Its recalls end with ctx.
 func New(ctx context.Context, config Config, intents map[clientstate.Key][]object.FileID) (*Manager, error) {
-	m := &Manager{Config: config, ctx: ctx, hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
+	m := &Manager{Config: config, ctx: ctx, opensAttached: make(chan struct{}), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
 	config.Files.SetObserver(m.applyEffects)
 	for client, files := range intents {
 		state := m.getClient(client)
@@ -101,6 +111,9 @@ func New(ctx context.Context, config Config, intents map[clientstate.Key][]objec
 	}
 	m.undecidedClientCount.Store(int64(len(intents)))
 	if err := m.loadHotFiles(); err != nil {
+		return nil, err
+	}
+	if err := m.loadFlushRecords(); err != nil {
 		return nil, err
 	}
 	go m.loadIntents(intents)
@@ -113,6 +126,7 @@ func (m *Manager) GetCounters() Counters {
 		ReclaimedIntents: m.reclaimedIntentCount.Load(), UnreclaimedIntents: m.unreclaimedIntentCount.Load(),
 		AcceptedReports: m.acceptedReportCount.Load(), RejectedReports: m.rejectedReportCount.Load(),
 		ReclaimDuration: time.Duration(m.reclaimDuration.Load()),
+		BytesRead:       m.bytesRead.Load(), BytesWritten: m.bytesWritten.Load(),
 	}
 }
 

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -124,9 +125,19 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 
 // enforceQuota recalls the writer of a file that has grown to its quota's limit.
 // The data is stored, so the growth stands. The quota refuses the writer's next layout.
+//
+// A recall could interrupt the last flush of a Linux host, whose close would then succeed.
+// So its mirrors first fail its writes, and the recall follows an error or an idle period.
 func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	writer := entry.File.Intent.Client
-	if m.Namespace.CheckWriteQuota(entry.File.ID) != nil && entry.Layouts[writer] != nil {
-		m.startRecall(entry, writer, entry.Layouts[writer])
+	layout := entry.Layouts[writer]
+	switch {
+	case layout == nil || m.checkWriteQuota(entry, writer) == nil:
+	case layout.LinuxGrant != nil && layout.HasWrite:
+		layout.LinuxGrant.Policy = object.FailAllWrites
+		m.recordRefusal(entry, writer, syscall.EDQUOT)
+		m.deferRecall(entry)
+	default:
+		m.startRecall(entry, writer, layout)
 	}
 }

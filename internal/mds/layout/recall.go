@@ -3,6 +3,7 @@ package layout
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -27,10 +28,14 @@ const (
 // applyEffects sends the recalls that a change of a locked file requires.
 func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects) {
 	if entry.IsDeleted() {
+		m.deleteFlushRecords(entry)
 		for client := range entry.Layouts {
 			m.removeLayout(entry, client)
 		}
 		return
+	}
+	if layout := entry.Layouts[effects.RevokedWriter]; layout != nil && layout.HasWrite {
+		m.suspectWriter(entry, effects.RevokedWriter)
 	}
 	if effects.AreReadersStale || effects.HasServerFailed {
 		for client := range entry.Layouts {
@@ -79,12 +84,14 @@ func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, la
 		time.AfterFunc(serverWriteDrain, layout.CancelWrite)
 		return
 	}
+	layout.RecallAnswered = make(chan struct{})
 	layout.Sequence++
 	go m.repeatRecall(client, entry.File.ID, layout, makeStateID(layout))
 }
 
 // abandonLayout ends a layout that its client will not return.
 func (m *Manager) abandonLayout(entry *filestate.Entry, client clientstate.Key) {
+	m.suspectWriter(entry, client)
 	m.removeLayout(entry, client)
 	entry.File.AbandonIntent(client)
 }
@@ -98,6 +105,8 @@ func isRecallStalled(layout *filestate.Layout) bool {
 }
 
 func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
+	markAnswered := sync.OnceFunc(func() { close(layout.RecallAnswered) })
+	defer markAnswered()
 	for delay := minimumRecallDelay; ; delay = min(2*delay, maximumRecallDelay) {
 		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
 		err := m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID)
@@ -111,6 +120,7 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 			})
 			return
 		} else if err == nil {
+			markAnswered()
 			delay = max(delay, acceptedRecallDelay)
 		}
 		select {

@@ -16,14 +16,18 @@ import (
 // from close and from an unlock before it has sent its LAYOUTCOMMIT. The mtime
 // still waits for that commit, and the writer is not disturbed.
 //
-// It first waits for the fence of a lost writer. That writer's locks are already
+// It first waits for interrupted flushes, and for the fence of a lost writer. That writer's locks are already
 // free, and their next holder fetches the attributes before it reads.
 func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return nil
 	}
-	if err := m.awaitLostWriterFence(ctx, entry); err != nil {
+	err := m.awaitFlushes(ctx, entry, client)
+	if err == nil {
+		err = m.awaitLostWriterFence(ctx, entry)
+	}
+	if err != nil {
 		m.Files.Unlock(entry)
 		return toStatus(err, nfs4.ErrDelay)
 	}

@@ -47,6 +47,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nfs4.ErrOldStateID
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
+			m.examineReturn(entry, client, args)
 			if layout.ReturnModes(entry.File, client, args.IOMode, args.FlexFiles.HasUndeliveredWrites()) {
 				m.removeLayout(entry, client)
 			}
@@ -81,6 +82,7 @@ func (m *Manager) RecordLostReports(file object.FileID, deviceErrors []nfs4.Devi
 	m.notifyFile(file, func(entry *filestate.Entry) {
 		holder := entry.File.Intent.Client
 		if stores := listWriteErrorStores(deviceErrors, holder != 0); len(stores) > 0 {
+			m.markWriter(entry, holder)
 			entry.File.ReportWriteErrors(holder, stores)
 		}
 	})
@@ -108,6 +110,7 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 	if len(stores) == 0 {
 		return
 	}
+	m.markWriter(entry, client)
 	if file.ReportWriteErrors(client, stores) {
 		m.acceptedReportCount.Add(1)
 	} else {

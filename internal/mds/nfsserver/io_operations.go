@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -35,6 +36,11 @@ func (c *compound) authorizeIO(stateID nfs4.StateID, access openstate.Share) (ob
 		err = checkDataPermission(c.credentials, &inode, access)
 	}
 	return inode.ID, err
+}
+
+// HasWriteOpen reports whether client has file open for writing.
+func (s *Server) HasWriteOpen(client clientstate.Key, file object.FileID) bool {
+	return s.opens.GetAccess(client, file)&openstate.ShareWrite != 0
 }
 
 func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {

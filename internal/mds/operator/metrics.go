@@ -26,6 +26,7 @@ func (b *Backend) WriteMetrics(ctx context.Context, writer monitoring.Writer) er
 	writer.WriteCounter("accepted_reports_total", "Accepted I/O error reports.", status.AcceptedReportCount)
 	writer.WriteCounter("rejected_reports_total", "I/O error reports that named another mirror set.", status.RejectedReportCount)
 	writeRepairMetrics(writer, status)
+	b.writeLinuxMetrics(writer, status)
 	for _, member := range status.Members {
 		writer.WithLabel("member", strconv.FormatUint(member.ID, 10)).WriteFlag("member_healthy",
 			"Whether the member is reachable and has caught up.", member.State == admin.MemberLeader || member.State == admin.MemberFollower)

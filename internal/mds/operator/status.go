@@ -53,6 +53,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		path, _ := b.Namespace.FindPath(file) // An unlinked file has no path.
 		status.BlockedRepairs = append(status.BlockedRepairs, admin.BlockedRepair{File: file, Path: path, Reason: b.describeBlocker(blockers[file])})
 	}
+	b.addInterruptedFlushes(&status)
 	var serversErr, membersErr error
 	status.DataServers, serversErr = b.listDataServers()
 	status.Members, membersErr = b.listMembers(ctx)

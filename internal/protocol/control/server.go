@@ -31,6 +31,7 @@ const (
 	procedureFindDifferences
 	procedureReadDifferences
 	procedureMergeWitnessRecord
+	procedureQueryFlush
 )
 
 const (
@@ -49,6 +50,7 @@ type Service interface {
 	Fence(context.Context, FenceRequest) (FenceReply, error)
 	Copy(context.Context, CopyRequest) (object.CopyResult, error)
 	List(context.Context, ListRequest) (ListReply, error)
+	QueryFlush(context.Context, FlushQuery) (object.FlushState, error)
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
@@ -100,6 +102,11 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.List)
 	case procedureMergeWitnessRecord:
 		serveCall(ctx, call, service.MergeWitnessRecord)
+	case procedureQueryFlush:
+		serveCall(ctx, call, func(ctx context.Context, query FlushQuery) (flushReply, error) {
+			state, err := service.QueryFlush(ctx, query)
+			return flushReply(state), err
+		})
 	case procedureBeginCopy:
 		serveNotice(ctx, call, service.BeginCopy)
 	case procedureEndCopy:

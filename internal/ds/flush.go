@@ -1,0 +1,137 @@
+package ds
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+)
+
+// flushTableCapacity is the number of recently used layouts whose state a flushTable retains.
+const flushTableCapacity = 1 << 15
+
+// errWriteFailed stands for a WRITE reply with a count of 0; see object.FlushPolicy.
+var errWriteFailed = errors.New("the write fails by the policy of its layout")
+
+// flushTable follows the flushes of Linux hosts, for package flushbarrier of the
+// metadata server. It is safe for concurrent use, and its zero value is empty.
+type flushTable struct {
+	mutex   sync.Mutex
+	flushes *recentMap[flushKey, *flush]
+}
+
+type flushKey struct {
+	object object.ID
+	epoch  object.Epoch
+}
+
+// flush is the state of one layout. flushTable.mutex guards it.
+type flush struct {
+	state        object.FlushState
+	policy       object.FlushPolicy
+	requestCount int
+	// unstableCount counts the unstable writes. A COMMIT has covered the first committedCount of them.
+	unstableCount  uint64
+	committedCount uint64
+	replyTime      time.Time
+}
+
+func (t *flushTable) updateFlush(key flushKey, update func(*flush)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.flushes == nil {
+		t.flushes = newRecentMap[flushKey, *flush](flushTableCapacity)
+	}
+	f, found := t.flushes.loadValue(key)
+	if !found {
+		f = &flush{}
+	}
+	t.flushes.storeValue(key, f)
+	update(f)
+}
+
+// beginWrite returns errWriteFailed if the write must not be stored. endWrite follows in either case.
+func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle) (err error) {
+	policy, isLinuxWriter := object.ParseFlushUser(request.Credential.UID)
+	if !isLinuxWriter {
+		return nil
+	}
+	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+		f.policy = max(f.policy, policy)
+		f.requestCount++
+		f.state.WriteCount++
+		if f.policy == object.FailAllWrites {
+			err = errWriteFailed
+		}
+	})
+	return err
+}
+
+// endWrite records the result err of a write, and returns the result for the client.
+func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, isUnstable bool, err error) error {
+	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); !isLinuxWriter {
+		return err
+	}
+	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+		if errors.Is(err, objectstore.ErrNoSpace) && f.policy >= object.FailWritesWithoutSpace {
+			err = errWriteFailed
+		}
+		if err == nil && isUnstable {
+			f.unstableCount++
+		}
+		f.endRequest(err)
+	})
+	return err
+}
+
+// trackCommit calls commit, which covers the writes that have ended before it, and returns its result.
+func (t *flushTable) trackCommit(request *rpc.Request, handle filehandle.Handle, commit func() error) error {
+	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); !isLinuxWriter {
+		return commit()
+	}
+	key := flushKey{handle.Object, handle.Epoch}
+	var coveredCount uint64
+	t.updateFlush(key, func(f *flush) {
+		f.requestCount++
+		coveredCount = f.unstableCount
+	})
+	err := commit()
+	t.updateFlush(key, func(f *flush) {
+		if err == nil {
+			f.committedCount = max(f.committedCount, coveredCount)
+		}
+		f.endRequest(err)
+	})
+	return err
+}
+
+func (f *flush) endRequest(err error) {
+	f.requestCount--
+	f.replyTime = time.Now()
+	if errors.Is(err, errWriteFailed) {
+		f.state.HasFailedWrite = true
+	} else if err != nil {
+		f.state.HasRefusedRequest = true
+	}
+}
+
+func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) (state object.FlushState, err error) {
+	if err := s.admission.checkHeader(query.Header); err != nil {
+		return state, err
+	}
+	s.writes.flushes.updateFlush(flushKey{query.Object, query.Epoch}, func(f *flush) {
+		f.policy = max(f.policy, query.Policy)
+		state = f.state
+		state.IsFlushing = f.requestCount > 0 || f.committedCount < f.unstableCount
+		if !f.replyTime.IsZero() {
+			state.IdleDuration = time.Since(f.replyTime)
+		}
+	})
+	return state, nil
+}

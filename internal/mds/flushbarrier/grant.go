@@ -1,0 +1,73 @@
+package flushbarrier
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// A recall waits up to idleTimeout for an idle writer, and then up to maxRecallDeferral for the end of a flush.
+	idleTimeout = 10 * time.Second
+	// maxRecallDeferral is the longest time for which a flush delays a recall.
+	maxRecallDeferral = 30 * time.Second
+	// maxStatisticsCount is the number of mirrors that Linux describes in one LAYOUTRETURN.
+	maxStatisticsCount = 4
+)
+
+// Grant is a write layout of a Linux host.
+type Grant struct {
+	Epoch     object.Epoch
+	Locations []recovery.Location
+	Time      time.Time
+	Policy    object.FlushPolicy
+	// IsForFlush means that the host asked with pages to write, not in an OPEN.
+	IsForFlush bool
+	// HasFailedWrite means that the application gets an error, so that its pages need no protection.
+	HasFailedWrite bool
+	// deferralStart is when a recall was first needed.
+	deferralStart time.Time
+}
+
+// IsRecallDue reports whether a needed recall should be sent now. It waits for an
+// idle writer, because an interrupted flush delays the file for much longer.
+func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
+	if g.deferralStart.IsZero() {
+		g.deferralStart = now
+	}
+	switch deferral := now.Sub(g.deferralStart); {
+	case deferral >= maxRecallDeferral || g.HasFailedWrite:
+		return true
+	case deferral >= idleTimeout:
+		return !mirrors.HasUnfinishedFlush()
+	}
+	isFlushStarting := g.IsForFlush && mirrors.countWrites() == 0
+	return mirrors.isIdle() && !isFlushStarting && now.Sub(g.Time) >= idlePeriod
+}
+
+// WasInterrupted reports whether the ff_iostats4 in the grant's LAYOUTRETURN show an interrupted flush.
+// Linux counts bytes as requested when it sends a WRITE, and as completed once they are stable.
+func (g *Grant) WasInterrupted(statistics []nfs4.IOStatistics, wasRecalled bool) bool {
+	var requestedBytes, readCount uint64
+	writtenMirrorCount := 0
+	for _, mirror := range statistics {
+		readCount += mirror.Update.Read.OperationsRequested
+		write := mirror.Update.Write
+		if write.BytesRequested == 0 {
+			continue
+		}
+		if write.BytesCompleted < write.BytesRequested || writtenMirrorCount > 0 && write.BytesRequested != requestedBytes {
+			return true
+		}
+		requestedBytes = write.BytesRequested
+		writtenMirrorCount++
+	}
+	if writtenMirrorCount > 0 {
+		return writtenMirrorCount < len(g.Locations) && len(statistics) < maxStatisticsCount
+	}
+	// A WRITE that is canceled before it is sent is not counted. But Linux answers the recall
+	// of an unused layout with NFS4ERR_NOMATCHING_LAYOUT, so this one was in use.
+	return g.IsForFlush || wasRecalled && readCount == 0
+}

@@ -1,0 +1,61 @@
+package flushbarrier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// idlePeriod is the time without a request after which a writer counts as idle.
+	idlePeriod = 250 * time.Millisecond
+	// reportTimeout is the time in which a running host reports the failure of a request.
+	reportTimeout = 3 * time.Second
+)
+
+// Mirror is the answer of one data server about one grant.
+type Mirror struct {
+	object.FlushState
+	// IsUnreachable means that the run of the server that the grant names gave no answer.
+	IsUnreachable bool
+}
+
+// Mirrors holds one answer for each mirror of a grant.
+type Mirrors []Mirror
+
+func (m Mirrors) hasFailure() bool {
+	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsUnreachable || mirror.HasRefusedRequest })
+}
+
+// HasFailedWrite reports whether the application gets an error from its next fsync or close.
+func (m Mirrors) HasFailedWrite() bool {
+	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.HasFailedWrite })
+}
+
+// HasUnfinishedFlush reports whether a flush is in progress or, once its grant has ended, was interrupted.
+// Linux sends the same WRITEs to every mirror, so different counts reveal one that has not arrived.
+func (m Mirrors) HasUnfinishedFlush() bool {
+	return m.hasFailure() || slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsFlushing || mirror.WriteCount != m[0].WriteCount })
+}
+
+func (m Mirrors) hasRequestWithin(period time.Duration) bool {
+	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.WriteCount > 0 && mirror.IdleDuration < period })
+}
+
+func (m Mirrors) isIdle() bool { return !m.HasUnfinishedFlush() && !m.hasRequestWithin(idlePeriod) }
+
+func (m Mirrors) countWrites() (count uint64) {
+	for _, mirror := range m {
+		count += mirror.WriteCount
+	}
+	return count
+}
+
+// IsReportExpected reports whether the holder of the grant may have returned from an interrupted flush
+// whose error report has not arrived. previous is the answer before m, or nil. New writes since
+// then show that the flush is still running, because an error cancels the writes to all mirrors.
+func (m Mirrors) IsReportExpected(previous Mirrors) bool {
+	hasProgress := previous != nil && m.countWrites() > previous.countWrites()
+	return m.hasFailure() || m.HasUnfinishedFlush() && !hasProgress && m.hasRequestWithin(reportTimeout)
+}

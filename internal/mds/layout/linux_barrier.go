@@ -1,0 +1,245 @@
+package layout
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// markPollInterval separates the checks for the end of a mark.
+	markPollInterval = 250 * time.Millisecond
+	// suspectDelay postpones the queries about a suspect grant for which no request
+	// waits, so that they do not compete with the reclaims after a restart.
+	suspectDelay = 2 * time.Second
+)
+
+// Opens is what the Manager needs to know about open files. No entry may be locked during a call.
+type Opens interface {
+	HasWriteOpen(clientstate.Key, object.FileID) bool
+}
+
+// markWriter records that a flush of client was interrupted, if it is a Linux host.
+func (m *Manager) markWriter(entry *filestate.Entry, client clientstate.Key) {
+	if m.Sessions.IsLinuxClient(client) {
+		m.addMark(entry, client, nil)
+	}
+}
+
+// suspectWriter records that the grant of client ends without the statistics of a LAYOUTRETURN.
+func (m *Manager) suspectWriter(entry *filestate.Entry, client clientstate.Key) {
+	if grant := findLinuxGrant(entry, client); grant != nil && !grant.HasFailedWrite {
+		m.addMark(entry, client, grant)
+	}
+}
+
+// examineReturn marks client if args, which returns its layout, shows an interrupted flush.
+func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutReturnArgs) {
+	layout := entry.Layouts[client]
+	grant := layout.LinuxGrant
+	if grant == nil || !layout.HasWrite || args.IOMode == nfs4.IOModeRead || grant.HasFailedWrite {
+		return
+	}
+	if grant.WasInterrupted(args.FlexFiles.IOStatistics, layout.Returned != nil) {
+		m.addMark(entry, client, nil)
+	}
+}
+
+func (m *Manager) addMark(entry *filestate.Entry, client clientstate.Key, suspect *flushbarrier.Grant) {
+	mark, isNew, isConfirmed := entry.Barrier.AddMark(time.Now(), client, suspect)
+	if isConfirmed {
+		m.storeMark(entry.File.ID, client)
+	}
+	if !isNew {
+		return
+	}
+	delay := suspectDelay
+	if isConfirmed {
+		delay = 0
+	}
+	// The pin keeps the mark in memory.
+	m.Files.Pin(entry)
+	time.AfterFunc(delay, func() {
+		select {
+		case <-m.opensAttached:
+		case <-m.ctx.Done():
+			return
+		}
+		m.Files.Resume(entry)
+		defer m.Files.Unlock(entry)
+		for m.reviewMark(entry, client, mark); entry.Barrier.Marks[client] == mark && m.sleepUnlocked(entry, markPollInterval); {
+			m.reviewMark(entry, client, mark)
+		}
+	})
+}
+
+func (m *Manager) removeMark(entry *filestate.Entry, client clientstate.Key) {
+	if entry.Barrier.Marks[client].Suspect == nil {
+		m.deleteStoredMark(entry.File.ID, client)
+	}
+	entry.Barrier.RemoveMark(client)
+	entry.WakeWaiters()
+}
+
+// closeMark ends the mark of a client that has no open for writing. Each unsaved
+// page references its open file, so Linux closes it only after the last write.
+// The opens of a lost client end too, but after its record.
+func (m *Manager) closeMark(entry *filestate.Entry, client clientstate.Key) {
+	if mark := entry.Barrier.Marks[client]; mark != nil && !mark.IsWriterLost && m.Sessions.HasClient(client) {
+		m.removeMark(entry, client)
+		entry.Barrier.RecordClose()
+	}
+}
+
+// loseLinuxWriter records that client will not repeat an interrupted flush.
+func (m *Manager) loseLinuxWriter(entry *filestate.Entry, client clientstate.Key) {
+	m.suspectWriter(entry, client)
+	if mark := entry.Barrier.Marks[client]; mark != nil {
+		mark.IsWriterLost = true
+	}
+}
+
+// examineSuspect confirms or removes a mark whose grant is suspect, and ends the mark of a lost
+// writer. It unlocks entry meanwhile, and reports whether mark remains.
+func (m *Manager) examineSuspect(entry *filestate.Entry, client clientstate.Key, mark *flushbarrier.Mark) bool {
+	isCurrent := func() bool { return entry.Barrier.Marks[client] == mark && m.ctx.Err() == nil }
+	if grant := mark.Suspect; grant != nil && isCurrent() {
+		switch mirrors := m.queryFlush(entry, grant); {
+		case !isCurrent() || mark.Suspect != grant:
+		case mirrors.HasUnfinishedFlush():
+			m.addMark(entry, client, nil)
+		default:
+			m.removeMark(entry, client)
+		}
+	}
+	if isCurrent() && mark.Suspect == nil && (mark.IsWriterLost || !m.Sessions.HasClient(client)) {
+		m.recordLostFlush(entry.File.ID)
+		m.removeMark(entry, client)
+	}
+	return isCurrent()
+}
+
+// reviewMark removes mark if its writer has saved or lost its pages. It unlocks entry meanwhile.
+func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mark *flushbarrier.Mark) {
+	if !m.examineSuspect(entry, client, mark) {
+		return
+	}
+	if m.Sessions.IsInGrace(client) {
+		// The host has neither reclaimed its opens nor been able to write.
+		entry.Barrier.PostponeMark(time.Now(), client)
+		return
+	}
+	file := entry.File.ID
+	isDue := mark.IsDue(time.Now())
+	m.Files.Suspend(entry)
+	isClosed := !m.opens.HasWriteOpen(client, file)
+	isRunning := isDue && !isClosed && m.probeClient(client, file)
+	m.Files.Resume(entry)
+	var mirrors flushbarrier.Mirrors
+	if layout := entry.Layouts[client]; isRunning && layout != nil && layout.HasWrite && layout.LinuxGrant != nil {
+		mirrors = m.queryFlush(entry, layout.LinuxGrant)
+	}
+	switch {
+	case entry.Barrier.Marks[client] != mark:
+	case isClosed:
+		m.closeMark(entry, client)
+	case isDue && !isRunning:
+		// A host that resumes needs time to start its write-back.
+		entry.Barrier.PostponeMark(time.Now(), client)
+	case isRunning && mark.IsExpired(time.Now(), mirrors):
+		m.removeMark(entry, client)
+	}
+}
+
+// probeClient reports whether client answers a callback in time. An idle host sends
+// only one request a minute, so the callback recalls a layout that does not exist.
+func (m *Manager) probeClient(client clientstate.Key, file object.FileID) bool {
+	ctx, cancel := context.WithTimeout(m.ctx, holdTimeout)
+	defer cancel()
+	stateID := makeStateID(&filestate.Layout{State: layoutstate.State{ID: m.Leader.AllocateID()}, Sequence: 1})
+	err := m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID)
+	_, isStatus := errors.AsType[nfs4.Status](err)
+	return err == nil || isStatus
+}
+
+// awaitMarks returns recovery.ErrMustWait if isBlocked stays true for holdTimeout.
+func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, isBlocked func() bool) error {
+	if !isBlocked() {
+		return nil
+	}
+	for client, mark := range maps.Clone(entry.Barrier.Marks) {
+		m.examineSuspect(entry, client, mark)
+	}
+	return m.retryUntilAvailable(ctx, entry, func() error {
+		switch {
+		case entry.IsDeleted():
+			return syscall.ESTALE
+		case isBlocked():
+			return recovery.ErrMustWait
+		}
+		return nil
+	}, nil)
+}
+
+// awaitFlushes delays a request of client for the size and the change attribute, which
+// precedes the reads after an open or a lock, while another host may have unsaved pages.
+func (m *Manager) awaitFlushes(ctx context.Context, entry *filestate.Entry, client clientstate.Key) error {
+	previous := map[object.Epoch]flushbarrier.Mirrors{}
+	for deadline := time.Now().Add(holdTimeout); !entry.Barrier.IsBlocking(client) && m.isReportExpected(entry, client, previous); {
+		if time.Now().After(deadline) || !m.sleepUnlocked(entry, flushPollInterval) {
+			return recovery.ErrMustWait
+		}
+	}
+	return m.awaitMarks(ctx, entry, func() bool { return entry.Barrier.IsBlocking(client) })
+}
+
+// isReportExpected reports whether a request of client may have overtaken another host's report of
+// an interrupted flush, for which close does not wait. previous holds the mirrors' earlier answers.
+func (m *Manager) isReportExpected(entry *filestate.Entry, client clientstate.Key, previous map[object.Epoch]flushbarrier.Mirrors) bool {
+	for _, writer := range m.listLinuxWriters(entry) {
+		grant := findLinuxGrant(entry, writer)
+		if writer == client || grant == nil {
+			continue
+		}
+		mirrors := m.queryFlush(entry, grant)
+		isExpected := mirrors.IsReportExpected(previous[grant.Epoch])
+		previous[grant.Epoch] = mirrors
+		// Only the LAYOUTRETURN tells whether a recall has canceled a write.
+		layout := entry.Layouts[writer]
+		if isExpected || layout != nil && layout.Returned != nil && !isRecallStalled(layout) {
+			return true
+		}
+	}
+	return false
+}
+
+// listLinuxWriters returns the clients that may be using a Linux grant: a revoked one, or one from before a restart too.
+func (m *Manager) listLinuxWriters(entry *filestate.Entry) (writers []clientstate.Key) {
+	holder := entry.File.Intent.Client
+	if entry.File.Intent.SavesWithoutCommit {
+		layout := entry.Layouts[holder]
+		state, isKnown := m.clients.Load(holder)
+		if layout != nil && layout.HasWrite || isKnown && state.(*clientState).isUndecided.Load() {
+			writers = append(writers, holder)
+		}
+	}
+	if m.staleLayoutCount.Load() == 0 {
+		return writers
+	}
+	for client, layout := range entry.Layouts {
+		if client != holder && layout.HasWrite {
+			writers = append(writers, client)
+		}
+	}
+	return writers
+}

@@ -1,0 +1,68 @@
+package layout
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// checkWriteQuota returns EDQUOT if the file's quota is reached, unless client must repeat an interrupted flush.
+func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key) error {
+	quotaErr := m.Namespace.CheckWriteQuota(entry.File.ID)
+	mark := entry.Barrier.Marks[client]
+	if quotaErr == nil || mark == nil {
+		return quotaErr
+	}
+	if inode, err := m.Namespace.GetInode(entry.File.ID); err != nil || mark.IsExemptFromQuota(inode.Size) {
+		return err
+	}
+	return quotaErr
+}
+
+// recordRefusal records the loss of a marked client's pages if err makes Linux discard them.
+func (m *Manager) recordRefusal(entry *filestate.Entry, client clientstate.Key, err error) {
+	mark := entry.Barrier.Marks[client]
+	if mark != nil && mark.Suspect == nil && (errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT)) {
+		m.recordLostFlush(entry.File.ID)
+	}
+}
+
+// watchSpareSpace raises the policy of the existing Linux layouts whenever the spare space ends.
+func (m *Manager) watchSpareSpace() {
+	for hadSpareSpace := true; ; {
+		select {
+		case <-time.After(quotaTick):
+		case <-m.ctx.Done():
+			return
+		}
+		hasSpareSpace := m.Registry.HasSpareSpace()
+		if hadSpareSpace && !hasSpareSpace {
+			m.failWritesWithoutSpace()
+		}
+		hadSpareSpace = hasSpareSpace
+	}
+}
+
+func (m *Manager) failWritesWithoutSpace() {
+	var queries errgroup.Group
+	queries.SetLimit(maxQuotaQueryCount)
+	for _, file := range m.Files.ListActiveFiles() {
+		queries.Go(func() error {
+			m.notifyFile(file, func(entry *filestate.Entry) {
+				if grant := findLinuxGrant(entry, entry.File.Intent.Client); grant != nil && grant.Policy == object.FailNoWrite {
+					grant.Policy = object.FailWritesWithoutSpace
+					m.queryFlush(entry, grant)
+				}
+			})
+			return nil
+		})
+	}
+	_ = queries.Wait() // No query returns an error.
+}

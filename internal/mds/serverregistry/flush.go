@@ -1,0 +1,41 @@
+package serverregistry
+
+import (
+	"context"
+	"errors"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+)
+
+// spareBytes is more than clients write to one server between its probe and the next change of their policy.
+const spareBytes = 4 << 30
+
+// QueryFlush returns the state of the layout with epoch on mirror, and raises its policy.
+func (r *Registry) QueryFlush(ctx context.Context, mirror recovery.Location, epoch object.Epoch, policy object.FlushPolicy) (object.FlushState, error) {
+	current := r.GetView(mirror.Store).connection
+	if current == nil || current.header.Boot != mirror.Boot {
+		return object.FlushState{}, errUnavailable
+	}
+	state, err := current.QueryFlush(ctx, control.FlushQuery{Header: current.header, Object: mirror.Object, Epoch: epoch, Policy: policy})
+	if errors.Is(err, rpc.ErrProcedureUnavailable) {
+		return object.FlushState{}, nil // The server has not been upgraded yet.
+	}
+	return state, err
+}
+
+// HasSpareSpace reports whether enough servers have ample space to replace the full mirrors of a layout.
+func (r *Registry) HasSpareSpace() bool {
+	spareCount := 0
+	for _, s := range r.servers.Load().list {
+		if view := s.view.Load(); view.State == recovery.ServerUp && !view.IsDraining && view.Health.FreeBytes >= spareBytes {
+			spareCount++
+		}
+		if spareCount == recovery.MinimumMirrorCount {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,44 @@
+package control
+
+import (
+	"context"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// FlushQuery asks for the object.FlushState of the layout with Epoch, after raising
+// its policy to Policy. The reply never waits for the disk.
+type FlushQuery struct {
+	Header Header
+	Object object.ID
+	Epoch  object.Epoch
+	Policy object.FlushPolicy
+}
+
+// CodeXDR implements xdr.Value.
+func (v *FlushQuery) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	codeID(c, &v.Object)
+	xdr.Uint64(c, &v.Epoch)
+	if xdr.Uint32(c, &v.Policy); v.Policy > object.FailAllWrites {
+		c.FailInvalid("flush policy", uint32(v.Policy))
+	}
+}
+
+type flushReply object.FlushState
+
+// CodeXDR implements xdr.Value.
+func (v *flushReply) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.WriteCount)
+	xdr.Bool(c, &v.IsFlushing)
+	xdr.Bool(c, &v.HasRefusedRequest)
+	xdr.Bool(c, &v.HasFailedWrite)
+	xdr.Int64(c, &v.IdleDuration)
+}
+
+// QueryFlush returns what the DS has received under one layout of a Linux host.
+func (c *Client) QueryFlush(ctx context.Context, query FlushQuery) (object.FlushState, error) {
+	reply, err := callProcedure[flushReply](ctx, c, procedureQueryFlush, &query, nil)
+	return object.FlushState(reply), err
+}

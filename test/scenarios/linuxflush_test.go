@@ -1,0 +1,152 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+const flushBytes = 4096
+
+// openBesideLinuxWriter returns one file as a Linux host with a write layout has it open, and as another client has.
+func openBesideLinuxWriter(c *harness.Cluster, linuxHost, otherHost *harness.ScriptedClient, name string) (writer, other *harness.ScriptedFile) {
+	writer = linuxHost.OpenFile(name)
+	other = otherHost.OpenFile(name)
+	writer.GetLayout()
+	for _, mirror := range writer.Mirrors {
+		c.WriteAsLinux(mirror, 0, generateData(1, flushBytes))
+	}
+	return writer, other
+}
+
+// startLinuxFlush returns a file whose Linux writer has sent its WRITEs, but no COMMIT.
+func startLinuxFlush(t *testing.T) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
+	t.Parallel()
+	c = harness.Start(t, clustertest.Options{})
+	writer, other = openBesideLinuxWriter(c, c.NewScriptedLinuxClient("writer"), c.NewScriptedClient("other"), "output")
+	return c, writer, other
+}
+
+func finishLinuxFlush(c *harness.Cluster, writer *harness.ScriptedFile) {
+	for _, mirror := range writer.Mirrors {
+		c.CommitAsLinux(mirror)
+	}
+}
+
+func TestCompleteLinuxFlushDelaysNobody(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	finishLinuxFlush(c, writer)
+	require.NoError(t, other.TryGetSize())
+	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
+	require.Empty(t, c.GetStatus().InterruptedFlushes)
+	require.NoError(t, writer.TrySetSize(1))
+}
+
+func TestCanceledLinuxFlushDelaysOthersUntilClose(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	writer.ReturnLayoutWithStatistics(flushBytes, 0)
+	require.Equal(t, []admin.InterruptedFlush{{File: writer.ID, Path: "/output"}}, c.GetStatus().InterruptedFlushes)
+	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay)
+	require.ErrorIs(t, other.TryGetLayout(), nfs4.ErrLayoutTryLater)
+	require.ErrorIs(t, writer.TrySetSize(1), nfs4.ErrDelay)
+
+	require.NoError(t, writer.TryGetSize())
+	writer.GetLayout()
+	writer.SaveData(0, generateData(1, flushBytes))
+	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
+	writer.Close()
+	require.NoError(t, other.TryGetSize())
+	require.Empty(t, c.GetStatus().InterruptedFlushes)
+}
+
+func TestGetAttrDoesNotOvertakeLinuxErrorReport(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	finishLinuxFlush(c, writer)
+	require.Equal(t, nfs3.ErrFBig, c.WriteAsLinux(writer.Mirrors[1], 1<<62, []byte("x")).Status)
+	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay)
+	writer.ReturnLayout(writer.Devices[1])
+	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
+}
+
+func TestRestartDelaysOnlyFilesWithInterruptedLinuxFlush(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	linuxHost := c.NewScriptedLinuxClient("writer")
+	otherHost := c.NewScriptedClient("other")
+	marked, markedReader := openBesideLinuxWriter(c, linuxHost, otherHost, "marked")
+	marked.ReturnLayoutWithStatistics(flushBytes, 0)
+	flushing, flushingReader := openBesideLinuxWriter(c, linuxHost, otherHost, "flushing")
+	flushed, flushedReader := openBesideLinuxWriter(c, linuxHost, otherHost, "flushed")
+	finishLinuxFlush(c, flushed)
+
+	c.RestartMDS()
+	linuxHost.Connect()
+	otherHost.Connect()
+	otherHost.CompleteReclaim()
+	require.NoError(t, flushedReader.TryGetSize())
+	for _, file := range []*harness.ScriptedFile{marked, flushing, flushed} {
+		file.ReclaimOpen()
+	}
+	linuxHost.CompleteReclaim()
+	require.NoError(t, flushedReader.TryGetSize())
+	require.ErrorIs(t, markedReader.TryGetSize(), nfs4.ErrDelay)
+	require.ErrorIs(t, flushingReader.TryGetSize(), nfs4.ErrDelay)
+	require.Equal(t, 2, c.GetStatus().InterruptedFlushCount)
+}
+
+func TestLostLinuxFlushIsListedUntilTheFileIsRewritten(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{LeasePeriod: 4 * time.Second})
+	linuxHost := c.NewScriptedLinuxClient("writer")
+	otherHost := c.NewScriptedClient("other")
+	flushing, other := openBesideLinuxWriter(c, linuxHost, otherHost, "flushing")
+	flushed, flushedReader := openBesideLinuxWriter(c, linuxHost, otherHost, "flushed")
+	finishLinuxFlush(c, flushed)
+	linuxHost.Disconnect()
+	harness.WaitUntil(t, "a flush is lost, and no file waits", func() bool {
+		return c.GetStatus().LostFlushCount > 0 && other.TryGetSize() == nil && flushedReader.TryGetSize() == nil
+	})
+
+	c.RestartMDS()
+	otherHost.Connect()
+	other.ReclaimOpen()
+	otherHost.CompleteReclaim()
+	require.Equal(t, []admin.InterruptedFlush{{File: flushing.ID, Path: "/flushing", IsLost: true}}, c.GetStatus().InterruptedFlushes)
+	harness.WaitUntil(t, "the file is truncated", func() bool { return other.TrySetSize(0) == nil })
+	require.Empty(t, c.GetStatus().InterruptedFlushes)
+}
+
+func TestQuotaFailsLinuxWritesWithCountZero(t *testing.T) {
+	c, writer, _ := startLinuxFlush(t)
+	_, err := c.RunCommand("quota", "set", "/", "--bytes", "1KiB")
+	require.NoError(t, err)
+	harness.WaitUntil(t, "a WRITE gets a count of 0", func() bool {
+		result := c.WriteAsLinux(writer.Mirrors[0], flushBytes, []byte("x"))
+		require.Equal(t, nfs3.OK, result.Status)
+		return result.Count == 0
+	})
+}
+
+func TestQuotaAdmitsRepetitionOfInterruptedLinuxFlush(t *testing.T) {
+	c, writer, _ := startLinuxFlush(t)
+	require.NoError(t, writer.TryCommitLayout(harness.NewContext(t), flushBytes))
+	writer.ReturnLayoutWithStatistics(2*flushBytes, flushBytes)
+	_, err := c.RunCommand("quota", "set", "/", "--bytes", "1KiB")
+	require.NoError(t, err)
+	unmarked := c.NewScriptedClient("unmarked").OpenFile("more")
+	size := uint64(0)
+	harness.WaitUntil(t, "the quota is reached", func() bool {
+		size++
+		return nfs4.ToStatus(unmarked.TrySetSize(size)) == nfs4.ErrDQuot
+	})
+	writer.GetLayout()
+	writer.SaveData(flushBytes, generateData(2, flushBytes))
+	require.EqualValues(t, 1, c.WriteAsLinux(writer.Mirrors[0], 0, []byte("x")).Count)
+}
