@@ -113,3 +113,19 @@ func TestInterruptedLockLeavesTheEarlierLocks(t *testing.T) {
 		require.Equal(t, expected, conflict, "offset %d", offset)
 	}
 }
+
+func TestWaiterPrecedesAHolderThatLocksAgain(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	holder, waiter := createFile(t, f.peer, "file"), createFile(t, f.files, "file")
+	lock := client.Lock{Type: client.WriteLock}
+	require.NoError(t, holder.Lock(ctx, lock))
+	var waiting errgroup.Group
+	// A repeated request proves that the first one was denied.
+	requestCount := f.network.countRequests(f.cluster.MDSAddresses()...) + 3
+	waiting.Go(func() error { return incrementUnderLock(ctx, waiter) })
+	require.Eventually(t, func() bool { return f.network.countRequests(f.cluster.MDSAddresses()...) >= requestCount }, waitTimeout, pollInterval)
+	require.NoError(t, holder.Unlock(ctx, lock))
+	require.NoError(t, holder.Lock(ctx, lock))
+	requireContents(t, f.peer, "file", []byte{1})
+	require.NoError(t, waiting.Wait())
+}

@@ -61,3 +61,14 @@ mount stayed old. Each order ran once, and gave no error, no wrong block and a c
 | Members one at a time, as documented until then | 9.7 s: from the second restart to the third. `mirrorfs wait` fails in between. |
 
 In the last case the waiting member advised replacing its peer with an empty one. It now names the other release.
+
+## Cost
+
+`BenchmarkCommit/members=3` with `-cpu 8`, alternating, on a shared machine with a load average of about 60. All members
+share one disk. These are comparisons, not figures for the product.
+
+| Load | Majority | All three |
+|---|---|---|
+| One client, median | 831, 842, 828 µs | 1,065, 910, 1,058 µs |
+| One client, p99 | 3.0, 3.0, 3.5 ms | 4.4, 3.9, 5.2 ms |
+| 1,200 clients, updates/s | 206,000, 189,000, 169,000 | 186,000, 242,000, 151,000 |
