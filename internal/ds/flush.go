@@ -3,6 +3,7 @@ package ds
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,8 +17,13 @@ import (
 // flushTableCapacity is the number of recently used layouts whose state a flushTable retains.
 const flushTableCapacity = 1 << 15
 
-// errWriteFailed stands for a WRITE reply with a count of 0; see object.FlushPolicy.
-var errWriteFailed = errors.New("the write fails by the policy of its layout")
+var (
+	// errWriteFailed stands for a WRITE reply with a count of 0; see object.FlushPolicy.
+	errWriteFailed = errors.New("the write fails by the policy of its layout")
+	// errFirstWriteFailed also makes the reply stable, so that the statistics of Linux confirm its receipt.
+	// Later replies are not, because Linux extends the file to the offset of a stable reply.
+	errFirstWriteFailed = fmt.Errorf("first failure: %w", errWriteFailed)
+)
 
 // flushTable follows the flushes of Linux hosts, for package flushbarrier of the
 // metadata server. It is safe for concurrent use, and its zero value is empty.
@@ -81,6 +87,9 @@ func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, is
 	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
 		if errors.Is(err, objectstore.ErrNoSpace) && f.policy >= object.FailWritesWithoutSpace {
 			err = errWriteFailed
+		}
+		if errors.Is(err, errWriteFailed) && !f.state.HasFailedWrite {
+			err = errFirstWriteFailed
 		}
 		if err == nil && isUnstable {
 			f.unstableCount++

@@ -84,7 +84,7 @@ func TestRecallWaitsForIdleWriterWithinLimits(t *testing.T) {
 		{"between flushes", Grant{}, Mirrors{busyMirror, busyMirror}, idleTimeout},
 		{"one mirror lacks a write", Grant{}, Mirrors{idleMirror, {}}, maxRecallDeferral},
 		{"flushing", Grant{}, Mirrors{flushingMirror, idleMirror}, maxRecallDeferral},
-		{"after a failed write", Grant{HasFailedWrite: true}, Mirrors{flushingMirror, flushingMirror}, 0},
+		{"after a failed write", Grant{}, Mirrors{flushingMirror, {FlushState: object.FlushState{HasFailedWrite: true}}}, idlePeriod},
 	} {
 		var deferral time.Duration
 		for deferral <= maxRecallDeferral && !testCase.grant.IsRecallDue(startTime.Add(deferral), testCase.mirrors) {
@@ -101,6 +101,15 @@ func TestReportIsExpectedAfterAFailureOrAStalledFlush(t *testing.T) {
 	require.True(t, flushing.IsReportExpected(flushing))
 	require.False(t, flushing.IsReportExpected(Mirrors{flushingMirror, {}}))
 	require.True(t, Mirrors{idleMirror, {IsUnreachable: true}}.IsReportExpected(Mirrors{{}, {}}))
+}
+
+func TestFailedWriteExcusesAFlushOnlyIfLinuxHasReceivedIt(t *testing.T) {
+	grant := Grant{Policy: object.FailAllWrites}
+	statistics := make([]nfs4.IOStatistics, 1)
+	statistics[0].Update.Write.BytesRequested = 8
+	require.True(t, grant.WasInterrupted(&nfs4.FlexFilesReturn{IOStatistics: statistics}, true))
+	statistics[0].Update.Write.BytesNotDelivered = 4
+	require.False(t, grant.WasInterrupted(&nfs4.FlexFilesReturn{IOStatistics: statistics}, true))
 }
 
 func TestStatisticsRevealInterruptedFlush(t *testing.T) {
@@ -124,6 +133,6 @@ func TestStatisticsRevealInterruptedFlush(t *testing.T) {
 			statistics[index].Update.Write = write
 		}
 		grant := Grant{Locations: make([]recovery.Location, 2), IsForFlush: testCase.isForFlush}
-		require.Equal(t, testCase.isInterrupted, grant.WasInterrupted(statistics, testCase.wasRecalled), testCase.name)
+		require.Equal(t, testCase.isInterrupted, grant.WasInterrupted(&nfs4.FlexFilesReturn{IOStatistics: statistics}, testCase.wasRecalled), testCase.name)
 	}
 }

@@ -25,8 +25,8 @@ type Grant struct {
 	Policy    object.FlushPolicy
 	// IsForFlush means that the host asked with pages to write, not in an OPEN.
 	IsForFlush bool
-	// HasFailedWrite means that the application gets an error, so that its pages need no protection.
-	HasFailedWrite bool
+	// failureTime is when a mirror was first seen to have failed a write.
+	failureTime time.Time
 	// deferralStart is when a recall was first needed.
 	deferralStart time.Time
 }
@@ -37,8 +37,13 @@ func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
 	if g.deferralStart.IsZero() {
 		g.deferralStart = now
 	}
+	if g.failureTime.IsZero() && mirrors.hasFailedWrite() {
+		g.failureTime = now
+	}
+	// A recall cancels the requests whose replies the host has not read yet.
+	hasReceivedFailure := !g.failureTime.IsZero() && now.Sub(g.failureTime) >= idlePeriod
 	switch deferral := now.Sub(g.deferralStart); {
-	case deferral >= maxRecallDeferral || g.HasFailedWrite:
+	case deferral >= maxRecallDeferral || hasReceivedFailure:
 		return true
 	case deferral >= idleTimeout:
 		return !mirrors.HasUnfinishedFlush()
@@ -49,10 +54,14 @@ func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
 
 // WasInterrupted reports whether the ff_iostats4 in the grant's LAYOUTRETURN show an interrupted flush.
 // Linux counts bytes as requested when it sends a WRITE, and as completed once they are stable.
-func (g *Grant) WasInterrupted(statistics []nfs4.IOStatistics, wasRecalled bool) bool {
+func (g *Grant) WasInterrupted(report *nfs4.FlexFilesReturn, wasRecalled bool) bool {
+	// Linux counts bytes as not delivered only if it has received a stable reply with a count of 0.
+	if g.Policy == object.FailAllWrites && report.HasUndeliveredWrites() {
+		return false // The program gets an error, and a mark would exempt it from its quota.
+	}
 	var requestedBytes, readCount uint64
 	writtenMirrorCount := 0
-	for _, mirror := range statistics {
+	for _, mirror := range report.IOStatistics {
 		readCount += mirror.Update.Read.OperationsRequested
 		write := mirror.Update.Write
 		if write.BytesRequested == 0 {
@@ -65,7 +74,7 @@ func (g *Grant) WasInterrupted(statistics []nfs4.IOStatistics, wasRecalled bool)
 		writtenMirrorCount++
 	}
 	if writtenMirrorCount > 0 {
-		return writtenMirrorCount < len(g.Locations) && len(statistics) < maxStatisticsCount
+		return writtenMirrorCount < len(g.Locations) && len(report.IOStatistics) < maxStatisticsCount
 	}
 	// A WRITE that is canceled before it is sent is not counted. But Linux answers the recall
 	// of an unused layout with NFS4ERR_NOMATCHING_LAYOUT, so this one was in use.

@@ -28,8 +28,7 @@ func (m Mirrors) hasFailure() bool {
 	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsUnreachable || mirror.HasRefusedRequest })
 }
 
-// HasFailedWrite reports whether the application gets an error from its next fsync or close.
-func (m Mirrors) HasFailedWrite() bool {
+func (m Mirrors) hasFailedWrite() bool {
 	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.HasFailedWrite })
 }
 

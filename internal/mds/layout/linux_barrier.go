@@ -38,7 +38,7 @@ func (m *Manager) markWriter(entry *filestate.Entry, client clientstate.Key) {
 
 // suspectWriter records that the grant of client ends without the statistics of a LAYOUTRETURN.
 func (m *Manager) suspectWriter(entry *filestate.Entry, client clientstate.Key) {
-	if grant := findLinuxGrant(entry, client); grant != nil && !grant.HasFailedWrite {
+	if grant := findLinuxGrant(entry, client); grant != nil {
 		m.addMark(entry, client, grant)
 	}
 }
@@ -47,10 +47,13 @@ func (m *Manager) suspectWriter(entry *filestate.Entry, client clientstate.Key) 
 func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutReturnArgs) {
 	layout := entry.Layouts[client]
 	grant := layout.LinuxGrant
-	if grant == nil || !layout.HasWrite || args.IOMode == nfs4.IOModeRead || grant.HasFailedWrite {
+	if grant == nil || !layout.HasWrite || args.IOMode == nfs4.IOModeRead {
 		return
 	}
-	if grant.WasInterrupted(args.FlexFiles.IOStatistics, layout.Returned != nil) {
+	if args.FlexFiles.HasUndeliveredWrites() {
+		m.recordDiscardedPages(entry, client)
+	}
+	if grant.WasInterrupted(&args.FlexFiles, layout.Returned != nil) {
 		m.addMark(entry, client, nil)
 	}
 }

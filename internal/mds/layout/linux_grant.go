@@ -158,7 +158,6 @@ func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, la
 	for isRecallNeeded(entry, writer, layout) {
 		grant := layout.LinuxGrant
 		mirrors := m.queryFlush(entry, grant)
-		grant.HasFailedWrite = grant.Policy == object.FailAllWrites && mirrors.HasFailedWrite()
 		if isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors)) {
 			m.recallWriter(entry, writer, layout)
 			return

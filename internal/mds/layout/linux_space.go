@@ -26,10 +26,16 @@ func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key
 	return quotaErr
 }
 
-// recordRefusal records the loss of a marked client's pages if err makes Linux discard them.
+// recordRefusal calls recordDiscardedPages if err, the result of a request with pages to write, is final.
 func (m *Manager) recordRefusal(entry *filestate.Entry, client clientstate.Key, err error) {
-	mark := entry.Barrier.Marks[client]
-	if mark != nil && mark.Suspect == nil && (errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT)) {
+	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {
+		m.recordDiscardedPages(entry, client)
+	}
+}
+
+// recordDiscardedPages records a loss if client is marked, because no program may be left to get the error.
+func (m *Manager) recordDiscardedPages(entry *filestate.Entry, client clientstate.Key) {
+	if mark := entry.Barrier.Marks[client]; mark != nil && mark.Suspect == nil {
 		m.recordLostFlush(entry.File.ID)
 	}
 }

@@ -2,7 +2,6 @@ package layout
 
 import (
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -135,7 +134,6 @@ func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	case layout == nil || m.checkWriteQuota(entry, writer) == nil:
 	case layout.LinuxGrant != nil && layout.HasWrite:
 		layout.LinuxGrant.Policy = object.FailAllWrites
-		m.recordRefusal(entry, writer, syscall.EDQUOT)
 		m.deferRecall(entry)
 	default:
 		m.startRecall(entry, writer, layout)
