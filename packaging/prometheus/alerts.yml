@@ -48,6 +48,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} files have at most one complete mirror."
+      - alert: MirrorfsLostFlush
+        expr: mirrorfs_lost_flushes > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files may be incomplete, because a Linux host could not repeat a flush."
       - alert: MirrorfsRepairStalled
         expr: mirrorfs_pending_repairs > 0 and increase(mirrorfs_completed_repairs_total[10m]) == 0 and increase(mirrorfs_repair_copied_bytes_total[10m]) == 0
         for: 10m
