@@ -112,6 +112,13 @@ func (b *Budget) GetUsedBytes() int {
 	return b.usedBytes
 }
 
+// CountQueuedRequests returns the number of requests that are not granted.
+func (b *Budget) CountQueuedRequests() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.queue.Len()
+}
+
 func (b *Budget) takeBytes(byteCount, spareBytes int) bool {
 	if b.usedBytes > 0 && b.usedBytes+byteCount+spareBytes > b.limitBytes {
 		return false

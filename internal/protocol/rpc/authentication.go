@@ -1,6 +1,10 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
 
 // Limits of a connection with a Limiter, until MarkAuthenticated.
 const (
@@ -36,6 +40,23 @@ func (c *Conn) getInFlightLimits() (callCount, byteCount int) {
 		return min(c.config.MaxInFlightCalls, maxUnauthenticatedCalls), min(c.config.MaxInFlightBytes, maxUnauthenticatedBytes)
 	}
 	return c.config.MaxInFlightCalls, c.config.MaxInFlightBytes
+}
+
+// authenticatePrefix applies Config.IsAuthentic to the large call that is next in the input.
+func (c *Conn) authenticatePrefix() error {
+	// The RPC version, the program, its version and the procedure precede the credential.
+	const credentialOffset = messagePrefixSize + 4*4
+	if c.config.IsAuthentic == nil || !c.isUnauthenticated.Load() {
+		return nil
+	}
+	if err := c.reader.fill(idleBufferSize); err != nil {
+		return err
+	}
+	decoder := xdr.NewDecoder(c.reader.unread[credentialOffset:idleBufferSize])
+	if decodeCredential(decoder, new(Credential)) == 0 && c.config.IsAuthentic(decoder.Remaining()) {
+		c.MarkAuthenticated()
+	}
+	return nil
 }
 
 // admitLargeMessage applies the Limiter. The connection takes its slot only after

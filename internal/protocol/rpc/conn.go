@@ -67,6 +67,10 @@ type Config struct {
 	OverloadTimeout time.Duration
 	// Limiter, if not nil, keeps the connection within low limits until Conn.MarkAuthenticated.
 	Limiter Limiter
+	// IsAuthentic, if not nil, gets the start of the arguments of a large call on an
+	// unauthenticated connection. If it returns true, the connection is authenticated
+	// before it waits for memory, which can take longer than the Limiter allows.
+	IsAuthentic func(argumentPrefix []byte) bool
 	// MemoryPool, if not nil, limits this connection together with others. It requires
 	// Serve, and handlers that call Request.AllocatePayload before they return.
 	MemoryPool *MemoryPool

@@ -38,8 +38,9 @@ const (
 // memory only once the kernel has received all of it, and a payload only while the peer
 // reads its replies, so stalled peers leave the second half to the others.
 type MemoryPool struct {
-	budgetBytes   int
-	budgetByClass [memoryClassCount]*memorybudget.Budget
+	budgetBytes    int
+	budgetByClass  [memoryClassCount]*memorybudget.Budget
+	growingBuffers *memorybudget.Budget
 
 	mutex       sync.Mutex
 	connections map[*Conn]struct{}
@@ -48,6 +49,7 @@ type MemoryPool struct {
 // NewMemoryPool returns a pool of limitBytes. The caller must run Run.
 func NewMemoryPool(limitBytes int) *MemoryPool {
 	p := &MemoryPool{budgetBytes: limitBytes / int(memoryClassCount), connections: map[*Conn]struct{}{}}
+	p.growingBuffers = memorybudget.New(maxGrowingCount)
 	for class := range p.budgetByClass {
 		p.budgetByClass[class] = memorybudget.New(p.budgetBytes)
 	}

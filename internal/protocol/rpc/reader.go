@@ -105,16 +105,6 @@ func (r *reader) readFull(destination []byte) error {
 	return nil
 }
 
-// awaitInput returns once the next length bytes can be read without a wait. It returns
-// earlier if the kernel cannot buffer that much, or the transport is not a plain socket.
-func (r *reader) awaitInput(length int) error {
-	missingLength := length - len(r.unread)
-	if r.socket == nil || missingLength <= 0 {
-		return nil
-	}
-	return r.socket.Read(func(descriptor uintptr) bool { return pollInput(int(descriptor), missingLength) })
-}
-
 // discard skips length bytes.
 func (r *reader) discard(length int) error {
 	for length > 0 {

@@ -49,6 +49,9 @@ func (c *Conn) receiveMessage() error {
 	c.memory.latestXID.Store(xid)
 	var reserved reservation
 	if length > largeMessageSize {
+		if err := c.authenticatePrefix(); err != nil {
+			return err
+		}
 		if reserved, err = c.reserveLargeCall(length, length); err != nil {
 			return err
 		}

@@ -29,6 +29,8 @@ type memoryAccount struct {
 	waiterCount       atomic.Int32
 	latestXID         atomic.Uint32
 	input, output     stallCounter
+	// isBufferFixed belongs to the reading goroutine.
+	isBufferFixed bool
 }
 
 // stallCounter counts the sweeps during which a transfer has waited for the peer.
@@ -53,10 +55,12 @@ func (s *stallCounter) countSweep() int32 {
 // reserveLargeCall must precede the allocation of a message of length bytes,
 // of which the next missingLength are yet to be read.
 func (c *Conn) reserveLargeCall(length, missingLength int) (reservation, error) {
-	awaitInput := func() error { return c.reader.awaitInput(missingLength) }
+	awaitInput := func() error { return c.awaitInput(missingLength) }
 	if err := c.admitLargeMessage(awaitInput); err != nil {
 		return reservation{}, err
 	}
+	// After a wait the receive buffer is full, so it can shrink.
+	defer c.adjustReceiveBuffer()
 	return c.reserveMemory(largeCalls, callOverheadBytes+getBufferCapacity(length), awaitInput)
 }
 
