@@ -50,6 +50,7 @@ func (s *server) WriteMetrics(ctx context.Context, writer monitoring.Writer) {
 	writer.WriteGauge("ds_objects", "Stored objects.", float64(statistics.ObjectCount))
 	writer.WriteGauge("ds_damaged_objects", "Lower bound of the objects with a wrong checksum.", float64(len(statistics.Damaged)))
 	writer.WriteGauge("ds_sync_duration_seconds", "Recent duration of a disk sync.", statistics.SyncLatency.Seconds())
+	writer.WriteGauge("ds_request_memory_bytes", "Memory of the client requests in progress.", float64(s.requestMemory.GetUsedBytes()))
 	writer.WriteCounter("ds_read_bytes_total", "Bytes that clients read.", s.bytesRead.Load())
 	writer.WriteCounter("ds_written_bytes_total", "Bytes that clients wrote.", s.bytesWritten.Load())
 	writer.WriteCounter("ds_copied_bytes_total", "Bytes that repair copies transferred.", s.copies.GetBytesCopied())

@@ -19,8 +19,12 @@ import (
 // MaxTransferSize is the data length of the largest READ reply, in bytes. A WRITE of this length is accepted.
 const MaxTransferSize = 1 << 20
 
-// maxInFlightBytes limits the buffers of one connection.
-const maxInFlightBytes = 32 << 20
+const (
+	// maxInFlightBytes limits the buffers of one connection.
+	maxInFlightBytes = 32 << 20
+	// maxRequestBytes limits the memory of the requests of all NFS connections.
+	maxRequestBytes = 144 << 20
+)
 
 // nfsConnection serves the NFSv3 procedures that a flexible file client sends
 // to a data server (RFC 8435 section 2.1). The signed filehandle is the only
@@ -37,6 +41,8 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 		Programs:         []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall}},
 		MaxInFlightBytes: maxInFlightBytes,
 		Limiter:          permit,
+		MemoryPool:       s.requestMemory,
+		IsAuthentic:      s.hasSignedHandle,
 	}).Serve(ctx)
 	s.config.Logger.Debug("NFS connection ended", "client", transport.RemoteAddr(), "reason", err)
 }
@@ -72,7 +78,12 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 	var result nfs3.ReadResult
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessPartial)
 	if err == nil {
-		result.Data, result.EOF, err = c.readObject(handle, args.Offset, request.AllocatePayload(int(min(args.Count, MaxTransferSize))))
+		buffer := request.AllocatePayload(int(min(args.Count, MaxTransferSize)))
+		if buffer == nil {
+			request.Drop()
+			return
+		}
+		result.Data, result.EOF, err = c.readObject(handle, args.Offset, buffer)
 	}
 	result.Status = convertToStatus(err)
 	result.CodeXDR(request.BeginReply())
@@ -183,6 +194,14 @@ func (c *nfsConnection) serveCommit(request *rpc.Request) {
 func (s *server) getVerifier() (verifier nfs3.Verifier) {
 	binary.BigEndian.PutUint64(verifier[:], uint64(s.boot))
 	return verifier
+}
+
+// hasSignedHandle reports whether the arguments of a call start with a filehandle that has a valid signature.
+func (s *server) hasSignedHandle(argumentPrefix []byte) bool {
+	var encoded nfs3.FileHandle
+	encoded.CodeXDR(xdr.NewDecoder(argumentPrefix))
+	_, err := s.signer.Verify(s.store.GetID(), encoded)
+	return err == nil
 }
 
 // verifyHandle accepts a filehandle of this run unless its access mode is refusedAccess.

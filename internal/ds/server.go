@@ -23,6 +23,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 const (
@@ -42,6 +43,8 @@ type server struct {
 	throttle  *throttle.Throttle
 	copies    *mirrorcopy.Service
 	events    *eventRecorder
+	// requestMemory is for NFS connections only, so that control calls never wait behind client data.
+	requestMemory *rpc.MemoryPool
 
 	// lastProbeTime is the time of the last accepted probe, or nil.
 	lastProbeTime atomic.Pointer[time.Time]
@@ -101,6 +104,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
 		events:    newEventRecorder(eventWriter, boot, config.Logger),
 	}
+	s.requestMemory = rpc.NewMemoryPool(maxRequestBytes)
 	s.copies = mirrorcopy.New(mirrorcopy.Config{
 		Store: store, Throttle: s.throttle, ControlAddress: config.AdvertisedControlAddress,
 		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
@@ -128,7 +132,7 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 	group.Go(func() error {
 		return s.acceptConnections(ctx, s.config.Key.GuardListener(s.config.ControlListener), connlimit.NewTLSConfig(), serveControl)
 	})
-	for _, loop := range []func(context.Context){s.throttle.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
+	for _, loop := range []func(context.Context){s.throttle.Run, s.requestMemory.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil
