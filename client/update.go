@@ -13,8 +13,8 @@ import (
 const maxClosesPerUpdate = 4
 
 // fileUpdate tells the metadata server whatever is due for one file, in this
-// order: an error report, the layout commit, the layout return, and closes. The
-// session batches the updates of different files into one compound. An update
+// order: an error report, the layout commit, an announcement or the layout return, and
+// closes. The session batches the updates of different files into one compound. An update
 // chooses its operations when it is sent, so it is valid after any recovery.
 type fileUpdate struct {
 	state    *fileState
@@ -27,6 +27,7 @@ type fileUpdate struct {
 	receipts, sentReceipts nfs4.Receipts
 
 	committed writeback.Prefix
+	announced writeback.Announcement
 	closed    []*File
 	// Storage for the operations of the common case.
 	commitArgs      nfs4.LayoutCommitArgs
@@ -39,7 +40,8 @@ func (s *fileState) startUpdate() {
 	if s.update.isActive {
 		return
 	}
-	if !s.isReportDue() && !s.writes.log.IsCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
+	_, isAnnouncementDue := s.writes.log.GetAnnouncement()
+	if !isAnnouncementDue && !s.isReportDue() && !s.writes.log.IsCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
 		return
 	}
 	s.update.isActive, s.update.isUnprivileged = true, s.needsUnprivilegedCommit()
@@ -147,7 +149,13 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		}
 		compound.Add(&u.commitArgs, &u.commitResult)
 	}
-	if s.isReturnDue() {
+	if announcement, isDue := s.writes.log.GetAnnouncement(); isDue {
+		u.announced = announcement
+		compound.Add(&nfs4.LayoutCommitArgs{
+			Offset: announcement.Offset, Length: announcement.End - announcement.Offset,
+			StateID: s.layouts.write.stateID, LayoutType: nfs4.LayoutTypeFlexFiles,
+		}, &nfs4.LayoutCommitResult{})
+	} else if s.isReturnDue() {
 		args := s.newLayoutReturnArgs(s.layouts.stateID)
 		if s.writes.log.NeedsNextGrant() {
 			args.FlexFiles.AddUndeliveredWrites(args.StateID, s.writes.log.CountUnfinishedBytes())
@@ -180,7 +188,9 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 		case *nfs4.LayoutErrorArgs:
 			s.acknowledgeReports(1, false)
 		case *nfs4.LayoutCommitArgs:
-			if status != nfs4.OK || u.isVersionKnown(results) {
+			if status == nfs4.OK && args != &u.commitArgs {
+				s.writes.log.ApplyAnnouncement(u.announced)
+			} else if status != nfs4.OK || u.isVersionKnown(results) {
 				u.applyCommit(status)
 			}
 		case *nfs4.LayoutReturnArgs:

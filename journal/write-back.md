@@ -40,6 +40,17 @@ truncate: the last line of a failed job would end up in the output of its retry.
 Safety does not depend on rule 6. It only keeps a connected client from reaching rule 5. By rule 1 the backlog cannot
 grow while others wait, so the reserved grants end.
 
+## Appends that a crash tears
+
+The first version left the first MiB of a longer append in the file if its client crashed, and called that a limit. The
+checker hit it in most runs. Recovering no uncommitted size would cure it, but contradicts rule 3. Instead:
+
+- An append of up to 1 MiB is one WRITE. It waits for the earlier appends, because overtaking one could leave a hole.
+  A stream of appends therefore has one WRITE in flight, and later appends merge meanwhile.
+- A longer one is announced with a LAYOUTCOMMIT that has a range and no last offset, and its last WRITE waits for the
+  others. The source's length then tells whether it is whole. If not, the MDS truncates the mirrors before the next
+  grant, and the client repeats all of it. So a contended append must fit into the longest drain, 1.6 s.
+
 ## Options
 
 | Question | Options | Choice |
@@ -48,7 +59,7 @@ grow while others wait, so the reserved grants end.
 | How does a client ask for the next grant? | An error report is false evidence. A LAYOUTGET in the compound of the return would block the other files of the batch. | `ff_iostats4` with bytes not delivered, which is true and standard. |
 | May a write be buffered without a grant? | It was. Another host's later truncate then comes first, and a connected client would have to discard the write. | No. The LAYOUTGET was needed anyway. |
 | Discard the writes of a killed process? | A local disk keeps them, and other processes share the log. | No. They are ordered like any others. |
-| Repeat the written prefix under a consecutive grant? | It would reach a replacement mirror sooner. But a reader could see an overlapped write come back, and a 16 MiB append on a slow disk would start over at each recall. | No. An acknowledged write is as durable as a saved one, and has the same fate in a restore. |
+| Repeat the written prefix under a consecutive grant? | It would reach a replacement mirror sooner. But a reader could see an overlapped write come back. | No. An acknowledged write is as durable as a saved one, and has the same fate in a restore. |
 | What limits reserved grants? | 20 s since the first one, as before, ends the reservation of a healthy client in a long outage. | 20 s without a commit, of which one grant counts at most 3 s. |
 
 A recall gives the writer 100 ms. If a write takes longer on every attempt, two writers would cancel each other forever,
@@ -69,3 +80,6 @@ ctime stays the time of the commit, because an incremental backup on another hos
 - Two writers of disjoint ranges that each cannot reach a mirror, with no spare server, used to fail alternately.
   Now the first keeps the grant for 20 s and then loses its write with an error. Tracking ranges at the MDS would
   avoid that, at the price of a durable list for each file. It was not built: any spare server avoids it too.
+- After a reconnection, reads overlaid unsaved writes for the few milliseconds until the next grant discarded them. The
+  checker found that. Reads and attributes now wait for that grant if the file has changed.
+- The commit of a written prefix after another client's change moved the mtime of that client's output. It now changes no time.

@@ -1,9 +1,13 @@
 package scenarios
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -178,6 +182,8 @@ func TestRevokedWriterDoesNotChangeTheOutputOfItsRetry(t *testing.T) {
 				retry := newLogWriter(t, c, "", os.O_WRONLY|test.retryFlag)
 				retry.writeString(expected)
 				require.NoError(t, retry.Close())
+				saved, err := c.client.Stat(t.Context(), "log")
+				require.NoError(t, err)
 				first.Restore(blocked...)
 				content, err := first.client.ReadFile(t.Context(), "log")
 				require.NoError(t, err)
@@ -189,6 +195,9 @@ func TestRevokedWriterDoesNotChangeTheOutputOfItsRetry(t *testing.T) {
 				} else {
 					require.ErrorIs(t, err, client.ErrDataLost)
 				}
+				final, err := c.client.Stat(t.Context(), "log")
+				require.NoError(t, err)
+				require.Equal(t, saved.ModTime(), final.ModTime())
 			}
 		})
 	}
@@ -249,4 +258,47 @@ func TestRecallOfSlowAppendCausesNoReport(t *testing.T) {
 	status, err := c.Admin().GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, status.AcceptedReportCount)
+}
+
+// lastPieceMarker ends an append of which tearingConnection drops the last WRITE.
+const lastPieceMarker = "the last piece\n"
+
+type tearingConnection struct {
+	net.Conn
+	droppedCount *atomic.Int32
+}
+
+func (c tearingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(lastPieceMarker)) {
+		c.droppedCount.Add(1)
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestAppendThatACrashTearsIsRemoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	for _, initialContent := range []string{"", "initial\n"} {
+		require.NoError(t, c.client.WriteFile(t.Context(), "log", []byte(initialContent), 0o644))
+		var droppedCount atomic.Int32
+		crashed := c.NewClient(client.Options{Name: "crashed", DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			return tearingConnection{connection, &droppedCount}, err
+		}})
+		file, err := crashed.OpenFile(t.Context(), "log", logAppendFlags, 0o644)
+		require.NoError(t, err)
+		_, err = fmt.Fprint(file, strings.Repeat(".", 2*mebibyte)+lastPieceMarker)
+		require.NoError(t, err)
+		harness.WaitUntil(t, "the last piece is dropped", func() bool { return droppedCount.Load() == 2 })
+		crashed.Abort()
+
+		next := newLogWriter(t, c, "crashed", logAppendFlags)
+		next.writeString("next\n")
+		require.NoError(t, next.client.Close())
+		c.WaitUntilVerified()
+		content := readLogFile(t, c)
+		require.Equal(t, len(initialContent+"next\n"), len(content), "file size")
+		require.Equal(t, initialContent+"next\n", content)
+	}
 }

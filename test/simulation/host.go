@@ -97,7 +97,7 @@ func (h *host) startCall() {
 		h.isReleasing = true
 		h.writes.Stop()
 		h.reclaimState()
-	case isReturnDue || h.writes.IsCommitDue() || len(h.failedStores) > 0 && !h.hasStateID:
+	case isReturnDue || h.writes.IsCommitDue() || h.isAnnouncementDue() || len(h.failedStores) > 0 && !h.hasStateID:
 		h.sendUpdate(isReturnDue)
 	case h.isReleasing:
 	case h.writeLayout == nil && h.writes.GetRecordCount() > 0:
@@ -154,11 +154,17 @@ func (h *host) beginGrant(granted *writeLayout, size uint64) {
 	}
 }
 
+func (h *host) isAnnouncementDue() bool {
+	_, isDue := h.writes.GetAnnouncement()
+	return isDue
+}
+
 // sendUpdate sends one compound: the reports that no return carries, the commit, and the return.
 func (h *host) sendUpdate(isReturnDue bool) {
 	reports := h.failedStores
 	isReportDue := !h.hasStateID
 	committed := h.writes.GetCommittable()
+	announcement, isAnnouncementDue := h.writes.GetAnnouncement()
 	needsNextGrant := h.writes.NeedsNextGrant()
 	held := h.writeLayout
 	var receipts []receipt
@@ -176,6 +182,9 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		if committed.Count > 0 {
 			err = m.commitLayout(h.key, held.id, committed.End, receipts)
 		}
+		if isAnnouncementDue && err == nil {
+			err = m.announceAppend(h.key, held.id, announcement.Offset, announcement.End)
+		}
 		if isReturnDue && err == nil {
 			m.reportErrors(h.key, reports)
 			m.returnLayout(h.index, needsNextGrant)
@@ -189,6 +198,9 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		if isReturned {
 			h.hasStateID = false
 			h.isRecalled = false
+		}
+		if isAnnouncementDue && err == nil {
+			h.writes.ApplyAnnouncement(announcement)
 		}
 		switch {
 		case errors.Is(err, errRolledBack):

@@ -67,6 +67,8 @@ func (h *host) writeToMirrors(started writeback.Write) {
 
 func (h *host) extendWrittenPrefix(held *writeLayout) {
 	for len(held.sent) > 0 && held.sent[0].isWritten {
+		// An incomplete append is written again, and only that attempt is saved.
+		h.written = slices.DeleteFunc(h.written, func(sent *sentRecord) bool { return sent.sequence == held.sent[0].sequence })
 		h.written = append(h.written, held.sent[0])
 		held.sent = held.sent[1:]
 	}

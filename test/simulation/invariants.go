@@ -162,7 +162,7 @@ func (m *metadataServer) checkFence(fence recovery.Fence) {
 	if m.grace.HasClient(durable.Intent.Client) && m.state.clientKeys == m.log.durable.clientKeys {
 		m.fail("verdict", "fence during the grace period of client %d", durable.Intent.Client)
 	}
-	if fence.TruncateLength < blockCount && m.log.durable.truncateEpochs[fence.TruncateLength] == 0 {
+	if fence.TruncateLength < blockCount && m.log.durable.truncateEpochs[fence.TruncateLength] == 0 && !m.log.durable.isAppendStart[fence.TruncateLength] {
 		m.fail("no saved byte lost", "fence cuts to %d before the truncate is durable", fence.TruncateLength)
 	}
 }

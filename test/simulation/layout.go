@@ -188,9 +188,21 @@ func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64,
 		}
 	}
 	m.flushEffects()
-	file.RecordCommit()
+	file.RecordCommit(end)
 	m.state.size = max(m.state.size, end)
 	m.state.change++
+	return nil
+}
+
+func (m *metadataServer) announceAppend(key clientstate.Key, layoutID, offset, end uint64) error {
+	file := m.loadFile()
+	defer m.unlockFile()
+	if !layoutstate.AcceptsCommit(file, key, layoutID) {
+		return errNoLayout
+	}
+	m.flushEffects()
+	m.state.isAppendStart[offset] = true
+	file.AnnounceAppend(offset, end, m.state.size)
 	return nil
 }
 

@@ -33,7 +33,7 @@ func (s *State) Write(offset uint64, data []byte, writeTime int64) int {
 // fileSize must cover every change that preceded the grant, and this client's commits.
 //
 // Unlike Write, it splits data only if that exceeds the record size. A smaller append
-// is therefore one WRITE, which not even a crash of the client tears.
+// is therefore one WRITE, which needs no Announcement.
 func (s *State) Append(fileSize uint64, data []byte, writeTime int64) uint64 {
 	s.assertCanAccept()
 	start := max(fileSize, s.end)

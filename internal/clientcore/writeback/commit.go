@@ -38,10 +38,7 @@ func (s *State) GetCommittable() Prefix {
 	if s.phase == phaseNoGrant || s.isCommitRefused {
 		return Prefix{}
 	}
-	count := s.writtenCount
-	for count > 0 && s.continuesAppend(count) {
-		count--
-	}
+	count := s.countFinalRecords()
 	prefix := Prefix{Last: s.removedCount + Sequence(count), Count: count}
 	for index := range count {
 		written := &s.records[index]

@@ -31,7 +31,7 @@ const (
 	// or followed another client's later write or truncate.
 	DataLost
 	// AppendInterrupted means that they were discarded, because they are appends
-	// that may be in the file already, wholly or in part.
+	// that may be in the file already.
 	AppendInterrupted
 )
 
@@ -65,8 +65,7 @@ func (s *State) rebaseRecords(wasTruncated bool, fileSize uint64) Outcome {
 			return DataLost
 		}
 		// The server has recovered the size from the mirrors, so nothing has landed beyond it.
-		mayBeInFile := fileSize > unwritten[0].offset && slices.ContainsFunc(unwritten, func(r record) bool { return r.mayHaveLanded })
-		if mayBeInFile || unwritten[0].continuesAppend {
+		if fileSize > unwritten[0].offset && s.mayHaveAppended() {
 			return AppendInterrupted
 		}
 		moveRecords(unwritten, fileSize)
@@ -131,6 +130,9 @@ func (s *State) EndGrant() {
 	if s.inFlightCount > 0 {
 		panic(fmt.Sprintf("writeback: grant %d ends with %d writes in flight", s.epoch, s.inFlightCount))
 	}
+	// The server may remove an incomplete append before the next grant.
+	s.writtenCount = s.countFinalRecords()
+	s.announced = 0
 	for index := s.writtenCount; index < s.startedCount; index++ {
 		s.records[index].isWritten = false
 	}

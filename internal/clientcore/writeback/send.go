@@ -22,6 +22,8 @@ const (
 // Flush makes all present records startable, without waiting for more data.
 func (s *State) Flush() { s.flushThrough = s.GetLast() }
 
+func (s *State) canSend() bool { return s.phase == phaseActive || s.phase == phaseDraining }
+
 // hasStartable reports whether a pending record is ready to be written. The newest
 // record stays open for merging until it is full or flushed.
 func (s *State) hasStartable() bool {
@@ -45,7 +47,10 @@ func (s *State) hasStartable() bool {
 // Mirrors could otherwise apply the two in different orders, or a repetition of the
 // earlier one could undo the later one.
 func (s *State) StartWrite() (started Write, found bool) {
-	if (s.phase != phaseActive && s.phase != phaseDraining) || !s.hasStartable() {
+	if !s.canSend() || !s.hasStartable() || s.isAppendBlocked() {
+		return Write{}, false
+	}
+	if _, isDue := s.GetAnnouncement(); isDue {
 		return Write{}, false
 	}
 	if needsWrites, needsCommit := s.getBarrierWait(); needsWrites || needsCommit {
@@ -78,7 +83,8 @@ func (s *State) FinishWrite(sequence Sequence, result Result) {
 	finished.mayHaveLanded = finished.mayHaveLanded || result != Refused
 	finished.wasAbandoned = finished.wasAbandoned || result == Unknown
 	for s.writtenCount < s.startedCount && s.records[s.writtenCount].isWritten {
-		s.writtenCount++
-		s.recallCount = 0
+		if s.writtenCount++; !s.continuesAppend(s.writtenCount) {
+			s.recallCount = 0
+		}
 	}
 }

@@ -31,9 +31,16 @@ func writeAll(s *State, offset uint64, data []byte) {
 	}
 }
 
+func announceAndStart(s *State) (Write, bool) {
+	if announcement, isDue := s.GetAnnouncement(); isDue {
+		s.ApplyAnnouncement(announcement)
+	}
+	return s.StartWrite()
+}
+
 func requireStart(t *testing.T, s *State) Write {
 	s.Flush()
-	started, found := s.StartWrite()
+	started, found := announceAndStart(s)
 	require.True(t, found)
 	return started
 }
@@ -90,34 +97,32 @@ func TestNextGrantDecidesTheFateOfUnsavedWrites(t *testing.T) {
 		expectedOffsets []uint64
 		expectedEnd     uint64
 	}{
-		"consecutive grant repeats in place":     {overwriteThenAppend, []Result{Unknown, Written}, consecutiveGrant, 103, Kept, []uint64{0, 100}, 103},
+		"consecutive grant repeats in place":     {overwriteThenAppend, []Result{Unknown}, consecutiveGrant, 103, Kept, []uint64{0, 100}, 103},
 		"new lease is consecutive":               {overwriteThenAppend, nil, grantAfterNewLease, 100, Kept, []uint64{0, 100}, 103},
-		"written prefix is not repeated":         {longAppend, []Result{Written, Unknown}, consecutiveGrant, 100, Kept, []uint64{104}, 106},
+		"written prefix is not repeated":         {twoAppends, []Result{Written, Unknown}, consecutiveGrant, 100, Kept, []uint64{103}, 106},
+		"incomplete append is repeated whole":    {longAppend, []Result{Written, Unknown}, consecutiveGrant, 100, Kept, []uint64{100, 104}, 106},
 		"overwrite does not pass another writer": {overwriteThenAppend, nil, grantAfterWriter, 200, DataLost, nil, 0},
 		"append moves after a written overwrite": {overwriteThenAppend, []Result{Written}, grantAfterWriter, 200, Kept, []uint64{200}, 203},
-		"refused append moves whole":             {longAppend, []Result{Refused, Refused}, grantAfterWriter, 200, Kept, []uint64{200, 204}, 206},
+		"refused append moves whole":             {longAppend, []Result{Refused}, grantAfterWriter, 200, Kept, []uint64{200, 204}, 206},
 		"append does not pass a truncate":        {twoAppends, nil, grantAfterTruncate, 0, DataLost, nil, 0},
-		"half of an append does not move":        {longAppend, []Result{Written, Refused}, grantAfterWriter, 200, AppendInterrupted, nil, 0},
+		"torn append moves whole":                {longAppend, []Result{Written, Refused}, grantAfterWriter, 200, Kept, []uint64{200, 204}, 206},
 		"append that may have landed fails":      {twoAppends, []Result{Unknown}, grantAfterWriter, 200, AppendInterrupted, nil, 0},
-		"append after a gap is not duplicated":   {twoAppends, []Result{Refused, Written}, grantAfterWriter, 200, AppendInterrupted, nil, 0},
+		"append that may be complete fails":      {longAppend, []Result{Written, Unknown}, grantAfterWriter, 200, AppendInterrupted, nil, 0},
 		"size proves that no append has landed":  {twoAppends, []Result{Unknown}, grantAfterWriter, 100, Kept, []uint64{100, 103}, 106},
 		"lost commit neither writes nor extends": {overwriteThenAppend, []Result{Written, Written}, grantAfterTruncate, 0, Kept, nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newGrantedState(4)
 			test.write(s)
-			for range test.results {
-				requireStart(t, s)
-			}
-			for index, result := range test.results {
-				s.FinishWrite(Sequence(index+1), result)
+			for _, result := range test.results {
+				s.FinishWrite(requireStart(t, s).Sequence, result)
 			}
 			s.RefuseCommit()
 			s.EndGrant()
 
 			require.Equal(t, test.expectedOutcome, s.BeginGrant(test.epochs, test.fileSize))
 			var actualOffsets []uint64
-			for started, found := s.StartWrite(); found; started, found = s.StartWrite() {
+			for started, found := announceAndStart(s); found; started, found = announceAndStart(s) {
 				actualOffsets = append(actualOffsets, started.Offset)
 				s.FinishWrite(started.Sequence, Written)
 			}
@@ -129,16 +134,24 @@ func TestNextGrantDecidesTheFateOfUnsavedWrites(t *testing.T) {
 	}
 }
 
-func TestCommitEndsWithAWholeAppend(t *testing.T) {
+func TestLongAppendIsAnnouncedFirstAndCompletedLast(t *testing.T) {
 	s := newGrantedState(4)
-	s.Append(0, []byte("abcdef"), 1)
+	s.Append(100, []byte("abcdefghij"), 1)
 	s.RequestSave(1)
+	requireNoStart(t, s)
+	announcement, _ := s.GetAnnouncement()
+	require.Equal(t, []uint64{100, 110}, []uint64{announcement.Offset, announcement.End})
+	s.ApplyAnnouncement(announcement)
 	first, _ := s.StartWrite()
-	second, found := s.StartWrite()
-	require.True(t, found)
-	s.FinishWrite(first.Sequence, Written)
+	second, _ := s.StartWrite()
+	for _, inner := range []Write{second, first} {
+		requireNoStart(t, s)
+		s.FinishWrite(inner.Sequence, Written)
+	}
 	require.Zero(t, s.GetCommittable().Count)
-	s.FinishWrite(second.Sequence, Written)
+	last, found := s.StartWrite()
+	require.True(t, found)
+	s.FinishWrite(last.Sequence, Written)
 	require.True(t, s.IsCommitDue())
 }
 

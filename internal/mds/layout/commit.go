@@ -45,6 +45,15 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if err := m.recordCommitBody(entry, args.Body); err != nil {
 		return nil, err
 	}
+	// The Go client announces an append with a range in which nothing is written yet.
+	if args.LastWriteOffset == nil && args.Length > 0 && args.Length != nfs4.LengthToEOF && !entry.File.Intent.SavesWithoutCommit {
+		return &nfs4.LayoutCommitResult{}, m.announceAppend(entry.File, args.Offset, args.Length)
+	}
+	// Without a range, it commits writes that preceded another client's change. The
+	// size and the mtime covered them before that change, and must not follow them now.
+	if args.LastWriteOffset == nil && args.Length == 0 && !entry.File.Intent.SavesWithoutCommit {
+		return &nfs4.LayoutCommitResult{}, nil
+	}
 	var writeTime int64
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
@@ -53,7 +62,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if err != nil {
 		return nil, err
 	}
-	entry.File.RecordCommit()
+	entry.File.RecordCommit(end)
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {
 		result.NewSize = &end
@@ -61,6 +70,17 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	}
 	m.recallDuringCommit(entry, client)
 	return result, nil
+}
+
+func (m *Manager) announceAppend(file *recovery.File, offset, length uint64) error {
+	if offset > object.MaxLength || length > object.MaxLength-offset {
+		return nfs4.ErrFBig
+	}
+	inode, err := m.Namespace.GetInode(file.ID)
+	if err == nil {
+		file.AnnounceAppend(offset, offset+length, inode.Size)
+	}
+	return err
 }
 
 // recordWrite updates the inode for saved writes that end at end. writeTime is the

@@ -3,6 +3,7 @@ package layout
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -130,6 +131,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		}, nil)
 	}
 	if err != nil {
+		if !errors.Is(err, recovery.ErrMustWait) {
+			entry.File.RecordRefusal(client)
+		}
 		return nil, toStatus(err, retryStatus)
 	}
 

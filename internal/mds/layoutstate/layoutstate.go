@@ -58,6 +58,9 @@ func AdmitAttributeChange(file *recovery.File, client clientstate.Key) error {
 		return recovery.ErrMustWait
 	}
 	file.ObserveServers()
+	if !file.RemoveTornAppend() {
+		return recovery.ErrMustWait
+	}
 	return nil
 }
 

@@ -39,6 +39,8 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &r.Succession.LastWriter)
 		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
 		xdr.Uint64(c, &r.Succession.TruncateEpoch)
+		xdr.Uint64(c, &r.PendingAppend.Offset)
+		xdr.Uint64(c, &r.PendingAppend.End)
 		xdr.Uint64(c, &r.UncomparedStore)
 	}
 }

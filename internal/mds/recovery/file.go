@@ -27,8 +27,9 @@ type Record struct {
 	// InterruptedWriter lost the latest layout before it had finished, and has the next write grant.
 	InterruptedWriter clientstate.Key
 	// GrantEpoch is the epoch of the latest read-write layout.
-	GrantEpoch object.Epoch
-	Succession Succession
+	GrantEpoch    object.Epoch
+	Succession    Succession
+	PendingAppend PendingAppend
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
 	IsUnverified bool
 	Evidence     Evidence
@@ -167,18 +168,22 @@ func (f *File) CountAvailableCopies() int {
 // Truncate records a cut to size on every mirror. The file must have no intent.
 // The caller commits the new size in the same batch.
 func (f *File) Truncate(size uint64) {
+	f.recordTruncate()
 	f.ObserveServers()
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
 	f.dataBytes = 0
-	f.recordTruncate()
 	switch {
 	case len(f.Mirrors) == 0 || f.IsVerified() && size >= f.Length:
-		return
 	case size == 0:
 		f.DropAllMirrors()
-		return
+	default:
+		f.truncateMirrors(size)
 	}
+}
+
+// truncateMirrors makes the next fence of each mirror shorten it to size.
+func (f *File) truncateMirrors(size uint64) {
 	for index := range f.Mirrors {
 		f.Mirrors[index].TruncateLength = min(f.Mirrors[index].TruncateLength, size)
 	}

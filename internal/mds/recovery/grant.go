@@ -41,6 +41,9 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	case !isHolder && (f.HasIntent() || !f.hasNextGrant(intent.Client)), f.isCopying:
 		return Grant{}, ErrMustWait
 	}
+	if !f.resolvePendingAppend(intent.Client) {
+		return Grant{}, ErrMustWait
+	}
 	f.avoided = avoided
 	if len(f.Mirrors) == 0 && !f.PlaceMirrors() {
 		return Grant{}, f.explainShortage()

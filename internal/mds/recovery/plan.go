@@ -20,6 +20,9 @@ func (f *File) planMirrors() Action {
 		}
 	}
 	if f.IsVerified() {
+		f.RemoveTornAppend()
+	}
+	if f.IsVerified() {
 		if action := f.planExtras(); f.IsVerified() {
 			return f.postponeCall(action)
 		}
@@ -100,7 +103,7 @@ func (f *File) settle(status object.Status) {
 
 // recoverSize makes the inode cover writes whose layout commit was lost.
 func (f *File) recoverSize(length uint64) {
-	if length > f.round.recordedSize {
+	if length = f.excludeTornAppend(length); length > f.round.recordedSize {
 		f.effects.MinimumSize = length
 	}
 }

@@ -18,6 +18,8 @@ type reservation struct {
 	// the reserved grants before it took. A commit or any other grant clears both.
 	grantTime    time.Time
 	usedDuration time.Duration
+	// willRepeat means that the writer has said that it still has its unfinished writes.
+	willRepeat bool
 }
 
 // ReturnUnfinished is ReturnIntent for a client that still has unsaved writes, and asks
@@ -27,6 +29,7 @@ func (f *File) ReturnUnfinished(client clientstate.Key) {
 		return
 	}
 	if f.reserveNextGrant(client); f.InterruptedWriter == client {
+		f.reservation.willRepeat = true
 		f.ReturnIntent(client)
 	} else {
 		// The next writer needs a size that covers whatever part of them has landed.
@@ -34,8 +37,13 @@ func (f *File) ReturnUnfinished(client clientstate.Key) {
 	}
 }
 
-// RecordCommit records that the holder has saved data, so it may reserve further grants.
-func (f *File) RecordCommit() { f.reservation = reservation{} }
+// RecordCommit records that the holder has saved data up to the offset end, so it may reserve further grants.
+func (f *File) RecordCommit(end uint64) {
+	f.reservation = reservation{}
+	if f.hasPendingAppend() && end > f.PendingAppend.Offset {
+		f.clearPendingAppend()
+	}
+}
 
 // ReleaseReservation gives up the next grant if it is reserved for client.
 func (f *File) ReleaseReservation(client clientstate.Key) {
@@ -60,6 +68,7 @@ func (f *File) reserveNextGrant(client clientstate.Key) {
 
 func (f *File) cancelReservation() {
 	f.InterruptedWriter = 0
+	f.reservation.willRepeat = false
 	f.reservation.deadline = time.Time{}
 	f.markChanged()
 }

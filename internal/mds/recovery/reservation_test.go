@@ -97,7 +97,7 @@ func TestOnlyAWriterThatSavesNothingLosesItsReservation(t *testing.T) {
 		f.requireGrant(writer)
 		f.now = f.now.Add(duration)
 		if hasCommit {
-			f.RecordCommit()
+			f.RecordCommit(1)
 		}
 		f.ReturnUnfinished(writer)
 		return f.InterruptedWriter == writer

@@ -1,0 +1,77 @@
+package recovery
+
+import "github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+
+// PendingAppend is the range of an uncommitted append that needs several WRITEs, or zero.
+//
+// Its client sends the last WRITE only after every mirror has acknowledged the others, so
+// a source holds the whole append exactly if its length reaches End. Otherwise the append
+// is torn: the size never covers it, and it is removed before the next grant or truncate.
+type PendingAppend struct {
+	Offset, End uint64
+}
+
+// AnnounceAppend records the holder's next append. fileSize already covers one
+// that the holder only repeats, and which must therefore stay in the file.
+func (f *File) AnnounceAppend(offset, end, fileSize uint64) {
+	if offset >= fileSize {
+		f.PendingAppend = PendingAppend{Offset: offset, End: end}
+		f.markChanged()
+	}
+}
+
+func (f *File) hasPendingAppend() bool { return f.PendingAppend.End != 0 }
+
+func (f *File) clearPendingAppend() {
+	f.PendingAppend = PendingAppend{}
+	f.markChanged()
+}
+
+// excludeTornAppend returns the size of a file whose source has the given length.
+func (f *File) excludeTornAppend(length uint64) uint64 {
+	switch {
+	case !f.hasPendingAppend():
+	case length >= f.PendingAppend.End:
+		f.clearPendingAppend()
+	default:
+		return min(length, f.PendingAppend.Offset)
+	}
+	return length
+}
+
+// RemoveTornAppend truncates the mirrors to the start of a torn append, if there is one. It
+// returns false if the append may still prove complete, because no source has been chosen.
+//
+// Clients do not learn of this as a truncate: it removes nothing that they count as written.
+func (f *File) RemoveTornAppend() bool {
+	if !f.hasPendingAppend() {
+		return true
+	}
+	if f.HasIntent() || f.Evidence != 0 && !f.round.hasSource {
+		return false
+	}
+	f.invalidateReaders()
+	f.truncateMirrors(f.PendingAppend.Offset)
+	f.clearPendingAppend()
+	return true
+}
+
+// resolvePendingAppend reports whether client's next grant need not wait for a pending append.
+func (f *File) resolvePendingAppend(client clientstate.Key) bool {
+	if f.InterruptedWriter == client && f.reservation.willRepeat {
+		return true // It writes the same bytes again, so the append can stay pending.
+	}
+	if f.hasPendingAppend() && f.IsHeldBy(client) {
+		// A restart has interrupted the append, and its removal needs a file without an intent.
+		f.holder = holderRevoked
+		f.reserveNextGrant(client)
+	}
+	return f.RemoveTornAppend()
+}
+
+// RecordRefusal records that client was refused a grant for good, and so discards its unfinished writes.
+func (f *File) RecordRefusal(client clientstate.Key) {
+	if f.InterruptedWriter == client {
+		f.reservation.willRepeat = false
+	}
+}
