@@ -150,7 +150,7 @@ func (f *File) SetMirrorCount(count uint32) {
 func (f *File) ObserveServers() {
 	f.dropFailedExtras()
 	// Every decision about a mirror, and every release of an intent, follows this call.
-	if f.HasIntent() {
+	if f.Intent.SavesWithoutCommit {
 		f.RecordWritesWithoutReceipts()
 	}
 	for index := range f.Mirrors {

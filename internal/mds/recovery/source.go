@@ -37,6 +37,7 @@ func (f *File) establishSource() Action {
 	source = f.avoidSlowSource(source)
 	f.designateSource(source)
 	f.recordBaseline(source)
+	f.recordAdoptedWrites()
 	f.recoverSize(source.round.status.Length)
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
 	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize
@@ -86,9 +87,9 @@ func (f *File) compareSources(a, b *Mirror) int {
 // if there is one. They come from the other complete mirrors, the best first, or
 // else from a composite of undamaged mirrors.
 func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
-	donors := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
-	if len(donors) > 0 {
-		return f.planCopy(object.CopyDamagedBlocks, slices.MaxFunc(donors, f.compareSources), source)
+	blockSources := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
+	if len(blockSources) > 0 {
+		return f.planCopy(object.CopyDamagedBlocks, slices.MaxFunc(blockSources, f.compareSources), source)
 	}
 	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
 		return Action{}

@@ -33,6 +33,16 @@ func (f *File) RecordUnconfirmedReceipt(store object.StoreID) bool {
 	return true
 }
 
+// recordAdoptedWrites follows the choice of a source, whose uncommitted writes thereby become
+// part of the file. No receipt covers them. A fence does, unless a restart came before it.
+func (f *File) recordAdoptedWrites() {
+	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
+		if mirror.IsSuspect || !mirror.isFenced() {
+			f.markUnwitnessed(mirror)
+		}
+	}
+}
+
 func (f *File) markUnwitnessed(mirror *Mirror) {
 	if mirror.HasUnwitnessedWrites {
 		return

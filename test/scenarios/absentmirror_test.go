@@ -1,0 +1,66 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+func (c *cluster) writeAndSync(file *client.File, text string) {
+	c.t.Helper()
+	_, err := file.WriteContext(c.newContext(), []byte(text))
+	require.NoError(c.t, errors.Join(err, file.SyncContext(c.newContext())))
+}
+
+func TestOpenFileContinuesAfterTotalCrashWithoutOneMirror(t *testing.T) {
+	t.Parallel()
+	for _, options := range []clustertest.Options{{MirrorCount: 2}, {MirrorCount: 3}} {
+		t.Run(fmt.Sprint(options.MirrorCount, " mirrors"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, options)
+			file, err := c.NewClient(client.Options{}).Create(c.newContext(), "file")
+			require.NoError(t, err)
+			c.writeAndSync(file, "saved")
+			servers := c.listMirrorServers("file")
+			// A server in maintenance is never declared dead, which would also end the wait.
+			c.setServerState(servers[0], admin.ServerMaintenance)
+			c.applyToNodes(c.KillNode, append(servers, "mds0")...)
+			c.startNodes(append([]string{"mds0"}, servers[1:]...)...)
+
+			c.requireReadable(contentByPath{"file": []byte("saved")})
+			c.writeAndSync(file, " again")
+			require.NoError(t, file.Close())
+			c.startNodes(servers[0])
+			c.requireIntact(contentByPath{"file": []byte("saved again")})
+		})
+	}
+}
+
+func TestOnlySurvivorWithoutLastSavedWriteIsNotRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	file, err := c.NewClient(client.Options{}).Create(c.newContext(), "file")
+	require.NoError(t, err)
+	c.writeAndSync(file, "saved")
+	servers := c.listMirrorServers("file")
+	c.setServerState(servers[0], admin.ServerMaintenance)
+	c.applyToNodes(c.PauseNode, "mds0")
+	image := c.copyDisk(servers[1])
+	c.applyToNodes(c.ResumeNode, "mds0")
+	c.writeAndSync(file, " again")
+	c.applyToNodes(c.KillNode, "mds0", servers[0], servers[1])
+	c.restoreDisk(servers[1], image)
+	c.startNodes("mds0", servers[1])
+
+	files := contentByPath{"file": []byte("saved again")}
+	c.requireUnavailable(files)
+	c.startNodes(servers[0])
+	require.NoError(t, file.Close())
+	c.requireIntact(files)
+}
