@@ -83,3 +83,5 @@ ctime stays the time of the commit, because an incremental backup on another hos
 - After a reconnection, reads overlaid unsaved writes for the few milliseconds until the next grant discarded them. The
   checker found that. Reads and attributes now wait for that grant if the file has changed.
 - The commit of a written prefix after another client's change moved the mtime of that client's output. It now changes no time.
+- Removing a pending append before every grant made the simulation repair files without a fault: after an extending
+  truncate, the mirrors' lengths still differed. A writer that has reserved the grant now keeps its append pending.
