@@ -144,7 +144,7 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 		result.Status = nfs3.OK
 		result.Count = 0
 	}
-	if args.Stability != nfs3.Unstable {
+	if args.Stability != nfs3.Unstable || errors.Is(err, errFirstWriteFailed) {
 		result.Stability = nfs3.FileSync
 		result.SetDurableSequence(c.signer.SignSequence(c.store.GetID(), c.boot, c.store.GetSequence()))
 	}
