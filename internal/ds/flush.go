@@ -125,7 +125,7 @@ func (f *flush) endRequest(err error) {
 	f.replyTime = time.Now()
 	if errors.Is(err, errWriteFailed) {
 		f.state.HasFailedWrite = true
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, errConnectionAbandoned) {
 		f.state.HasRefusedRequest = true
 	}
 }
@@ -134,7 +134,7 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 	if err := s.admission.checkHeader(query.Header); err != nil {
 		return state, err
 	}
-	s.writes.flushes.updateFlush(flushKey{query.Object, query.Epoch}, func(f *flush) {
+	s.flushes.updateFlush(flushKey{query.Object, query.Epoch}, func(f *flush) {
 		f.policy = max(f.policy, query.Policy)
 		state = f.state
 		state.IsFlushing = f.requestCount > 0 || f.committedCount < f.unstableCount

@@ -125,10 +125,10 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 	}
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
-		if err = c.writes.flushes.beginWrite(request, handle); err == nil {
+		if err = c.flushes.beginWrite(request, handle); err == nil {
 			err = c.writeObject(ctx, request, handle, &args)
 		}
-		err = c.writes.flushes.endWrite(request, handle, args.Stability == nfs3.Unstable, err)
+		err = c.flushes.endWrite(request, handle, args.Stability == nfs3.Unstable, err)
 	}
 	if errors.Is(err, errConnectionAbandoned) {
 		request.Drop()
@@ -181,7 +181,7 @@ func (c *nfsConnection) serveCommit(request *rpc.Request) {
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
 		startTime := c.throttle.BeginClientIO()
-		err = c.writes.flushes.trackCommit(request, handle, func() error { return c.store.Commit(handle.Object, convertToAccess(handle)) })
+		err = c.flushes.trackCommit(request, handle, func() error { return c.store.Commit(handle.Object, convertToAccess(handle)) })
 		c.endClientIO(&c.latencies.commit, startTime)
 	}
 	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: c.getVerifier()}

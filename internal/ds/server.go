@@ -40,6 +40,7 @@ type server struct {
 	witnesses *witnessStore
 	signer    *filehandle.Signer
 	writes    *writeFilter
+	flushes   flushTable
 	throttle  *throttle.Throttle
 	copies    *mirrorcopy.Service
 	events    *eventRecorder

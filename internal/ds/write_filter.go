@@ -35,8 +35,6 @@ var errConnectionAbandoned = errors.New("client has closed the connection")
 //
 // A lock for each object makes these checks atomic with the write.
 type writeFilter struct {
-	flushes flushTable
-
 	seed                 maphash.Seed
 	objectLocks          [objectLockCount]sync.Mutex
 	appliedWrites        *recentMap[writeFingerprint, struct{}]

@@ -54,6 +54,20 @@ func (f *ScriptedFile) TrySetSize(size uint64) error {
 	return f.call(NewContext(f.cluster.t), newOperation(args, new(nfs4.SetAttrResult)))
 }
 
+// WriteThroughMDS sends a WRITE to the MDS, as Linux does when it cannot connect to a data server.
+func (f *ScriptedFile) WriteThroughMDS(data []byte) {
+	f.cluster.t.Helper()
+	f.mustCall(newOperation(&nfs4.WriteArgs{StateID: f.openStateID, Data: data}, new(nfs4.WriteResult)))
+}
+
+// ReadThroughMDS is the READ that corresponds to WriteThroughMDS.
+func (f *ScriptedFile) ReadThroughMDS(count uint32) []byte {
+	f.cluster.t.Helper()
+	var result nfs4.ReadResult
+	f.mustCall(newOperation(&nfs4.ReadArgs{StateID: f.openStateID, Count: count}, &result))
+	return result.Data
+}
+
 // ReturnLayoutWithStatistics sends a LAYOUTRETURN without errors, with the same write statistics for each mirror.
 func (f *ScriptedFile) ReturnLayoutWithStatistics(requestedBytes, completedBytes uint64) {
 	f.cluster.t.Helper()

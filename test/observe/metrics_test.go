@@ -21,6 +21,17 @@ import (
 
 const alertDirectory = "../../packaging/prometheus/"
 
+func TestMetricsCountIOThroughTheMDS(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{DataServerCount: 2})
+	file := cluster.NewScriptedLinuxClient("host").OpenFile("reads")
+	file.WriteThroughMDS([]byte("ACGT"))
+	require.Equal(t, "ACG", string(file.ReadThroughMDS(3)))
+	_, metrics := fetchEndpoint(cluster.Nodes()[0], "/metrics")
+	require.Contains(t, metrics, "mirrorfs_mds_written_bytes_total 4\n")
+	require.Contains(t, metrics, "mirrorfs_mds_read_bytes_total 3\n")
+}
+
 func TestMetricsCountTrafficAndCoverTheAlertRules(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, clustertest.Options{DataServerCount: 2})

@@ -130,6 +130,7 @@ func TestQuotaFailsLinuxWritesWithCountZero(t *testing.T) {
 	harness.WaitUntil(t, "a WRITE gets a count of 0", func() bool {
 		result := c.WriteAsLinux(writer.Mirrors[0], flushBytes, []byte("x"))
 		require.Equal(t, nfs3.OK, result.Status)
+		require.Equal(t, result.Count == 0, result.Stability == nfs3.FileSync, "only the first failure is a stable reply")
 		return result.Count == 0
 	})
 }

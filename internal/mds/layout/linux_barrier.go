@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -19,9 +20,9 @@ import (
 const (
 	// markPollInterval separates the checks for the end of a mark.
 	markPollInterval = 250 * time.Millisecond
-	// suspectDelay postpones the queries about a suspect grant for which no request
-	// waits, so that they do not compete with the reclaims after a restart.
-	suspectDelay = 2 * time.Second
+	// The queries about a suspect grant follow after one to two times suspectDelay, unless they are needed
+	// sooner. After a restart, those about all open files would otherwise delay the clients.
+	suspectDelay = 10 * time.Second
 )
 
 // Opens is what the Manager needs to know about open files. No entry may be locked during a call.
@@ -66,7 +67,7 @@ func (m *Manager) addMark(entry *filestate.Entry, client clientstate.Key, suspec
 	if !isNew {
 		return
 	}
-	delay := suspectDelay
+	delay := suspectDelay + rand.N(suspectDelay)
 	if isConfirmed {
 		delay = 0
 	}
@@ -109,6 +110,14 @@ func (m *Manager) loseLinuxWriter(entry *filestate.Entry, client clientstate.Key
 	m.suspectWriter(entry, client)
 	if mark := entry.Barrier.Marks[client]; mark != nil {
 		mark.IsWriterLost = true
+	}
+}
+
+// expediteSuspect examines the suspect grant of client, if it has one, now. Once the
+// file's record no longer holds that grant, a restart would lose the suspicion.
+func (m *Manager) expediteSuspect(entry *filestate.Entry, client clientstate.Key) {
+	if mark := entry.Barrier.Marks[client]; mark != nil && mark.Suspect != nil {
+		m.startTask(entry, func() { m.examineSuspect(entry, client, mark) })
 	}
 }
 

@@ -31,6 +31,7 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 	if layout := entry.Layouts[client]; layout != nil && layout.LinuxGrant != nil && layout.LinuxGrant.Epoch == granted.Epoch {
 		grant = layout.LinuxGrant
 	}
+	m.expediteSuspect(entry, client)
 	grant.Time = time.Now()
 	grant.IsForFlush = grant.IsForFlush || isForFlush
 	if !m.Registry.HasSpareSpace() {
@@ -140,12 +141,19 @@ func (m *Manager) deferRecall(entry *filestate.Entry) {
 		return
 	}
 	layout.IsRecallDeferred = true
+	m.startTask(entry, func() {
+		m.watchWriter(entry, writer, layout)
+		layout.IsRecallDeferred = false
+	})
+}
+
+// startTask runs task on another goroutine, with entry locked.
+func (m *Manager) startTask(entry *filestate.Entry, task func()) {
 	m.Files.Pin(entry)
 	go func() {
 		m.Files.Resume(entry)
 		defer m.Files.Unlock(entry)
-		m.watchWriter(entry, writer, layout)
-		layout.IsRecallDeferred = false
+		task()
 	}()
 }
 

@@ -37,6 +37,7 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 	if layout := entry.Layouts[effects.RevokedWriter]; layout != nil && layout.HasWrite {
 		m.suspectWriter(entry, effects.RevokedWriter)
 	}
+	m.expediteSuspect(entry, effects.RevokedWriter)
 	if effects.AreReadersStale || effects.HasServerFailed {
 		for client := range entry.Layouts {
 			m.recallIfNeeded(entry, client, &effects)
