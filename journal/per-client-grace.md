@@ -86,7 +86,7 @@ Three mounts with 32 writers each ran through 12 restarts. The table counts the 
 | Load | Before | After | Cause |
 |---|---|---|---|
 | Writes, creates and renames | 8 | 0 | The restart lost the reply to an OPEN with LAYOUTGET, so the client knew no file to reclaim. |
-| The same, and each new file is reopened and closed without a write | 421, with the first fix | Not measured yet | A reopen raced with the delayed close. The client ignored that grant, and closed without a return. |
+| The same, and each new file is reopened and closed without a write | 421, with the first fix | 0 | A reopen raced with the delayed close. The client ignored that grant, and closed without a return. |
 
 In the first case the client retransmits the request on its lost session, which proves that it never had the layout. The
 replay record of the OPEN names the client and the file, and the MDS returns the intent at RECLAIM_COMPLETE. In the

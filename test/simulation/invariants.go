@@ -115,7 +115,9 @@ func (m *metadataServer) checkEvidence(cause string) {
 }
 
 func (m *metadataServer) checkReclaimVerdict(key clientstate.Key, hasReclaimedOpen bool, earlierEvidence recovery.Evidence) {
-	if !hasReclaimedOpen {
+	// A closed file has no open to reclaim. The restart may have lost the record of the close.
+	isClosed := m.file.Intent.IsClosed && slices.Contains(m.oracle.closedEpochs, m.file.GrantEpoch)
+	if !hasReclaimedOpen && !isClosed {
 		m.count("missing reclaims")
 		m.checkEvidence("a missing reclaim")
 		return

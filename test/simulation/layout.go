@@ -238,6 +238,9 @@ func (m *metadataServer) closeFile(index int, key clientstate.Key) {
 		if file.IsHeldBy(key) && !hasWriteLayout {
 			m.closedEpoch = file.GrantEpoch
 		}
+		if file.IsHeldBy(key) {
+			m.oracle.closedEpochs = append(m.oracle.closedEpochs, file.GrantEpoch)
+		}
 		layoutstate.CloseFile(file, key, hasWriteLayout)
 	})
 	if held != nil {

@@ -55,6 +55,8 @@ type oracle struct {
 	cached         [blockCount]cachedBlock
 	// revokedEpochs holds the revoked layouts that precede a read-write layout which a client has received.
 	revokedEpochs []object.Epoch
+	// closedEpochs holds the grants whose holder has closed the file, across restarts of the metadata server.
+	closedEpochs []object.Epoch
 	// hasAcceptedLateWrites is set by the operator's command.
 	hasAcceptedLateWrites bool
 }

@@ -71,6 +71,7 @@ func CloseFile(file *recovery.File, client clientstate.Key, hasWriteLayout bool)
 	if isIntentClosed {
 		file.CloseIntent(client)
 	}
+	file.MarkIntentClosed(client)
 	isReserved := file.InterruptedWriter == client
 	file.ReleaseReservation(client)
 	return isIntentClosed || isReserved

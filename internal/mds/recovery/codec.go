@@ -36,6 +36,7 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		}
 	}
 	if isCurrentFormat {
+		xdr.Bool(c, &r.Intent.IsClosed)
 		xdr.Uint64(c, &r.Succession.LastWriter)
 		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
 		xdr.Uint64(c, &r.Succession.TruncateEpoch)

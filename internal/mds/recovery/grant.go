@@ -33,6 +33,10 @@ type Grant struct {
 func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error) {
 	f.ObserveServers()
 	isHolder := f.IsHeldBy(intent.Client)
+	if isHolder && f.Intent.IsClosed {
+		f.Intent.IsClosed = false
+		f.markChanged()
+	}
 	switch {
 	case isHolder && f.holder == holderActive:
 		return f.describeGrant(), nil

@@ -40,6 +40,22 @@ func TestMissingReclaimIsRepairedInOrder(t *testing.T) {
 	require.True(t, f.IsVerified())
 }
 
+func TestFileClosedWithoutALayoutReturnIsNoMissingReclaim(t *testing.T) {
+	for _, isGrantedAgain := range []bool{false, true} {
+		f := newFixture(t, 2)
+		f.requireGrant(writer)
+		f.MarkIntentClosed(writer)
+		if isGrantedAgain {
+			f.requireGrant(writer)
+		}
+		f.restartMetadataServer()
+		f.CompleteReclaim(writer)
+		require.Equal(t, isGrantedAgain, f.Evidence == EvidenceMissingReclaim)
+		f.runToEnd(true)
+		require.True(t, f.IsVerified())
+	}
+}
+
 func TestOnlyAcceptedReportSelectsSource(t *testing.T) {
 	f := newRestartedFile(t)
 	require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeA}))
