@@ -85,3 +85,6 @@ ctime stays the time of the commit, because an incremental backup on another hos
 - The commit of a written prefix after another client's change moved the mtime of that client's output. It now changes no time.
 - Removing a pending append before every grant made the simulation repair files without a fault: after an extending
   truncate, the mirrors' lengths still differed. A writer that has reserved the grant now keeps its append pending.
+- The simulation tore an append whose last WRITE reached only the source, which then failed before the copy. The append
+  now stays pending while a fenced mirror lacks it. If that mirror is unreachable or has restarted, the MDS cannot rule
+  out that the client has all acknowledgments, so a loss of the source on top of that can still tear it.

@@ -28,10 +28,16 @@ func (f *File) clearPendingAppend() {
 }
 
 // excludeTornAppend returns the size of a file whose source has the given length.
+//
+// An append that one mirror lacks stays pending, because that mirror may yet become the source.
+// Its client cannot count it as written, unless the mirror is suspect of a rollback.
 func (f *File) excludeTornAppend(length uint64) uint64 {
+	lacksAppend := func(mirror *Mirror) bool {
+		return mirror.isFenced() && mirror.ReceivesWrites() && !mirror.IsSuspect && mirror.round.status.Length < f.PendingAppend.End
+	}
 	switch {
 	case !f.hasPendingAppend():
-	case length >= f.PendingAppend.End:
+	case length >= f.PendingAppend.End && f.findMirror(lacksAppend) == nil:
 		f.clearPendingAppend()
 	default:
 		return min(length, f.PendingAppend.Offset)
