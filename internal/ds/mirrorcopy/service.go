@@ -27,9 +27,12 @@ import (
 
 const (
 	// maxCopyCount limits the running urgent copies and, separately, the other
-	// copies of one target. With maxChunksInFlight it bounds their memory.
-	maxCopyCount      = 32
-	maxChunksInFlight = 8
+	// copies of one target.
+	maxCopyCount = 32
+	// maxPipelinedCopyCount of those have maxChunksInFlight, which saturates a disk. The
+	// rest have one chunk each, so all copies of a target take at most 120 MiB.
+	maxPipelinedCopyCount = 4
+	maxChunksInFlight     = 8
 	// rangePageSize is the number of written or damaged ranges listed at once.
 	rangePageSize = 1024
 )
@@ -58,14 +61,19 @@ type Service struct {
 
 // priorityClass holds the resources that copies of equal urgency share.
 type priorityClass struct {
-	slots   *semaphore.Weighted
-	sources *connectionPool
+	slots     *semaphore.Weighted
+	pipelines *semaphore.Weighted
+	sources   *connectionPool
 }
 
 // New returns a Service. The caller must Close it.
 func New(config Config) *Service {
 	newClass := func() priorityClass {
-		return priorityClass{slots: semaphore.NewWeighted(maxCopyCount), sources: newConnectionPool(config.ClientTLS)}
+		return priorityClass{
+			slots:     semaphore.NewWeighted(maxCopyCount),
+			pipelines: semaphore.NewWeighted(maxPipelinedCopyCount),
+			sources:   newConnectionPool(config.ClientTLS),
+		}
 	}
 	return &Service{config: config, urgent: newClass(), throttled: newClass()}
 }

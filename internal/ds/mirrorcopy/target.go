@@ -27,6 +27,8 @@ type transfer struct {
 	request  control.CopyRequest
 	sources  *connectionPool
 	deadline time.Time
+	// pipelineDepth limits the chunks in flight.
+	pipelineDepth int
 	// The statuses at the start of the copy.
 	sourceStatus, targetStatus object.Status
 
@@ -51,6 +53,11 @@ func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (object
 		return object.CopyResult{}, context.Cause(ctx)
 	}
 	defer class.slots.Release(1)
+	t.pipelineDepth = 1
+	if class.pipelines.TryAcquire(1) {
+		defer class.pipelines.Release(1)
+		t.pipelineDepth = maxChunksInFlight
+	}
 	defer s.config.Throttle.Charge(control.CopyOverheadBytes)
 
 	info, err := t.checkTarget()

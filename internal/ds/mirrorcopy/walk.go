@@ -32,7 +32,7 @@ type walk struct {
 // budget does not cancel started chunks.
 func (t *transfer) copyChunks(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxChunksInFlight)
+	group.SetLimit(t.pipelineDepth)
 	walkError := (&walk{transfer: t, chunks: group}).visitObject(groupContext)
 	if err := group.Wait(); err != nil {
 		return err

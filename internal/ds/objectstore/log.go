@@ -9,9 +9,6 @@ import (
 	"time"
 )
 
-// maxQueuedBuffers bounds the data that is appended without Store.admitData.
-const maxQueuedBuffers = 64
-
 // logBuffer holds consecutive frames of one segment that are not yet written.
 type logBuffer struct {
 	data   *frameBuffer
@@ -107,7 +104,8 @@ func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for blockCount > 0 && len(l.queued) >= maxQueuedBuffers && l.lifetime.Err() == nil {
+	// This bounds the cleaner. Its many small moves would starve in Store.admitData.
+	for blockCount > 0 && len(l.queued)*maxFrameBytes >= 2*l.queue.limitBytes && l.lifetime.Err() == nil {
 		l.hasQueueSpace.Wait()
 	}
 	if l.lifetime.Err() != nil {

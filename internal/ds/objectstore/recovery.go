@@ -13,8 +13,10 @@ import (
 // recoverState opens all parts of the store, replays the log tail, and writes
 // a checkpoint in a new segment, so that a torn tail is never read again.
 func (s *Store) recoverState() error {
+	meter := &diskMeter{FS: s.config.FileSystem}
+	s.config.FileSystem = meter
 	fileSystem, directory := s.config.FileSystem, s.config.Directory
-	s.files = newSegmentFiles(fileSystem, fileSystem.PathJoin(directory, "segments"))
+	s.files = newSegmentFiles(meter, fileSystem.PathJoin(directory, "segments"))
 	if err := durabledir.Create(fileSystem, s.files.directory); err != nil {
 		return err
 	}

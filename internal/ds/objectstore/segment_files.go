@@ -51,8 +51,7 @@ func (r *segmentReader) release() {
 	}
 }
 
-func newSegmentFiles(fileSystem vfs.FS, directory string) *segmentFiles {
-	meter := &diskMeter{FS: fileSystem}
+func newSegmentFiles(meter *diskMeter, directory string) *segmentFiles {
 	return &segmentFiles{fileSystem: meter, meter: meter, directory: directory, readerBySegment: map[segmentID]*segmentReader{}}
 }
 

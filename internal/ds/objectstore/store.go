@@ -260,8 +260,7 @@ type Statistics struct {
 	ObjectCount uint64
 	// IsFull is true while writes get ErrNoSpace.
 	IsFull bool
-	// SyncLatency is the duration of the last group commit, or the age of the
-	// one in progress if that is longer.
+	// SyncLatency is the duration of one write and its sync, whatever the load. See batch.
 	SyncLatency time.Duration
 	// Damaged lists some objects that have damaged blocks. It is refreshed in the background.
 	Damaged []object.ID

@@ -1,0 +1,62 @@
+# Busy disks, slow disks and the memory of a data server
+
+## One cause
+
+The log queued 32 MiB, and every append waited for queue space on one condition variable, holding its object's lock.
+An admission or a fence competed there with hundreds of streams, in no order. The "sync latency" was the duration of a
+whole batch, 300 to 400 ms on a healthy disk of 50 MiB/s, and the MDS compared it with idle servers.
+
+## Decisions
+
+**Data waits before the log**, in FIFO order, and the queue holds 150 ms of work (4 to 32 MiB). A separate file for the
+admission was rejected: it adds a crash-ordering path and does nothing for fences. The cleaner stays outside the FIFO
+queue, where it would move one small record for each round of all streams.
+
+**The latency is that of one small write and its sync.** No formula over a batch's bytes and duration separates 12 MiB/s
+(83 ms for each MiB) from 20 IOPS (50 to 100 ms). So after a large batch that looks slow, the writer syncs one block of
+zeros past the end of the log and reports that. Reads and index writes that share the disk divide the result. The first
+version skipped batches without a sync, which hid a disk of 1 MiB/s; its test failed in one of two runs. The control
+messages are unchanged. Detection fell from 15 probes to 7, so a disk that alone stalls for 1.5 s now loses its writers.
+
+**A writer leaves a slow disk without fencing it**, if the other servers have a certain source and room. Declaring the
+server down would do the same, but misreport health and block the files that only it can serve.
+
+**Memory** is three FIFO budgets of 48 MiB: small calls, large calls and READ payloads. A plain semaphore fails in four ways:
+
+| Failure | Rule |
+|---|---|
+| Stalled records hold all memory. | Above half of a budget, a call gets memory only once the kernel holds all of it (`SO_RCVLOWAT`). With a mark of exactly the length, records that lacked one byte passed, because a nearly full buffer counts as readable. |
+| A round of 1,200 streams takes 24 s, and the client's NULL is behind its unread writes. | The server sends a reply with an unused XID every second. |
+| The same wait exceeds the limits of an unauthenticated connection. | The filehandle in the first KiB authenticates it. |
+| The backlog moves into the kernel, which drops packets at `tcp_mem`. | While 16 calls wait, receive buffers are fixed at 160 KiB. |
+
+## Measurements
+
+Virtual machines with tunneled networking, 2 cores and 8 GiB for each DS, disks capped at 50 MiB/s. One run each.
+
+| Load | 035220a | Now |
+|---|---|---|
+| 60 streams of 32 MiB, six disks, four with 400 MiB | Unfinished at 80 s, 2 disks slow, 2.7 times the bytes, 618 MiB of memory | 27 s, none slow, 1.00 times, 139 MiB |
+| 240 streams of 16 MiB from six hosts, MDS restart | | 26 s, admissions within 0.3 s of the kill, no repair |
+| The same streams from one host | 38 timeouts in 30 s | 15 repairs in one run, 42 timeouts in another |
+| An uncapped disk falls to 20 IOPS under 84, then 288 writers on six hosts | | Longest stall 2.1 s, then 2.6 s |
+| The 84 writers on one host | | 10.8 s, with a timeout on a healthy server |
+
+One host loses over a tenth of its packets at 480 flows. Its connections were in retransmission backoff while the
+server's buffers were nearly empty. The last row was not examined in that way.
+
+1,200 streams of 3 MiB on each of two servers, with an MDS restart:
+
+| Receive buffers under overload | Process | Kernel | Result |
+|---|---|---|---|
+| Unlimited | 241 MiB | 714 MiB | 12,000 dropped packets and thousands of errors. The script also failed to restart the MDS. |
+| 256 KiB from 64 waiting calls | 260 MiB, with a read of all files | 427 MiB | 127 write errors, 77 repairs, 218 read timeouts, all bytes right |
+| 160 KiB from 16 waiting calls | 204 MiB | 329 MiB | 74 s (72 s at the disk's rate), admission in 0.54 s, 2 write timeouts, 1 repair |
+
+## Left open
+
+- The last two timeouts. The kernel still dropped a few packets; the likely cause is their sender's backoff.
+- A buffer that had grown before the overload shrinks only once it is full.
+- Under overload a small buffer cannot hold a whole call, so a peer that stalls then holds 1 MiB for 10 s.
+- The Go client abandons a read after 1 s and repeats it. In a queue of 24 s that probably causes the read timeouts.
+- The buffers of a copy's source are limited for each target, not in total.
