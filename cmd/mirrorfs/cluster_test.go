@@ -58,7 +58,7 @@ func TestNodeCommandsControlOneProcess(t *testing.T) {
 	firstTerm := getStatus(t, cluster).Term
 
 	require.Equal(t, "mds0 is paused\n", runCommand(t, cluster, "node", "pause", "mds0"))
-	requireFailure(t, cluster, "is not settled after 200ms", "wait", "--timeout", "200ms")
+	requireFailure(t, cluster, "is not verified after 200ms", "wait", "--timeout", "200ms")
 	require.Equal(t, "mds0 is running\n", runCommand(t, cluster, "node", "resume", "mds0"))
 	requireFailure(t, cluster, "already running", "node", "start", "mds0")
 	require.Equal(t, "mds0 is stopped\n", runCommand(t, cluster, "node", "kill", "mds0"))

@@ -102,6 +102,9 @@ func printStatus(output io.Writer, status admin.Status) {
 	summary.addRow("Repairs:", fmt.Sprintf("%d completed, %s copied", status.CompletedRepairCount, humanize.IBytes(status.RepairBytesCopied)))
 	summary.addRow("Repair backlog:", formatBacklog(status))
 	summary.addRow("Files at risk:", status.Repair.AtRiskFileCount)
+	if count := status.Repair.OfflineMirrorFileCount; count > 0 {
+		summary.addRow("Files with an offline mirror:", count)
+	}
 	if status.Rebalance.IsActive {
 		summary.addRow("Rebalance:", fmt.Sprintf("%s moved, %s", formatCount(status.Rebalance.MovedCount, "mirror"), humanize.IBytes(status.Rebalance.MovedBytes)))
 	}
@@ -198,8 +201,8 @@ func newWaitCommand(global *globalFlags) *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "wait",
-		Short: "Wait until grace has ended and no verification or repair is pending",
-		Long: `Wait until grace has ended and no verification or repair is pending.
+		Short: "Wait until every mirror is online and verified",
+		Long: `Wait until grace has ended, no verification or repair is pending, and no file has an offline mirror.
 
 It also waits through a metadata server restart. After --timeout it fails and names what is pending.`,
 		Example: "  mirrorfs wait --cluster demo --timeout 90s",
@@ -208,7 +211,7 @@ It also waits through a metadata server restart. After --timeout it fails and na
 			if timeout <= 0 {
 				return fmt.Errorf("--timeout %s, expected a positive duration", timeout)
 			}
-			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the cluster is not settled after %s", timeout))
+			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the cluster is not verified after %s", timeout))
 			defer cancel()
 			status, err := operator.WaitUntilVerified(ctx)
 			if err != nil {
@@ -248,6 +251,9 @@ func printExplanation(output io.Writer, path string, explanation admin.Explanati
 		summary.addRow("Evidence:", evidence)
 	}
 	for _, mirror := range explanation.Mirrors {
+		if mirror.IsOffline {
+			mirror.Role += ", offline"
+		}
 		summary.addRow("Mirror:", fmt.Sprintf("%s, object %s, %s", mirror.ServerName, mirror.Object, mirror.Role))
 	}
 	summary.print(output)

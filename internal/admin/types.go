@@ -57,8 +57,11 @@ type InterruptedFlush struct {
 	IsLost bool `json:"lost"`
 }
 
-// IsVerified reports whether grace has ended and no verification or repair is pending.
-func (s Status) IsVerified() bool {
+// IsVerified reports whether the cluster is idle and every mirror of every file is online.
+func (s Status) IsVerified() bool { return s.IsIdle() && s.Repair.OfflineMirrorFileCount == 0 }
+
+// IsIdle reports whether grace has ended and no verification or repair is pending.
+func (s Status) IsIdle() bool {
 	return !s.Grace.IsActive && s.PendingVerificationCount == 0 && s.PendingRepairCount == 0
 }
 
@@ -84,9 +87,12 @@ type RepairProgress struct {
 	// RemainingMS estimates the time until the backlog is empty. It is 0 if there
 	// is no backlog, or no recent progress to estimate from.
 	RemainingMS int64 `json:"remaining_ms"`
-	// AtRiskFileCount is the number of those files that had at most one reachable
-	// complete mirror. Idle files of an offline server count once it is dead.
+	// AtRiskFileCount is the number of files, queued or not, with at most one
+	// reachable, complete and undamaged mirror. A queued file counts until it is repaired.
 	AtRiskFileCount int `json:"at_risk_file_count"`
+	// OfflineMirrorFileCount is the number of files, queued or not, with a mirror on an offline
+	// server. While a server's files are still being counted, both counts are at least 1.
+	OfflineMirrorFileCount int `json:"offline_mirror_file_count"`
 }
 
 // MemberState is the state of an MDS member, as the leader sees it.
@@ -178,7 +184,8 @@ type DataServer struct {
 type Explanation struct {
 	File object.FileID `json:"file_id"`
 	Size uint64        `json:"size"`
-	// State is the file's step in the sequence from a write intent to clean.
+	// State is the file's step in the sequence from a write intent to clean. Instead of
+	// clean, it is degraded if a mirror is offline, and unavailable if all are.
 	State   string   `json:"state"`
 	Mirrors []Mirror `json:"mirrors"`
 	// IntentHolder names the client that has the write intent, if there is one.
@@ -195,6 +202,8 @@ type Mirror struct {
 	Object     object.ID `json:"object"`
 	// Role describes what the mirror is known to hold.
 	Role string `json:"role"`
+	// IsOffline is true while the mirror's server is not admitted or answers no probe.
+	IsOffline bool `json:"offline,omitempty"`
 }
 
 // HistoryEvent is one step in the repair history of a file.

@@ -35,12 +35,12 @@ func (c *Client) WaitForStatus(ctx context.Context, check func(Status) error) (S
 	}
 }
 
-// WaitUntilVerified returns once grace has ended and no verification or repair is pending.
+// WaitUntilVerified returns once Status.IsVerified is true.
 func (c *Client) WaitUntilVerified(ctx context.Context) (Status, error) {
-	return c.WaitForStatus(ctx, checkSettled)
+	return c.WaitForStatus(ctx, checkVerified)
 }
 
-func checkSettled(status Status) error {
+func checkVerified(status Status) error {
 	if status.IsVerified() {
 		return nil
 	}
@@ -50,6 +50,9 @@ func checkSettled(status Status) error {
 	}
 	reasons = append(reasons, fmt.Sprintf("%d verifications and %d repairs pending",
 		status.PendingVerificationCount, status.PendingRepairCount))
+	if count := status.Repair.OfflineMirrorFileCount; count > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d files have a mirror on an offline data server", count))
+	}
 	if len(status.BlockedRepairs) > 0 {
 		blocked := status.BlockedRepairs[0]
 		reasons = append(reasons, fmt.Sprintf("the repair of file %d (%q) is blocked: %s",

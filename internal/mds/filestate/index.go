@@ -107,6 +107,9 @@ func getPriority(file *recovery.File, stored Priority) Priority {
 		return priorityNone
 	case stored == PriorityLastCopy || file.CountAvailableCopies() <= 1:
 		return PriorityLastCopy
+	case file.Evidence&recovery.EvidenceDamage != 0 && len(file.Mirrors) <= recovery.MinimumMirrorCount:
+		// CountAvailableCopies learns of the damage only from the fence, which a backlog or a writer delays.
+		return PriorityLastCopy
 	}
 	return PriorityRepair
 }

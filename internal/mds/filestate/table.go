@@ -96,9 +96,10 @@ type Table struct {
 	registry  *serverregistry.Registry
 	timing    recovery.Timing
 	// observe receives the effects of each change, under the entry's lock.
-	observe func(*Entry, recovery.Effects)
-	fail    func(error)
-	counts  counts
+	observe  func(*Entry, recovery.Effects)
+	fail     func(error)
+	counts   counts
+	censuses censusCache
 
 	shards [shardCount]struct {
 		mutex   sync.Mutex

@@ -19,6 +19,8 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 	var holder clientstate.Key
 	err = b.updateFileAt(path, func(entry *filestate.Entry) error {
 		file := entry.File
+		// The scan of a dead or rolled-back server may not have reached the file yet.
+		file.ObserveServers()
 		inode, err := b.Namespace.GetInode(file.ID)
 		explanation = admin.Explanation{File: file.ID, Size: inode.Size, State: describeState(file)}
 		holder = file.Intent.Client
@@ -32,6 +34,7 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 			}
 			explanation.Mirrors = append(explanation.Mirrors, admin.Mirror{
 				ServerName: b.Registry.GetView(mirror.Store).Name, Object: file.Locate(&mirror).Object, Role: role,
+				IsOffline: b.Registry.GetServer(mirror.Store).State != recovery.ServerUp,
 			})
 		}
 		for _, event := range file.History {
@@ -55,6 +58,10 @@ func describeState(file *recovery.File) string {
 		return "intent"
 	case file.IsUnverified:
 		return "unverified"
+	case len(file.Mirrors) > 0 && file.CountAvailableCopies() == 0:
+		return "unavailable"
+	case file.CountAvailableCopies() < len(file.Mirrors):
+		return "degraded"
 	}
 	return "clean"
 }

@@ -45,7 +45,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	rate := b.Repairs.GetRate()
 	status.Repair = admin.RepairProgress{
 		BacklogBytes: counts.RepairBytes, BytesPerSecond: rate.BytesPerSecond, FilesPerSecond: rate.FilesPerSecond,
-		RemainingMS: rate.EstimateDuration(counts.PendingRepairs, counts.RepairBytes).Milliseconds(), AtRiskFileCount: counts.LastCopies,
+		RemainingMS: rate.EstimateDuration(counts.PendingRepairs, counts.RepairBytes).Milliseconds(),
 	}
 	status.Rebalance = admin.RebalanceStatus(b.Repairs.GetRebalanceStatus())
 	blockers := b.Repairs.ListBlockers()
@@ -56,6 +56,10 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	b.addInterruptedFlushes(&status)
 	var serversErr, membersErr error
 	status.DataServers, serversErr = b.listDataServers()
+	// Counting after the listing covers every server that the listing shows as offline.
+	offline := b.Files.CountOfflineFiles()
+	status.Repair.OfflineMirrorFileCount = offline.FileCount
+	status.Repair.AtRiskFileCount = offline.AtRiskCount + max(0, counts.LastCopies-offline.LastCopyCount)
 	status.Members, membersErr = b.listMembers(ctx)
 	return status, b.finishCall(ctx, errors.Join(serversErr, membersErr))
 }

@@ -18,6 +18,7 @@ function renderHealth(status, servers) {
   const countServers = (isMatch) => servers.filter((server) => server.state !== "dead" && isMatch(server)).length;
   const problems = [
     [status.repair.at_risk_file_count, "file", "at risk"],
+    [status.repair.offline_mirror_file_count, "file", "with an offline mirror"],
     [countServers((server) => !server.online), "data server", "offline"],
     [countServers((server) => server.full), "disk", "full"],
     [countServers((server) => server.slow), "disk", "slow"],
