@@ -27,6 +27,7 @@ func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Ep
 func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
 	var locations []recovery.Location
 	var mirrors []mirrorio.Mirror
+	var salvage recovery.Salvage
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
 		return m.retryUntilAvailable(ctx, entry, func() error {
 			inode, err := m.Namespace.GetInode(file)
@@ -37,12 +38,16 @@ func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileI
 			data, eof = make([]byte, min(uint64(count), remaining)), remaining <= uint64(count)
 			if len(data) > 0 && len(entry.File.Mirrors) > 0 {
 				locations, err = m.grantRead(entry)
+				salvage = entry.File.PlanSalvage()
 				// An epoch from under the lock is below that of any later truncate.
 				mirrors = m.describeMirrors(locations, m.Registry.AllocateEpoch(), filehandle.AccessRead, inode.Size)
 			}
 			return err
 		}, nil)
 	})
+	if errors.Is(err, recovery.ErrOnlyRangesSurvive) {
+		err = m.readSurvivingRanges(ctx, salvage, offset, data)
+	}
 	if err != nil || len(locations) == 0 {
 		return data, eof, toStatus(err, nfs4.ErrDelay)
 	}

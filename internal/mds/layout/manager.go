@@ -224,6 +224,10 @@ func toStatus(err error, retryStatus nfs4.Status) error {
 		return retryStatus
 	case errors.Is(err, recovery.ErrNoSpace):
 		return nfs4.ErrNoSpc
+	case errors.Is(err, recovery.ErrDataLost):
+		return nfs4.ErrIO
+	case errors.Is(err, recovery.ErrOnlyRangesSurvive):
+		return nfs4.ErrLayoutUnavailable
 	}
 	return err
 }

@@ -32,13 +32,18 @@ type Server struct {
 	IsFull        bool
 	IsSlow        bool
 	IsDraining    bool
+	// IsAbandoned means that the server is dead because the operator said so or its disk
+	// was replaced. A mere timeout is no reason to fail the I/O that waits for it.
+	IsAbandoned bool
+	// FreeBytes is zero if it is unknown. Its changes do not count for GetRegistryVersion.
+	FreeBytes uint64
 }
 
 func (s Server) isWritable() bool { return s.State == ServerUp && !s.IsFull }
 
 // Placement constrains the choice of a server for a new mirror.
 type Placement struct {
-	// Peers hold the file's other lasting mirrors. Their failure domains are excluded.
+	// Peers hold the file's other retained mirrors. Their failure domains are excluded.
 	Peers []object.StoreID
 	// Excluded servers are not chosen.
 	Excluded []object.StoreID

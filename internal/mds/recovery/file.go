@@ -126,6 +126,8 @@ type round struct {
 	// copyStart is the time of the first copy.
 	copyStart time.Time
 	hasSource bool
+	// hasNoSource means that the latest Plan waits for a mirror with all saved data.
+	hasNoSource bool
 	// isPauseOver means that a waiting writer may be granted a layout.
 	isPauseOver bool
 }
@@ -268,7 +270,7 @@ func (f *File) isRetained(mirror *Mirror) bool {
 
 // chooseServer picks a server for one more mirror, outside avoided.
 func (f *File) chooseServer(avoided []object.StoreID) (object.StoreID, bool) {
-	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.dataBytes}
+	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.getRequiredBytes()}
 	if source := f.findMirrorBySerial(f.Source); source != nil && source.isFenced() {
 		placement.Length = source.round.status.Length
 	}

@@ -38,6 +38,8 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		f.markChanged()
 	}
 	switch {
+	case f.isDataLost():
+		return Grant{}, ErrDataLost
 	case isHolder && f.holder == holderActive:
 		return f.describeGrant(), nil
 	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
@@ -276,7 +278,7 @@ func (f *File) locateReadableMirrors() ([]Location, error) {
 		readable = fast
 	}
 	if len(readable) == 0 {
-		return nil, ErrMustWait
+		return nil, f.explainUnreadable()
 	}
 	if f.IsVerified() {
 		return f.locateAll(readable), nil

@@ -160,9 +160,9 @@ func (f *File) releaseIntent() {
 }
 
 // releaseRevokedIntent releases the intent once its holder can save nothing
-// more, which a fence on any one mirror of its layout ensures.
+// more, which a fence on any one mirror of its layout ensures, or the loss of all of them.
 func (f *File) releaseRevokedIntent() bool {
-	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil {
+	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil && f.hasUnexaminedMirror() {
 		return false
 	}
 	f.exposeUnfencedMirrors()

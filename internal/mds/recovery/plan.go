@@ -37,6 +37,7 @@ func (f *File) planMirrors() Action {
 	}
 	if f.Evidence != 0 {
 		action = f.explainQuarantine(f.planRepair())
+		f.round.hasNoSource = action.Blocker.Cause == BlockedByNoSource
 	}
 	if f.IsVerified() {
 		return f.planMirrors() // A repair may have interrupted the copy to an extra mirror.
@@ -81,12 +82,12 @@ func (f *File) planVerification() Action {
 		f.addEvidence(EvidenceDivergence, mirror.Store)
 		return Action{}
 	}
-	f.settle(status)
+	f.markVerified(status)
 	return Action{}
 }
 
-// settle records that all mirrors durably hold the content that status describes.
-func (f *File) settle(status object.Status) {
+// markVerified records that all mirrors durably hold the content that status describes.
+func (f *File) markVerified(status object.Status) {
 	for index := range f.Mirrors {
 		f.Mirrors[index].IsSuspect = false
 		f.Mirrors[index].HasUnwitnessedWrites = false

@@ -27,6 +27,7 @@ func (f *File) planRepair() Action {
 		}
 	}
 
+	f.dropTargetsOnFullServers()
 	source := f.findMirrorBySerial(f.Source)
 	var identical, targets []*Mirror
 	for _, mirror := range f.selectMirrors((*Mirror).isFenced) {
@@ -52,6 +53,14 @@ func (f *File) planRepair() Action {
 		return f.planRepair()
 	case len(targets) == 0:
 		return f.stall(BlockedByNoTarget)
+	}
+	// A target outside the layout never catches up with a steady writer, and it can join only
+	// once two mirrors are complete. A partial mirror is therefore finished even if it must leave.
+	if f.CountAvailableCopies() < MinimumMirrorCount && !slices.ContainsFunc(targets, (*Mirror).canJoinLayout) {
+		targets = append(targets, f.selectMirrors(func(mirror *Mirror) bool {
+			return mirror.Coverage == CoveragePartial && mirror.canJoinLayout() && mirror.isFenced() &&
+				!mirror.round.isExhausted && f.getServer(mirror).isWritable()
+		})...)
 	}
 	return f.planTargetCopy(source, targets)
 }
@@ -89,7 +98,7 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 		return mirror.Coverage == CoverageFull || mirror.Coverage == CoverageLost
 	}
 	target := targets[max(0, slices.IndexFunc(targets, isFormerMirror))]
-	if !f.hasWaitingWriter() || !f.canGrantDegraded() {
+	if !f.hasWaitingWriter() || !f.canGrantDegraded() || slices.ContainsFunc(targets, f.lacksRoomForWriter) {
 		return f.planCopy(object.CopyDifferences, source, target)
 	}
 	if target.round.copyCount > 0 {
@@ -187,5 +196,5 @@ func (f *File) completeRepair(kept []*Mirror) {
 	f.effects.IsRepairComplete = true
 	// Readers may have cached unsaved bytes from a mirror that was overwritten or dropped.
 	f.effects.IsContentChanged = f.effects.IsContentChanged || f.IsUnverified
-	f.settle(status)
+	f.markVerified(status)
 }

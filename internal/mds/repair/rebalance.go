@@ -107,10 +107,10 @@ func (s *Scheduler) rebalanceServers(ctx context.Context) error {
 	return nil
 }
 
-// waitUntilQuiet waits for the pending repairs, and reports whether ctx continues.
+// waitUntilQuiet waits for the repairs that can proceed, and reports whether ctx continues.
 func (s *Scheduler) waitUntilQuiet(ctx context.Context) bool {
 	for quietCount := 0; quietCount < quietCheckCount && ctx.Err() == nil && s.waitForCheck(nil); quietCount++ {
-		if s.Files.GetCounts().PendingRepairs > 0 {
+		if s.hasRunnableRepairs() {
 			quietCount = -1
 		}
 	}
@@ -151,7 +151,20 @@ func (s *Scheduler) moveExcess(ctx context.Context, source *serverLoad, loads []
 
 func (s *Scheduler) isBacklogLong() bool {
 	counts := s.Files.GetCounts()
-	return counts.LastCopies > 0 || counts.PendingRepairs >= maxRebalanceFileCount || counts.RepairBytes >= maxRebalanceBytes
+	isLong := counts.LastCopies > 0 || counts.PendingRepairs >= maxRebalanceFileCount || counts.RepairBytes >= maxRebalanceBytes
+	return isLong && s.hasRunnableRepairs()
+}
+
+// hasRunnableRepairs reports whether a pending repair is not blocked. A rebalance must not
+// wait for blocked ones: it may be what frees their targets. The list of blockers is
+// limited, so if it is full, only the absence of progress shows that all are blocked.
+func (s *Scheduler) hasRunnableRepairs() bool {
+	blockedCount := len(s.ListBlockers())
+	if blockedCount < maxBlockerCount {
+		return s.Files.GetCounts().PendingRepairs > blockedCount
+	}
+	rate := s.GetRate()
+	return rate.BytesPerSecond > 0 || rate.FilesPerSecond > 0
 }
 
 // moveFile moves a mirror to the emptiest server that can take it. The target

@@ -209,7 +209,12 @@ func (r *Registry) AllocateEpoch() object.Epoch { return object.Epoch(r.config.L
 func (r *Registry) GetRegistryVersion() uint64 { return r.version.Load() }
 
 // GetServer implements recovery.Environment.
-func (r *Registry) GetServer(store object.StoreID) recovery.Server { return r.GetView(store).Server }
+func (r *Registry) GetServer(store object.StoreID) recovery.Server {
+	view := r.GetView(store)
+	server := view.Server
+	server.FreeBytes = view.Health.FreeBytes
+	return server
+}
 
 // GetView returns the state of a server. An unknown store is dead.
 func (r *Registry) GetView(store object.StoreID) *View {

@@ -173,6 +173,7 @@ func (s *server) publish() {
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
 		Health:            s.health, connection: s.connection,
 	}
+	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	previous := s.view.Load()
 	view.EvacuationCount = previous.EvacuationCount
 	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {

@@ -1,0 +1,67 @@
+package recovery
+
+import (
+	"errors"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+var (
+	// ErrDataLost means that every mirror that held the data is destroyed or declared dead.
+	ErrDataLost = errors.New("no remaining mirror holds the data")
+	// ErrOnlyRangesSurvive means that no layout can describe the readable data; see PlanSalvage.
+	ErrOnlyRangesSurvive = errors.New("only partial mirrors are reachable")
+)
+
+// Salvage describes how to read a file that has no source. It changes no mirror,
+// so the repair still completes if a missing server returns.
+type Salvage struct {
+	// Epoch is that of the fences on Mirrors.
+	Epoch object.Epoch
+	// Mirrors are partial, the newest first. Together they have received every write
+	// since the oldest joined, so the first to which a byte was written has its latest value.
+	Mirrors []Location
+	// MissingError is the result of a read of any other byte: ErrMustWait or ErrDataLost.
+	MissingError error
+}
+
+// PlanSalvage returns the readable part of a file whose repair has found no source.
+func (f *File) PlanSalvage() Salvage {
+	salvage := Salvage{Epoch: f.round.epoch, MissingError: ErrMustWait}
+	if f.isDataLost() {
+		salvage.MissingError = ErrDataLost
+	}
+	for newer := (*Mirror)(nil); f.round.hasNoSource; {
+		newer = f.findMirror(func(mirror *Mirror) bool {
+			isAdjacent := mirror.Until == 0
+			if newer != nil {
+				isAdjacent = mirror.From < newer.From && (mirror.Until == 0 || mirror.Until >= newer.From)
+			}
+			return isAdjacent && mirror.Coverage == CoveragePartial && mirror.canSupplyData() && (!mirror.mayHideRollback() || f.isDataLost())
+		})
+		if newer == nil {
+			break
+		}
+		salvage.Mirrors = append(salvage.Mirrors, f.Locate(newer))
+	}
+	return salvage
+}
+
+// explainUnreadable returns the refusal for a reader of a file without a readable mirror.
+func (f *File) explainUnreadable() error {
+	salvage := f.PlanSalvage()
+	if len(salvage.Mirrors) > 0 {
+		return ErrOnlyRangesSurvive
+	}
+	return salvage.MissingError
+}
+
+// isDataLost reports whether the file has no source and waiting cannot give it one.
+func (f *File) isDataLost() bool { return f.round.hasNoSource && !f.hasUnexaminedMirror() }
+
+// hasUnexaminedMirror reports whether a mirror that may hold data is unfenced and may return.
+func (f *File) hasUnexaminedMirror() bool {
+	return f.findMirror(func(mirror *Mirror) bool {
+		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && !f.getServer(mirror).IsAbandoned
+	}) != nil
+}

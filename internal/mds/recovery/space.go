@@ -1,0 +1,29 @@
+package recovery
+
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+
+// writerReserveBytes is about what one writer adds to a file between two pauses.
+const writerReserveBytes = 1 << 30
+
+// getRequiredBytes returns the free space that the server of a new mirror must have. A file
+// that leaves a full server needs room to grow by half. Each move is then half larger than
+// the previous one, so all moves of a mirror copy at most 3 times the file's final size.
+func (f *File) getRequiredBytes() uint64 {
+	if f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && f.getServer(mirror).IsFull }) != nil {
+		return f.dataBytes + f.dataBytes/2
+	}
+	return f.dataBytes
+}
+
+// lacksRoomForWriter reports whether a writer could fill the server of target before its copy
+// ends. The file would then have one complete mirror and no space for another, so the writer waits.
+func (f *File) lacksRoomForWriter(target *Mirror) bool {
+	missingBytes := f.dataBytes - min(f.dataBytes, target.round.status.DataBlockCount*object.BlockSize)
+	freeBytes := f.getServer(target).FreeBytes
+	return freeBytes != 0 && freeBytes < 2*missingBytes+writerReserveBytes
+}
+
+// dropTargetsOnFullServers frees the space of copies that cannot finish. No client has written to them.
+func (f *File) dropTargetsOnFullServers() {
+	f.dropMirrors(func(mirror *Mirror) bool { return mirror.Coverage == CoverageEmpty && f.getServer(mirror).IsFull })
+}
