@@ -37,7 +37,11 @@ func TestMaintenanceSuspendsRemirroringAcrossRestart(t *testing.T) {
 	cluster.RestartMDS()
 	time.Sleep(4 * deadServerTimeout)
 	require.Equal(t, admin.ServerMaintenance, getServer(t, cluster, name).State)
-	require.Zero(t, cluster.WaitUntilVerified().RepairBytesCopied)
+	harness.WaitUntil(t, "no work is pending", func() bool { return cluster.GetStatus().IsIdle() })
+	require.Zero(t, cluster.GetStatus().RepairBytesCopied)
+	require.False(t, cluster.GetStatus().IsVerified())
+	before.State = "degraded"
+	before.Mirrors[0].IsOffline = true
 	require.Equal(t, before, cluster.ExplainFile("/idle"))
 
 	runCommand(t, cluster, "set-server-state", name, "active")

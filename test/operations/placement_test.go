@@ -68,12 +68,13 @@ func TestStatusShowsBacklogAndFilesAtRiskAcrossRestart(t *testing.T) {
 	c.runCommand("set-server-state", "ds1", "dead")
 	hasBacklog := func(status admin.Status) bool {
 		return status.PendingRepairCount == fileCount && len(status.BlockedRepairs) == fileCount &&
-			status.Repair == admin.RepairProgress{BacklogBytes: fileCount * size, AtRiskFileCount: fileCount}
+			status.Repair == admin.RepairProgress{BacklogBytes: fileCount * size, AtRiskFileCount: fileCount, OfflineMirrorFileCount: fileCount}
 	}
 	c.waitForStatus("the backlog", hasBacklog)
 	require.Contains(t, c.runCommand("status"), "20 files, 160 KiB, no recent progress")
 	c.RestartNode("mds0")
 	c.waitForStatus("the backlog after a restart", hasBacklog)
+	require.Zero(t, runJSONCommand[admin.RebalanceStatus](c, "rebalance").MovedCount, "a rebalance ends despite blocked repairs")
 
 	config := c.Config()
 	config.DataServerCount++
