@@ -120,7 +120,7 @@ active proctype metadata_server() {
 	:: atomic {
 		/* No saved write is lost. */
 		assert(data[SOURCE] >= saved && data[TARGET] >= saved);
-		/* The mirrors of a settled file are identical. */
+		/* The mirrors of a verified file are identical. */
 		assert(has_evidence || is_unverified || data[SOURCE] == data[TARGET]);
 		/* A repair that has begun to copy is not forgotten. */
 		assert(has_evidence || !is_repair_unfinished)

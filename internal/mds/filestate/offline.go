@@ -32,7 +32,7 @@ func LoadStoredFile(leader *metastore.Leader, id object.FileID) (StoredFile, err
 }
 
 // ReplaceRecord adds to batch the replacement of the record and of its index
-// entries. It deletes no object. record must be settled or have evidence.
+// entries. It deletes no object. record must be verified or have evidence.
 func (f *StoredFile) ReplaceRecord(batch *metastore.Batch, record *recovery.Record) {
 	for _, mirror := range f.Record.ListObjects() {
 		batch.Delete(makeStoreMirrorKey(mirror.Store, f.ID))

@@ -23,7 +23,7 @@ const MaxExtraCount = 18
 const extraBudgetFactor = 2
 
 // AddExtra records one more extra mirror, which Plan then copies. It returns false
-// unless the file is settled, has data and no waiter, and a server can take it.
+// unless the file is verified, has data and no waiter, and a server can take it.
 func (f *File) AddExtra() bool {
 	f.ObserveServers()
 	if !f.canCopyExtras() || f.Length == 0 || len(f.Extras) == MaxExtraCount {
@@ -115,7 +115,7 @@ func (f *File) canCopyExtras() bool { return f.IsVerified() && len(f.waiters) ==
 
 func (f *File) hasIncompleteExtra() bool { return f.CountCompleteExtras() < len(f.Extras) }
 
-// planExtras fences and copies the extra mirrors of a settled file, one at a
+// planExtras fences and copies the extra mirrors of a verified file, one at a
 // time. A source that fails the comparison with the record leaves evidence.
 func (f *File) planExtras() Action {
 	isUp := func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerUp }

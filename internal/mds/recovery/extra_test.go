@@ -8,7 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// newFileWithExtra returns a settled file with a complete extra mirror on storeC.
+// newFileWithExtra returns a verified file with a complete extra mirror on storeC.
 func newFileWithExtra(t *testing.T) *fixture {
 	f := newVerifiedFile(t, 2)
 	require.True(t, f.AddExtra())

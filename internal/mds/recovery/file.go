@@ -167,7 +167,7 @@ func (f *File) CountAvailableCopies() int {
 	}))
 }
 
-// Truncate records a cut to size on every mirror. The file must have no intent.
+// Truncate records size as the truncate length of every mirror. The file must have no intent.
 // The caller commits the new size in the same batch.
 func (f *File) Truncate(size uint64) {
 	f.recordTruncate()

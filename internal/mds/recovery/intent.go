@@ -165,7 +165,7 @@ func (f *File) releaseRevokedIntent() bool {
 	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil && f.hasUnexaminedMirror() {
 		return false
 	}
-	f.exposeUnfencedMirrors()
+	f.markUnfencedMirrors()
 	f.effects.RevokedWriter = f.Intent.Client
 	f.effects.IsContentChanged = true
 	f.recoverTimes()

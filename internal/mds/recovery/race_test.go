@@ -131,11 +131,11 @@ func TestTruncateRecallsWriterAndCutsOnceBeforeNextGrant(t *testing.T) {
 	f.planPastFences()
 	f.writeAndReturn()
 	f.planPastFences()
-	var cuts []uint64
+	var truncateLengths []uint64
 	for _, fence := range f.sentFences {
-		cuts = append(cuts, fence.TruncateLength)
+		truncateLengths = append(truncateLengths, fence.TruncateLength)
 	}
-	require.Equal(t, []uint64{1, 1, object.NoTruncate, object.NoTruncate}, cuts)
+	require.Equal(t, []uint64{1, 1, object.NoTruncate, object.NoTruncate}, truncateLengths)
 }
 
 func TestVerificationIsDiscardedIfGrantIntervenes(t *testing.T) {

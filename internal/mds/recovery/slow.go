@@ -27,7 +27,7 @@ func (f *File) canRepairOnFastDisks() bool {
 		return f.isRetained(mirror) && server.isWritable() && !server.IsSlow
 	})
 	hasSource := slices.ContainsFunc(fast, func(mirror *Mirror) bool {
-		return isCertainlyComplete(mirror) && !mirror.HasError && !mirror.IsExposed() && !mirror.isDamaged()
+		return isCertainlyComplete(mirror) && !mirror.HasError && !mirror.hasUnfencedState() && !mirror.isDamaged()
 	})
 	if !hasSource || len(fast) >= int(f.MirrorCount) {
 		return hasSource

@@ -110,7 +110,7 @@ func (f *File) planRollbackCheck(source *Mirror, isCompared bool) (action Action
 			if source.mayHideRollback() && (!isCompared || isEarlierSource) && f.getServer(other).State != ServerDead {
 				return blockOnServer(other), true
 			}
-		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged(), other.IsExposed():
+		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged(), other.hasUnfencedState():
 		case !other.IsSuspect || compareWrites(other, source) >= 0:
 			return f.planCopy(object.CopyWrittenRanges, other, source), true
 		}

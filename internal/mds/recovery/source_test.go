@@ -14,7 +14,9 @@ func TestNothingIsCopiedOrDroppedWithoutSource(t *testing.T) {
 	require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByNoSource}}, f.planPastFences())
 	require.Len(t, f.Mirrors, 3)
 	_, err := f.GrantRead()
-	require.ErrorIs(t, err, ErrMustWait)
+	require.ErrorIs(t, err, ErrOnlyRangesSurvive)
+	require.Equal(t, []object.StoreID{storeC}, listStores(f.PlanSalvage().Mirrors))
+	require.ErrorIs(t, f.PlanSalvage().MissingError, ErrMustWait, "a timeout does not make data lost")
 }
 
 func TestMirrorThatRevokedWriterCouldReachIsLastResort(t *testing.T) {

@@ -5,11 +5,11 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // UnfencedState records that a mirror was not fenced when its writer was revoked. That
 // writer may have gone on writing to it, although it could save nothing more.
 //
-// Invariant: the next fence of the mirror ends the exposure, unless it finds such
-// writes. A mirror that is both fenced and exposed therefore supplies no data. It
+// Invariant: the next fence of the mirror clears this state, unless it finds such
+// writes. A mirror that has it after a fence therefore supplies no data. It
 // remains a copy target. See journal/revoked-writes.md.
 type UnfencedState struct {
-	// RevokeTime is in Unix nanoseconds. It is zero if the mirror is not exposed.
+	// RevokeTime is in Unix nanoseconds. It is zero if the mirror has no unfenced state.
 	RevokeTime int64
 	// HasBaseline means that the file went on without the mirror. Baseline then holds
 	// the length, the digest and the write epoch and count of the first source.
@@ -25,16 +25,16 @@ func (e *UnfencedState) hasRevokedWrites(status object.Status) bool {
 	return e.HasBaseline && !status.HasSameContent(e.Baseline) && (hasMoreWrites || status.WriteTime > e.RevokeTime)
 }
 
-// IsExposed reports whether the mirror has, or may have, writes of a revoked writer.
-func (m *Mirror) IsExposed() bool { return m.UnfencedState.RevokeTime != 0 }
+// hasUnfencedState reports whether the mirror has, or may have, writes of a revoked writer.
+func (m *Mirror) hasUnfencedState() bool { return m.UnfencedState.RevokeTime != 0 }
 
 // canSupplyData reports whether a copy may read from the mirror.
-func (m *Mirror) canSupplyData() bool { return m.isFenced() && !m.IsExposed() }
+func (m *Mirror) canSupplyData() bool { return m.isFenced() && !m.hasUnfencedState() }
 
-func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.IsExposed() }
+func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.hasUnfencedState() }
 
-// exposeUnfencedMirrors marks the mirrors that the revoked writer can still reach.
-func (f *File) exposeUnfencedMirrors() {
+// markUnfencedMirrors marks the mirrors that the revoked writer can still reach.
+func (f *File) markUnfencedMirrors() {
 	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
 		if !mirror.isFenced() {
 			mirror.IsSuspect = true
@@ -45,10 +45,10 @@ func (f *File) exposeUnfencedMirrors() {
 	}
 }
 
-// recordBaseline gives the status of source to the exposed mirrors that have no baseline.
+// recordBaseline gives the status of source to each UnfencedState that has no baseline.
 func (f *File) recordBaseline(source *Mirror) {
 	status := source.round.status
-	for _, mirror := range f.selectMirrors(func(mirror *Mirror) bool { return mirror.IsExposed() && !mirror.UnfencedState.HasBaseline }) {
+	for _, mirror := range f.selectMirrors(func(mirror *Mirror) bool { return mirror.hasUnfencedState() && !mirror.UnfencedState.HasBaseline }) {
 		mirror.UnfencedState.HasBaseline = true
 		mirror.UnfencedState.Baseline = object.Status{Length: status.Length, Digest: status.Digest, WriteEpoch: status.WriteEpoch, WriteCount: status.WriteCount}
 		f.markChanged()
@@ -57,7 +57,7 @@ func (f *File) recordBaseline(source *Mirror) {
 
 // checkUnfencedState follows the fence of mirror.
 func (f *File) checkUnfencedState(mirror *Mirror) {
-	if mirror.IsExposed() && !mirror.UnfencedState.hasRevokedWrites(mirror.round.status) {
+	if mirror.hasUnfencedState() && !mirror.UnfencedState.hasRevokedWrites(mirror.round.status) {
 		mirror.UnfencedState = UnfencedState{}
 		f.markChanged()
 	}
@@ -75,14 +75,14 @@ func (f *File) explainQuarantine(action Action) Action {
 	return Action{Blocker: Blocker{Cause: BlockedByRevokedWrites, Store: quarantined.Store}}
 }
 
-// AcceptRevokedWrites lets the exposed mirrors supply data, at the operator's
+// AcceptRevokedWrites lets the mirrors with an UnfencedState supply data, at the operator's
 // request. It returns false if there are none.
 func (f *File) AcceptRevokedWrites() bool {
-	exposed := f.selectMirrors((*Mirror).IsExposed)
-	for _, mirror := range exposed {
+	unfenced := f.selectMirrors((*Mirror).hasUnfencedState)
+	for _, mirror := range unfenced {
 		mirror.UnfencedState = UnfencedState{}
 		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
 		f.resetRound()
 	}
-	return len(exposed) > 0
+	return len(unfenced) > 0
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// newFileWithExposedMirror returns a file whose writer was revoked while storeB was
+// newFileWithUnfencedMirror returns a file whose writer was revoked while storeB was
 // down, after a last write to lastWritten. Another layout has written to storeA and storeC.
-func newFileWithExposedMirror(t *testing.T, lastWritten ...object.StoreID) *fixture {
+func newFileWithUnfencedMirror(t *testing.T, lastWritten ...object.StoreID) *fixture {
 	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeA, storeB)
@@ -32,12 +32,12 @@ func (f *fixture) overwriteLate(writeTime int64) {
 func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
 	for name, prepare := range map[string]func() *fixture{
 		"revealed by the count": func() *fixture {
-			f := newFileWithExposedMirror(t, storeA, storeB)
+			f := newFileWithUnfencedMirror(t, storeA, storeB)
 			f.overwriteLate(0)
 			return f
 		},
 		"revealed by the time": func() *fixture {
-			f := newFileWithExposedMirror(t, storeA)
+			f := newFileWithUnfencedMirror(t, storeA)
 			f.overwriteLate(f.now.UnixNano() + 1)
 			return f
 		},
@@ -53,8 +53,8 @@ func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
 	}
 }
 
-func TestExposedMirrorThatOnlyLacksAWriteEntersComposite(t *testing.T) {
-	f := newFileWithExposedMirror(t, storeA)
+func TestUnfencedMirrorThatOnlyLacksAWriteEntersComposite(t *testing.T) {
+	f := newFileWithUnfencedMirror(t, storeA)
 	f.setState(storeB, ServerUp)
 	f.setState(storeA, ServerDead)
 	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)

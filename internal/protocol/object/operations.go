@@ -24,7 +24,7 @@ type Fence struct {
 	Purpose FencePurpose
 	// TruncateLength shortens a longer object to this length, atomically with the fence.
 	// It applies only if Epoch exceeds the object's minimum epoch, so a
-	// replayed fence never cuts newer data.
+	// replayed fence never truncates newer data.
 	TruncateLength uint64
 }
 
