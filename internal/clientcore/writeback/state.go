@@ -102,7 +102,8 @@ func (s *State) GetLast() Sequence { return s.removedCount + Sequence(len(s.reco
 // GetRemoved returns the sequence of the newest record that has been saved or discarded.
 func (s *State) GetRemoved() Sequence { return s.removedCount }
 
-// GetWriteTime returns the time of the newest unsaved write, or 0 if there is none.
+// GetWriteTime returns the time of the newest unsaved write. It is 0 if there is none, or
+// if another client's change has followed that write.
 func (s *State) GetWriteTime() int64 {
 	if len(s.records) == 0 {
 		return 0
@@ -144,6 +145,7 @@ func (s *State) releaseData(records []record) {
 			bufferpool.Release(released.data)
 		}
 		released.offset = 0
+		released.writeTime = 0
 		released.data = nil
 	}
 }

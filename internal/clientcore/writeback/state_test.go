@@ -121,6 +121,7 @@ func TestNextGrantDecidesTheFateOfUnsavedWrites(t *testing.T) {
 			s.EndGrant()
 
 			require.Equal(t, test.expectedOutcome, s.BeginGrant(test.epochs, test.fileSize))
+			require.Equal(t, test.expectedEnd == 0, s.GetWriteTime() == 0)
 			var actualOffsets []uint64
 			for started, found := announceAndStart(s); found; started, found = announceAndStart(s) {
 				actualOffsets = append(actualOffsets, started.Offset)
