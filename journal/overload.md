@@ -53,6 +53,11 @@ server's buffers were nearly empty. The last row was not examined in that way.
 | 256 KiB from 64 waiting calls | 260 MiB, with a read of all files | 427 MiB | 127 write errors, 77 repairs, 218 read timeouts, all bytes right |
 | 160 KiB from 16 waiting calls | 204 MiB | 329 MiB | 74 s (72 s at the disk's rate), admission in 0.54 s, 2 write timeouts, 1 repair |
 
+`BenchmarkStableAppend4KiB`, alternately on a busy machine, took 47, 52 and 49 µs of CPU for each write before, and 50,
+55 and 50 µs after. That includes the signed sequence number, which was added meanwhile. A profile gives the budgets 0.5%.
+
+`TestSaturatedDisksCauseNoRepair` first used 20 MiB/s and passed on the old code too. At 6 MiB/s the old code fails it.
+
 ## Left open
 
 - The last two timeouts. The kernel still dropped a few packets; the likely cause is their sender's backoff.

@@ -16,7 +16,7 @@ import (
 // Streams saturate two of five equal disks. That is no failure, through a restart of the metadata server too.
 func TestSaturatedDisksCauseNoRepair(t *testing.T) {
 	t.Parallel()
-	const streamCount, streamBytes, diskBytesPerSecond = 48, 4 * mebibyte, 20 * mebibyte
+	const streamCount, streamBytes, diskBytesPerSecond = 40, 2 * mebibyte, 6 * mebibyte
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	disks := []*faultyDisk{c.attachFaultyDisk("ds0"), c.attachFaultyDisk("ds1")}
 	files := generateFiles("stream", 1, streamCount, streamBytes)
