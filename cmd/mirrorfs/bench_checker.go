@@ -65,6 +65,9 @@ func (n *nightlyFlags) runChecker(command *cobra.Command, global *globalFlags) (
 			return err
 		}
 		config.HasExternalFaults = true
+		config.HasClientFaults = true
+		config.LeasePeriod = n.cluster.LeasePeriod
+		config.RecallTimeout = n.cluster.RecallTimeout
 	case isTemporary:
 		return n.checkTemporaryCluster(command, global, config)
 	case global.clusterDirectory == "":

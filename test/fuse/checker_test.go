@@ -23,6 +23,7 @@ func TestCheckerPassesThroughMounts(t *testing.T) {
 	go func() {
 		var err error
 		output, err = cluster.RunCommand("bench", "nightly", "--faults", "external", "--json", "--clients", "21", "--duration", duration.String(),
+			"--lease-period", options.LeasePeriod.String(), "--recall-timeout", options.RecallTimeout.String(),
 			"--through-mount", cluster.getPath(0), "--through-mount", cluster.getPath(1))
 		finished <- err
 	}()

@@ -18,11 +18,39 @@ func newStagedMutation(name, expectedMessage string) mutation {
 	return staged
 }
 
+// newClientMutation returns a mutation that the checker must report with client faults alone.
+func newClientMutation(name, expectedMessage string, patches ...patch) mutation {
+	m := newCheckerMutation(name, expectedMessage, patches...)
+	m.testName = "TestPromisesHoldUnderClientFaults"
+	return m
+}
+
+var (
+	keepAppendsBesideOverwrite = patch{writeBackGrantFile, "return DataLost",
+		"if !wasTruncated && slices.ContainsFunc(unwritten, func(r record) bool { return r.isAppend }) { return Kept }\nreturn DataLost"}
+	inventReportInReclaim = []patch{
+		{"client/recovery.go", "func collectOpenReclaims(s *fileState, tasks *taskList) {",
+			"func collectOpenReclaims(s *fileState, tasks *taskList) {\nif s.layouts.write != nil && len(s.reports) == 0 { s.reportFailures(s.layouts.write, invented) }"},
+		{"client/report.go", "func getFailures(", "var invented = []mirrorio.Failure{{Operation: mirrorio.OperationWrite, Length: 1, Err: nfs3.ErrIO}}\nfunc getFailures("},
+	}
+)
+
+// writeHistoryMessage occurs only in the history of wrong content or a wrong size.
+const writeHistoryMessage = "saved: true, returned at"
+
 // checkerMutations has only those that every measured run detected; see journal/checker.md.
 var checkerMutations = []mutation{
 	newCheckerMutation("repair a cleanly reclaimed file", "was reclaimed without an error, but has a", repairCleanFile),
 	// Without a new epoch a truncate leaves the old data, so this one fails before any fault.
 	newCheckerMutation("skip the fence", "results from no current change", skipFence...),
+	newClientMutation("keep appends in place beside an overwrite", "in /check/cutoff_log", keepAppendsBesideOverwrite),
+	newClientMutation("repeat a revoked write after another client's change", writeHistoryMessage, repeatLateWrites),
+	newClientMutation("overlook another client's write grant", writeHistoryMessage, ignoreOtherWriter),
+	newCheckerMutation("invent an error report", "violation of evidence", inventReportInReclaim...),
+	{
+		name: "benchmark: invent an error report", patches: inventReportInReclaim,
+		testPackage: "./internal/testing/bench", testName: "TestRestartRepairsExactlyTheFaultyFiles", expectedMessage: "false_report_count is",
+	},
 	newStagedMutation("admit a fenced write", "the overwritten data of"),
 	newStagedMutation("copy under an open intent", "had an unreclaimed write intent"),
 	newStagedMutation("reply before the layout commit is synced", "could record nothing"),

@@ -3,6 +3,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,13 +14,18 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/faults"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
-const progressInterval = 10 * time.Second
+const (
+	progressInterval       = 10 * time.Second
+	clientsPerFaultyWorker = 25
+)
 
 // Config describes one run. The fields that load.Config also has mean the same.
 type Config struct {
@@ -31,11 +37,17 @@ type Config struct {
 	MDSAddresses      []string
 	Operator          *admin.Client
 	HasExternalFaults bool
-	Mounts            []load.Mount
+	// HasClientFaults lets clients crash and cut themselves off although Cluster is nil.
+	HasClientFaults bool
+	// LeasePeriod and RecallTimeout are taken from Cluster if that is not nil. Zero means the server's default.
+	LeasePeriod, RecallTimeout time.Duration
+	Mounts                     []load.Mount
 
 	Prefix      string
 	ClientCount int
-	Seed        uint64
+	// FaultyWorkerCount defaults to 2, plus one for each clientsPerFaultyWorker clients.
+	FaultyWorkerCount int
+	Seed              uint64
 	// Duration is the time in which test cases and faults start.
 	Duration time.Duration
 	Timeout  time.Duration
@@ -64,6 +76,8 @@ func (c Config) CheckParameters() error {
 func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.Cluster != nil {
 		config.MDSAddresses, config.Operator = config.Cluster.MDSAddresses(), config.Cluster.Admin()
+		config.LeasePeriod = config.Cluster.Config().LeasePeriod
+		config.RecallTimeout = config.Cluster.Config().RecallTimeout
 	}
 	clientLogger := slog.New(slog.DiscardHandler)
 	if config.ClientLog != nil {
@@ -81,7 +95,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		MDSAddresses: config.MDSAddresses, Operator: config.Operator, Prefix: config.Prefix, ClientCount: config.ClientCount, Seed: config.Seed,
 		Timeout: config.Timeout, HasExternalFaults: config.HasExternalFaults, Mounts: config.Mounts,
 		Recorder: recorder, Logger: clientLogger, WrapClient: config.WrapClient,
+		FaultyWorkerCount: cmp.Or(config.FaultyWorkerCount, 2+config.ClientCount/clientsPerFaultyWorker),
+		LeasePeriod:       cmp.Or(config.LeasePeriod, clientstate.DefaultLeasePeriod),
+		RecallTimeout:     cmp.Or(config.RecallTimeout, recovery.DefaultTiming.RecallTimeout),
 	})
+	if config.HasClientFaults {
+		clients.EnableClientFaults()
+	}
 	driver := faults.New(faults.Config{
 		Cluster: config.Cluster, Load: clients, Recorder: recorder, Seed: config.Seed, LosesDisks: config.LosesDisks, Timeout: config.Timeout, Printf: progress.Printf,
 	})
@@ -116,6 +136,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		recordDriverError(driver.CheckEventLogs())
 	}
 	clients.Close(runCtx)
+	if runCtx.Err() == nil && config.Cluster != nil {
+		recordDriverError(driver.CheckHealth(runCtx))
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("the check is incomplete: %w", err)
 	}

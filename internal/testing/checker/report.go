@@ -56,8 +56,8 @@ func (r *Report) PrintSummary(output io.Writer) {
 	fmt.Fprintf(output, "Load:       seed %d, %d clients, %.0f s, %d calls (%d through mounts), test cases %v\n",
 		r.Seed, r.ClientCount, r.DurationMS/1000, r.CallCount, r.MountCallCount, r.TestCaseCountsByKind)
 	fmt.Fprintf(output, "Faults:     %d client crashes, %v\n", r.ClientCrashCount, r.FaultCountsByKind)
-	fmt.Fprintf(output, "Writes:     %d saved, %d unsaved, %d lease errors, p99 of a save %.1f ms, longest call %.0f ms (%s)\n",
-		r.SavedWriteCount, r.UnsavedChangeCount, r.LeaseErrorCount, r.P99MS, r.LongestStallMS, r.LongestCallName)
+	fmt.Fprintf(output, "Writes:     %d saved, %d unsaved, %d lease errors, %d cutoff errors, p99 of a save %.1f ms, longest call %.0f ms (%s)\n",
+		r.SavedWriteCount, r.UnsavedChangeCount, r.LeaseErrorCount, r.CutoffErrorCount, r.P99MS, r.LongestStallMS, r.LongestCallName)
 	fmt.Fprintf(output, "Checked:    %s read, %d mirror sets, %d cleanly reclaimed files, %d repair expectations\n",
 		humanize.IBytes(uint64(r.CheckedByteCount)), r.MirrorCheckCount, r.CleanFileCount, r.RepairExpectationCount)
 	if len(r.Violations) == 0 {

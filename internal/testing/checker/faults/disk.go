@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
 
@@ -66,14 +65,7 @@ func (s *sequence) loseDataDisk(ctx context.Context, hasImage bool) error {
 
 func (d *Driver) waitUntilRepaired(ctx context.Context) error {
 	d.Printf("suspend the load until the lost disk is repaired")
-	waitCtx, cancel := context.WithTimeout(ctx, d.Timeout)
-	defer cancel()
-	_, err := d.Cluster.Admin().WaitForStatus(waitCtx, func(status admin.Status) error {
-		if onlineCount, expectedCount := status.CountOnlineServers(), d.Cluster.Config().DataServerCount; onlineCount < expectedCount {
-			return fmt.Errorf("%d data servers are online, expected %d", onlineCount, expectedCount)
-		}
-		return nil
-	})
+	err := d.waitUntilOnline(ctx)
 	if err == nil && !d.Load.WaitUntilVerified(ctx) {
 		return errors.New("the lost disk was not repaired")
 	}
@@ -131,6 +123,8 @@ func (d *Driver) waitUntilCaughtUp(ctx context.Context, excluded localcluster.No
 	for {
 		var probeErr error
 		probe := func() error {
+			ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
+			defer cancel()
 			probeErr = d.commitChange(ctx)
 			return nil
 		}
@@ -145,19 +139,10 @@ func (d *Driver) waitUntilCaughtUp(ctx context.Context, excluded localcluster.No
 }
 
 func (d *Driver) commitChange(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, quorumProbeTimeout)
-	defer cancel()
 	files, err := client.Dial(ctx, d.Cluster.MDSAddresses(), client.Options{})
 	if err != nil {
 		return err
 	}
 	name := fmt.Sprintf("quorum-probe-%d", time.Now().UnixNano())
 	return errors.Join(files.Mkdir(ctx, name, 0o755), files.Remove(ctx, name), files.Shutdown(ctx))
-}
-
-func (d *Driver) waitForLeader(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
-	defer cancel()
-	_, err := d.Cluster.Admin().WaitForStatus(ctx, func(admin.Status) error { return nil })
-	return err
 }

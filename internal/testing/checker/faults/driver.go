@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
@@ -104,9 +105,15 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 	case <-stop:
 		return nil
 	default:
-		d.Load.EnableClientCrashes()
+		d.Load.EnableClientFaults()
 	}
-	mdsFaults := []fault{{"mds_kill", killMember}, {"mds_pause", pauseMember}, {"mds_kill_in_grace", killMembersTwice}, {"all_kill", killAllServers}, {"mds_quiet", waitForGraceEnd}}
+	mdsFaults := []fault{
+		{"mds_kill", killMember}, {"mds_pause", pauseMember}, {"mds_kill_in_grace", killMembersTwice},
+		{"all_kill", killAllServers}, {"all_kill_one_down", killAllAndKeepOneDown},
+	}
+	if d.Cluster.Config().MDSMemberCount > 1 {
+		mdsFaults = append(mdsFaults, fault{"mds_restart_one_down", restartWithMemberDown})
+	}
 	var laterMDSFaults []fault
 	if d.LosesDisks && d.Cluster.Config().MDSMemberCount > 1 {
 		mdsFaults = append(mdsFaults, fault{"mds_wipe", wipeMetadataDisk}, fault{"mds_rollback", rollBackMetadataDisk})
@@ -181,10 +188,35 @@ func (s *sequence) drawNodes(kind localcluster.NodeKind) []localcluster.Node {
 	return nodes
 }
 
+func (s *sequence) drawServers() []localcluster.Node {
+	return slices.Concat(s.drawNodes(localcluster.KindMDS), s.drawNodes(localcluster.KindDS))
+}
+
 func (d *Driver) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
 	defer cancel()
 	return d.Cluster.WaitUntilReady(ctx)
+}
+
+// waitForStatus polls the status, through MDS outages too, until check returns nil.
+func (d *Driver) waitForStatus(ctx context.Context, check func(admin.Status) error) error {
+	ctx, cancel := context.WithTimeout(ctx, d.Timeout)
+	defer cancel()
+	_, err := d.Cluster.Admin().WaitForStatus(ctx, check)
+	return err
+}
+
+func (d *Driver) waitForLeader(ctx context.Context) error {
+	return d.waitForStatus(ctx, func(admin.Status) error { return nil })
+}
+
+func (d *Driver) waitUntilOnline(ctx context.Context) error {
+	return d.waitForStatus(ctx, func(status admin.Status) error {
+		if onlineCount, expectedCount := status.CountOnlineServers(), d.Cluster.Config().DataServerCount; onlineCount < expectedCount {
+			return fmt.Errorf("%d data servers are online, expected %d", onlineCount, expectedCount)
+		}
+		return nil
+	})
 }
 
 // applyToNodes applies an action to all nodes at once. A node that has exited by itself is an error.

@@ -3,11 +3,9 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/load"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 )
@@ -62,24 +60,10 @@ func (d *Driver) killAfterQuorumLoss(ctx context.Context, members []localcluster
 	return errors.Join(runInOrder(action, newSleep(ctx, load.ObservationTime)), d.killNodes(members...))
 }
 
-// waitForGraceEnd injects nothing. Each restart gives dead clients a new grace period,
-// so their files become writable only if the MDS sometimes runs for a whole one.
-func waitForGraceEnd(ctx context.Context, s *sequence) error {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	_, err := s.Cluster.Admin().WaitForStatus(ctx, func(status admin.Status) error {
-		if status.Grace.IsActive {
-			return fmt.Errorf("grace has not ended: %+v", status.Grace)
-		}
-		return nil
-	})
-	return err
-}
-
 func killAllServers(ctx context.Context, s *sequence) error {
 	s.dataMutex.Lock()
 	defer s.dataMutex.Unlock()
-	return s.runWhileKilled(newSleep(ctx, s.drawDuration(time.Second)), slices.Concat(s.drawNodes(localcluster.KindMDS), s.drawNodes(localcluster.KindDS))...)
+	return s.runWhileKilled(newSleep(ctx, s.drawDuration(time.Second)), s.drawServers()...)
 }
 
 // killDataServers kills one data server, and sometimes two.

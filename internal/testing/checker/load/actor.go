@@ -5,17 +5,25 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
 )
 
 const (
 	crashProbability = 0.02
 	maxCrashDelay    = 5 * time.Millisecond
+	// With a longer lease than maxAwaitedLease, a crashed client is evicted within maxEvictionDelay.
+	// Otherwise most workers would spend the run waiting for the locks and files of dead clients.
+	maxAwaitedLease  = 15 * time.Second
+	maxEvictionDelay = 8 * time.Second
 	// leaseRiskMargin is the time that a client gets to reach the MDS after an outage.
 	leaseRiskMargin = 2 * time.Second
 	// longCallDuration is the shortest call that is logged.
@@ -41,7 +49,7 @@ func (r *leaseRisk) hasOutageSince(start model.Time) bool {
 }
 
 // actor is one client host, which runs one step at a time and reboots after a
-// crash. Other goroutines use only network, leaseRisk and trace.
+// crash. Other goroutines use only the fields up to mount.
 type actor struct {
 	load      *Load
 	name      string
@@ -50,13 +58,22 @@ type actor struct {
 	leaseRisk leaseRisk
 	trace     writerTrace
 	worker    *worker
+	// callMonitorsByAddress holds a *callMonitor for each data server.
+	callMonitorsByAddress sync.Map
+	// stepStart is the model.Time at which the latest step began.
+	stepStart atomic.Int64
+	// cutoff runs while isCutOff is set.
+	cutoff   sync.WaitGroup
+	isCutOff atomic.Bool
 	// mount is nil if the actor uses only the Go client.
 	mount *Mount
 
 	// client is nil before the first step and after a crash.
-	client       Client
-	clientName   string
-	sessionCount int
+	client          Client
+	clientName      string
+	nameCount       int
+	sessionCount    int
+	hasCutoffInStep bool
 	// crashTimer is set if the current step has scheduled a crash, which closes crashed.
 	crashTimer *time.Timer
 	crashed    chan struct{}
@@ -68,9 +85,11 @@ func (a *actor) connectClient(ctx context.Context) error {
 	}
 	// The same name replaces the crashed client at once. With a new one, its lease must expire.
 	if a.clientName == "" || a.random.IntN(2) == 0 {
-		a.clientName = fmt.Sprintf("%s-%s-%d", a.load.config.Prefix, a.name, a.sessionCount)
+		a.nameCount++
+		a.clientName = fmt.Sprintf("%s-%s-%d", a.load.config.Prefix, a.name, a.nameCount)
 	}
-	options := client.Options{Name: a.clientName, DialContext: a.network.dialContext, Trace: a.trace.extendTrace(a.load.reclaims.getTrace()), Logger: a.load.config.Logger.With("client", a.name)}
+	trace := a.trace.extendTrace(a.load.reclaims.getTrace(), a.checkErrorReport)
+	options := client.Options{Name: a.clientName, DialContext: a.dialServer, Trace: trace, Logger: a.load.config.Logger.With("client", a.name)}
 	connected, err := client.Dial(ctx, a.worker.mdsAddresses, options)
 	if err != nil {
 		return err
@@ -85,6 +104,30 @@ func (a *actor) connectClient(ctx context.Context) error {
 	return nil
 }
 
+func (a *actor) dialServer(ctx context.Context, protocol, address string) (net.Conn, error) {
+	if a.isMDSAddress(address) {
+		return a.network.dialContext(ctx, protocol, address)
+	}
+	return a.dialDataServer(ctx, protocol, address)
+}
+
+func (a *actor) isMDSAddress(address string) bool {
+	return slices.Contains(a.worker.mdsAddresses, address)
+}
+
+// startPartition cuts the client off until heal is called. A client that still reaches the MDS may get no error.
+func (a *actor) startPartition(partition Partition) (heal func()) {
+	if !slices.ContainsFunc(partition.Addresses, a.isMDSAddress) {
+		return a.network.startPartition(partition)
+	}
+	endOutage := a.leaseRisk.startOutage()
+	endPartition := a.network.startPartition(partition)
+	return func() {
+		endPartition()
+		endOutage()
+	}
+}
+
 // runStep runs step with a connected client and reports whether it succeeded. An
 // error is a violation unless a crash or an expired lease explains it.
 func (a *actor) runStep(ctx context.Context, subject string, step func(context.Context) error) bool {
@@ -93,17 +136,22 @@ func (a *actor) runStep(ctx context.Context, subject string, step func(context.C
 	stepCtx, cancel := context.WithTimeout(ctx, a.load.config.Timeout)
 	defer cancel()
 	start := model.Now()
+	a.stepStart.Store(int64(start))
+	a.hasCutoffInStep = false
 	err := a.connectClient(stepCtx)
 	if err == nil {
 		err = step(stepCtx)
 	}
-	hasCrashed := a.finishCrash()
+	hasCrashed := a.finishCrash(ctx)
 	recorder := a.load.config.Recorder
 	switch {
-	case err == nil || ctx.Err() != nil || (hasCrashed && errors.Is(err, client.ErrClientClosed)):
+	case err == nil || ctx.Err() != nil || errors.Is(err, errProcessKilled) || (hasCrashed && errors.Is(err, client.ErrClientClosed)):
 	case stepCtx.Err() != nil:
 		recorder.AddViolations(subject, model.NewViolation(model.CheckLiveness, "the step of %s that began at %v did not end within %v: %v", a.name, start, a.load.config.Timeout, err))
+	case isLeaseError(err) && a.worker.kind.hasCutoffs && a.leaseRisk.hasOutageSince(start):
+		recorder.updateTotals(func(totals *Totals) { totals.CutoffErrorCount++ })
 	case isLeaseError(err) && a.mayHaveLostLease(start):
+		a.load.config.Logger.Info("lease error", "client", a.name, "subject", subject, "error", err)
 		recorder.updateTotals(func(totals *Totals) { totals.LeaseErrorCount++ })
 	default:
 		recorder.AddViolations(subject, model.NewViolation(model.CheckError, "the step of %s from %v to %v failed: %v", a.name, start, model.Now(), err))
@@ -134,7 +182,7 @@ func (a *actor) mayHaveLostLease(since model.Time) bool {
 // drawCrash sometimes schedules a crash of the client within the current step.
 func (a *actor) drawCrash() {
 	isDrawn, delay := a.random.Float64() < crashProbability, a.drawDuration(maxCrashDelay)
-	if isDrawn && a.crashTimer == nil && a.load.hasClientCrashes.Load() {
+	if isDrawn && a.crashTimer == nil && a.load.hasClientFaults.Load() {
 		a.scheduleCrash(delay)
 	}
 }
@@ -149,7 +197,7 @@ func (a *actor) scheduleCrash(delay time.Duration) {
 }
 
 // finishCrash waits for a scheduled crash, and reports whether there was one.
-func (a *actor) finishCrash() bool {
+func (a *actor) finishCrash(ctx context.Context) bool {
 	if a.crashTimer == nil {
 		return false
 	}
@@ -157,7 +205,26 @@ func (a *actor) finishCrash() bool {
 	a.client, a.crashTimer = nil, nil
 	a.load.config.Logger.Info("client crashed", "client", a.name, "name", a.clientName)
 	a.load.config.Recorder.updateTotals(func(totals *Totals) { totals.ClientCrashCount++ })
+	if a.load.config.LeasePeriod > maxAwaitedLease && a.load.hasClientFaults.Load() {
+		a.scheduleEviction(ctx)
+	}
 	return true
+}
+
+// scheduleEviction releases the state of the crashed client after a delay. The actor continues under a new name.
+func (a *actor) scheduleEviction(ctx context.Context) {
+	name := a.clientName
+	a.clientName = ""
+	delay := a.drawDuration(maxEvictionDelay)
+	a.load.evictions.Go(func() {
+		a.load.sleepWhileRunning(delay)
+		evictionCtx, cancel := context.WithTimeout(ctx, a.load.config.Timeout)
+		defer cancel()
+		_, err := a.load.config.Operator.WaitForStatus(evictionCtx, func(admin.Status) error { return a.load.evictClient(evictionCtx, name) })
+		if err != nil && ctx.Err() == nil {
+			a.load.config.Recorder.AddViolations(name, model.NewViolation(model.CheckError, "evict the crashed client: %v", err))
+		}
+	})
 }
 
 // drawSize returns 1 to limit, and favors small values.

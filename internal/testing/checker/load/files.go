@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
-	"io"
 	"os"
 	"sync"
 
@@ -18,28 +16,36 @@ const (
 	lockUnitSize     = 3000
 )
 
-// makeRandomCalls writes, reads, truncates and syncs at unaligned offsets below sizeLimit.
-func makeRandomCalls(ctx context.Context, s *session, sizeLimit int64) (err error) {
-	for range 1 + s.random.IntN(6) {
+// repeatCalls runs call 1 to maxCount times, with pauses and faults in between, until it fails.
+func (s *session) repeatCalls(maxCount int, call func() error) error {
+	for range 1 + s.random.IntN(maxCount) {
 		s.drawCrash()
-		offset, length := s.drawSize(sizeLimit)-1, s.drawSize(min(sizeLimit/2, readChunkSize))
-		switch choice := s.random.IntN(20); {
-		case choice < 10:
-			err = s.writeRange(ctx, offset, length)
-		case choice < 15:
-			_, err = s.readRange(ctx, offset, length)
-		case choice < 19:
-			err = s.saveWrites(ctx, s.file.SyncContext)
-		default:
-			err = s.truncateFile(ctx, offset)
-		}
-		if err != nil {
+		if err := call(); err != nil {
 			return err
 		}
+		s.drawCutoff()
 		s.sleepBriefly()
 	}
 	s.drawCrash()
 	return nil
+}
+
+// makeRandomCalls writes, reads, truncates and syncs at unaligned offsets below sizeLimit.
+func makeRandomCalls(ctx context.Context, s *session, sizeLimit int64) error {
+	return s.repeatCalls(6, func() error {
+		offset := s.drawSize(sizeLimit) - 1
+		length := s.drawSize(min(sizeLimit/2, readChunkSize))
+		switch choice := s.random.IntN(20); {
+		case choice < 10:
+			return s.writeRange(ctx, offset, length)
+		case choice < 15:
+			_, err := s.readRange(ctx, offset, length)
+			return err
+		case choice < 19:
+			return s.saveWrites(ctx, s.file.SyncContext)
+		}
+		return s.truncateFile(ctx, offset)
+	})
 }
 
 func readWholeFile(ctx context.Context, s *session) error { return s.readFile(ctx) }
@@ -51,7 +57,7 @@ func runSharedTestCase(ctx context.Context, e *testCase) {
 		return
 	}
 	e.runActors(func(_ int, a *actor) {
-		for range sessionsPerActor {
+		for range e.kind.getSessionCount() {
 			e.useFile(ctx, a, tracked, os.O_RDWR, func(ctx context.Context, s *session) error { return makeRandomCalls(ctx, s, smallFileSize) })
 			e.useFile(ctx, a, tracked, os.O_RDONLY, readWholeFile)
 		}
@@ -104,57 +110,6 @@ func runLargeTestCase(ctx context.Context, e *testCase) {
 			e.runChecks(tracked)
 		}
 	}
-}
-
-// runAppendTestCase lets all actors append to one file at once.
-func runAppendTestCase(ctx context.Context, e *testCase) {
-	tracked := e.addSharedFile(ctx, 0)
-	if tracked == nil {
-		return
-	}
-	e.runActors(func(_ int, a *actor) {
-		for range sessionsPerActor {
-			e.useFile(ctx, a, tracked, os.O_WRONLY|os.O_APPEND, appendRecords)
-			e.useFile(ctx, a, tracked, os.O_RDONLY, readWholeFile)
-		}
-	})
-	if !resolveAppends(ctx, e, tracked) {
-		e.files = nil
-	}
-}
-
-// resolveAppends finds the true offsets of the appends, without which no read can be checked.
-func resolveAppends(ctx context.Context, e *testCase, tracked *trackedFile) bool {
-	// Once one more append is saved, every unsaved one is either in the file or gone.
-	appendLast := func(ctx context.Context, s *session) error { return s.appendRecord(ctx, model.MinimumAppendLength) }
-	var content []byte
-	readContent := func(ctx context.Context, s *session) error {
-		content = make([]byte, s.file.AttributesAtOpen().Size)
-		count, err := s.file.ReadAtContext(ctx, content, 0)
-		if content = content[:count]; errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	}
-	if !e.useFile(ctx, e.actors[0], tracked, os.O_WRONLY|os.O_APPEND, appendLast) || !e.useFile(ctx, e.actors[1], tracked, os.O_RDONLY, readContent) {
-		return false
-	}
-	var violations []model.Violation
-	tracked.history, violations = tracked.history.ResolveAppends(content)
-	e.addViolations(tracked.name, violations...)
-	return len(violations) == 0
-}
-
-func appendRecords(ctx context.Context, s *session) error {
-	for range 1 + s.random.IntN(4) {
-		s.drawCrash()
-		if err := s.appendRecord(ctx, model.MinimumAppendLength+s.drawSize(20<<10)); err != nil {
-			return err
-		}
-		s.sleepBriefly()
-	}
-	s.drawCrash()
-	return nil
 }
 
 // runLockTestCase lets all actors keep one file open and use it under overlapping locks.

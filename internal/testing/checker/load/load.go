@@ -5,6 +5,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"log/slog"
@@ -35,9 +36,13 @@ type Config struct {
 	Prefix string
 	// ClientCount is rounded up to a multiple of 3, and to MinimumClientCount.
 	ClientCount int
-	Seed        uint64
+	// FaultyWorkerCount is the number of further groups of 3 clients for each kind of test case that causes faults.
+	FaultyWorkerCount int
+	Seed              uint64
 	// Timeout limits each step of a client, and the wait for settled files.
 	Timeout time.Duration
+	// LeasePeriod and RecallTimeout are those of the cluster.
+	LeasePeriod, RecallTimeout time.Duration
 	// HasExternalFaults means that faults of unknown kind may occur at any time.
 	HasExternalFaults bool
 	Recorder          *Recorder
@@ -56,13 +61,16 @@ type Load struct {
 	workers  []*worker
 	actors   []*actor
 	// The actors of these workers cause their own faults, and are not among actors.
-	takeoverWorkers, stagedWorkers []*worker
+	faultyWorkers, stagedWorkers []*worker
 
 	// stepGate is held shared by each step of an actor.
-	stepGate         sync.RWMutex
-	hasClientCrashes atomic.Bool
-	leaseRisk        leaseRisk
-	reclaims         reclaimWatcher
+	stepGate sync.RWMutex
+	// drainCount is positive while something waits for all steps to end.
+	drainCount      atomic.Int32
+	evictions       sync.WaitGroup
+	hasClientFaults atomic.Bool
+	leaseRisk       leaseRisk
+	reclaims        reclaimWatcher
 }
 
 // New returns a Load, whose clients connect when they are first used.
@@ -83,8 +91,15 @@ func New(config Config) *Load {
 		w.assignMounts(config.Mounts, index/len(testCaseKinds))
 		l.workers, l.actors = append(l.workers, w), append(l.actors, w.actors...)
 	}
-	for index := range takeoverKind.maxWorkerCount {
-		l.takeoverWorkers = append(l.takeoverWorkers, l.newWorker(fmt.Sprintf("%s%d", takeoverKind.name, index), takeoverKind))
+	for _, kind := range faultyKinds {
+		for index := range min(config.FaultyWorkerCount, kind.maxWorkerCount) {
+			w := l.newWorker(fmt.Sprintf("%s%d", kind.name, index), kind)
+			// The first actor must be a Go client, because a mount can be neither crashed nor cut off.
+			if mounts := config.Mounts; len(mounts) > 0 && mounts[index%len(mounts)].canRunTestCase(kind.name) {
+				w.actors[1].mount = &mounts[index%len(mounts)]
+			}
+			l.faultyWorkers = append(l.faultyWorkers, w)
+		}
 	}
 	return l
 }
@@ -115,7 +130,7 @@ func (w *worker) assignMounts(mounts []Mount, rotation int) {
 }
 
 func (l *Load) listWorkers() []*worker {
-	return slices.Concat(l.workers, l.takeoverWorkers, l.stagedWorkers)
+	return slices.Concat(l.workers, l.faultyWorkers, l.stagedWorkers)
 }
 
 func runWorkers(workers []*worker, body func(*worker)) {
@@ -127,11 +142,16 @@ func runWorkers(workers []*worker, body func(*worker)) {
 }
 
 // Run starts test cases until stop is closed, and waits for them. Each worker runs at least one,
-// except that a takeover needs client crashes or external faults.
+// except that those of faultyKinds wait for EnableClientFaults.
 func (l *Load) Run(ctx context.Context, stop <-chan struct{}) {
-	runWorkers(slices.Concat(l.workers, l.takeoverWorkers), func(w *worker) {
+	go func() {
+		<-stop
+		l.drainCount.Add(1)
+	}()
+	defer l.evictions.Wait()
+	runWorkers(slices.Concat(l.workers, l.faultyWorkers), func(w *worker) {
 		for ctx.Err() == nil {
-			if w.kind.name != takeoverKind.name || l.hasClientCrashes.Load() || l.config.HasExternalFaults {
+			if l.hasClientFaults.Load() || slices.Contains(l.workers, w) {
 				w.runTestCase(ctx)
 			} else {
 				time.Sleep(deliveryTime)
@@ -166,18 +186,28 @@ func (l *Load) Close(ctx context.Context) {
 // GetClientCount returns the number of clients.
 func (l *Load) GetClientCount() int { return len(l.actors) }
 
-// EnableClientCrashes lets clients die at random points of their calls.
-func (l *Load) EnableClientCrashes() { l.hasClientCrashes.Store(true) }
+// EnableClientFaults lets clients die at random points of their calls, and starts the test cases that cause faults.
+func (l *Load) EnableClientFaults() { l.hasClientFaults.Store(true) }
+
+// sleepWhileRunning sleeps for the duration of a client's fault, but ends early once the load is suspended or stopped.
+func (l *Load) sleepWhileRunning(duration time.Duration) {
+	for deadline := time.Now().Add(duration); l.drainCount.Load() == 0 && time.Now().Before(deadline); {
+		time.Sleep(min(deliveryTime, time.Until(deadline)))
+	}
+}
 
 // PartitionClient cuts off the client with the given index until heal is called.
 // The client must not be cut off already.
 func (l *Load) PartitionClient(index int, partition Partition) (heal func()) {
-	a := l.actors[index]
-	endOutage, endPartition := a.leaseRisk.startOutage(), a.network.startPartition(partition)
-	return func() {
-		endPartition()
-		endOutage()
+	return l.actors[index].startPartition(partition)
+}
+
+// evictClient ends the lease or the grace period of a client, unless that has ended by itself.
+func (l *Load) evictClient(ctx context.Context, name string) error {
+	if err := l.config.Operator.EvictClient(ctx, name); !errors.Is(err, admin.ErrNotFound) {
+		return err
 	}
+	return nil
 }
 
 // AllowLeaseExpiry accepts the errors of an expired lease from all clients, until end is called.
@@ -190,6 +220,8 @@ func (l *Load) TakeCleanFiles() map[object.FileID]bool { return l.reclaims.takeC
 // WaitUntilVerified suspends the load until the cluster has no write intent and no
 // pending work, and reports whether that happened. A timeout is a violation.
 func (l *Load) WaitUntilVerified(ctx context.Context) bool {
+	l.drainCount.Add(1)
+	defer l.drainCount.Add(-1)
 	l.stepGate.Lock()
 	defer l.stepGate.Unlock()
 	waitCtx, cancel := context.WithTimeout(ctx, l.config.Timeout)

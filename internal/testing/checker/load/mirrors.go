@@ -55,15 +55,20 @@ func (l *Load) readMirrors(ctx context.Context, tracked *trackedFile) (verdict m
 	return verdict, nil
 }
 
-// hasSuspectMirror reports whether a file has a mirror with wrong bytes. While
-// faults continue that is no verdict, because the MDS may yet repair the mirror.
+// hasSuspectMirror reports whether a file has a mirror with wrong bytes. One such read is no
+// verdict, because the MDS may have begun a repair during it. If the MDS still calls the file
+// verified, and a second read finds wrong bytes too, its answer was wrong.
 func (e *testCase) hasSuspectMirror(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	for _, tracked := range e.files {
-		if verdict, err := e.load.readMirrors(ctx, tracked); err == nil && !verdict.isAvailabilityOnly {
-			return true
+		if verdict, err := e.load.readMirrors(ctx, tracked); err != nil || verdict.isAvailabilityOnly {
+			continue
 		}
+		if verdict, err := e.load.readMirrors(ctx, tracked); err == nil && !verdict.isAvailabilityOnly {
+			e.addViolations(tracked.name, verdict.violations...)
+		}
+		return true
 	}
 	return false
 }

@@ -87,11 +87,14 @@ func (c mountClient) OpenAt(ctx context.Context, parent client.Handle, name stri
 	return runSystemCall(ctx, func() (File, error) {
 		file, err := c.mount.OpenFile(path, flag)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("open: %w", err)
 		}
 		status, err := file.GetStatus()
+		if errors.Is(err, syscall.ESTALE) && name == publishedName {
+			err = errUnlinkedFileLost
+		}
 		if err != nil {
-			return nil, errors.Join(err, file.Close())
+			return nil, errors.Join(fmt.Errorf("fstat: %w", err), file.Close())
 		}
 		return mountFile{file, toAttributes(status)}, nil
 	})

@@ -46,7 +46,8 @@ func (d localDescriptor) Read(offset, length int) ([]byte, error) {
 func (d localDescriptor) Write(offset int, data []byte) error {
 	count, err := unix.Pwrite(int(d), data, int64(offset))
 	if err == nil && count < len(data) {
-		return io.ErrShortWrite
+		// The kernel returns a short count in place of an error that follows a part of the data.
+		return errors.Join(io.ErrShortWrite, d.Sync())
 	}
 	return err
 }

@@ -27,7 +27,9 @@ type Totals struct {
 	ClientCrashCount   int64 `json:"client_crash_count"`
 	// LeaseErrorCount counts the documented errors of clients that may have lost their lease.
 	LeaseErrorCount int64 `json:"lease_error_count"`
-	WrongByteCount  int64 `json:"wrong_byte_count"`
+	// CutoffErrorCount counts them instead for the clients that cut themselves off.
+	CutoffErrorCount int64 `json:"cutoff_error_count"`
+	WrongByteCount   int64 `json:"wrong_byte_count"`
 
 	ViolationCountsByCheck map[model.Check]int64 `json:"violation_counts"`
 	Violations             []model.Violation     `json:"violations"`

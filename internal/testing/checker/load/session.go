@@ -29,6 +29,8 @@ type trackedFile struct {
 	history model.FileHistory
 	// checks wait until the outcome of the changes around them is known.
 	checks []func(model.FileHistory) []model.Violation
+	// log is not nil while the offsets of the appends in history are unknown. It replaces checks.
+	log *model.Log
 }
 
 func (f *trackedFile) addChange(change model.Change) (index int) {
@@ -49,7 +51,9 @@ func (f *trackedFile) endChanges(indexes []int, isSaved bool) {
 func (f *trackedFile) addCheck(check func(model.FileHistory) []model.Violation) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.checks = append(f.checks, check)
+	if f.log == nil {
+		f.checks = append(f.checks, check)
+	}
 }
 
 // session records the calls on one open file.
@@ -115,23 +119,30 @@ func (s *session) newChange(kind model.ChangeKind, offset, length int64) (model.
 
 func (s *session) writeRange(ctx context.Context, offset, length int64) error {
 	change, data := s.newChange(model.Write, offset, length)
-	defer s.recordCall(string(change.Kind), change.Start)
-	s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
 	_, err := s.file.WriteAtContext(ctx, data, offset)
-	// A client that kept the buffer instead of a copy would now write zeros.
-	clear(data)
+	s.recordWrite(change, data, err)
 	return err
 }
 
 func (s *session) appendRecord(ctx context.Context, length int64) error {
 	change, data := s.newChange(model.Append, 0, length)
-	defer s.recordCall(string(change.Kind), change.Start)
 	offset, _, err := s.file.AppendContext(ctx, data)
 	if err == nil {
 		change.Offset = int64(offset)
 	}
-	s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
+	s.recordWrite(change, data, err)
 	return err
+}
+
+// recordWrite records a write or append call that has just ended with err.
+func (s *session) recordWrite(change model.Change, data []byte, err error) {
+	if isLinux := s.mount != nil && s.mount.IsNFS; err == nil && !isLinux {
+		change.ReturnedAt = model.Now()
+	}
+	s.recordCall(string(change.Kind), change.Start)
+	s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
+	// A client that kept the buffer instead of a copy would now write zeros.
+	clear(data)
 }
 
 // truncateFile leaves a failed truncate without an end, because the MDS may still execute it.
@@ -159,17 +170,23 @@ func (s *session) saveWrites(ctx context.Context, save func(context.Context) err
 	return nil
 }
 
-func (s *session) readRange(ctx context.Context, offset, length int64) (isAtEnd bool, err error) {
+func (s *session) makeRead(ctx context.Context, offset, length int64) (model.Read, error) {
 	data, start := make([]byte, length), model.Now()
 	defer s.recordCall("read", start)
 	count, err := s.file.ReadAtContext(ctx, data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return false, err
+		return model.Read{}, err
 	}
-	read := model.Read{View: s.getView(start), Offset: offset, Data: data[:count], IsAtEnd: count < len(data)}
-	s.tracked.addCheck(func(history model.FileHistory) []model.Violation { return history.CheckRead(read) })
 	s.load.config.Recorder.updateTotals(func(totals *Totals) { totals.CheckedByteCount += int64(count) })
-	return read.IsAtEnd, nil
+	return model.Read{View: s.getView(start), Offset: offset, Data: data[:count], IsAtEnd: count < len(data)}, nil
+}
+
+func (s *session) readRange(ctx context.Context, offset, length int64) (isAtEnd bool, err error) {
+	read, err := s.makeRead(ctx, offset, length)
+	if err == nil {
+		s.tracked.addCheck(func(history model.FileHistory) []model.Violation { return history.CheckRead(read) })
+	}
+	return read.IsAtEnd, err
 }
 
 func (s *session) readFile(ctx context.Context) error {

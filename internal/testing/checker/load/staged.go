@@ -77,12 +77,9 @@ func (e *stagedTestCase) runDuringGrace(ctx context.Context, action func(context
 	return start, end
 }
 
-// evictWriter ends the lease or the grace period of the first actor, unless that has ended by itself.
+// evictWriter evicts the first actor.
 func (e *stagedTestCase) evictWriter(ctx context.Context) error {
-	if err := e.load.config.Operator.EvictClient(ctx, e.actors[0].clientName); !errors.Is(err, admin.ErrNotFound) {
-		return err
-	}
-	return nil
+	return e.load.evictClient(ctx, e.actors[0].clientName)
 }
 
 // runCleanReclaimTestCase keeps a private file open and idle, which the check clean_file then covers (P3).

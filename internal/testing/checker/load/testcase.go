@@ -63,16 +63,20 @@ func (e *testCase) addSharedFile(ctx context.Context, size int64) *trackedFile {
 	return tracked
 }
 
-// useFile opens the file of tracked, and runs use on it.
-func (e *testCase) useFile(ctx context.Context, a *actor, tracked *trackedFile, flag int, use func(context.Context, *session) error) bool {
-	identify := func(attributes client.Attributes, _ *session) (*trackedFile, error) {
+// newIdentityCheck returns the identify function of runSession for the existing file of tracked.
+func (e *testCase) newIdentityCheck(tracked *trackedFile) func(client.Attributes, *session) (*trackedFile, error) {
+	return func(attributes client.Attributes, _ *session) (*trackedFile, error) {
 		if attributes.FileID != tracked.id {
 			e.addViolations(tracked.name, model.NewViolation(model.CheckIdentity, "inode number %d, expected %d", attributes.FileID, tracked.id))
 		}
 		return tracked, nil
 	}
+}
+
+// useFile opens the file of tracked, and runs use on it.
+func (e *testCase) useFile(ctx context.Context, a *actor, tracked *trackedFile, flag int, use func(context.Context, *session) error) bool {
 	return a.runStep(ctx, path.Join(e.path, tracked.name), func(ctx context.Context) error {
-		return a.runSession(ctx, e.directory, tracked.name, flag, identify, use)
+		return a.runSession(ctx, e.directory, tracked.name, flag, e.newIdentityCheck(tracked), use)
 	})
 }
 
@@ -105,6 +109,7 @@ func (e *testCase) checkModifyTime(tracked *trackedFile, attributes client.Attri
 	case tracked.finalModifyTime.IsZero():
 		tracked.finalModifyTime = attributes.ModifyTime
 	case !tracked.finalModifyTime.Equal(attributes.ModifyTime):
-		e.addViolations(tracked.name, model.NewViolation(model.CheckIdentity, "mtime changed without a write from %v to %v", tracked.finalModifyTime, attributes.ModifyTime))
+		e.addViolations(tracked.name, model.AttachHistory(
+			model.NewViolation(model.CheckIdentity, "mtime changed without a write from %v to %v", tracked.finalModifyTime, attributes.ModifyTime), tracked.history...))
 	}
 }

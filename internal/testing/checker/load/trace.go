@@ -21,6 +21,8 @@ type writerState struct {
 type writerTrace struct {
 	mutex sync.Mutex
 	state writerState
+	// grantTimesByFile holds the model.Time of each read-write layout that is not yet released, by file ID.
+	grantTimesByFile sync.Map
 }
 
 func (w *writerTrace) getState() writerState {
@@ -37,11 +39,12 @@ func (w *writerTrace) updateState(isRelevant bool, update func(*writerState)) {
 	}
 }
 
-// extendTrace adds the callbacks of w to those of a reclaimWatcher.
-func (w *writerTrace) extendTrace(trace client.Trace) client.Trace {
+// extendTrace adds checkReport and the callbacks of w to those of a reclaimWatcher.
+func (w *writerTrace) extendTrace(trace client.Trace, checkReport func(client.ErrorReport)) client.Trace {
 	onReportCreated := trace.ErrorReportCreated
 	trace.ErrorReportCreated = func(report client.ErrorReport) {
 		onReportCreated(report)
+		checkReport(report)
 		w.updateState(report.IsWrite, func(state *writerState) { state.failedAt = model.Now() })
 	}
 	trace.ErrorReportAcknowledged = func(report client.ErrorReport) {
@@ -49,6 +52,14 @@ func (w *writerTrace) extendTrace(trace client.Trace) client.Trace {
 	}
 	trace.LayoutGranted = func(layout client.LayoutEvent) {
 		w.updateState(layout.IsWritable, func(state *writerState) { state.mirrorAddresses, state.grantedAt = layout.MirrorAddresses, model.Now() })
+		if layout.IsWritable {
+			w.grantTimesByFile.Store(layout.FileID, model.Now())
+		}
+	}
+	trace.LayoutReleased = func(layout client.LayoutEvent) {
+		if layout.IsWritable {
+			w.grantTimesByFile.Delete(layout.FileID)
+		}
 	}
 	return trace
 }

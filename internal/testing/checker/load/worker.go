@@ -18,20 +18,37 @@ type testCaseKind struct {
 	// retainedCount is the capacity of each list of finished test cases in a worker.
 	retainedCount  int
 	maxWorkerCount int
+	// hasCutoffs means that the actors cut themselves off while they write.
+	hasCutoffs bool
+}
+
+// getSessionCount returns the sessions of each actor. A cutoff takes seconds, and a record is checked only when its test case ends.
+func (k testCaseKind) getSessionCount() int {
+	if k.hasCutoffs {
+		return 2
+	}
+	return sessionsPerActor
 }
 
 var testCaseKinds = []testCaseKind{
-	{"shared", runSharedTestCase, 24, math.MaxInt},
-	{"private", runPrivateTestCase, 24, math.MaxInt},
-	{"append", runAppendTestCase, 24, math.MaxInt},
-	{"lock", runLockTestCase, 24, math.MaxInt},
-	{"names", runNamesTestCase, 24, math.MaxInt},
-	{"publish", runPublishTestCase, 24, math.MaxInt},
-	{"large", runLargeTestCase, 3, 2},
+	{"shared", runSharedTestCase, 24, math.MaxInt, false},
+	{"private", runPrivateTestCase, 24, math.MaxInt, false},
+	{"append", runAppendTestCase, 24, math.MaxInt, false},
+	{"log", runLogTestCase, 24, math.MaxInt, false},
+	{"lock", runLockTestCase, 24, math.MaxInt, false},
+	{"names", runNamesTestCase, 24, math.MaxInt, false},
+	{"publish", runPublishTestCase, 24, math.MaxInt, false},
+	{"large", runLargeTestCase, 3, 2, false},
 }
 
-// takeoverKind has workers of its own, which count neither as clients nor as targets of partitions.
-var takeoverKind = testCaseKind{"takeover", runTakeoverTestCase, 24, 2}
+// faultyKinds cause their own faults. Their actors count neither as clients nor as targets of partitions.
+var faultyKinds = []testCaseKind{
+	{"takeover", runTakeoverTestCase, 24, 2, false},
+	{"retry", runRetryTestCase, 24, math.MaxInt, true},
+	{"cutoff_shared", runSharedTestCase, 24, math.MaxInt, true},
+	{"cutoff_append", runAppendTestCase, 24, math.MaxInt, true},
+	{"cutoff_log", runLogTestCase, 24, math.MaxInt, true},
+}
 
 // worker runs test cases of one kind, one at a time, with its own actors. It keeps
 // some finished ones so that later faults can affect them, and audits each before

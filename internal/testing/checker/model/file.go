@@ -33,11 +33,18 @@ type Change struct {
 	// Start precedes the call. End follows the call that saved the change, or the
 	// death of its client, or the failure that discarded it.
 	Start, End Time
+	// ReturnedAt follows a write or append call that succeeded. It is 0 otherwise, and
+	// for the Linux client, which does not order a write before it is saved.
+	ReturnedAt Time
 	IsSaved    bool
 }
 
 func (c Change) String() string {
-	return fmt.Sprintf("%v to %v %s: %s offset %d length %d, saved: %t", c.Start, c.End, c.Session, c.Kind, c.Offset, c.Length, c.IsSaved)
+	text := fmt.Sprintf("%v to %v %s: %s offset %d length %d, saved: %t", c.Start, c.End, c.Session, c.Kind, c.Offset, c.Length, c.IsSaved)
+	if c.ReturnedAt != 0 {
+		text += fmt.Sprintf(", returned at %v", c.ReturnedAt)
+	}
+	return text
 }
 
 // getLimit returns the offset after the last byte that c sets. A truncate sets
@@ -50,8 +57,14 @@ func (c Change) getLimit() int64 {
 }
 
 // precedes reports whether c cannot take effect after the saved change later.
+//
+// A change whose call has returned is ordered before every change that begins later, or is
+// discarded, however long its client stays cut off. The exception is an append, which
+// overwrites nothing if it moves behind a later append.
 func (c Change) precedes(later Change) bool {
-	return c.End < later.Start || (c.Session == later.Session && c.Start < later.Start)
+	hasReturned := c.ReturnedAt != 0 && c.ReturnedAt < later.Start
+	mayMove := c.Kind == Append && later.Kind == Append
+	return c.End < later.Start || (hasReturned && !mayMove) || (c.Session == later.Session && c.Start < later.Start)
 }
 
 // View is the situation of a reader.
@@ -104,7 +117,7 @@ func (h FileHistory) CheckRead(read Read) []Violation {
 	}
 	reachesLimit := func(c Change) bool { return c.Offset+c.Length >= limit }
 	if len(read.Data) > 0 && !slices.ContainsFunc(listSizeSources(possible, read.View), reachesLimit) {
-		violations = append(violations, attachHistory(NewViolation(CheckSize, "read (%v) returned data up to offset %d, after the end of the file", read.View, limit), possible...))
+		violations = append(violations, AttachHistory(NewViolation(CheckSize, "read (%v) returned data up to offset %d, after the end of the file", read.View, limit), possible...))
 	}
 	return violations
 }
@@ -114,7 +127,7 @@ func (h FileHistory) CheckSize(view View, size int64) []Violation {
 	possible := h.listPossible(view)
 	explainsSize := func(c Change) bool { return size == c.Offset+c.Length || (c.Offset < size && size < c.Offset+c.Length) }
 	if !slices.ContainsFunc(listSizeSources(possible, view), explainsSize) {
-		return []Violation{attachHistory(NewViolation(CheckSize, "size %d (%v) results from no current change", size, view), possible...)}
+		return []Violation{AttachHistory(NewViolation(CheckSize, "size %d (%v) results from no current change", size, view), possible...)}
 	}
 	return checkMinimumSize(possible, view, size)
 }
@@ -123,7 +136,7 @@ func (h FileHistory) CheckSize(view View, size int64) []Violation {
 // followed by a saved one, whose writer has fenced it.
 func (h FileHistory) IsFinal() bool {
 	return !slices.ContainsFunc(h, func(unsaved Change) bool {
-		return !unsaved.IsSaved && !slices.ContainsFunc(h, func(c Change) bool { return c.IsSaved && c.Kind != Truncate && unsaved.End < c.Start })
+		return !unsaved.IsSaved && !slices.ContainsFunc(h, func(c Change) bool { return c.IsSaved && c.Kind != Truncate && unsaved.precedes(c) })
 	})
 }
 
@@ -146,7 +159,7 @@ func checkMinimumSize(possible []Change, view View, size int64) []Violation {
 		}
 		mayTruncate := func(c Change) bool { return c.Kind == Truncate && c.Offset <= size && !c.precedes(change) }
 		if !slices.ContainsFunc(possible, mayTruncate) {
-			violation := attachHistory(NewViolation(CheckSize, "the file ends at offset %d (%v), before the end of a saved change", size, view), change)
+			violation := AttachHistory(NewViolation(CheckSize, "the file ends at offset %d (%v), before the end of a saved change", size, view), change)
 			violation.WrongByteCount = change.Offset + change.Length - size
 			return []Violation{violation}
 		}
@@ -175,7 +188,7 @@ func checkContent(possible []Change, read Read) []Violation {
 		if violations == nil {
 			firstOffset := offset + int64(firstIndex)
 			violation := NewViolation(CheckContent, "read (%v) returned at offset %d %s", read.View, firstOffset, describeOrigin(covering, firstOffset, data[firstIndex:]))
-			violations = []Violation{attachHistory(violation, covering...)}
+			violations = []Violation{AttachHistory(violation, covering...)}
 		}
 		violations[0].WrongByteCount += wrongCount
 	}

@@ -21,7 +21,7 @@ func CheckLockHolds(holds []LockHold) []Violation {
 		for _, b := range holds[:index] {
 			sharesBytes := a.Offset < b.Offset+b.Length && b.Offset < a.Offset+a.Length
 			if sharesBytes && (a.IsExclusive || b.IsExclusive) && a.Start < b.End && b.Start < a.End {
-				return []Violation{attachHistory(NewViolation(CheckLock, "two conflicting locks were held at %v", max(a.Start, b.Start)), a, b)}
+				return []Violation{AttachHistory(NewViolation(CheckLock, "two conflicting locks were held at %v", max(a.Start, b.Start)), a, b)}
 			}
 		}
 	}

@@ -33,21 +33,24 @@ type Check string
 
 // The checks.
 const (
-	CheckContent     Check = "content"
-	CheckSize        Check = "size"
-	CheckAppend      Check = "append"
-	CheckLock        Check = "lock"
-	CheckNamespace   Check = "namespace"
-	CheckPublish     Check = "publish"
-	CheckIdentity    Check = "identity"
-	CheckMirrors     Check = "mirrors"
-	CheckRepairOrder Check = "repair_order"
-	CheckCleanFile   Check = "clean_file"
-	CheckSuspectFile Check = "suspect_file"
-	CheckDurability  Check = "durability"
-	CheckGrace       Check = "grace"
-	CheckError       Check = "error"
-	CheckLiveness    Check = "liveness"
+	CheckContent      Check = "content"
+	CheckSize         Check = "size"
+	CheckAppend       Check = "append"
+	CheckLock         Check = "lock"
+	CheckNamespace    Check = "namespace"
+	CheckPublish      Check = "publish"
+	CheckIdentity     Check = "identity"
+	CheckMirrors      Check = "mirrors"
+	CheckRepairOrder  Check = "repair_order"
+	CheckCleanFile    Check = "clean_file"
+	CheckSuspectFile  Check = "suspect_file"
+	CheckDurability   Check = "durability"
+	CheckGrace        Check = "grace"
+	CheckEvidence     Check = "evidence"
+	CheckHealth       Check = "health"
+	CheckAvailability Check = "availability"
+	CheckError        Check = "error"
+	CheckLiveness     Check = "liveness"
 )
 
 // Violation describes a broken promise.
@@ -66,7 +69,8 @@ func NewViolation(check Check, format string, arguments ...any) Violation {
 	return Violation{Check: check, Description: fmt.Sprintf(format, arguments...)}
 }
 
-func attachHistory[Operation fmt.Stringer](violation Violation, operations ...Operation) Violation {
+// AttachHistory returns violation with operations added to its History.
+func AttachHistory[Operation fmt.Stringer](violation Violation, operations ...Operation) Violation {
 	for _, operation := range operations {
 		violation.History = append(violation.History, operation.String())
 	}

@@ -33,6 +33,11 @@ func makeUnsaved(change Change) Change {
 	return change
 }
 
+func makeReturned(change Change, returnedAt Time) Change {
+	change.ReturnedAt = returnedAt
+	return change
+}
+
 func newView(revalidatedAt Time) View {
 	return View{Session: "reader", RevalidatedAt: revalidatedAt, Start: revalidatedAt, End: revalidatedAt + 1}
 }
@@ -48,6 +53,7 @@ func TestReadsMustShowTheLatestSavedData(t *testing.T) {
 	first, second := newSaved(Write, "a", 0, 100, 10, 20), newSaved(Write, "b", 0, 100, 30, 40)
 	cut, extension := newSaved(Truncate, "b", 50, 0, 30, 40), newSaved(Truncate, "b", 100, 0, 42, 44)
 	old, current, zeros := first.getContent(), second.getContent(), make([]byte, 100)
+	delayed := newSaved(Write, "a", 0, 100, 10, 45)
 	ownView := View{Session: "b", RevalidatedAt: 25, Start: 35, End: 36}
 	for _, test := range []struct {
 		name     string
@@ -71,6 +77,9 @@ func TestReadsMustShowTheLatestSavedData(t *testing.T) {
 		{"unsaved write missing", FileHistory{first, makeUnsaved(second)}, newView(50), old, ""},
 		{"unsaved write present", FileHistory{first, makeUnsaved(second)}, newView(50), current, ""},
 		{"dead writer overwrites saved data", FileHistory{makeUnsaved(first), second}, newView(50), old, CheckContent},
+		{"concurrent write wins", FileHistory{makeReturned(delayed, 31), second}, newView(50), old, ""},
+		{"returned write overwrites a later one", FileHistory{makeReturned(delayed, 11), second}, newView(50), old, CheckContent},
+		{"failed write overwrites a later one", FileHistory{makeUnsaved(makeReturned(delayed, 11)), second}, newView(50), old, CheckContent},
 		{"truncate", FileHistory{first, cut}, newView(50), old[:50], ""},
 		{"truncate cuts too much", FileHistory{first, cut}, newView(50), old[:49], CheckSize},
 		{"extension gives zeros", FileHistory{first, cut, extension}, newView(50), slices.Concat(old[:50], zeros[:50]), ""},
@@ -94,6 +103,7 @@ func TestSizesMustFollowFromCurrentChanges(t *testing.T) {
 		{"invented size", FileHistory{write}, 101, CheckSize},
 		{"lost truncate", FileHistory{write, cut}, 100, CheckSize},
 		{"part of an unsaved write", FileHistory{makeUnsaved(write)}, 60, ""},
+		{"returned write undoes a later truncate", FileHistory{makeReturned(newSaved(Write, "a", 0, 100, 10, 45), 11), cut}, 100, CheckSize},
 		{"late truncate without a reply", FileHistory{lostTruncate, write}, 50, ""},
 	} {
 		requireVerdict(t, test.name, test.expected, test.history.CheckSize(newView(50), test.size))
@@ -104,32 +114,6 @@ func TestHistoryIsFinalOnceUnsavedWritersAreFenced(t *testing.T) {
 	unsaved := makeUnsaved(newSaved(Write, "a", 0, 1, 10, 20))
 	require.False(t, FileHistory{unsaved, newSaved(Write, "b", 0, 1, 15, 30)}.IsFinal())
 	require.True(t, FileHistory{unsaved, newSaved(Write, "b", 0, 1, 25, 30)}.IsFinal())
-}
-
-func TestAppendsMustBeWholeUniqueAndOrdered(t *testing.T) {
-	first, second := newSaved(Append, "a", 0, 20, 10, 20), newSaved(Append, "b", 0, 20, 30, 40)
-	concurrent, promisedLater := newSaved(Append, "b", 0, 20, 15, 40), newSaved(Append, "b", 20, 20, 15, 40)
-	a, b, c := first.getContent(), second.getContent(), concurrent.getContent()
-	for _, test := range []struct {
-		name     string
-		history  FileHistory
-		content  []byte
-		expected Check
-	}{
-		{"in order", FileHistory{first, second}, slices.Concat(a, b), ""},
-		{"moved behind a concurrent append", FileHistory{first, concurrent}, slices.Concat(c, a), ""},
-		{"moved to a lower offset", FileHistory{first, promisedLater}, slices.Concat(c, a), CheckAppend},
-		{"reordered", FileHistory{first, second}, slices.Concat(b, a), CheckAppend},
-		{"overwritten", FileHistory{first, second}, b, CheckAppend},
-		{"repeated", FileHistory{first, second}, slices.Concat(a, b, b), CheckAppend},
-		{"gap", FileHistory{first, second}, slices.Concat(a, []byte{0}, b), CheckAppend},
-		{"unsaved append absent", FileHistory{makeUnsaved(first), second}, b, ""},
-		{"unsaved append present", FileHistory{makeUnsaved(first), second}, slices.Concat(a, b), ""},
-		{"unsaved append torn", FileHistory{makeUnsaved(first), second}, slices.Concat(a[:19], b), CheckAppend},
-	} {
-		_, violations := test.history.ResolveAppends(test.content)
-		requireVerdict(t, test.name, test.expected, violations)
-	}
 }
 
 func TestConflictingLocksMustNotOverlap(t *testing.T) {

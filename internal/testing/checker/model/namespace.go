@@ -107,7 +107,7 @@ func CheckNameCalls(calls []NameCall) []Violation {
 			call.FileID = unknownIDFlag | uint64(index)
 		} else if call.Kind == Create && call.Errno == 0 {
 			if earlier, isReused := creationsByID[call.FileID]; isReused {
-				return []Violation{attachHistory(NewViolation(CheckNamespace, "two creations returned the inode number %d", call.FileID), earlier, call)}
+				return []Violation{AttachHistory(NewViolation(CheckNamespace, "two creations returned the inode number %d", call.FileID), earlier, call)}
 			}
 			creationsByID[call.FileID] = call
 		}
@@ -119,5 +119,5 @@ func CheckNameCalls(calls []NameCall) []Violation {
 		return nil
 	}
 	sorted := slices.SortedFunc(slices.Values(calls), func(a, b NameCall) int { return cmp.Compare(a.Start, b.Start) })
-	return []Violation{attachHistory(NewViolation(CheckNamespace, "no sequential order explains the %d calls (search result: %s)", len(calls), result), sorted...)}
+	return []Violation{AttachHistory(NewViolation(CheckNamespace, "no sequential order explains the %d calls (search result: %s)", len(calls), result), sorted...)}
 }

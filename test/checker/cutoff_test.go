@@ -1,0 +1,28 @@
+package checker_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+// No server fails, and no lease expires. So writers are revoked while their leases are valid, as
+// with the default timeouts, and no restart interrupts a series of revocations.
+func TestPromisesHoldUnderClientFaults(t *testing.T) {
+	t.Parallel()
+	const recallTimeout = 2 * time.Second
+	cluster := clustertest.Start(t, clustertest.Options{RecallTimeout: recallTimeout})
+	report, err := checker.Run(t.Context(), checker.Config{
+		MDSAddresses: cluster.MDSAddresses(), Operator: cluster.Admin(), HasClientFaults: true, RecallTimeout: recallTimeout,
+		Prefix: "check", FaultyWorkerCount: 12, Seed: 1, Duration: 20 * time.Second, Timeout: 2 * time.Minute, Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	report.PrintSummary(t.Output())
+	require.NoError(t, report.Check())
+	require.Positive(t, report.UnsavedChangeCount)
+	require.Positive(t, report.TestCaseCountsByKind["retry"])
+}
