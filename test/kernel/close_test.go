@@ -50,6 +50,7 @@ func TestOtherHostReadsWhatCloseHasWritten(t *testing.T) {
 			m.requireContent(outputName, content)
 		})
 		g.runSubtest(t, "drained", checkCloseDuringDrain)
+		g.runSubtest(t, "reclaimed", checkCloseDuringReclaim)
 		g.runSubtest(t, "second_writer", checkCloseBesideSecondWriter)
 	})
 }
@@ -156,6 +157,23 @@ func checkCloseDuringDrain(t *testing.T, g *guest) {
 	m.waitForWrite()
 	require.NoError(t, m.cluster.Admin().SetServerState(t.Context(), m.explainFile(outputName).Mirrors[0].ServerName, admin.ServerDraining))
 	require.NoError(t, <-closed)
+	m.requireContentOnOtherHost(outputName, content)
+}
+
+// checkCloseDuringReclaim makes Linux notice an MDS restart, and so discard its layout, during the flush.
+func checkCloseDuringReclaim(t *testing.T, g *guest) {
+	m := g.mountWithoutOptions(t, clustertest.Options{})
+	content := generateBytes(1, 24*mebibyte)
+	file := m.createFile(outputName, content[:kibibyte])
+	require.NoError(t, file.Write(0, content))
+	m.cluster.RestartNode("mds0")
+	g.clearTrace(t)
+	closed := startCall(file.Close)
+	m.waitForWrite()
+	_, err := g.call("ReadFile", Request{Path: path.Join(m.directory, "missing")})
+	require.ErrorContains(t, err, unix.ENOENT.Error())
+	require.NoError(t, <-closed)
+	t.Log("interrupted requests:", len(g.readTrace(t).selectEvents(failedWritePattern)))
 	m.requireContentOnOtherHost(outputName, content)
 }
 
