@@ -61,6 +61,8 @@ type commitQueue struct {
 	sealed         []*group
 	unapplied      []unappliedGroup
 	lastBatchCount int
+	// setCounters have changed without a batch. The next sealed group stores them.
+	setCounters []*Counter
 }
 
 func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
@@ -248,7 +250,8 @@ func (q *commitQueue) sealGroup(index uint64) *group {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	open.batches = append(open.batches, encodeCounters(open.changedCounters))
+	open.batches = append(open.batches, encodeCounters(append(open.changedCounters, q.setCounters...)))
+	q.setCounters = q.setCounters[:0]
 	q.lastBatchCount = len(open.batches)
 	q.unapplied = append(q.unapplied, unappliedGroup{open.lastBatchSequence, index, open.cost})
 	q.open.Store(nil)

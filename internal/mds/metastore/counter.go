@@ -32,6 +32,18 @@ func (l *Leader) LoadCounter(key []byte) (*Counter, error) {
 	return counter, nil
 }
 
+// SetCounter changes counter without a batch, which is far cheaper than a Submit. The
+// value is committed no later than the next batch that is submitted after the call.
+func (l *Leader) SetCounter(counter *Counter, value int64) {
+	q := l.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	counter.value.Store(value)
+	if !slices.Contains(q.setCounters, counter) {
+		q.setCounters = append(q.setCounters, counter)
+	}
+}
+
 // GetValue returns the value after all submitted batches.
 func (c *Counter) GetValue() int64 { return c.value.Load() }
 

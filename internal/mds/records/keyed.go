@@ -21,6 +21,7 @@ const (
 	PrefixExports           Prefix = 'E' // no field: the export rules, and the epoch of their latest change
 	PrefixTerm              Prefix = 'h' // term: the start of a leadership term
 	PrefixServer            Prefix = 'v' // store: a data server
+	PrefixReceipt           Prefix = 'V' // store: a metastore.Counter with its highest sequence number in a layout commit
 	PrefixDeletion          Prefix = 'q' // store, file, serial: an object to delete
 	PrefixFile              Prefix = 'f' // file: its mirrors, intent and evidence
 	PrefixIntent            Prefix = 'w' // file, client: index of write intents

@@ -36,6 +36,7 @@ type fixture struct {
 	servers         [storeLimit]Server
 	statuses        [storeLimit]object.Status
 	size            uint64
+	clockLag        time.Duration
 	sentFences      []Fence
 }
 
@@ -143,6 +144,9 @@ func (f *fixture) applyFences(action Action) {
 		status := &f.statuses[fence.Store]
 		status.Length = min(status.Length, fence.TruncateLength)
 		results[index].Status = *status
+		if fence.NeedsClockLag {
+			results[index].ClockLag = f.clockLag
+		}
 	}
 	f.sentFences = append(f.sentFences, action.Fences...)
 	f.ApplyFences(action, results, f.size)

@@ -126,7 +126,7 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 		}
 		fences = append(fences, Fence{
 			Fence: object.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, TruncateLength: mirror.TruncateLength},
-			Store: mirror.Store, Boot: mirror.Boot,
+			Store: mirror.Store, Boot: mirror.Boot, NeedsClockLag: mirror.hasUnfencedState(),
 		})
 	}
 	return fences
@@ -155,7 +155,7 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		if f.Evidence != 0 {
 			f.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
 		}
-		f.checkUnfencedState(mirror)
+		f.checkUnfencedState(mirror, results[index].ClockLag)
 		f.checkAgainstRecord(mirror)
 	}
 }

@@ -1,6 +1,10 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
 
 // UnfencedState records that a mirror was not fenced when its writer was revoked. That
 // writer may have gone on writing to it, although it could save nothing more.
@@ -19,7 +23,7 @@ type UnfencedState struct {
 
 // hasRevokedWrites reports whether a mirror with status has a write that the
 // baseline lacks. The count misses one if the mirror also lacks a write of the
-// baseline. The time covers that case, as far as the two clocks agree.
+// baseline. The time covers that case; it must be by the metadata server's clock.
 func (e *UnfencedState) hasRevokedWrites(status object.Status) bool {
 	hasMoreWrites := compareWriteCounts(status, e.Baseline) > 0
 	return e.HasBaseline && !status.HasSameContent(e.Baseline) && (hasMoreWrites || status.WriteTime > e.RevokeTime)
@@ -56,8 +60,12 @@ func (f *File) recordBaseline(source *Mirror) {
 }
 
 // checkUnfencedState follows the fence of mirror.
-func (f *File) checkUnfencedState(mirror *Mirror) {
-	if mirror.hasUnfencedState() && !mirror.UnfencedState.hasRevokedWrites(mirror.round.status) {
+func (f *File) checkUnfencedState(mirror *Mirror, clockLag time.Duration) {
+	status := mirror.round.status
+	if status.WriteTime != 0 {
+		status.WriteTime += int64(clockLag)
+	}
+	if mirror.hasUnfencedState() && !mirror.UnfencedState.hasRevokedWrites(status) {
 		mirror.UnfencedState = UnfencedState{}
 		f.markChanged()
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +35,12 @@ func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
 		"revealed by the count": func() *fixture {
 			f := newFileWithUnfencedMirror(t, storeA, storeB)
 			f.overwriteLate(0)
+			return f
+		},
+		"revealed by the time of a lagging clock": func() *fixture {
+			f := newFileWithUnfencedMirror(t, storeA)
+			f.clockLag = time.Hour
+			f.overwriteLate(f.now.Add(-f.clockLag).UnixNano() + 1)
 			return f
 		},
 		"revealed by the time": func() *fixture {

@@ -94,7 +94,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		}
 		return err
 	}
-	s.updateRecord(func(record *serverRecord) {
+	err := s.updateRecordWithReceipts(func(record *serverRecord) {
 		if record.Boot != identity.Boot && identity.BootSequence < record.Sequence {
 			r.config.Logger.Error("data server has an old disk; its files will be checked and repaired",
 				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
@@ -107,6 +107,9 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress
 		record.Boot, record.IsReplaced = identity.Boot, false
 	})
+	if err != nil {
+		return err
+	}
 	for _, other := range r.servers.Load().list {
 		if view := other.view.Load(); other != s && view.Name == identity.Name && view.connection == nil {
 			other.updateRecord(func(record *serverRecord) { record.IsReplaced = true })

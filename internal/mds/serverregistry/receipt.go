@@ -1,10 +1,14 @@
 package serverregistry
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
 
-// RecordReceipt submits a sequence number that the run boot of store gave to a
+// RecordReceipt stores a sequence number that the run boot of store gave to a
 // client, so that the store's next admission detects a disk without that client's
 // writes. It returns false if another run is admitted already and may lack them.
+// The number is durable with the next batch that the caller submits.
 func (r *Registry) RecordReceipt(store object.StoreID, boot object.BootID, sequence uint64) (isConfirmed bool) {
 	s := r.findServer(store)
 	if s == nil || sequence == 0 {
@@ -14,11 +18,43 @@ func (r *Registry) RecordReceipt(store object.StoreID, boot object.BootID, seque
 	defer s.mutex.Unlock()
 	record := &s.record
 	switch {
+	case s.loadReceiptSequence() != nil:
+		return false
 	case boot != record.Boot:
 		return boot == record.PreviousBoot && sequence <= record.BootSequence
 	case sequence > record.Sequence:
 		record.Sequence = sequence
-		s.submitRecord()
+		r.config.Leader.SetCounter(s.receiptSequence, int64(sequence))
 	}
 	return true
+}
+
+// loadReceiptSequence adds the receipts of earlier terms to the record, once. It needs s.mutex.
+func (s *server) loadReceiptSequence() (err error) {
+	if s.receiptSequence != nil {
+		return nil
+	}
+	s.receiptSequence, err = s.registry.config.Leader.LoadCounter(records.MakeKey(records.PrefixReceipt, uint64(s.record.Store)))
+	if err == nil {
+		s.record.Sequence = max(s.record.Sequence, uint64(s.receiptSequence.GetValue()))
+	}
+	return err
+}
+
+// updateRecordWithReceipts is updateRecord for the rollback check, which needs all receipts
+// and can lower the sequence number. The receipts are lowered last, so that no crash
+// loses both them and the record of the rollback.
+func (s *server) updateRecordWithReceipts(change func(*serverRecord)) (err error) {
+	s.updateRecord(func(record *serverRecord) {
+		if err = s.loadReceiptSequence(); err == nil {
+			change(record)
+		}
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if sequence := int64(s.record.Sequence); err == nil && s.receiptSequence.GetValue() > sequence {
+		s.registry.config.Leader.SetCounter(s.receiptSequence, sequence)
+		s.submitRecord()
+	}
+	return err
 }

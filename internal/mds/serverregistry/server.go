@@ -123,6 +123,8 @@ type server struct {
 	connection *connection
 	health     control.ProbeReply
 	isSlow     bool
+	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
+	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
 	downTime time.Time
 }

@@ -32,6 +32,7 @@ const (
 	procedureReadDifferences
 	procedureMergeWitnessRecord
 	procedureQueryFlush
+	procedureReadClock
 )
 
 const (
@@ -84,6 +85,8 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 	case procedureIdentify:
 		identity := service.Identify()
 		call.Reply(newEnvelope(&identity, nil))
+	case procedureReadClock:
+		call.Reply(newEnvelope(new(readClock()), nil))
 	case procedureAdmit:
 		var request AdmitRequest
 		if call.Decode(&request) {

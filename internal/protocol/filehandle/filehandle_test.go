@@ -89,3 +89,13 @@ func TestHandleIsValidUntilItsSecretIsRetired(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestSignedSequenceIsValidOnlyForItsNumberStoreAndBoot(t *testing.T) {
+	signer := NewSigner(clusterkey.Generate())
+	signed := signer.SignSequence(testStore, 4, 100)
+	require.True(t, signer.IsValidSequence(testStore, 4, signed))
+	require.False(t, signer.IsValidSequence(testStore+1, 4, signed))
+	require.False(t, signer.IsValidSequence(testStore, 5, signed))
+	signed.Number++
+	require.False(t, signer.IsValidSequence(testStore, 4, signed))
+}

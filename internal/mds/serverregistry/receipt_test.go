@@ -1,0 +1,55 @@
+package serverregistry
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// newRestartedRegistry has the stores 0 to serverCount-1. Each began its run 3 at sequence number 10.
+func newRestartedRegistry(t testing.TB, serverCount object.StoreID) *Registry {
+	registry := &Registry{config: Config{Leader: metastoretest.NewLeader(t)}, ctx: t.Context()}
+	registry.changed.Store(new(make(chan struct{})))
+	set := &serverSet{byStore: map[object.StoreID]*server{}}
+	registry.servers.Store(set)
+	for store := range serverCount {
+		set.byStore[store] = newServer(registry, serverRecord{
+			Store: store, Name: "ds00", NFSAddress: "192.0.2.1:2050", ControlAddress: "192.0.2.1:7402",
+			Boot: 3, PreviousBoot: 2, BootSequence: 10, Sequence: 12,
+		})
+	}
+	return registry
+}
+
+func TestReceiptIsStoredOrComparedWithBootSequence(t *testing.T) {
+	registry := newRestartedRegistry(t, 1)
+	for _, receipt := range []struct {
+		boot        object.BootID
+		sequence    uint64
+		isConfirmed bool
+	}{{3, 20, true}, {3, 15, true}, {2, 10, true}, {2, 11, false}, {2, 30, false}, {1, 5, false}} {
+		require.Equal(t, receipt.isConfirmed, registry.RecordReceipt(0, receipt.boot, receipt.sequence), "%+v", receipt)
+	}
+	require.EqualValues(t, 20, registry.findServer(0).receiptSequence.GetValue())
+}
+
+// BenchmarkRecordReceipt includes the log and the database, with one log entry for 90 receipts.
+func BenchmarkRecordReceipt(b *testing.B) {
+	const serverCount = 90
+	registry := newRestartedRegistry(b, serverCount)
+	var before, after syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	for sequence := uint64(20); b.Loop(); sequence++ {
+		registry.RecordReceipt(object.StoreID(sequence%serverCount), 3, sequence)
+		if sequence%serverCount == 0 {
+			registry.findServer(0).submitRecord()
+			require.NoError(b, registry.config.Leader.WaitDurable(b.Context()))
+		}
+	}
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(b.N), "cpu-ns/op")
+}
