@@ -199,7 +199,7 @@ func (s *fileState) dropReadLayout() {
 	s.layouts.getFetch(nfs4.IOModeRead).generation++
 }
 
-// beginRelease stops new I/O. Writes in flight are canceled after timeout, unless it is 0.
+// beginRelease stops new I/O. Writes in flight are canceled after timeout.
 func (s *fileState) beginRelease(timeout time.Duration) {
 	s.writes.log.Stop()
 	s.releaseAfterDrain(timeout)
@@ -210,7 +210,7 @@ func (s *fileState) releaseAfterDrain(timeout time.Duration) {
 	l := &s.layouts
 	l.isReleasing = true
 	s.dropReadLayout()
-	if l.write != nil && timeout > 0 && !s.writes.log.IsDrained() && !l.write.hasDrainTimer {
+	if l.write != nil && !s.writes.log.IsDrained() && !l.write.hasDrainTimer {
 		l.write.hasDrainTimer = true
 		time.AfterFunc(timeout, l.write.cancel)
 	}

@@ -88,3 +88,5 @@ ctime stays the time of the commit, because an incremental backup on another hos
 - The simulation tore an append whose last WRITE reached only the source, which then failed before the copy. The append
   now stays pending while a fenced mirror lacks it. If that mirror is unreachable or has restarted, the MDS cannot rule
   out that the client has all acknowledgments, so a loss of the source on top of that can still tear it.
+- After an MDS restart, the client waited for its writes in flight without a timeout. One that hung outlasted the
+  reservation, and the checker saw a connected client get `ErrDataLost`. They are now canceled after 1.6 s.

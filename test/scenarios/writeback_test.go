@@ -302,3 +302,22 @@ func TestAppendThatACrashTearsIsRemoved(t *testing.T) {
 		require.Equal(t, initialContent+"next\n", content)
 	}
 }
+
+// The write hangs for longer than a reserved grant waits for a client that does not ask for it.
+func TestWriterKeepsNextGrantWhileAWriteHangsAcrossRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("old1")
+	writer.Delay(c.getNode("ds0").NFSAddress)
+	writer.writeString("old2")
+	harness.WaitUntil(t, "the write is in flight", func() bool { return writer.CountDelayedBytes(c.getNode("ds0").NFSAddress) > 0 })
+	c.RestartMDS()
+	var truncater errgroup.Group
+	truncater.Go(func() error { return c.client.Truncate(t.Context(), "log", 6) })
+	time.Sleep(5 * time.Second)
+	writer.Restore(c.getNode("ds0").NFSAddress)
+	require.NoError(t, truncater.Wait())
+	require.NoError(t, writer.Close())
+	require.Equal(t, "old1ol", readLogFile(t, c))
+}
