@@ -237,6 +237,13 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 		fetch.failureCount++
 		s.writes.log.RefuseCommit()
 		s.beginRelease(drainTimeout)
+	case status == nfs4.ErrIO:
+		fetch.failureCount++
+		u.receipts.RemoveCommitted(u.sentReceipts)
+		if !s.writes.log.RepeatWrittenRecords() {
+			s.discardUnsaved(ErrDataLost)
+		}
+		s.beginRelease(drainTimeout)
 	default:
 		u.receipts.RemoveCommitted(u.sentReceipts)
 		s.discardUnsaved(translateError(status))

@@ -35,3 +35,5 @@ one is old. The number is signed, because a client could otherwise make every di
 - The model missed that a repair adopts its source's uncommitted writes, which no receipt covers. The simulation found
   that in 3 of 50,000 schedules (seeds 17813, 32850 and 38385 at the time), one with a lost saved write. The choice of a
   source now marks the restarted and the unfenced mirrors as unwitnessed.
+- The checker (seeds 9115 and 9123) found that the refusal of a late commit reached a connected client as `EIO`. The client
+  now repeats those writes, unless another client has changed the file since.

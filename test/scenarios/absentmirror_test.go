@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 func (c *cluster) writeAndSync(file *client.File, text string) {
@@ -63,4 +64,36 @@ func TestOnlySurvivorWithoutLastSavedWriteIsNotRead(t *testing.T) {
 	c.startNodes(servers[0])
 	require.NoError(t, file.Close())
 	c.requireIntact(files)
+}
+
+func TestWriterRepeatsUncommittedWriteThatOnlySurvivorLacks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	var dialer harness.Dialer
+	file, err := c.NewClient(client.Options{DialContext: dialer.DialContext}).Create(c.newContext(), "file")
+	require.NoError(t, err)
+	c.writeAndSync(file, "saved")
+	servers := c.listMirrorServers("file")
+	c.setServerState(servers[0], admin.ServerMaintenance)
+	// With the MDS paused, no probe reveals the next write, and its commit never arrives.
+	c.applyToNodes(c.PauseNode, "mds0")
+	image := c.copyDisk(servers[1])
+	mdsAddress := c.MDSAddresses()[0]
+	dialer.Delay(mdsAddress)
+	_, err = file.Write([]byte(" again"))
+	require.NoError(t, err)
+	syncResult := make(chan error, 1)
+	go func() { syncResult <- file.SyncContext(c.newContext()) }()
+	harness.WaitUntil(t, "the commit is sent", func() bool { return dialer.CountDelayedBytes(mdsAddress) > 0 })
+	dialer.Block(mdsAddress)
+	c.applyToNodes(c.KillNode, "mds0", servers[0], servers[1])
+	c.restoreDisk(servers[1], image)
+	c.startNodes("mds0", servers[1])
+	_, err = c.RunCommand("evict", c.ExplainFile("file").IntentHolder)
+	require.NoError(t, err)
+	c.requireIntact(contentByPath{"file": []byte("saved")})
+
+	dialer.Restore(mdsAddress)
+	require.NoError(t, errors.Join(<-syncResult, file.Close()))
+	c.requireIntact(contentByPath{"file": []byte("saved again")})
 }

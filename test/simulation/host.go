@@ -204,7 +204,9 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		}
 		switch {
 		case errors.Is(err, errRolledBack):
-			h.discardUnsaved()
+			if !h.writes.RepeatWrittenRecords() {
+				h.discardUnsaved()
+			}
 			h.beginRelease()
 		case err != nil:
 			h.writes.RefuseCommit()

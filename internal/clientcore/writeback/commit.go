@@ -75,3 +75,12 @@ func (s *State) RefuseCommit() {
 	s.isCommitRefused = true
 	s.Stop()
 }
+
+// RepeatWrittenRecords is RefuseCommit for a file that has continued from an old disk, which
+// may lack written records. It returns false if they cannot be sent again, because
+// another client's change has followed them.
+func (s *State) RepeatWrittenRecords() bool {
+	s.RefuseCommit()
+	s.isRolledBack = s.writtenCount == 0 || s.records[0].data != nil
+	return s.isRolledBack
+}

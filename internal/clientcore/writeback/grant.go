@@ -132,6 +132,10 @@ func (s *State) EndGrant() {
 	}
 	// The server may remove an incomplete append before the next grant.
 	s.writtenCount = s.countFinalRecords()
+	if s.isRolledBack {
+		s.writtenCount = 0
+		s.isRolledBack = false
+	}
 	s.announced = 0
 	for index := s.writtenCount; index < s.startedCount; index++ {
 		s.records[index].isWritten = false

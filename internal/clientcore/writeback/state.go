@@ -47,7 +47,8 @@ func (r *record) overlaps(offset, end uint64) bool { return r.offset < end && of
 // grant. It is not safe for concurrent use.
 //
 // Invariants: records start in order; writtenCount <= startedCount <= len(records);
-// the written prefix is never sent again, except for an incomplete append at its end.
+// the written prefix is never sent again, except for an incomplete append at its end
+// and after RepeatWrittenRecords.
 type State struct {
 	// RecordSize replaces MaxRecordSize unless it is zero. A simulation lowers it.
 	RecordSize int
@@ -76,6 +77,8 @@ type State struct {
 	// Records through backlogThrough were accepted under earlier grants.
 	backlogThrough  Sequence
 	isCommitRefused bool
+	// isRolledBack means that EndGrant makes the written prefix pending too.
+	isRolledBack bool
 	// announced is the first record of the latest append announced under the current grant.
 	announced Sequence
 	// recallCount counts the recalls since the written prefix last grew.
