@@ -68,7 +68,6 @@ func (w *world) setFlagFor(duration time.Duration, s *store, name string, flag *
 		*flag = value
 		s.scheduleProbe()
 	}
-	s.hadFault = true
 	setFlag(true)
 	w.schedule(duration, func() { setFlag(false) })
 }
@@ -89,7 +88,6 @@ func (w *world) restartAllNodes() {
 
 func (w *world) pauseStore() {
 	s := w.pickStore()
-	s.hadFault = true
 	s.pausedUntil = max(s.pausedUntil, w.now+w.drawOutage())
 	w.trace("store %d: pauses until %.3f", s.id, s.pausedUntil.Seconds())
 	s.scheduleProbe()
@@ -183,6 +181,7 @@ func (w *world) rollBackStore() {
 		return
 	}
 	w.loss.isRollback = true
+	w.changes.recordRollback()
 	s.crash()
 	s.history = s.history[:max(1, len(s.history)-1-w.random.IntN(pickValue(w, 2, 10)))]
 	s.current = s.getDurableDisk().clone()
@@ -202,7 +201,6 @@ func (w *world) corruptBlock() {
 		return
 	}
 	block := w.random.Uint64N(randomBlockCount)
-	s.hadFault = true
 	w.count("corruptions")
 	w.trace("store %d: block %d of each object is corrupted", s.id, block)
 	for _, content := range []*disk{&s.current, s.getDurableDisk()} {

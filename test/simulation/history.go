@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -18,6 +20,8 @@ type change struct {
 	beginTime, returnTime time.Duration
 	// confirmTime is when the change was saved or first read.
 	confirmTime time.Duration
+	// isUnmirrored means that the size came to cover this unsaved change while a mirror was unavailable.
+	isUnmirrored bool
 }
 
 func (c *change) String() string {
@@ -51,13 +55,8 @@ type confirmation struct {
 	content
 	time    time.Duration
 	isSaved bool
-	// onlyStore is the source from which an unsaved append was read that some other mirror lacked, or nil.
-	onlyStore *store
-}
-
-// isBinding reports whether a read that began at beginTime must reflect c.
-func (c *confirmation) isBinding(beginTime time.Duration) bool {
-	return c.time < beginTime && (c.onlyStore == nil || !c.onlyStore.hadFault)
+	// isVolatile means that the content was read before it was saved or verified.
+	isVolatile bool
 }
 
 // history checks what the processes see against what they have done. Unlike
@@ -107,40 +106,68 @@ func (w *world) recordTransmission(id writeID, sent content, block uint64) {
 
 func (w *world) recordSavedChange(saved *change) {
 	w.count("synced changes")
+	saved.isUnmirrored = false
 	w.trace("host %d: has synced %v", saved.hostIndex, saved)
 	for index := range saved.length {
 		w.confirmBlock(saved.offset+index, confirmation{content: content{saved, index}, isSaved: true})
 	}
 }
 
+// recordRecoveredSize precedes the growth of the size to the source's length. If a mirror is
+// unavailable, all mirrors may have acknowledged those blocks, so the size must cover them.
+// If that mirror lacks them after all, they last only as long as the source.
+func (m *metadataServer) recordRecoveredSize(size uint64) {
+	mirrors := m.state.record.Mirrors
+	source := &mirrors[slices.IndexFunc(mirrors, func(mirror recovery.Mirror) bool { return mirror.Serial == m.state.record.Source })]
+	if !slices.ContainsFunc(mirrors, func(mirror recovery.Mirror) bool {
+		server := m.GetServer(mirror.Store)
+		return mirror.ReceivesWrites() && (server.State != recovery.ServerUp || server.IsSlow || mirror.IsSuspect || !mirror.IsComplete())
+	}) {
+		return
+	}
+	for _, id := range m.getDurableObject(source).blocks[m.state.size:size] {
+		if recovered, isFound := m.changes.contentByWrite[id]; isFound && m.oracle.getWrite(id).missingCount > 0 {
+			m.count("unmirrored blocks below the size")
+			recovered.isUnmirrored = true
+		}
+	}
+}
+
 func (w *world) confirmBlock(block uint64, confirmed confirmation) {
 	confirmed.time = w.now
-	if confirmed.onlyStore == nil {
-		confirmed.confirmTime = min(confirmed.confirmTime, w.now)
-	}
+	confirmed.confirmTime = min(confirmed.confirmTime, w.now)
 	list := w.changes.confirmations[block]
-	if last := len(list) - 1; confirmed.isSaved || last < 0 || list[last].content != confirmed.content || list[last].onlyStore != nil {
+	if last := len(list) - 1; confirmed.isSaved || last < 0 || list[last].content != confirmed.content || list[last].isVolatile != confirmed.isVolatile {
 		w.changes.confirmations[block] = append(list, confirmed)
+	}
+}
+
+// recordRollback allows an old disk to lack unsaved writes, which no sequence number reveals.
+func (h *history) recordRollback() {
+	for block := range h.confirmations {
+		h.confirmations[block] = slices.DeleteFunc(h.confirmations[block], func(c confirmation) bool { return c.isVolatile })
 	}
 }
 
 func (w *world) checkFileRead(read *fileRead) {
 	w.trace("reader: sees writes %v", read.blocks[:read.size])
 	for block := range w.oracle.usedBlockCount {
-		var actual content
-		if block < read.size {
-			actual = w.changes.contentByWrite[read.blocks[block]]
-		}
+		actual := w.getContent(read, block)
 		for _, earlier := range w.changes.confirmations[block] {
-			if earlier.isBinding(read.beginTime) && earlier.content != actual && !w.canReplace(actual, earlier.change, block) {
+			if earlier.time < read.beginTime && earlier.content != actual && !w.canReplace(actual, earlier.change, block) {
 				w.fail(nameViolation(actual, earlier), "block %d holds %v, but held %v", block, actual.change, earlier.change)
 			}
 		}
 		if actual.change == nil {
 			continue
 		}
-		if block != actual.offset+actual.index {
-			w.fail("append whole and once", "block %d holds block %d of %v", block, actual.index, actual.change)
+		if actual.isUnmirrored {
+			continue
+		}
+		// The size is as old as the read, so after a truncate it can end inside a newer append.
+		isCoveredAppend := actual.isAppend && actual.returnTime < read.beginTime
+		if isCoveredAppend {
+			w.checkWholeAppend(read, block, actual)
 		}
 		for _, truncate := range w.changes.truncates {
 			if truncate.confirmTime < read.beginTime && truncate.offset <= block && actual.precedes(truncate) {
@@ -149,11 +176,28 @@ func (w *world) checkFileRead(read *fileRead) {
 		}
 		// An overwrite that is still in flight can be read from any mirror that has it, and no source
 		// is chosen yet. An append is visible only after a commit, or after the choice of a source.
-		switch {
-		case read.store == nil || w.oracle.getWrite(read.blocks[block]).missingCount == 0:
-			w.confirmBlock(block, confirmation{content: actual})
-		case actual.isAppend:
-			w.confirmBlock(block, confirmation{content: actual, onlyStore: read.store})
+		isDecided := isCoveredAppend || w.oracle.getWrite(read.blocks[block]).missingCount == 0
+		if read.store == nil || isDecided && !w.loss.isRollback {
+			w.confirmBlock(block, confirmation{content: actual, isVolatile: read.store != nil})
+		}
+	}
+}
+
+func (w *world) getContent(read *fileRead, block uint64) content {
+	if block >= read.size {
+		return content{}
+	}
+	return w.changes.contentByWrite[read.blocks[block]]
+}
+
+// checkWholeAppend verifies that only later changes have removed the other parts of the append at block.
+func (w *world) checkWholeAppend(read *fileRead, block uint64, part content) {
+	if block != part.offset+part.index {
+		w.fail("append whole and once", "block %d holds block %d of %v", block, part.index, part.change)
+	}
+	for other := part.offset; other < part.offset+part.length; other++ {
+		if actual := w.getContent(read, other); actual.change != part.change && !w.canReplace(actual, part.change, other) {
+			w.fail("append whole and once", "block %d holds %v, but block %d holds %v", block, part.change, other, actual.change)
 		}
 	}
 }

@@ -225,6 +225,9 @@ func describeRecord(record *recovery.Record) fmt.Stringer { return recordDescrip
 func (r recordDescription) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "{intent %d, epoch %d, length %d, unverified %t, evidence %q", r.Intent.Client, r.GrantEpoch, r.Length, r.IsUnverified, r.Evidence)
+	if r.PendingAppend.End != 0 {
+		fmt.Fprintf(&text, ", pending append %v", r.PendingAppend)
+	}
 	for _, mirror := range r.Mirrors {
 		coverage := [...]string{"full", "partial", "empty", "lost"}[mirror.Coverage]
 		fmt.Fprintf(&text, "; store %d %s [%d,%d)", mirror.Store, coverage, mirror.From, mirror.Until)

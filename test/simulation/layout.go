@@ -118,6 +118,11 @@ func (m *metadataServer) addLayout(index int, key clientstate.Key) *layout {
 func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
 	key := intent.Client
 	m.holdRequest(&waiter{key: key, needsGrant: true, respond: respond, attempt: func() (err error) {
+		defer func() {
+			if err != nil && !errors.Is(err, recovery.ErrMustWait) {
+				m.file.RecordRefusal(key)
+			}
+		}()
 		if err := m.checkLayoutGet(index, key); err != nil {
 			return err
 		}
@@ -188,6 +193,9 @@ func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64,
 		}
 	}
 	m.flushEffects()
+	if end == 0 {
+		return nil
+	}
 	file.RecordCommit(end)
 	m.state.size = max(m.state.size, end)
 	m.state.change++
@@ -201,7 +209,6 @@ func (m *metadataServer) announceAppend(key clientstate.Key, layoutID, offset, e
 		return errNoLayout
 	}
 	m.flushEffects()
-	m.state.isAppendStart[offset] = true
 	file.AnnounceAppend(offset, end, m.state.size)
 	return nil
 }

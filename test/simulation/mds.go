@@ -113,6 +113,9 @@ func (m *metadataServer) flushEffects() {
 		m.state.record = cloneRecord(m.file.Record)
 		m.trace("mds: record %v", describeRecord(m.state.record))
 		m.checkRecordChange(previous, m.state.record, effects)
+		if pending := m.file.PendingAppend; pending.End != 0 {
+			m.state.isAppendStart[pending.Offset] = true
+		}
 		if effects.RevokedWriter != 0 {
 			m.state.revokedEpoch = previous.GrantEpoch
 		}
@@ -121,6 +124,7 @@ func (m *metadataServer) flushEffects() {
 	if effects.MinimumSize > 0 || effects.IsContentChanged {
 		if effects.MinimumSize > m.state.size {
 			m.count("recovered sizes")
+			m.recordRecoveredSize(effects.MinimumSize)
 			m.state.size = effects.MinimumSize
 		}
 		m.state.change++

@@ -118,7 +118,6 @@ type store struct {
 	isRunning, isDestroyed bool
 	isFull, isSlow         bool
 	isCutFromMDS           bool
-	hadFault               bool
 	isDamageProbeDue       bool
 	isCutFromClient        [clientCount]bool
 	pausedUntil            time.Duration
@@ -154,7 +153,6 @@ func (s *store) crash() {
 		s.count("store crashes that lose unsynced changes")
 	}
 	s.trace("store %d: crashes", s.id)
-	s.hadFault = true
 	s.isRunning = false
 	s.scheduleProbe()
 }

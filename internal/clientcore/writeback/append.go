@@ -29,7 +29,10 @@ func (s *State) isAppendBlocked() bool {
 	case next.continuesAppend || isContinued:
 		return len(unfinished) > 0
 	default:
-		return slices.ContainsFunc(unfinished, func(r record) bool { return r.continuesAppend || next.isAppend && (r.isAppend || r.growsFile) })
+		return slices.ContainsFunc(unfinished, func(r record) bool {
+			// Nor may a write beyond an append overtake it: the length would then cover an append that is missing.
+			return r.continuesAppend || r.isAppend && r.offset < next.offset || next.isAppend && r.growsFile
+		})
 	}
 }
 

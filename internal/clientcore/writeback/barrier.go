@@ -11,11 +11,13 @@ const blockSize = 4096
 // overwrites the header or index that refers to it. Readers see an overwrite as soon as a mirror
 // has it, but new data only after its commit. Overwrites of whole blocks stay parallel,
 // because programs that make them order them with locks or fsync.
-func (r *record) isBarrier() bool { return r.isOverwrite && len(r.data)%blockSize != 0 }
+func (r *record) isBarrier(recordSize int) bool {
+	return r.isOverwrite && len(r.data)%min(blockSize, recordSize) != 0
+}
 
 // getBarrierWait reports what the next pending record waits for, if it is a barrier.
 func (s *State) getBarrierWait() (needsWrites, needsCommit bool) {
-	if s.startedCount == len(s.records) || !s.records[s.startedCount].isBarrier() {
+	if s.startedCount == len(s.records) || !s.records[s.startedCount].isBarrier(s.getRecordSize()) {
 		return false, false
 	}
 	if s.writtenCount < s.startedCount {

@@ -237,3 +237,13 @@ func TestMirrorConvergesThroughFailuresAndNewGrants(t *testing.T) {
 		require.Zero(t, s.GetMemorySize(), "seed %d", seed)
 	}
 }
+
+func TestWriteBeyondAnAppendWaitsForIt(t *testing.T) {
+	s := newGrantedState(0)
+	s.Append(0, []byte("line"), 1)
+	writeAll(s, 100, []byte("trailer"))
+	appended := requireStart(t, s)
+	requireNoStart(t, s)
+	s.FinishWrite(appended.Sequence, Written)
+	require.EqualValues(t, 100, requireStart(t, s).Offset)
+}

@@ -101,7 +101,12 @@ func (m *Manager) CheckExclusion(file object.FileID) error {
 	writer := entry.File.Intent.Client
 	// loadIntents may not have reached the intent of a client that was lost before the restart.
 	isWriterLost := entry.File.HasIntent() && entry.Layouts[writer] == nil && !m.Sessions.HasClient(writer)
-	if !isWriterLost && !entry.File.HasUndecidedWrites {
+	// An append that a repair is still copying would otherwise appear while the caller has the file.
+	hasAbandonedAppend := entry.File.HasAbandonedAppend()
+	if hasAbandonedAppend {
+		entry.File.RemoveTornAppend()
+	}
+	if !isWriterLost && !hasAbandonedAppend && !entry.File.HasUndecidedWrites {
 		m.Files.Unlock(entry)
 		return nil
 	}

@@ -1,8 +1,13 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+import (
+	"time"
 
-// PendingAppend is the range of an uncommitted append that needs several WRITEs, or zero.
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+)
+
+// PendingAppend is the range of an uncommitted append that needs several WRITEs, or that
+// only some mirrors have. It is zero if there is none.
 //
 // Its client sends the last WRITE only after every mirror has acknowledged the others, so
 // a source holds the whole append exactly if its length reaches End. Otherwise the append
@@ -22,6 +27,11 @@ func (f *File) AnnounceAppend(offset, end, fileSize uint64) {
 
 func (f *File) hasPendingAppend() bool { return f.PendingAppend.End != 0 }
 
+// HasAbandonedAppend reports whether there is a pending append that no client will complete.
+func (f *File) HasAbandonedAppend() bool {
+	return f.hasPendingAppend() && !f.HasIntent() && f.InterruptedWriter == 0
+}
+
 func (f *File) clearPendingAppend() {
 	f.PendingAppend = PendingAppend{}
 	f.markChanged()
@@ -35,14 +45,27 @@ func (f *File) excludeTornAppend(length uint64) uint64 {
 	lacksAppend := func(mirror *Mirror) bool {
 		return mirror.isFenced() && mirror.ReceivesWrites() && !mirror.IsSuspect && mirror.round.status.Length < f.PendingAppend.End
 	}
-	switch {
-	case !f.hasPendingAppend():
-	case length >= f.PendingAppend.End && f.findMirror(lacksAppend) == nil:
+	if f.hasPendingAppend() && length >= f.PendingAppend.End && f.findMirror(lacksAppend) == nil {
 		f.clearPendingAppend()
-	default:
+	}
+	f.withholdUnmirroredTail(length)
+	if f.hasPendingAppend() {
 		return min(length, f.PendingAppend.Offset)
 	}
 	return length
+}
+
+// withholdUnmirroredTail makes a pending append of the bytes before length that a complete mirror
+// lacks. They are unsaved. If the size covered them and the source failed during its copy, readers
+// would see them change to zeros, wholly or in part.
+func (f *File) withholdUnmirroredTail(length uint64) {
+	for _, mirror := range f.selectMirrors(func(mirror *Mirror) bool { return mirror.isFenced() && isCertainlyComplete(mirror) }) {
+		offset := max(mirror.round.status.Length, f.round.recordedSize)
+		if offset < length && (!f.hasPendingAppend() || offset < f.PendingAppend.Offset) {
+			f.PendingAppend = PendingAppend{Offset: offset, End: max(length, f.PendingAppend.End)}
+			f.markChanged()
+		}
+	}
 }
 
 // RemoveTornAppend truncates the mirrors to the start of a torn append, if there is one. It
@@ -79,5 +102,7 @@ func (f *File) resolvePendingAppend(client clientstate.Key) bool {
 func (f *File) RecordRefusal(client clientstate.Key) {
 	if f.InterruptedWriter == client {
 		f.reservation.willRepeat = false
+		f.reservation.wasRefused = true
+		f.notBefore = time.Time{}
 	}
 }

@@ -158,6 +158,10 @@ func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 		return
 	}
 	if err != nil || reply.Source != source.round.status {
+		// The copy has skipped the damaged blocks, so the target's length no longer shows that it has a pending append.
+		if reply.Source.DamagedBlockCount > 0 {
+			f.RemoveTornAppend()
+		}
 		f.resetRound()
 		f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
 		return

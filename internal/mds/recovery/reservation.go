@@ -20,6 +20,8 @@ type reservation struct {
 	usedDuration time.Duration
 	// willRepeat means that the writer has said that it still has its unfinished writes.
 	willRepeat bool
+	// wasRefused means that a grant was refused since, so that it may have discarded them.
+	wasRefused bool
 }
 
 // ReturnUnfinished is ReturnIntent for a client that still has unsaved writes, and asks
@@ -69,6 +71,7 @@ func (f *File) reserveNextGrant(client clientstate.Key) {
 func (f *File) cancelReservation() {
 	f.InterruptedWriter = 0
 	f.reservation.willRepeat = false
+	f.reservation.wasRefused = false
 	f.reservation.deadline = time.Time{}
 	f.markChanged()
 }
