@@ -72,3 +72,14 @@ share one disk. These are comparisons, not figures for the product.
 | One client, median | 831, 842, 828 µs | 1,065, 910, 1,058 µs |
 | One client, p99 | 3.0, 3.0, 3.5 ms | 4.4, 3.9, 5.2 ms |
 | 1,200 clients, updates/s | 206,000, 189,000, 169,000 | 186,000, 242,000, 151,000 |
+
+## Power loss on separate machines
+
+Commit `3db928a` ran with default timeouts on ten virtual machines: three members, five data servers, and two mounts with
+32 writers each. Three quarters of the writers synced 16 KiB blocks, and the others created and renamed files. All servers
+and one mount lost power, with their unsynced writes. One member and one data server stayed silent. Each case ran once.
+
+| Survivors | Result, from the start of the survivors |
+|---|---|
+| Intact; the leader was the lost member | The MDS served after 0.9 s, and the last writer continued after 2.4 s. All 1,427 saved files were read without a wrong byte; the 510 of the dead mount within 3.0 s. |
+| The former leader and one data server had disks that were about 10 s old | The MDS served after 0.8 s. 867 files were right, 54 waited for the silent data server, and none was wrong. When it returned, all 921 were right. No writer saw an error. |
