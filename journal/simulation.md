@@ -11,7 +11,7 @@ process-level tests reach a few dozen orders. The faults below need three or fou
 
 | Production code | Model |
 |---|---|
-| `recovery.File`, `clientstate.Grace`, `fencing.State`, the record's encoding | Log, data servers, copies and clients; the callers of `File` in `layout`, `repair`, `filestate` and `fleet` |
+| `recovery.File`, `clientstate.Grace`, `fencing.State`, `layoutstate`, [`writeback.State`](write-back-simulation.md), the record's encoding | Log, data servers, copies and clients; the callers of `File` in `layout`, `repair`, `filestate` and `fleet` |
 
 Those four packages use goroutines, timers and the concrete metastore, so they are modeled call for call instead
 of being run. A fault in them is out of reach. Also not modeled: writes through the MDS, the status query during an

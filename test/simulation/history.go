@@ -118,15 +118,15 @@ func (w *world) recordSavedChange(saved *change) {
 // If that mirror lacks them after all, they last only as long as the source.
 func (m *metadataServer) recordRecoveredSize(size uint64) {
 	mirrors := m.state.record.Mirrors
-	source := &mirrors[slices.IndexFunc(mirrors, func(mirror recovery.Mirror) bool { return mirror.Serial == m.state.record.Source })]
 	if !slices.ContainsFunc(mirrors, func(mirror recovery.Mirror) bool {
 		server := m.GetServer(mirror.Store)
 		return mirror.ReceivesWrites() && (server.State != recovery.ServerUp || server.IsSlow || mirror.IsSuspect || !mirror.IsComplete())
 	}) {
 		return
 	}
-	for _, id := range m.getDurableObject(source).blocks[m.state.size:size] {
-		if recovered, isFound := m.changes.contentByWrite[id]; isFound && m.oracle.getWrite(id).missingCount > 0 {
+	for _, sent := range m.oracle.writes {
+		isRecovered := sent.block >= m.state.size && sent.block < size && sent.hasArrived
+		if recovered, isFound := m.changes.contentByWrite[sent.id]; isFound && isRecovered && sent.missingCount > 0 && recovered.confirmTime == never {
 			m.count("unmirrored blocks below the size")
 			recovered.isUnmirrored = true
 		}

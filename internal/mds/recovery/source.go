@@ -14,7 +14,6 @@ func (f *File) establishSource() Action {
 	if len(candidates) == 0 {
 		return f.planComposite((*Mirror).canSupplyData)
 	}
-	isCompared := len(candidates) > 1
 	source := slices.MaxFunc(candidates, f.compareSources)
 	if source.isDamaged() {
 		if action := f.planHealing(source, candidates); action.Kind == ActionCopy {
@@ -26,6 +25,7 @@ func (f *File) establishSource() Action {
 		}
 	}
 	if source.IsSuspect {
+		isCompared := f.hasComparableMirror(source)
 		if action, isNeeded := f.planRollbackCheck(source, isCompared); isNeeded {
 			return action
 		}
@@ -95,6 +95,17 @@ func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
 		return Action{}
 	}
 	return f.planComposite(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() })
+}
+
+// hasComparableMirror reports whether the choice of source over another complete mirror shows
+// that it has that mirror's writes. A copy transfers no write count, so a mirror that got the
+// latest writes by a copy ranks below an old disk that has only some of them.
+func (f *File) hasComparableMirror(source *Mirror) bool {
+	return f.findMirror(func(other *Mirror) bool {
+		status := other.round.status
+		return other != source && other.canSupplyData() && other.IsComplete() &&
+			(status.WriteEpoch == f.GrantEpoch || status.Length == 0 || status.HasSameContent(source.round.status))
+	}) != nil
 }
 
 // planRollbackCheck handles a best source whose server restarted with unverified

@@ -61,3 +61,10 @@ func TestRestartedMirrorDoesNotReplaceSourceWithAdoptedWrites(t *testing.T) {
 	f.setState(storeA, ServerDown)
 	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeA}, f.planPastFences().Blocker)
 }
+
+func TestCopiedMirrorCannotRuleOutRollbackByItsWriteCount(t *testing.T) {
+	f := newFileAfterPowerLoss(t, 3, true)
+	f.statuses[storeC] = object.Status{Length: 1, Digest: object.Digest{7}}
+	f.LoseClient(writer)
+	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeA}, f.planPastFences().Blocker)
+}

@@ -1,0 +1,51 @@
+# The write-back in the simulation
+
+## Problem
+
+The simulation's clients were models that never repeated a write, so a million passing schedules said nothing about the
+code that lost saved appends. Its MDS also had its own copies of the rules for recalls, returns, commits and closes.
+
+## Design
+
+A host drives the production `writeback.State`, with one byte for each block and records of two. The layout rules moved
+to `layoutstate`. Package `repair` only dispatches `File.Plan`, so nothing moved from there. Still modeled, and so out of
+reach: the calls of package `client` around the state, the registry's admission and receipts, the barrier for Linux
+flushes, and the sums in `status`.
+
+| `-workload` | Clients | Faults |
+|---|---|---|
+| 0 | Block models, half like Linux | All |
+| 1 | Hosts | None, so any evidence is false |
+| 2 | Hosts | Pauses, partitions, crashes, killed processes with a retry elsewhere, MDS crashes. Half have a 90 s lease. |
+| 3 | Hosts | Those, and all faults of the data servers |
+
+`history.go` checks each read of the file against the system calls: no late write, an append is whole, once and
+overwrites nothing, data that was saved or read stays, and a connected host loses no write to another one. Three kinds of
+*unsaved* data may vanish after a read:
+
+- An overwrite that was read while it had reached only some mirrors. Preventing that needs a read of every mirror.
+- Data of a file that was not yet verified, if a disk is then rolled back. Saved data is still checked.
+- An append that the size came to cover while a mirror was unavailable. Every mirror may have acknowledged it, so it can
+  be neither hidden nor removed. This one can also stay in part.
+
+## Faults found
+
+| Fault | Frequency | Fix |
+|---|---|---|
+| A repair never ended: its partial mirror was leaving, and the other target was outside the layout | 1 in 100,000 | Finish the partial mirror first |
+| The size covered an append that only the source had. The source failed during the copy, and readers saw zeros or a part | 27 torn in 80,000 | Such a tail is a pending append |
+| A write at a higher offset overtook an append, so a mirror's length covered an append that it lacked | 2 in 150,000 | It waits |
+| After ENOSPC or a refused commit, discarded writes stayed beyond the size, and the next append overwrote a part | 3 in 250,000 | Recover the size before the next grant |
+| A copy skipped a damaged block of a pending append but extended its target | 1 in 150,000 | Remove the append |
+| A mirror made by a copy has no write count, so a rolled-back one outranked it, and a write saved without a receipt was lost | 1 in 200,000 | That is no comparison; wait for the third mirror |
+
+The mark of a refused grant is not stored, because the safe default would delay every reserved grant after a restart. A
+restart between the refusal and the next fence therefore still has the fourth fault. The fifth remains if the copy's
+reply is lost. No schedule has reached either.
+
+## Wrong guesses
+
+- The first lost appends were the model's: it used a grant that arrived during a release, which the client ignores.
+- A read that pairs an old size with data from after a truncate looks like a torn append, and is none.
+- The state "blocked by revoked writes" was counted 82 times in 100,000 schedules, and the default 4,000 reached it by
+  luck. A fault that orders its steps now gives 245 in 4,000.
