@@ -33,4 +33,7 @@ func (n *node) WriteMetrics(ctx context.Context, writer monitoring.Writer) {
 	writer.WriteGauge("mds_term", "Raft term.", float64(status.Term))
 	writer.WriteGauge("mds_committed_index", "Highest committed Raft index.", float64(status.CommittedIndex))
 	writer.WriteGauge("mds_applied_index", "Highest applied Raft index.", float64(status.AppliedIndex))
+	for stage, snapshot := range n.store.GetStageLatencies() {
+		writer.WithLabel("stage", stage).WriteHistogram("mds_stage_duration_seconds", "Duration of the stages of a metadata commit.", snapshot)
+	}
 }

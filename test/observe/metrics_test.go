@@ -50,6 +50,9 @@ func TestMetricsCountTrafficAndCoverTheAlertRules(t *testing.T) {
 	require.Contains(t, metrics, `mirrorfs_ds_written_bytes_total{server="ds1"} 5000`+"\n")
 	require.Regexp(t, `mirrorfs_ds_request_duration_seconds_count\{procedure="write",server="ds0"\} [1-9]`, metrics)
 	require.Regexp(t, `mirrorfs_mds_request_duration_seconds_count\{kind="layout_commit"\} [1-9]`, metrics)
+	for _, stage := range []string{"group", "commit", "reply", "log_sync", "apply"} {
+		require.Regexp(t, `mirrorfs_mds_stage_duration_seconds_count\{stage="`+stage+`"\} [1-9]`, metrics)
+	}
 	require.Regexp(t, `mirrorfs_quota_used_bytes\{directory_id="\d+"\} 5000`, metrics)
 	require.NotContains(t, metrics, "patient")
 

@@ -41,7 +41,9 @@ type Endpoint struct {
 func NewEndpoint() *Endpoint {
 	e := &Endpoint{}
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{e}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// The scheduler's metrics show a lack of CPU and the pauses of the garbage collector.
+	runtimeCollector := collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(collectors.MetricsScheduler))
+	registry.MustRegister(collector{e}, runtimeCollector, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	e.mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}))
 	e.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	e.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {

@@ -44,6 +44,7 @@ type appliedState struct {
 type applier struct {
 	supervisor     *supervisor
 	databases      *databaseSet
+	latencies      *stageLatencies
 	checkpointCost int64
 	requests       *mailbox[applyRequest]
 	queuedBytes    atomic.Int64
@@ -54,8 +55,9 @@ type applier struct {
 	roundMutex sync.Mutex
 
 	// The remaining fields belong to the goroutine of run.
-	unflushedCost   int64
-	checkpointIndex uint64
+	unflushedCost       int64
+	checkpointIndex     uint64
+	checkpointStartTime time.Time
 	// sublevelCount is the depth of level 0 after the last checkpoint.
 	sublevelCount int64
 	// checkpointDone is nil unless a flush up to checkpointIndex is in progress.
@@ -98,6 +100,9 @@ func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
 // computePause returns the pause after a round that applied entries of roundCost.
 func (a *applier) computePause(roundCost int64) time.Duration {
 	pause := throttleInterval * time.Duration(max(0, a.sublevelCount-throttleSublevelCount)*max(0, roundCost)) / maxBacklogCost
+	if pause > 0 {
+		a.latencies.compactionWait.Record(pause)
+	}
 	if a.queuedBytes.Load() < maxBacklogCost/16 {
 		return max(pause, applyInterval)
 	}
@@ -134,6 +139,7 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
+	defer a.latencies.apply.RecordSince(time.Now())
 	a.roundMutex.Lock()
 	defer a.roundMutex.Unlock()
 	current := a.applied.getValue()
@@ -155,8 +161,10 @@ func (a *applier) startCheckpointIfDue(ctx context.Context) (err error) {
 		return nil
 	}
 	if a.checkpointDone != nil {
+		waitStartTime := time.Now()
 		select {
 		case <-a.checkpointDone:
+			a.latencies.checkpointWait.RecordSince(waitStartTime)
 			a.finishCheckpoint()
 		case <-ctx.Done():
 			return nil
@@ -164,11 +172,13 @@ func (a *applier) startCheckpointIfDue(ctx context.Context) (err error) {
 	}
 	current := a.applied.getValue()
 	a.unflushedCost, a.checkpointIndex = 0, current.id.Index
+	a.checkpointStartTime = time.Now()
 	a.checkpointDone, err = current.database.engine.AsyncFlush()
 	return err
 }
 
 func (a *applier) finishCheckpoint() {
+	a.latencies.checkpoint.RecordSince(a.checkpointStartTime)
 	a.flushedIndex.Store(a.checkpointIndex)
 	a.checkpointDone = nil
 	a.sublevelCount = int64(a.applied.getValue().database.engine.Metrics().Levels[0].Sublevels)

@@ -3,6 +3,9 @@ package metastore
 import (
 	"context"
 	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
 )
 
 // callbacksPerGoroutine balances the cost of a goroutine against the delay of its last callback.
@@ -14,15 +17,21 @@ type completion struct {
 	finished  chan struct{}
 	err       error
 	callbacks callbackStack
+	// callbackLatency, which may be nil, records how long after finishTime the callbacks end.
+	callbackLatency *latency.Histogram
+	finishTime      time.Time
 }
 
 func newCompletion() completion { return completion{finished: make(chan struct{})} }
 
-// finish must be called once.
+// finish runs the callbacks on other goroutines. It must be called once.
 func (c *completion) finish(err error) {
 	c.err = err
 	close(c.finished)
-	c.callbacks.runAll(err)
+	if first := c.callbacks.takeAll(); first != nil {
+		c.finishTime = time.Now()
+		go c.runCallbacks(first)
+	}
 }
 
 // runAfterFinish passes the result to run. A nil completion has succeeded.
@@ -57,13 +66,13 @@ type callback struct {
 	next *callback
 }
 
-// callbackStack is a lock-free stack that accepts callbacks until runAll is called.
+// callbackStack is a lock-free stack that accepts callbacks until takeAll is called.
 type callbackStack struct{ top atomic.Pointer[callback] }
 
-// closedStackTop is the top of every stack after runAll.
+// closedStackTop is the top of every stack after takeAll.
 var closedStackTop = new(callback)
 
-// tryPush returns false if runAll has been called.
+// tryPush returns false if takeAll has been called.
 func (s *callbackStack) tryPush(run func(error)) bool {
 	for added := (&callback{run: run}); ; {
 		if added.next = s.top.Load(); added.next == closedStackTop {
@@ -75,22 +84,21 @@ func (s *callbackStack) tryPush(run func(error)) bool {
 	}
 }
 
-// runAll passes err to each callback on other goroutines. It must be called once.
-func (s *callbackStack) runAll(err error) {
-	if first := s.top.Swap(closedStackTop); first != nil {
-		go runCallbacks(first, err)
-	}
-}
+// takeAll returns the first callback, or nil. It must be called once.
+func (s *callbackStack) takeAll() *callback { return s.top.Swap(closedStackTop) }
 
-func runCallbacks(first *callback, err error) {
+func (c *completion) runCallbacks(first *callback) {
 	end := first
 	for count := 0; count < callbacksPerGoroutine && end != nil; count++ {
 		end = end.next
 	}
 	if end != nil {
-		go runCallbacks(end, err)
+		go c.runCallbacks(end)
 	}
 	for ; first != end; first = first.next {
-		first.run(err)
+		first.run(c.err)
+	}
+	if c.callbackLatency != nil {
+		c.callbackLatency.RecordSince(c.finishTime)
 	}
 }

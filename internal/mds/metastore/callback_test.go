@@ -12,7 +12,7 @@ import (
 func TestCallbacksRunOnceWithTheResultOfTheirGroup(t *testing.T) {
 	const callbackCount = 3*callbacksPerGoroutine + 1
 	for _, expected := range []error{nil, ErrNotLeader} {
-		queue := newCommitQueue(true, make(chan struct{}, 1))
+		queue := newCommitQueue(true, make(chan struct{}, 1), new(stageLatencies))
 		queue.enqueueBatch(&preparedBatch{data: []byte("batch")})
 		var pending sync.WaitGroup
 		var isFinished atomic.Bool

@@ -72,6 +72,14 @@ func (g *commitGate) getCommonIndex(excludedID uint64) uint64 {
 	return commonIndex
 }
 
+// getMajorityIndex returns the highest index that two members have acknowledged.
+func (g *commitGate) getMajorityIndex() (majorityIndex uint64) {
+	for _, member := range g.members {
+		majorityIndex = max(majorityIndex, g.getCommonIndex(member.id))
+	}
+	return majorityIndex
+}
+
 // recordAcknowledgment may raise limitIndex.
 func (g *commitGate) recordAcknowledgment(id, index uint64) {
 	member := g.getMember(id)
@@ -91,16 +99,15 @@ func (g *commitGate) recordDisconnection(id uint64) {
 }
 
 func (g *commitGate) handleTick() {
-	previousDueIndex := g.dueIndex
 	for index := range g.members {
 		member := &g.members[index]
-		if member.durableIndex < previousDueIndex {
+		if member.durableIndex < g.dueIndex {
 			member.lateTickCount = min(member.lateTickCount+1, maxLateTickCount)
 		} else {
 			member.lateTickCount = max(member.lateTickCount-1, 0)
 		}
-		g.dueIndex = max(g.dueIndex, g.getCommonIndex(member.id))
 	}
+	g.dueIndex = g.getMajorityIndex()
 	g.updateExclusion()
 }
 

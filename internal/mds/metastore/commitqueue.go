@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -24,6 +25,8 @@ type group struct {
 	cost            int64
 	// lastBatchSequence is the overlay sequence of the last batch.
 	lastBatchSequence uint64
+	// majorityTime is zero with one member.
+	openTime, sealTime, majorityTime time.Time
 }
 
 // unappliedGroup is a proposed group that still occupies the overlay and the backlog.
@@ -41,6 +44,7 @@ type commitQueue struct {
 	// ready receives a signal when a group opens.
 	ready     chan<- struct{}
 	done      chan struct{}
+	latencies *stageLatencies
 	isStopped atomic.Bool
 	_         [64]byte // Separates the read-mostly fields from those that every Submit writes.
 
@@ -65,8 +69,8 @@ type commitQueue struct {
 	setCounters []*Counter
 }
 
-func newCommitQueue(needsConfirmation bool, ready chan<- struct{}) *commitQueue {
-	q := &commitQueue{ready: ready, done: make(chan struct{})}
+func newCommitQueue(needsConfirmation bool, ready chan<- struct{}, latencies *stageLatencies) *commitQueue {
+	q := &commitQueue{ready: ready, done: make(chan struct{}), latencies: latencies}
 	if needsConfirmation {
 		q.confirmations = newConfirmationQueue(ready)
 	}
@@ -86,8 +90,10 @@ func (q *commitQueue) reserveCapacity(cost int64) bool {
 			}
 			continue
 		}
+		waitStartTime := time.Now()
 		select {
 		case <-freed:
+			q.latencies.backlog.RecordSince(waitStartTime)
 		case <-q.done:
 		}
 	}
@@ -171,7 +177,8 @@ func (q *commitQueue) openGroup() {
 func (q *commitQueue) getOpenGroupLocked() *group {
 	open := q.open.Load()
 	if open == nil {
-		open = &group{completion: newCompletion(), batches: make([][]byte, 0, q.lastBatchCount)}
+		open = &group{completion: newCompletion(), batches: make([][]byte, 0, q.lastBatchCount), openTime: time.Now()}
+		open.callbackLatency = &q.latencies.reply
 		q.newest.Store(open)
 		q.open.Store(open)
 		if q.isStopped.Load() {
@@ -248,6 +255,8 @@ func (q *commitQueue) sealGroup(index uint64) *group {
 	if open == nil {
 		return nil
 	}
+	open.sealTime = time.Now()
+	q.latencies.group.Record(open.sealTime.Sub(open.openTime))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	open.batches = append(open.batches, encodeCounters(append(open.changedCounters, q.setCounters...)))
@@ -270,6 +279,10 @@ func (q *commitQueue) finishOldest() {
 	q.newest.CompareAndSwap(oldest, nil)
 	q.mutex.Unlock()
 	oldest.finish(nil)
+	q.latencies.commit.RecordSince(oldest.sealTime)
+	if !oldest.majorityTime.IsZero() {
+		q.latencies.lastMember.RecordSince(oldest.majorityTime)
+	}
 }
 
 // releaseApplied removes the groups up to entry index from the overlay and the backlog.

@@ -14,6 +14,9 @@ func (n *node) handleAcknowledgment(message *raftpb.Message) {
 	gate := n.leadership.gate
 	previousLimit := gate.limitIndex
 	gate.recordAcknowledgment(message.GetFrom(), message.GetIndex())
+	if current := n.leadership; current.leader != nil {
+		current.leader.queue.recordMajority(int(min(gate.getMajorityIndex(), current.proposedIndex)) - int(current.finishedIndex))
+	}
 	for _, member := range gate.members {
 		index := min(member.durableIndex, gate.limitIndex)
 		if member.id == message.GetFrom() || index > previousLimit {

@@ -170,7 +170,8 @@ func (n *node) publishLeader() {
 		n.supervisor.stop(fmt.Errorf("term %d exceeds the limit of %d", current.term, MaxTerm))
 		return
 	}
-	current.leader = &Leader{term: current.term, database: applied.database, queue: newCommitQueue(n.config.isReplicated(), n.wakeup)}
+	queue := newCommitQueue(n.config.isReplicated(), n.wakeup, n.applier.latencies)
+	current.leader = &Leader{term: current.term, database: applied.database, queue: queue}
 	current.leader.witnesses = current.witnesses
 	current.leader.committedIndex.Store(n.state.Commit)
 	n.leader.setValue(current.leader)

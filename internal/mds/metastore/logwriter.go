@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -24,8 +25,9 @@ type logRequest struct {
 // delays no heartbeat. Requests become durable in order,
 // and those that queue up during one sync share the next.
 type logWriter struct {
-	log     *raftLog
-	applier *applier
+	log       *raftLog
+	applier   *applier
+	latencies *stageLatencies
 	// requests is bounded by the leader's backlog limit and raft's flow control.
 	requests      *mailbox[logRequest]
 	retainedCount int
@@ -68,6 +70,7 @@ func (w *logWriter) writeRequests(ctx context.Context, requests []logRequest) er
 	if !slices.ContainsFunc(requests, func(r logRequest) bool { return r.mustSync }) {
 		return nil
 	}
+	defer w.latencies.logSync.RecordSince(time.Now())
 	var entries []*raftpb.Entry
 	for _, request := range requests {
 		entries = append(entries, request.entries...)

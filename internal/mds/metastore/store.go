@@ -45,6 +45,7 @@ type Store struct {
 	databases  *databaseSet
 	applier    *applier
 	node       *node
+	latencies  stageLatencies
 	closeOnce  sync.Once
 	closeErr   error
 }
@@ -58,7 +59,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open metadata store %s: %w", config.Directory, err), s.Close())
 	}
-	writer := &logWriter{log: s.log, applier: s.applier, requests: newMailbox[logRequest](), retainedCount: 1}
+	writer := &logWriter{log: s.log, applier: s.applier, requests: newMailbox[logRequest](), retainedCount: 1, latencies: &s.latencies}
 	if config.isReplicated() {
 		writer.retainedCount = config.tuning.retainedSegmentCount
 	}
@@ -105,7 +106,7 @@ func (s *Store) recoverState() (state memberState, err error) {
 		state.Commit = lastIndex
 	}
 	s.applier = &applier{
-		supervisor: s.supervisor, databases: s.databases,
+		supervisor: s.supervisor, databases: s.databases, latencies: &s.latencies,
 		checkpointCost: s.config.tuning.checkpointCost, requests: newMailbox[applyRequest](),
 	}
 	s.applier.switchDatabase(current)

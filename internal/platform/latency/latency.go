@@ -36,6 +36,9 @@ func (h *Histogram) Record(duration time.Duration) {
 	shard.sum.Add(int64(duration))
 }
 
+// RecordSince counts one request that began at startTime and ends now.
+func (h *Histogram) RecordSince(startTime time.Time) { h.Record(time.Since(startTime)) }
+
 // GetSnapshot returns the totals. No value is lower than in an earlier snapshot.
 func (h *Histogram) GetSnapshot() (snapshot Snapshot) {
 	for shardIndex := range h.shards {
