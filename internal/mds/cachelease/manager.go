@@ -1,0 +1,168 @@
+package cachelease
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// SweepInterval is the time between two calls of RemoveExpired.
+	SweepInterval = time.Second
+	// maxWatchBytes holds the names and attributes of a million files that one client each
+	// caches, or of 25,000 files that 1,200 clients cache.
+	maxWatchBytes = 256 << 20
+	// maxCallbackSubjectCount keeps a callback within a backchannel's request size of 4 KiB.
+	maxCallbackSubjectCount = 192
+)
+
+// Clients is the part of the session manager that a Manager uses.
+type Clients interface {
+	HasClient(clientstate.Key) bool
+	// InvalidateCache sends a callback, and returns the position that the client has applied.
+	InvalidateCache(context.Context, clientstate.Key, coherence.Invalidations) (coherence.Position, error)
+}
+
+// Manager runs a Table, and has its methods and rules. It is safe for concurrent use. Only
+// AwaitAcknowledgments blocks, so the other methods may run under inode locks.
+type Manager struct {
+	clients Clients
+	// hasWaits spares a reply the mutex while no file has a wait.
+	hasWaits atomic.Bool
+
+	mutex sync.Mutex
+	table *Table
+	// callbackEndByClient holds a channel for each callback in progress, which its end closes.
+	callbackEndByClient map[clientstate.Key]chan struct{}
+}
+
+// NewManager takes the startTime of NewTable.
+func NewManager(startTime time.Time, clients Clients) *Manager {
+	return &Manager{
+		clients: clients,
+		// A term's number would not do as the base, because a restore of the metadata can repeat it.
+		table:               NewTable(startTime, uint64(rand.Int64()), maxWatchBytes),
+		callbackEndByClient: make(map[clientstate.Key]chan struct{}),
+	}
+}
+
+// lockTable returns the time, which therefore never decreases between calls of the table.
+func (m *Manager) lockTable() time.Time {
+	m.mutex.Lock()
+	return time.Now()
+}
+
+func (m *Manager) unlockTable() {
+	if hasWaits := len(m.table.waitsByFile) > 0; hasWaits != m.hasWaits.Load() {
+		m.hasWaits.Store(hasWaits)
+	}
+	m.mutex.Unlock()
+}
+
+// GetInheritedExpiry is Table.GetInheritedExpiry.
+func (m *Manager) GetInheritedExpiry() time.Time { return m.table.GetInheritedExpiry() }
+
+// RenewLease is Table.RenewLease.
+func (m *Manager) RenewLease(client clientstate.Key, applied coherence.Position) coherence.Invalidations {
+	now := m.lockTable()
+	defer m.unlockTable()
+	return m.table.RenewLease(now, client, applied)
+}
+
+// Watch is Table.Watch.
+func (m *Manager) Watch(client clientstate.Key, subjects ...coherence.Subject) {
+	now := m.lockTable()
+	defer m.unlockTable()
+	for _, subject := range subjects {
+		m.table.Watch(now, client, subject)
+	}
+}
+
+// Invalidate is Table.Invalidate.
+func (m *Manager) Invalidate(files []object.FileID, subjects []coherence.Subject) {
+	now := m.lockTable()
+	defer m.unlockTable()
+	m.table.Invalidate(now, files, subjects)
+}
+
+// ListWaitingFiles is Table.ListWaitingFiles.
+func (m *Manager) ListWaitingFiles() []object.FileID {
+	m.lockTable()
+	defer m.unlockTable()
+	return m.table.ListWaitingFiles()
+}
+
+// RemoveExpired is Table.RemoveExpired.
+func (m *Manager) RemoveExpired() {
+	now := m.lockTable()
+	defer m.unlockTable()
+	m.table.RemoveExpired(now, m.clients.HasClient)
+}
+
+// BeginWaits is Table.ListWaits, and also starts the callbacks that end the waits.
+func (m *Manager) BeginWaits(files []object.FileID, delivered coherence.Position) []Wait {
+	if !m.hasWaits.Load() {
+		return nil
+	}
+	now := m.lockTable()
+	defer m.unlockTable()
+	waits := m.table.ListWaits(now, files, delivered)
+	for _, wait := range waits {
+		m.startCallback(now, wait.GetClient())
+	}
+	return waits
+}
+
+// AwaitAcknowledgments returns when waits are over, which takes at most coherence.LeaseDuration.
+func (m *Manager) AwaitAcknowledgments(waits []Wait) {
+	for {
+		now := m.lockTable()
+		for len(waits) > 0 && waits[0].IsOver(now) {
+			waits = waits[1:]
+		}
+		if len(waits) == 0 {
+			m.unlockTable()
+			return
+		}
+		callbackEnd := m.callbackEndByClient[waits[0].GetClient()]
+		m.unlockTable()
+		select {
+		case <-callbackEnd:
+		case <-time.After(waits[0].deadline.Sub(now)):
+		}
+	}
+}
+
+// startCallback requires the mutex. A client has one callback at a time, so that the invalidations
+// of concurrent changes share the next one.
+func (m *Manager) startCallback(now time.Time, client clientstate.Key) {
+	if m.callbackEndByClient[client] != nil {
+		return
+	}
+	if callback, isNeeded := m.table.PlanCallback(now, client, maxCallbackSubjectCount); isNeeded {
+		m.callbackEndByClient[client] = make(chan struct{})
+		go m.runCallback(client, callback)
+	}
+}
+
+// runCallback does not retry after a failure, because the expiry of the lease ends the waits too.
+func (m *Manager) runCallback(client clientstate.Key, callback coherence.Invalidations) {
+	ctx, cancel := context.WithTimeout(context.Background(), coherence.LeaseDuration)
+	defer cancel()
+	applied, err := m.clients.InvalidateCache(ctx, client, callback)
+
+	now := m.lockTable()
+	defer m.unlockTable()
+	close(m.callbackEndByClient[client])
+	delete(m.callbackEndByClient, client)
+	if err == nil && applied.StreamID == callback.End.StreamID && applied.Sequence >= callback.End.Sequence {
+		m.table.Acknowledge(client, applied)
+		m.startCallback(now, client)
+	}
+}
