@@ -38,8 +38,8 @@ type Client struct {
 	trace       Trace
 	logger      *slog.Logger
 
-	// directories is nil without Options.CachesDirectories.
-	directories     *directoryCache
+	// cache is nil without Options.CachesDirectories.
+	cache           *metadataCache
 	files           fileTable
 	devices         deviceCache
 	unsavedMemory   memoryBudget
@@ -81,11 +81,14 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	}
 	config.NotifyLock = c.notifyLock
 	if options.CachesDirectories {
-		c.directories = new(directoryCache)
-		config.RecallDirectory = c.directories.recall
+		c.cache = newMetadataCache(c)
+		config.InvalidateCache = c.cache.applyInvalidations
 	}
 	c.session = nfs4client.NewSession(config)
 	root, err := c.session.Start(ctx)
+	if err == nil && c.cache != nil {
+		err = c.cache.openStream(ctx)
+	}
 	if err != nil {
 		c.Abort()
 		if errors.Is(err, rpc.ErrAuthTooWeak) {

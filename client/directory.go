@@ -187,7 +187,14 @@ type DirectoryEntry struct {
 // ReadDirPage returns the next entries of a directory after cookie, which is 0
 // at the start. It returns at least one entry unless isEnd is true.
 func (c *Client) ReadDirPage(ctx context.Context, directory Handle, cookie uint64) (entries []DirectoryEntry, isEnd bool, err error) {
-	return c.readDirPage(ctx, directory, cookie, getAttributesArgs.Mask)
+	entries, isEnd, isCached := c.cache.findPage(directory, cookie, c.getCredential(ctx))
+	if !isCached {
+		return c.readDirPage(ctx, directory, cookie, getAttributesArgs.Mask)
+	}
+	for index := range entries {
+		c.mergeOpenFile(&entries[index].Attributes)
+	}
+	return entries, isEnd, nil
 }
 
 // ReadDirNamePage is ReadDirPage without the need for search permission. The

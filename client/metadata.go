@@ -19,14 +19,29 @@ func (c *Client) Root() Handle { return c.root }
 
 // Lookup returns the attributes of the entry name in parent. name may be "." or "..".
 func (c *Client) Lookup(ctx context.Context, parent Handle, name string) (Attributes, error) {
-	if c.directories != nil && isCacheableName(name) {
-		return c.lookupWithCache(ctx, subject{parent, name})
+	attributes, isCached := c.cache.findEntry(parent, name, c.getCredential(ctx))
+	switch {
+	case !isCached:
+		return c.lookup(ctx, location{base: parent}, name)
+	case attributes.Handle == "":
+		return Attributes{}, syscall.ENOENT
 	}
-	return c.lookup(ctx, location{base: parent}, name)
+	err := c.mergeValidLog(ctx, &attributes)
+	return attributes, err
 }
 
 // GetAttributes returns the current attributes of a node.
 func (c *Client) GetAttributes(ctx context.Context, handle Handle) (Attributes, error) {
+	attributes, isCached := c.cache.findAttributes(handle)
+	if !isCached {
+		return c.fetchAttributes(ctx, handle)
+	}
+	err := c.mergeValidLog(ctx, &attributes)
+	return attributes, err
+}
+
+// fetchAttributes is GetAttributes without the cache, so it also shows a change that has not returned yet.
+func (c *Client) fetchAttributes(ctx context.Context, handle Handle) (Attributes, error) {
 	return c.lookup(ctx, location{base: handle}, ".")
 }
 

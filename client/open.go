@@ -56,8 +56,6 @@ type openCall struct {
 	layoutArgs   nfs4.LayoutGetArgs
 	layout       nfs4.LayoutGetResult
 	releaseClock uint64
-	// parent is nil unless the directory cache needs a refresh.
-	parent *parentRefresh
 
 	hasAttributes bool
 }
@@ -129,19 +127,12 @@ func (o *openCall) build(compound *nfs4client.Compound) {
 		o.layoutArgs = newLayoutGetArgs(mode, nfs4.CurrentStateID)
 		compound.Add(&o.layoutArgs, &o.layout)
 	}
-	if cache, target := o.client.directories, o.request.target; cache != nil && o.args.Create && len(target.components) == 0 {
-		o.parent = new(parentRefresh)
-		o.parent.appendTo(compound, cache, target.base)
-	}
 }
 
 // apply registers the open even if a later operation failed, so that it is reclaimed and closed.
 func (o *openCall) apply(compound *nfs4client.Compound) {
 	if !compound.HasSucceeded(nfs4.OpGetFH) {
 		return
-	}
-	if o.parent != nil {
-		o.parent.apply(compound, o.client.directories, o.file.credential)
 	}
 	s := o.client.files.lockState(o.client, Handle(o.handle.FileHandle))
 	defer s.advanceAndUnlock()

@@ -45,7 +45,8 @@ func (f *File) read(ctx context.Context, buffer []byte, offset uint64, minimumCo
 		}
 		if hasHole && attempt < maxReadAttemptCount {
 			// The bytes after the end of an object are zeros only if the file still extends that far.
-			attributes, err := f.state.client.GetAttributes(ctx, f.state.handle)
+			// A truncate can reach the mirror before its invalidation reaches the cache.
+			attributes, err := f.state.client.fetchAttributes(ctx, f.state.handle)
 			if err != nil {
 				return 0, err
 			}

@@ -82,7 +82,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		return nil, err
 	}
 	s.nfs, err = nfsserver.New(nfsserver.Config{
-		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts,
+		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts, StartTime: startTime,
 		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.registry.GetClusterID()), Logger: logger,
 	})
 	if err != nil {

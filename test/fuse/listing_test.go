@@ -5,18 +5,17 @@ import (
 	"os"
 	"runtime"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
-// The mount prefetches attributes for a thread that stats entries in listing order.
+// A listing caches the attributes of its entries.
 func TestPrefetchedAttributesNeverFollowNewerState(t *testing.T) {
 	cluster := startCluster(t, clustertest.Options{})
 	const fileCount, statCount, content = 40, 20, "complete"
-	// Each step runs between the prefetch and a stat of name, and must end the prefetch.
+	// Each step runs between the prefetch and a stat of name.
 	steps := map[string]func(directory, name string){
 		"exit code": func(directory, name string) {
 			writeFile(t, cluster.getPath(0, directory, name), content)
@@ -37,9 +36,8 @@ func TestPrefetchedAttributesNeverFollowNewerState(t *testing.T) {
 			require.NoError(t, os.Rename(cluster.getPath(0, "temporary"), cluster.getPath(0, directory, name)))
 			require.Equal(t, content, readFile(t, cluster.getPath(1, directory, name)))
 		},
-		"expiry": func(directory, name string) {
+		"write by another host": func(directory, name string) {
 			writeFile(t, cluster.getPath(0, directory, name), content)
-			time.Sleep(50 * time.Millisecond)
 		},
 	}
 	for directory, runStep := range steps {

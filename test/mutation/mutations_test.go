@@ -8,7 +8,7 @@ const (
 )
 
 var (
-	replyWithoutSync = patch{"internal/mds/nfsserver/durability.go", "c.leader.RunAfterDurable(c.finishRequest)", "c.finishRequest(nil)"}
+	replyWithoutSync = patch{"internal/mds/nfsserver/durability.go", "c.leader.RunAfterDurable(finish)", "finish(nil)"}
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
 	repairCleanFile  = patch{recoveryDirectory + "intent.go", "f.holder = holderReclaimed", "f.revokeIntent(EvidenceMissingReclaim)"}
 	// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
@@ -18,7 +18,7 @@ var (
 	}
 )
 
-var mutations = slices.Concat(clusterMutations, delegationMutations, writeBackMutations, raceMutations, simulationMutations, checkerMutations)
+var mutations = slices.Concat(clusterMutations, cacheMutations, writeBackMutations, raceMutations, simulationMutations, checkerMutations)
 
 // Where production code checks a rule twice, a mutation removes both checks.
 var clusterMutations = []mutation{

@@ -66,8 +66,11 @@ func (c *Cache[V]) BeginRenewal(now time.Time) Renewal {
 // ApplyRenewal takes the server's answer to renewal. It reports whether the server watches what
 // the rest of that request reads, which it does only for a client that knew its stream.
 func (c *Cache[V]) ApplyRenewal(renewal Renewal, answer coherence.Invalidations) (isWatched bool) {
+	if answer.End.StreamID == 0 {
+		return false
+	}
 	if answer.End.StreamID != c.applied.StreamID {
-		if answer.End.StreamID == 0 || renewal.Applied.StreamID != c.applied.StreamID {
+		if renewal.Applied.StreamID != c.applied.StreamID {
 			// A late answer must not lead back to a stream, because its history is forgotten.
 			return false
 		}

@@ -31,9 +31,11 @@ func (s *Session) serveCallback(_ context.Context, request *rpc.Request) {
 				SessionID: args.SessionID, SequenceID: args.SequenceID, SlotID: args.SlotID,
 				HighestSlotID: callbackSlotCount - 1, TargetHighestSlotID: callbackSlotCount - 1,
 			}
-		case *nfs4.CallbackRecallDirectoryArgs:
-			if s.config.RecallDirectory != nil {
-				s.config.RecallDirectory(args.FileHandle, args.Name)
+		case *nfs4.CallbackInvalidateCacheArgs:
+			if s.config.InvalidateCache == nil {
+				status = nfs4.ErrNotSupp
+			} else {
+				result = new(s.config.InvalidateCache(args.Invalidations))
 			}
 		case *nfs4.CallbackNotifyLockArgs:
 			if s.config.NotifyLock != nil {

@@ -31,9 +31,6 @@ type Request struct {
 	Apply func(*Compound)
 	// Undo, if not nil, runs after an Apply whose caller has already left.
 	Undo func()
-	// Finish, if not nil, runs once for each Build, after any Apply, when the server
-	// can no longer execute that compound. The caller may have left by then.
-	Finish func(*Compound)
 
 	isUrgent bool
 }
@@ -207,9 +204,6 @@ func (e *exchange) apply() {
 }
 
 func (e *exchange) finish() {
-	if e.request.Finish != nil {
-		e.request.Finish(&e.compound)
-	}
 	e.table.release(e.slot)
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -24,7 +25,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only RecallDirectory and NotifyLock are optional.
+// Config configures a Session. Only InvalidateCache and NotifyLock are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -33,8 +34,8 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	State       StateHolder
 	Logger      *slog.Logger
-	// RecallDirectory ends the use of a directory delegation.
-	RecallDirectory func(directory nfs4.FileHandle, name string)
+	// InvalidateCache applies invalidations, and returns the position to acknowledge.
+	InvalidateCache func(coherence.Invalidations) coherence.Position
 	// NotifyLock reports that a lock of file, which was denied, may now be granted.
 	NotifyLock func(file nfs4.FileHandle)
 }

@@ -55,7 +55,7 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil {
 		err = fs.dropOverwrittenPages(&attributes)
-	} else if known := n.getAttributes(); known.IsDir() && fs.isDirectoryRemoved(&in.InHeader, err) {
+	} else if known := n.getAttributes(); known.IsDir() && errors.Is(err, unix.ESTALE) {
 		// The server keeps no removed directory, but a process can still have it open.
 		out.Attr = known
 		out.Nlink = 0

@@ -43,42 +43,23 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.openByID.Delete(in.Fh)
 func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.listEntries(interrupted, in, func(entry fuse.DirEntry, _ *client.Attributes) bool { return out.AddDirEntry(entry) })
-}
-
-func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.listEntries(interrupted, in, func(entry fuse.DirEntry, attributes *client.Attributes) bool {
-		added := out.AddDirLookupEntry(entry)
-		if added != nil && attributes != nil && attributes.Handle != "" {
-			fs.fillEntry(added, &in.InHeader, entry.Name, attributes)
-		}
-		return added != nil
-	})
-}
-
-// listEntries calls add until it reports a full reply. The dot entries have no attributes.
-func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, add func(fuse.DirEntry, *client.Attributes) bool) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	directory := getOpen[openDirectory](fs, in.Fh)
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	// The kernel caches what READDIRPLUS returns, so an old page could undo this host's later changes.
-	if err := directory.seek(ctx, fs.client, in.Offset, fs.nameCacheTimeout > 0); errors.Is(err, syscall.ESTALE) {
+	if err := directory.seek(ctx, fs.client, in.Offset); errors.Is(err, syscall.ESTALE) {
 		return fuse.ENOENT // The result of getdents for a removed directory.
 	} else if err != nil {
 		return fs.toStatus(err)
 	}
-	if in.Offset == 0 {
-		fs.beginStatAhead(in.Pid, directory.node, directory.page)
-	}
 	// The kernel's buffer is at least a page, so these always fit.
 	for _, entry := range directory.listDotEntries(in.Offset) {
-		add(entry, nil)
+		out.AddDirEntry(entry)
 	}
 	for index := range directory.page {
 		entry := &directory.page[index]
-		if !add(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}, &entry.Attributes) {
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}) {
 			break
 		}
 	}
@@ -94,12 +75,12 @@ func (d *openDirectory) listDotEntries(offset uint64) []fuse.DirEntry {
 }
 
 // seek makes page hold some of the entries after offset, and none only at the end.
-func (d *openDirectory) seek(ctx context.Context, files *client.Client, offset uint64, mustBeFresh bool) error {
+func (d *openDirectory) seek(ctx context.Context, files *client.Client, offset uint64) error {
 	cookie := offset
 	if offset <= dotDotOffset {
 		// A listing that starts again must show the present entries.
 		cookie = 0
-	} else if d.skipTo(offset) && ((len(d.page) > 0 && !mustBeFresh) || (len(d.page) == 0 && d.isLastPage)) {
+	} else if d.skipTo(offset) && (len(d.page) > 0 || d.isLastPage) {
 		return nil
 	}
 	page, isLastPage, err := files.ReadDirPage(ctx, d.node.handle, cookie)

@@ -63,9 +63,6 @@ func toClientFlags(flags uint32) int {
 func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	if fs.endStatAheadAtOpen(&in.InHeader) {
-		return fs.toWalkStatus(&in.InHeader, syscall.ESTALE)
-	}
 	n := fs.nodes.get(in.NodeId)
 	file, err := fs.openNode(ctx, n, toClientFlags(in.Flags))
 	if err != nil {

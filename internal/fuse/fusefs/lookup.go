@@ -22,8 +22,6 @@ const (
 	// pinDuration bounds a repeated walk that ends without an open. It must outlast
 	// a pause of the caller or the mount, and an outage of the server.
 	pinDuration = time.Minute
-	// repetitionTimeout is the time after ESTALE in which a thread's request counts as the repetition.
-	repetitionTimeout = time.Second
 	// maxPinCount bounds the files that one repeated walk pins. The kernel looks a
 	// replaced name up twice: to revalidate the old entry, and to create the new one.
 	maxPinCount = 4
@@ -33,8 +31,7 @@ const (
 
 // repeatedWalk is a thread's path walk after ESTALE.
 type repeatedWalk struct {
-	startedAt time.Time
-	pinCount  atomic.Int32
+	pinCount atomic.Int32
 	// The pins are released when lifetime ends.
 	lifetime context.Context
 	end      context.CancelFunc
@@ -51,7 +48,7 @@ func (fs *fileSystem) findRepeatedWalk(threadID uint32) *repeatedWalk {
 func (fs *fileSystem) toWalkStatus(header *fuse.InHeader, err error) fuse.Status {
 	if errors.Is(err, syscall.ESTALE) {
 		threadID := header.Pid
-		walk := &repeatedWalk{startedAt: time.Now()}
+		walk := new(repeatedWalk)
 		walk.lifetime, walk.end = context.WithTimeout(context.Background(), pinDuration)
 		fs.repeatedWalkByThread.Store(threadID, walk)
 		context.AfterFunc(walk.lifetime, func() { fs.repeatedWalkByThread.CompareAndDelete(threadID, walk) })
@@ -59,19 +56,10 @@ func (fs *fileSystem) toWalkStatus(header *fuse.InHeader, err error) fuse.Status
 	return fs.toStatus(err)
 }
 
-// isDirectoryRemoved reports whether err means that the directory of a request is removed, and
-// that no repeated walk is due. Only a cached name can hide a replacement of the directory.
-func (fs *fileSystem) isDirectoryRemoved(header *fuse.InHeader, err error) bool {
-	if !errors.Is(err, syscall.ESTALE) {
-		return false
-	}
-	walk := fs.findRepeatedWalk(header.Pid)
-	return fs.nameCacheTimeout == 0 || (walk != nil && time.Since(walk.startedAt) < repetitionTimeout)
-}
-
-// toDirectoryStatus is toWalkStatus for a request on the entries of a directory.
+// toDirectoryStatus is toWalkStatus for a request on the entries of a directory. The walk
+// has just looked the directory up, so ESTALE means that it is removed.
 func (fs *fileSystem) toDirectoryStatus(header *fuse.InHeader, err error) fuse.Status {
-	if fs.isDirectoryRemoved(header, err) {
+	if errors.Is(err, syscall.ESTALE) {
 		return fuse.ENOENT
 	}
 	return fs.toWalkStatus(header, err)
@@ -94,9 +82,6 @@ func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader,
 }
 
 func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if fs.findRepeatedWalk(header.Pid) == nil && fs.lookupAhead(interrupted, header, name, out) {
-		return fuse.OK
-	}
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	for attempt := 1; ; attempt++ {

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -35,12 +34,6 @@ type Options struct {
 	// AllowOther lets every user access the mount, each with their own credentials.
 	AllowOther bool
 	IsReadOnly bool
-	// NameCacheTimeout lets the kernel reuse a name that it has found, without a
-	// lookup. That saves a round trip for each directory of a path, and with
-	// READDIRPLUS for each entry of "ls -l". It is 0 by default, because stat and
-	// open may then reach what the name referred to that long ago. Set it where other
-	// hosts do not change the names and files in use; see journal/fuse-caching.md.
-	NameCacheTimeout time.Duration
 	// LogRequests logs every FUSE request and reply.
 	LogRequests bool
 	Logger      *slog.Logger
@@ -50,14 +43,13 @@ type Options struct {
 // to the rest, which the kernel emulates or reports as unsupported.
 type fileSystem struct {
 	fuse.RawFileSystem
-	client           *client.Client
-	connection       *fusedevice.Connection
-	mountPoint       string
-	logger           *slog.Logger
-	nameCacheTimeout time.Duration
-	nodes            nodeTable
-	releasedFiles    closeQueue
-	credentials      credentialCache
+	client        *client.Client
+	connection    *fusedevice.Connection
+	mountPoint    string
+	logger        *slog.Logger
+	nodes         nodeTable
+	releasedFiles closeQueue
+	credentials   credentialCache
 	// openByID holds an *openFile or an *openDirectory for each FUSE file handle.
 	openByID   sync.Map
 	lastOpenID atomic.Uint64
@@ -65,9 +57,6 @@ type fileSystem struct {
 	repeatedWalkByThread sync.Map
 	// detachedIDByLookup holds the directory that the first LOOKUP of a threadLookup has detached.
 	detachedIDByLookup sync.Map
-	// statAhead follows the latest listing. replyCount counts the replies that it does not make.
-	statAhead  atomic.Pointer[statAhead]
-	replyCount atomic.Uint64
 }
 
 var _ fusedevice.Syncer = (*fileSystem)(nil)
@@ -87,7 +76,7 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	}
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, mountPoint: mountPoint,
-		logger: options.Logger, nameCacheTimeout: options.NameCacheTimeout,
+		logger: options.Logger,
 	}
 	fs.nodes.acquire(&client.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: files.Root()})
 	fs.connection, err = fusedevice.Mount(fs, mountPoint, options.toMountOptions())
@@ -123,8 +112,8 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 		MaxBackground:        maxBackgroundRequests,
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,
-		// Without a name cache, a lookup would fetch the listed attributes again.
-		DisableReadDirPlus: o.NameCacheTimeout == 0,
+		// The kernel keeps no name, so a lookup would fetch the listed attributes again.
+		DisableReadDirPlus: true,
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO |
 			fusedevice.CapabilitySyncFS,

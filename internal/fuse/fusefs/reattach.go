@@ -35,6 +35,11 @@ type directoryNames struct {
 	subdirectoryIDByName map[string]uint64
 }
 
+type entryName struct {
+	parentID uint64
+	name     string
+}
+
 // threadLookup identifies both LOOKUP requests of one revalidation.
 type threadLookup struct {
 	threadID uint32

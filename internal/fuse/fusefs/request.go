@@ -25,15 +25,6 @@ const (
 // kernel interrupts a request for every handled signal too, but programs do not
 // expect EINTR from a file, and an interrupted change may have taken effect.
 func (fs *fileSystem) beginRequest(interrupted <-chan struct{}, header *fuse.InHeader) (ctx context.Context, end func()) {
-	ctx, endUncounted := fs.beginUncountedRequest(interrupted, header)
-	return ctx, func() {
-		fs.replyCount.Add(1)
-		endUncounted()
-	}
-}
-
-// beginUncountedRequest is beginRequest for a request that keeps fs.statAhead valid.
-func (fs *fileSystem) beginUncountedRequest(interrupted <-chan struct{}, header *fuse.InHeader) (ctx context.Context, end func()) {
 	request := &requestContext{
 		Context: fs.credentials.getContext(header.Caller), connection: fs.connection,
 		requestID: header.Unique, threadID: header.Pid, interrupted: interrupted,

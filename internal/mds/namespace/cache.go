@@ -139,6 +139,13 @@ func (c *inodeCache) unpin(node *cacheNode) {
 	}
 }
 
+func (c *inodeCache) hasNode(id object.FileID) bool {
+	shard := c.getShard(id)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.nodesByID[id] != nil
+}
+
 // copyIdleInode returns inode id if its node is idle. It postpones the node's eviction if isUse is set.
 func (c *inodeCache) copyIdleInode(id object.FileID, isUse bool) (inode Inode, found bool) {
 	shard := c.getShard(id)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -16,7 +17,7 @@ import (
 // needs no generation number.
 const (
 	handleVersion   = 2
-	handleMACOffset = 1 + 8
+	handleMACOffset = coherence.HandleIDEnd
 	handleLength    = 20
 )
 
@@ -53,7 +54,7 @@ func (h HandleCodec) Decode(handle []byte) (object.FileID, error) {
 	if len(handle) != handleLength || handle[0] != handleVersion {
 		return 0, ErrMalformedHandle
 	}
-	id := object.FileID(binary.BigEndian.Uint64(handle[1:]))
+	id := coherence.DecodeFileID(handle)
 	if expected := h.buildHandle(id); subtle.ConstantTimeCompare(handle, expected[:]) == 0 {
 		return 0, syscall.ESTALE
 	}
@@ -63,7 +64,7 @@ func (h HandleCodec) Decode(handle []byte) (object.FileID, error) {
 // buildHandle takes the MAC from one AES block, which is secure because the message has a fixed length.
 func (h HandleCodec) buildHandle(id object.FileID) (handle [handleLength]byte) {
 	handle[0] = handleVersion
-	binary.BigEndian.PutUint64(handle[1:], uint64(id))
+	binary.BigEndian.PutUint64(handle[coherence.HandleIDOffset:], uint64(id))
 	block := macBuffers.Get().(*[aes.BlockSize]byte)
 	*block = [aes.BlockSize]byte(handle[:])
 	h.cipher.Encrypt(block[:], block[:])

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -137,6 +138,7 @@ func (t *transaction) detachFile(directory, file *Inode, cookie uint64) {
 // writeDirectory stores the bucket of r and marks its directory as modified.
 func (t *transaction) writeDirectory(r *resolution, now int64) ChangeInfo {
 	t.writeBucket(r.bucket)
+	t.changedSubjects = append(t.changedSubjects, coherence.NewEntrySubject(r.Directory, r.Name))
 	r.directory.ModifyTime, r.directory.ChangeTime = now, now
 	return t.markChanged(r.directory)
 }

@@ -70,6 +70,13 @@ func (n *Namespace) ReadDirectory(
 func (n *Namespace) ReadDirectoryInodes(
 	caller Credentials, directory object.FileID, cookie uint64, limit int,
 ) (entries []EntryWithInode, isEnd bool, err error) {
+	return n.VisitDirectoryInodes(caller, directory, cookie, limit, func(Entry) {})
+}
+
+// VisitDirectoryInodes is ReadDirectoryInodes, and calls visit for each entry before it reads the inode.
+func (n *Namespace) VisitDirectoryInodes(
+	caller Credentials, directory object.FileID, cookie uint64, limit int, visit func(Entry),
+) (entries []EntryWithInode, isEnd bool, err error) {
 	if _, err := n.getDirectory(caller, directory, PermissionRead|PermissionExecute); err != nil {
 		return nil, false, err
 	}
@@ -81,6 +88,7 @@ func (n *Namespace) ReadDirectoryInodes(
 		entries = make([]EntryWithInode, len(names))
 		for i, name := range names {
 			entries[i].Entry, cookie = name, name.Cookie
+			visit(name)
 		}
 		var readers errgroup.Group
 		for chunk := range slices.Chunk(entries, max(inodesPerReader, len(entries)/maxReaderCount+1)) {
@@ -99,10 +107,8 @@ func (n *Namespace) readEntryInodes(directory object.FileID, entries []EntryWith
 	for i := range entries {
 		entry := &entries[i]
 		var found bool
-		if entry.Inode, found = n.cache.copyIdleInode(entry.ID, false); !found {
-			if found, err = n.readInode(entry.ID, &entry.Inode); err != nil {
-				return err
-			}
+		if entry.Inode, found, err = n.peekInode(entry.ID); err != nil {
+			return err
 		}
 		if found && entry.Inode.LinkCount > 0 {
 			continue
@@ -115,4 +121,21 @@ func (n *Namespace) readEntryInodes(directory object.FileID, entries []EntryWith
 		entry.ID, entry.Type = entry.Inode.ID, entry.Inode.Type
 	}
 	return nil
+}
+
+// peekInode reads inode id without adding it to the cache. Like GetInode, it waits for a
+// transaction in progress; see InvalidateFunc.
+func (n *Namespace) peekInode(id object.FileID) (inode Inode, found bool, err error) {
+	if inode, found = n.cache.copyIdleInode(id, false); found {
+		return inode, true, nil
+	}
+	if !n.cache.hasNode(id) {
+		var stored Inode
+		found, err = n.readInode(id, &stored)
+		return stored, found, err
+	}
+	if inode, err = n.GetInode(id); errors.Is(err, syscall.ESTALE) {
+		return inode, false, nil
+	}
+	return inode, err == nil, err
 }

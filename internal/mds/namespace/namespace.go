@@ -78,6 +78,7 @@ type Namespace struct {
 	clock        clock
 	fileCounter  *metastore.Counter
 	quotas       quotaTable
+	invalidate   atomic.Pointer[InvalidateFunc]
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
 	directoryMoveMutex sync.Mutex

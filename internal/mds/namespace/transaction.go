@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -26,8 +27,10 @@ type transaction struct {
 	// admittingQuota is the quota whose admissionMutex the transaction holds, or nil.
 	admittingQuota *quota
 	// writtenBuckets is published after the submission.
-	writtenBuckets []*bucket
+	writtenBuckets  []*bucket
+	changedSubjects []coherence.Subject
 
+	fileBuffer   [maxLockedInodes]object.FileID
 	memberBuffer [maxLockedInodes]member
 	ownBatch     metastore.Batch
 	encoder      xdr.Codec
@@ -53,6 +56,7 @@ func (n *Namespace) beginTransaction(newID object.FileID, ids ...object.FileID) 
 	t := transactionPool.Get().(*transaction)
 	t.namespace, t.members, t.batch, t.fileCountDelta = n, t.memberBuffer[:0], &t.ownBatch, 0
 	t.ownBatch.Reset()
+	t.changedSubjects = t.changedSubjects[:0]
 	for _, id := range slices.Compact(lockOrder) {
 		switch id {
 		case 0:
@@ -183,6 +187,7 @@ func (t *transaction) setRecord(key []byte, record xdr.Value) {
 
 // commit calls hook with file, submits the batch and publishes the changed inodes.
 func (t *transaction) commit(hook BatchHook, file object.FileID) {
+	t.invalidateSubjects()
 	if t.chargeQuotas() {
 		defer t.namespace.quotas.mutex.Unlock()
 	}

@@ -14,8 +14,9 @@ import (
 // which nobody has been told about yet. A file is always read as last submitted, because Linux can
 // return from close before its LAYOUTCOMMIT is answered. See journal/read-only-replies.md.
 type View struct {
-	namespace *Namespace
-	isDurable bool
+	namespace              *Namespace
+	isDurable              bool
+	needsLatestPermissions bool
 }
 
 // BeginView returns a View of all submitted changes, whose IsDurable is false.
@@ -31,9 +32,16 @@ func (v *View) IsDurable() bool { return v.isDurable }
 // IncludePendingChanges makes IsDurable false, for a request that reads metadata in another way.
 func (v *View) IncludePendingChanges() { v.isDurable = false }
 
-// IncludePendingChangeOf is IncludePendingChanges if inode id has one.
-func (v *View) IncludePendingChangeOf(id object.FileID) {
+// IncludePendingPermissions is IncludePendingChanges from the first read of a directory whose mode,
+// owner or group has a pending change.
+func (v *View) IncludePendingPermissions() { v.needsLatestPermissions = true }
+
+// IncludePendingChangeOf is IncludePendingChanges if inode id has one. It has the errors of GetInode.
+func (v *View) IncludePendingChangeOf(id object.FileID) error {
+	// The read waits for a transaction that has locked the inode but has not been submitted yet.
+	_, err := v.namespace.GetInode(id)
 	v.isDurable = v.isDurable && !v.namespace.leader.HasPendingWrite(makeFileKey(inodeTable, id))
+	return err
 }
 
 // GetInode returns the inode id.
@@ -52,7 +60,9 @@ func (v *View) GetInode(id object.FileID) (Inode, error) {
 		if found {
 			durable := Inode{ID: id}
 			err = decodeRecord(key, value, (*inodeRecord)(&durable))
-			return durable, err
+			if err != nil || !v.needsLatestPermissions || durable.hasSamePermissions(&inode) {
+				return durable, err
+			}
 		} else if err != nil {
 			return Inode{}, err
 		}

@@ -65,6 +65,8 @@ type compound struct {
 	attributeResult nfs4.GetAttrResult
 	// typeVerified is the current file of the latest VERIFY or NVERIFY of a type.
 	typeVerified fileCursor
+	watch        cacheWatch
+	revealed     replyScope
 
 	reply          nfs4.ReplyEncoder
 	replyLimit     int
@@ -225,6 +227,7 @@ func (c *compound) executeFrom(firstIndex int) {
 			var err error
 			result, err = c.executeOperation(op.args)
 			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
+			c.extendScope(op, status)
 		}
 		c.reply.AppendResult(op.opcode, status, result)
 		if c.getReplySpace() < 0 {

@@ -5,6 +5,15 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
+// executeOperation is dispatchOperation with the steps that precede every operation.
+func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
+	if err := c.checkReadOnly(args); err != nil {
+		return nil, err
+	}
+	c.watchSubjects(args)
+	return c.dispatchOperation(args)
+}
+
 // dispatchOperation executes one operation. The result is nil if the operation
 // has none, and may be a nil pointer after a failure.
 func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
@@ -44,7 +53,9 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 		return nil, c.freeStateID(args)
 
 	case *nfs4.DelegateDirectoryArgs:
-		return c.delegateDirectory(args)
+		return new(nfs4.DelegateDirectoryResult), nil
+	case *nfs4.RenewCacheArgs:
+		return c.renewCache(args), nil
 
 	case *nfs4.ReadArgs:
 		return c.readData(args)

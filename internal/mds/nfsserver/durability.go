@@ -9,7 +9,8 @@ import (
 func isViewOperation(opcode nfs4.Opcode) bool {
 	switch opcode {
 	case nfs4.OpPutFH, nfs4.OpPutRootFH, nfs4.OpPutPubFH, nfs4.OpSaveFH, nfs4.OpRestoreFH, nfs4.OpGetFH,
-		nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr, nfs4.OpVerify, nfs4.OpNVerify, nfs4.OpDelegateDirectory:
+		nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr, nfs4.OpVerify, nfs4.OpNVerify,
+		nfs4.OpDelegateDirectory, nfs4.OpRenewCache:
 		return true
 	}
 	return false
@@ -43,11 +44,12 @@ func (c *compound) skipCommitWait() {
 }
 
 // scheduleReply finishes the request once all that its reply reveals is durable, and this server is
-// known to have been the leader after the request arrived.
+// known to have been the leader after the request arrived, and no client caches older values.
 func (c *compound) scheduleReply() {
+	finish := c.beginCacheWaits()
 	if c.view.IsDurable() {
-		c.leader.RunAfterConfirmed(c.finishRequest)
+		c.leader.RunAfterConfirmed(finish)
 	} else {
-		c.leader.RunAfterDurable(c.finishRequest)
+		c.leader.RunAfterDurable(finish)
 	}
 }

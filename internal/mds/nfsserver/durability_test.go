@@ -66,6 +66,13 @@ func (s *stalledTree) submitChmod(file object.FileID) error {
 	return err
 }
 
+// newWatchOperation returns a RENEW_CACHE that makes the server watch the later operations.
+func (s *stalledTree) newWatchOperation() nfs4.Operation {
+	var result nfs4.RenewCacheResult
+	s.client.mustCall(newOperation(&nfs4.RenewCacheArgs{}, &result))
+	return newOperation(&nfs4.RenewCacheArgs{Applied: result.Invalidations.End}, &result)
+}
+
 func lookUpName(name string) nfs4.Operation { return newOperation(&nfs4.LookupArgs{Name: name}, nil) }
 
 func TestReplyThatRevealsPendingChangeWaitsForItsSync(t *testing.T) {
@@ -91,6 +98,13 @@ func TestReplyThatRevealsPendingChangeWaitsForItsSync(t *testing.T) {
 		"attributes by name": {func(s *stalledTree) ([]nfs4.Operation, error) {
 			return []nfs4.Operation{putFile(s.directory), lookUpName("changed"), getMode()}, s.submitChmod(s.changed)
 		}, nfs4.OK},
+		"watched attributes of a directory": {func(s *stalledTree) ([]nfs4.Operation, error) {
+			args := &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange)}
+			return []nfs4.Operation{s.newWatchOperation(), putFile(s.directory), newOperation(args, new(nfs4.GetAttrResult))}, s.submitCreate()
+		}, nfs4.OK},
+		"watched permissions": {func(s *stalledTree) ([]nfs4.Operation, error) {
+			return []nfs4.Operation{s.newWatchOperation(), putFile(s.directory), lookUpName("unchanged")}, s.submitChmod(s.directory)
+		}, nfs4.ErrAccess},
 		"file count": {func(s *stalledTree) ([]nfs4.Operation, error) {
 			args := &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrFilesFree)}
 			return []nfs4.Operation{putFile(namespace.RootID), newOperation(args, new(nfs4.GetAttrResult))}, s.submitCreate()

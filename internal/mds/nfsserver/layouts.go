@@ -52,6 +52,8 @@ type Layouts interface {
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that another client has flushed without a LAYOUTCOMMIT.
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error
+	// HasUnfinishedWrites reports whether RefreshAttributes can have an effect without a new open for writing.
+	HasUnfinishedWrites(file object.FileID) bool
 	// CheckAttributeAccess returns NFS4ERR_DELAY if client must not learn the
 	// size and change attribute yet.
 	CheckAttributeAccess(client clientstate.Key, file object.FileID) error

@@ -256,7 +256,9 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 			return err
 		}
 	}
-	o.result.StateID, err = o.opens.Open(o.request)
+	if o.result.StateID, err = o.opens.Open(o.request); err == nil {
+		o.invalidateForOpen(&o.request)
+	}
 	isNewReader := o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator
 	if err == nil && isNewReader && o.opens.HasOtherReadWriter(o.client, file) {
 		o.result.Flags |= nfs4.OpenResultUpdatedRemotely

@@ -47,6 +47,7 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 	page := &nfs4.DirectoryPage{MaxCount: uint32(maxCount)}
 	for i := range entries {
 		encoded.Cookie, encoded.Name = entries[i].Cookie, entries[i].Name
+		c.revealed.addFile(entries[i].ID)
 		err := c.fillFileAttributes(&encoded.Attributes, &entries[i].Inode)
 		if err == nil && !page.AddEntry(&encoded) {
 			err = overflowStatus
@@ -77,7 +78,7 @@ func (c *compound) readEntries(
 	directory object.FileID, cookie uint64, limit int, attributes *nfs4.Attributes,
 ) (entries []namespace.EntryWithInode, isEnd bool, err error) {
 	if !attributes.Mask.Subtract(entryAttributes).IsEmpty() {
-		entries, isEnd, err = c.namespace.ReadDirectoryInodes(c.credentials, directory, cookie, limit)
+		entries, isEnd, err = c.readDirectoryInodes(directory, cookie, limit)
 		if !errors.Is(err, syscall.EACCES) || !attributes.Mask.Has(nfs4.AttrReadDirError) {
 			return entries, isEnd, err
 		}

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/delegation"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
@@ -34,7 +34,9 @@ type Config struct {
 	// ServerScope identifies the cluster. It must be the same on all members
 	// and across restarts, because clients reclaim only within one scope.
 	ServerScope string
-	Logger      *slog.Logger
+	// StartTime is a time after which no request can have been sent that an earlier leader answers.
+	StartTime time.Time
+	Logger    *slog.Logger
 }
 
 // Server serves NFS for one leadership term. It is safe for concurrent use.
@@ -44,7 +46,7 @@ type Server struct {
 	namespace          *namespace.Namespace
 	layouts            Layouts
 	opens              *openstate.Table
-	delegations        *delegation.Table
+	cacheLeases        *cachelease.Manager
 	interruptedCreates *interruptedCreates
 	undeliveredGrants  undeliveredGrants
 	scope              string
@@ -65,7 +67,7 @@ func New(config Config) (*Server, error) {
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,
 		layouts:            config.Layouts,
-		delegations:        newDelegationTable(config),
+		cacheLeases:        cachelease.NewManager(config.StartTime, config.Sessions),
 		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},
 		scope:              config.ServerScope,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
@@ -74,6 +76,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	return s, nil
 }
@@ -95,7 +98,7 @@ func (s *Server) Run(ctx context.Context) {
 		runPeriodically(ctx, replayRetention, func() { s.logFailure("sweep replay records", sweeper.sweepRecords(s)) })
 	})
 	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.removeExpiredCreates) })
-	tasks.Go(func() { runPeriodically(ctx, delegation.SweepInterval, s.delegations.RemoveExpired) })
+	tasks.Go(func() { runPeriodically(ctx, cachelease.SweepInterval, s.cacheLeases.RemoveExpired) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }
 

@@ -60,7 +60,7 @@ func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
 	}
 	o := h.opens[index]
 	o.access |= request.Access
-	f.hadReadWriter = f.hadReadWriter || o.access == ShareBoth
+	f.hadWriter = f.hadWriter || o.access&ShareWrite != 0
 	if request.Deny&^o.deny != 0 {
 		o.deny |= request.Deny
 		if h.unreclaimed != nil {
@@ -229,5 +229,12 @@ func (t *Table) GetAccess(client clientstate.Key, id object.FileID) (access Shar
 func (t *Table) HasOtherReadWriter(client clientstate.Key, id object.FileID) bool {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
-	return f.hadReadWriter && f.collectAccess(func(h *holder, o *open) bool { return h.client != client && o.access == ShareBoth }) != 0
+	return f.hadWriter && f.collectAccess(func(h *holder, o *open) bool { return h.client != client && o.access == ShareBoth }) != 0
+}
+
+// HasWriter reports whether any client has a file open for writing.
+func (t *Table) HasWriter(id object.FileID) bool {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	return f.hadWriter && f.collectAccess(func(*holder, *open) bool { return true })&ShareWrite != 0
 }

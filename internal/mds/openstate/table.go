@@ -102,8 +102,8 @@ type file struct {
 	openCount int
 	// waiters is in the order of arrival. Each belongs to a holder with an open.
 	waiters []*lockWaiter
-	// hadReadWriter spares a file that is only read the search of HasOtherReadWriter.
-	hadReadWriter bool
+	// hadWriter spares a file that is only read the searches of HasWriter and HasOtherReadWriter.
+	hadWriter bool
 }
 
 // holder is the state of one client in one file.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -116,39 +117,43 @@ func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file ob
 		Length:     nfs4.LengthToEOF,
 		StateID:    stateID,
 	}
-	return m.sendFileCallback(ctx, key, file, recall)
+	return m.sendFileCallback(ctx, key, file, recall, nil)
 }
 
-// RecallDirectory is like RecallLayout, for a directory delegation.
-func (m *Manager) RecallDirectory(ctx context.Context, key clientstate.Key, directory object.FileID, handle nfs4.FileHandle, name string) error {
-	return m.sendFileCallback(ctx, key, directory, &nfs4.CallbackRecallDirectoryArgs{FileHandle: handle, Name: name})
+// InvalidateCache sends CB_INVALIDATE_CACHE, and returns the position that the client has applied.
+func (m *Manager) InvalidateCache(ctx context.Context, key clientstate.Key, invalidations coherence.Invalidations) (coherence.Position, error) {
+	var applied coherence.Position
+	if err := m.sendFileCallback(ctx, key, 0, &nfs4.CallbackInvalidateCacheArgs{Invalidations: invalidations}, &applied); err != nil {
+		return coherence.Position{}, err
+	}
+	return applied, nil
 }
 
 // NotifyLock sends CB_NOTIFY_LOCK for a lock-owner, and waits for the reply.
 func (m *Manager) NotifyLock(ctx context.Context, key clientstate.Key, file object.FileID, handle nfs4.FileHandle, owner string) error {
-	return m.sendFileCallback(ctx, key, file, &nfs4.CallbackNotifyLockArgs{FileHandle: handle, Owner: nfs4.StateOwner{ClientID: m.GetClientID(key), Owner: owner}})
+	return m.sendFileCallback(ctx, key, file, &nfs4.CallbackNotifyLockArgs{FileHandle: handle, Owner: nfs4.StateOwner{ClientID: m.GetClientID(key), Owner: owner}}, nil)
 }
 
-func (m *Manager) sendFileCallback(ctx context.Context, key clientstate.Key, file object.FileID, args nfs4.Args) error {
+func (m *Manager) sendFileCallback(ctx context.Context, key clientstate.Key, file object.FileID, args nfs4.Args, result xdr.Value) error {
 	c := m.findClient(key)
 	if c == nil {
 		return fmt.Errorf("client key %x: %w", uint64(key), ErrUnknownClient)
 	}
 	referringCalls := c.listReferringCalls(file)
 	for _, s := range slices.Backward(c.getSessions()) {
-		if err := s.sendCallback(ctx, args, referringCalls); !errors.Is(err, ErrNoBackchannel) {
+		if err := s.sendCallback(ctx, args, result, referringCalls); !errors.Is(err, ErrNoBackchannel) {
 			return err
 		}
 	}
 	return ErrNoBackchannel
 }
 
-func (s *session) sendCallback(ctx context.Context, args nfs4.Args, referringCalls []nfs4.ReferringCallList) error {
+func (s *session) sendCallback(ctx context.Context, args nfs4.Args, result xdr.Value, referringCalls []nfs4.ReferringCallList) error {
 	b := &s.backchannel
 	sequence := &nfs4.CallbackSequenceArgs{SessionID: s.id, HighestSlotID: b.limits.MaxRequests - 1, ReferringCalls: referringCalls}
 	compound := &nfs4.Compound{MinorVersion: b.minorVersion, IsCallback: true}
 	compound.Add(sequence, new(nfs4.CallbackSequenceResult))
-	compound.Add(args, nil)
+	compound.Add(args, result)
 	connection, target := s.findCallbackConnection(), b.target.Load()
 	if connection == nil || target == nil || !b.admitsCallback(target, compound) {
 		return ErrNoBackchannel

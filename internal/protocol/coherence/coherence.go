@@ -6,6 +6,7 @@
 package coherence
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,7 +23,23 @@ const (
 	MaxInvalidationCount = 4096
 	// SubjectSize is the encoded size of a Subject, in bytes.
 	SubjectSize = 16
+	// NewDirectoryChange is the change attribute of a directory before its first change, so it is empty.
+	NewDirectoryChange = 1
 )
+
+// The file ID in a filehandle of the metadata server.
+const (
+	HandleIDOffset = 1
+	HandleIDEnd    = HandleIDOffset + 8
+)
+
+// DecodeFileID returns the file ID in handle, or 0 if handle is too short. It checks no signature.
+func DecodeFileID(handle []byte) object.FileID {
+	if len(handle) < HandleIDEnd {
+		return 0
+	}
+	return object.FileID(binary.BigEndian.Uint64(handle[HandleIDOffset:]))
+}
 
 // Subject is the unit of invalidation.
 type Subject struct {

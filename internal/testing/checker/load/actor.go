@@ -90,6 +90,8 @@ func (a *actor) connectClient(ctx context.Context) error {
 	}
 	trace := a.trace.extendTrace(a.load.reclaims.getTrace(), a.checkErrorReport)
 	options := client.Options{Name: a.clientName, DialContext: a.dialServer, Trace: trace, Logger: a.load.config.Logger.With("client", a.name)}
+	// Unlike a mount, a Go client is also cut off and crashed while it has a cache.
+	options.CachesDirectories = a.sessionCount%2 == 0
 	connected, err := client.Dial(ctx, a.worker.mdsAddresses, options)
 	if err != nil {
 		return err
