@@ -46,3 +46,31 @@ With a client that reports an error in each reclaim, the benchmark counted 400 f
   `EIO`, as after a pause of 9 s. The checker now calls `fsync`, and accepts the short write only as that error.
 - Bounding the repairs of contending Linux hosts by their canceled writes would be tight. Four runs had 77 to 110
   canceled writes and no repair, so the bound is loose.
+
+## Faults found in the new write path
+
+| Run | Effect | Fix |
+|---|---|---|
+| `TestPromisesHoldUnderClientFaults`, 2 of 2 | After it reconnected, a revoked host read its own superseded append in place of the retry's saved data. | `7779b49` |
+| Seed 9001 | A client crashed after an append of 1.5 MiB had returned. Its first 1 MiB stayed in the file. | `8a0834c` |
+| FUSE seed 9003 | An open of a name that was being replaced gave `ESTALE` after the mount had been paused for 3 s. | `b84367c` |
+| FUSE seed 9003 again | A revoked writer's late commit advanced the mtime of its retry's output. The first fix moved it backwards instead. | `8a0834c` and a later commit |
+| Seeds 9115, 9123 | A write or close got `EIO` after one disk was rolled back and all servers restarted. | The client repeats those writes. |
+| Seed 9130 | A client that only hung on a data server lost its reserved grant after a restart, and got `ErrDataLost`. | The wait for that write has a timeout. |
+
+Two failures were the checker's own. FUSE seed 9008 had the short write above. In seed 9121, an abandoned close reported a true
+error 5 s later, in the next step, because another mirror was paused. The period that `evidence` examines now starts at the grant.
+
+## Runs
+
+| Code | Runs | Failed |
+|---|---|---|
+| From `8df51cd` on, 60 to 100 s, without the checks whose fixes were pending | Seeds 9001 to 9005 (9003 twice), 9007, 9008, 9010, 9011 | 9001, 9003 twice, 9008, 9011 |
+| `e42c2f9`, without `health` and the mtime of cut-off writers' files | Seeds 9111 to 9134, of which 7 through FUSE | 9115, 9121, 9123, 9130 |
+| The same, on 11 machines for 4 minutes, with power losses, partitions and one lost disk of each kind | Seeds 9218 to 9221 | None |
+| `39d6a83` | Seeds 9300 to 9343: 20 with short timeouts, 14 with the defaults, 10 through FUSE. The four failed seeds again. | None |
+
+The single-machine runs from 9111 on lasted 120 s, with 200 clients, or 100 through FUSE.
+
+On 2 cores, 11 of 12 runs of 20 s found the planted fault that keeps appends in place beside an overwrite. The mutation tests
+therefore allow up to 3 minutes.

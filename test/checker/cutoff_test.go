@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
+var clientFaultDuration = flag.Duration("client-fault-duration", 20*time.Second, "duration of the run with client faults")
+
 // No server fails, and no lease expires. So writers are revoked while their leases are valid, as
 // with the default timeouts, and no restart interrupts a series of revocations.
 func TestPromisesHoldUnderClientFaults(t *testing.T) {
@@ -18,7 +21,7 @@ func TestPromisesHoldUnderClientFaults(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{RecallTimeout: recallTimeout})
 	report, err := checker.Run(t.Context(), checker.Config{
 		MDSAddresses: cluster.MDSAddresses(), Operator: cluster.Admin(), HasClientFaults: true, RecallTimeout: recallTimeout,
-		Prefix: "check", FaultyWorkerCount: 12, Seed: 1, Duration: 20 * time.Second, Timeout: 2 * time.Minute, Progress: t.Output(),
+		Prefix: "check", FaultyWorkerCount: 12, Seed: 1, Duration: *clientFaultDuration, Timeout: 2 * time.Minute, Progress: t.Output(),
 	})
 	require.NoError(t, err)
 	report.PrintSummary(t.Output())

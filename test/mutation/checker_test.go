@@ -22,6 +22,8 @@ func newStagedMutation(name, expectedMessage string) mutation {
 func newClientMutation(name, expectedMessage string, patches ...patch) mutation {
 	m := newCheckerMutation(name, expectedMessage, patches...)
 	m.testName = "TestPromisesHoldUnderClientFaults"
+	// A run ends at its first violation, usually within 20 s.
+	m.testFlags = []string{"-client-fault-duration=3m"}
 	return m
 }
 

@@ -31,6 +31,8 @@ type mutation struct {
 	patches []patch
 	// testName is a top-level test in testPackage.
 	testPackage, testName string
+	// testFlags are passed to the test binary.
+	testFlags []string
 	// expectedMessage occurs in the test's output only if it fails because of this fault.
 	expectedMessage string
 }
@@ -82,7 +84,7 @@ func requireDetected(t *testing.T, m mutation) {
 	output, err := runGo("build", overlayFlag, "-buildvcs=false", "-o", executable, "./cmd/mirrorfs")
 	require.NoError(t, err, "build the mutant:\n%s", output)
 
-	output, err = runGo("test", overlayFlag, "-count=1", "-vet=off", "-run=^"+m.testName+"$", m.testPackage)
+	output, err = runGo(append([]string{"test", overlayFlag, "-count=1", "-vet=off", "-run=^" + m.testName + "$", m.testPackage}, m.testFlags...)...)
 	require.Error(t, err, "%s did not detect the mutation:\n%s", m.testName, output)
 	if !strings.Contains(output, "--- FAIL: "+m.testName) || !strings.Contains(output, m.expectedMessage) {
 		t.Fatalf("%s did not fail with the message %q:\n%s", m.testName, m.expectedMessage, output)
