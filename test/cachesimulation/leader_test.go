@@ -58,7 +58,13 @@ func (l *leader) executeRequest(r *request) {
 				renewLease()
 			}
 		},
-		func() { l.replyAfterWaits(r, l.table.ListWaits(l.getServerTime(), files, delivered), l.elapsed) },
+		func() {
+			var waits []cachelease.Wait
+			if l.table.MayTrack(files) {
+				waits = l.table.ListWaits(l.getServerTime(), files, delivered)
+			}
+			l.replyAfterWaits(r, waits, l.elapsed)
+		},
 	)
 }
 
@@ -70,7 +76,9 @@ func (l *leader) applyChange(r *request) (files []object.FileID) {
 		files = append(files, subject.File)
 		r.changeResult.include(l.historyByFile[subject.File])
 	}
-	l.table.Invalidate(l.getServerTime(), files, subjects)
+	if l.table.MayTrack(files) {
+		l.table.Invalidate(l.getServerTime(), files, subjects)
+	}
 	for _, index := range r.changedIndexes {
 		r.changeResult[index]++
 	}

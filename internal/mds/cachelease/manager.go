@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -33,8 +32,6 @@ type Clients interface {
 // AwaitAcknowledgments blocks, so the other methods may run under inode locks.
 type Manager struct {
 	clients Clients
-	// hasWaits spares a reply the mutex while no file has a wait.
-	hasWaits atomic.Bool
 
 	mutex sync.Mutex
 	table *Table
@@ -58,27 +55,20 @@ func (m *Manager) lockTable() time.Time {
 	return time.Now()
 }
 
-func (m *Manager) unlockTable() {
-	if hasWaits := len(m.table.waitsByFile) > 0; hasWaits != m.hasWaits.Load() {
-		m.hasWaits.Store(hasWaits)
-	}
-	m.mutex.Unlock()
-}
-
 // GetInheritedExpiry is Table.GetInheritedExpiry.
 func (m *Manager) GetInheritedExpiry() time.Time { return m.table.GetInheritedExpiry() }
 
 // RenewLease is Table.RenewLease.
 func (m *Manager) RenewLease(client clientstate.Key, applied coherence.Position) coherence.Invalidations {
 	now := m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	return m.table.RenewLease(now, client, applied)
 }
 
 // Watch is Table.Watch.
 func (m *Manager) Watch(client clientstate.Key, subjects ...coherence.Subject) {
 	now := m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	for _, subject := range subjects {
 		m.table.Watch(now, client, subject)
 	}
@@ -86,32 +76,35 @@ func (m *Manager) Watch(client clientstate.Key, subjects ...coherence.Subject) {
 
 // Invalidate is Table.Invalidate.
 func (m *Manager) Invalidate(files []object.FileID, subjects []coherence.Subject) {
+	if !m.table.MayTrack(files) {
+		return
+	}
 	now := m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	m.table.Invalidate(now, files, subjects)
 }
 
 // ListWaitingFiles is Table.ListWaitingFiles.
 func (m *Manager) ListWaitingFiles() []object.FileID {
 	m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	return m.table.ListWaitingFiles()
 }
 
 // RemoveExpired is Table.RemoveExpired.
 func (m *Manager) RemoveExpired() {
 	now := m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	m.table.RemoveExpired(now, m.clients.HasClient)
 }
 
 // BeginWaits is Table.ListWaits, and also starts the callbacks that end the waits.
 func (m *Manager) BeginWaits(files []object.FileID, delivered coherence.Position) []Wait {
-	if !m.hasWaits.Load() {
+	if !m.table.MayTrack(files) {
 		return nil
 	}
 	now := m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	waits := m.table.ListWaits(now, files, delivered)
 	for _, wait := range waits {
 		m.startCallback(now, wait.GetClient())
@@ -127,11 +120,11 @@ func (m *Manager) AwaitAcknowledgments(waits []Wait) {
 			waits = waits[1:]
 		}
 		if len(waits) == 0 {
-			m.unlockTable()
+			m.mutex.Unlock()
 			return
 		}
 		callbackEnd := m.callbackEndByClient[waits[0].GetClient()]
-		m.unlockTable()
+		m.mutex.Unlock()
 		select {
 		case <-callbackEnd:
 		case <-time.After(waits[0].deadline.Sub(now)):
@@ -158,7 +151,7 @@ func (m *Manager) runCallback(client clientstate.Key, callback coherence.Invalid
 	applied, err := m.clients.InvalidateCache(ctx, client, callback)
 
 	now := m.lockTable()
-	defer m.unlockTable()
+	defer m.mutex.Unlock()
 	close(m.callbackEndByClient[client])
 	delete(m.callbackEndByClient, client)
 	if err == nil && applied.StreamID == callback.End.StreamID && applied.Sequence >= callback.End.Sequence {

@@ -32,6 +32,7 @@ type Table struct {
 	watches         watchIndex
 	// waitsByFile has immutable values, because the files of one change share a slice.
 	waitsByFile map[object.FileID][]Wait
+	filter      *fileFilter
 }
 
 // Wait ends when a client has acknowledged an invalidation, or its lease has expired.
@@ -61,12 +62,19 @@ func NewTable(startTime time.Time, baseStreamID uint64, maxWatchBytes int) *Tabl
 		holderByID:      make(map[holderID]*holder),
 		watches:         newWatchIndex(maxWatchBytes),
 		waitsByFile:     make(map[object.FileID][]Wait),
+		filter:          new(fileFilter),
 	}
 }
 
 // GetInheritedExpiry returns the constant time before which no reply may reveal metadata. That
 // includes reads: the previous leader may have committed a change without finishing its waits.
 func (t *Table) GetInheritedExpiry() time.Time { return t.inheritedExpiry }
+
+// MayTrack returns false only if none of files has a watch or a wait. Invalidate and ListWaits
+// can then be skipped. Unlike the other methods, it may run concurrently with any of them.
+func (t *Table) MayTrack(files []object.FileID) bool {
+	return slices.ContainsFunc(files, func(file object.FileID) bool { return t.filter.getCounter(file).Load() > 0 })
+}
 
 // RenewLease acknowledges applied, extends the lease of client, and returns the rest of its stream.
 func (t *Table) RenewLease(now time.Time, client clientstate.Key, applied coherence.Position) coherence.Invalidations {
@@ -86,8 +94,8 @@ func (t *Table) RenewLease(now time.Time, client clientstate.Key, applied cohere
 // Watch makes the next change of subject append an invalidation to the stream of client. At the
 // memory limit it invalidates the oldest subjects.
 func (t *Table) Watch(now time.Time, client clientstate.Key, subject coherence.Subject) {
-	if h := t.holderByClient[client]; h != nil {
-		t.watches.addWatcher(subject, h.id)
+	if h := t.holderByClient[client]; h != nil && t.watches.addWatcher(subject, h.id) {
+		t.filter.getCounter(subject.File).Add(1)
 	}
 	for {
 		evicted, isFull := t.watches.FindExcess()
@@ -100,10 +108,16 @@ func (t *Table) Watch(now time.Time, client clientstate.Key, subject coherence.S
 
 // Invalidate records one atomic change of subjects, which has read or written files.
 func (t *Table) Invalidate(now time.Time, files []object.FileID, subjects []coherence.Subject) {
+	// MayTrack must stay true while a watch turns into a wait.
+	t.filter.adjustCounts(files, 1)
+	defer t.filter.adjustCounts(files, -1)
 	// The change also reveals the earlier changes of its files, as a link reveals a create.
 	waits := t.collectWaits(now, files)
 	for _, subject := range subjects {
-		watchers, _ := t.watches.Remove(subject)
+		watchers, found := t.watches.Remove(subject)
+		if found {
+			t.filter.getCounter(subject.File).Add(-1)
+		}
 		for _, id := range watchers {
 			if h := t.holderByID[id]; h != nil {
 				waits = append(waits, h.appendInvalidation(subject))
@@ -112,12 +126,18 @@ func (t *Table) Invalidate(now time.Time, files []object.FileID, subjects []cohe
 	}
 	waits = mergeWaits(now, waits)
 	for _, file := range files {
-		if len(waits) == 0 {
-			delete(t.waitsByFile, file)
-		} else {
-			t.waitsByFile[file] = waits
-		}
+		t.setWaits(file, waits)
 	}
+}
+
+func (t *Table) setWaits(file object.FileID, waits []Wait) {
+	previousCount := len(t.waitsByFile)
+	if len(waits) == 0 {
+		delete(t.waitsByFile, file)
+	} else {
+		t.waitsByFile[file] = waits
+	}
+	t.filter.getCounter(file).Add(int32(len(t.waitsByFile) - previousCount))
 }
 
 // ListWaits returns the waits that must precede a reply about files. The reply carries the stream
@@ -137,7 +157,7 @@ func (t *Table) collectWaits(now time.Time, files []object.FileID) (collected []
 		if waits := t.waitsByFile[file]; slices.ContainsFunc(waits, func(w Wait) bool { return !w.IsOver(now) }) {
 			collected = append(collected, waits...)
 		} else if waits != nil {
-			delete(t.waitsByFile, file)
+			t.setWaits(file, nil)
 		}
 	}
 	return collected

@@ -22,10 +22,11 @@ func newWatchIndex(maxBytes int) watchIndex {
 	return watchIndex{lru.NewMap[coherence.Subject, []holderID](maxBytes)}
 }
 
-func (w watchIndex) addWatcher(subject coherence.Subject, id holderID) {
-	watchers, _ := w.Get(subject)
+func (w watchIndex) addWatcher(subject coherence.Subject, id holderID) (isNewSubject bool) {
+	watchers, exists := w.Get(subject)
 	if index, found := slices.BinarySearch(watchers, id); !found {
 		watchers = slices.Insert(watchers, index, id)
 		w.Put(subject, watchers, subjectBytes+cap(watchers)*watcherBytes)
 	}
+	return !exists
 }
