@@ -12,11 +12,11 @@ const (
 )
 
 func newCacheProtocolMutation(name, expectedMessage string, patches ...patch) mutation {
-	return mutation{name, patches, "./test/cachesimulation", "TestCacheIsExactUnderFaults", expectedMessage}
+	return mutation{name: name, patches: patches, testPackage: "./test/cachesimulation", testName: "TestCacheIsExactUnderFaults", expectedMessage: expectedMessage}
 }
 
 func newCacheClusterMutation(name, testName, expectedMessage string, patches ...patch) mutation {
-	return mutation{name, patches, "./client", testName, expectedMessage}
+	return mutation{name: name, patches: patches, testPackage: "./client", testName: testName, expectedMessage: expectedMessage}
 }
 
 var cacheMutations = []mutation{
