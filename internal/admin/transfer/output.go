@@ -43,17 +43,28 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 }
 
 // isReplaceable reports whether a new file gives the result that overwriting the regular file target
-// would: the same owner and mode, no link to the old content, and no bypassed write protection.
+// would: the same owner, mode and xattrs, no link to the old content, and no bypassed write protection.
 func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
 	const ownerWrite = 0o200
 	identity := target.getIdentity()
-	keepsOwner := identity.isOwnedByCaller() || c.options.IsArchive && os.Geteuid() == 0
+	keepsOwner := c.options.IsArchive && os.Geteuid() == 0 || identity.isOwnedByCaller() && !mayInheritOtherGroup(ctx, target)
 	isWritable := target.info.Mode()&ownerWrite != 0 || os.Geteuid() == 0
 	if identity.LinkCount != 1 || !keepsOwner || !isWritable || !source.info.Mode().IsRegular() {
 		return false
 	}
 	unresolved, err := statEntry(ctx, target.Location, false)
-	return err == nil && unresolved.info.Mode().IsRegular()
+	if err != nil || !unresolved.info.Mode().IsRegular() {
+		return false
+	}
+	xattrs, err := target.FileSystem.ReadXattrs(ctx, target.Path)
+	return err == nil && len(xattrs) == 0
+}
+
+// mayInheritOtherGroup reports whether a new file beside target could get another group from its directory.
+func mayInheritOtherGroup(ctx context.Context, target entry) bool {
+	directoryPath, _ := path.Split(target.Path)
+	directory, err := statEntry(ctx, Location{FileSystem: target.FileSystem, Path: directoryPath + "."}, true)
+	return err != nil || directory.info.Mode()&fs.ModeSetgid != 0 && directory.getIdentity().GID != target.getIdentity().GID
 }
 
 func openExisting(ctx context.Context, target entry, flag int, mode writeMode) (*outputFile, error) {

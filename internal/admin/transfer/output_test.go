@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,4 +22,30 @@ func TestInterruptedCopyLeavesNoPartialFile(t *testing.T) {
 		require.Len(t, entries, 1)
 		requireContent(t, "target/existing", "target/existing")
 	}
+}
+
+func TestOverwriteKeepsXattrsOfTarget(t *testing.T) {
+	createFiles(t, "source", "target")
+	err := Local{}.SetXattr(t.Context(), "target", "user.sample", []byte("NA12878"))
+	if errors.Is(err, syscall.ENOTSUP) {
+		t.Skip("the temporary directory does not support xattrs")
+	}
+	require.NoError(t, err)
+	require.NoError(t, copyPaths(t, Local{}, false, "source", "target"))
+	requireContent(t, "target", "source")
+	xattrs, err := Local{}.ReadXattrs(t.Context(), "target")
+	require.NoError(t, err)
+	require.Equal(t, map[string][]byte{"user.sample": []byte("NA12878")}, xattrs)
+}
+
+func TestOverwriteKeepsGroupInSetgidDirectory(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a directory to another group")
+	}
+	createFiles(t, "source", "shared/target")
+	require.NoError(t, errors.Join(os.Chown("shared", -1, 7001), os.Chmod("shared", os.ModeSetgid|0o755)))
+	require.NoError(t, copyPaths(t, Local{}, false, "source", "shared/target"))
+	info, err := os.Stat("shared/target")
+	require.NoError(t, err)
+	require.EqualValues(t, os.Getegid(), Local{}.GetIdentity(info).GID)
 }
