@@ -1,15 +1,19 @@
 package deployment
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 )
 
@@ -67,4 +71,30 @@ func TestKeyRotationUnderLoadCausesNoError(t *testing.T) {
 	info, err := os.Stat(s.keyPath)
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode().Perm())
+}
+
+// The retirement closes the control connections, which is no failure of a data server.
+func TestKeyRetirementRepairsNoFileWithANewLayout(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, 1)
+	s.startTwoDataServers()
+	rotateKey := func(step string) {
+		s.mustRunCommand("rotate-key", step)
+		s.reloadServers()
+	}
+	rotateKey("add")
+	rotateKey("activate")
+	output, err := s.connectAsRoot(trustedHost, s.nfsAddresses...).Create(s.newContext(), "/output")
+	require.NoError(t, err)
+	_, err = output.Write([]byte("saved"))
+	require.NoError(t, errors.Join(err, output.Sync()))
+
+	rotateKey("retire")
+	time.Sleep(time.Second) // Each data server gets several probes.
+	encoded, err := s.runCommand("explain", "--json", "/output")
+	require.NoError(t, err)
+	var explanation admin.Explanation
+	require.NoError(t, json.Unmarshal([]byte(encoded), &explanation))
+	require.Empty(t, explanation.History)
+	require.NoError(t, output.Close())
 }

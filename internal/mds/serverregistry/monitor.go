@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // monitor admits and probes the server until the term ends.
 func (s *server) monitor() {
 	for ctx := s.registry.ctx; ; {
-		err := s.admitAndProbe(ctx)
+		err := s.probeWhileReachable(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -55,7 +56,22 @@ func (s *server) monitor() {
 	}
 }
 
-// admitAndProbe serves one period of reachability and returns what ended it.
+// probeWhileReachable serves one period of reachability and returns what ended it.
+//
+// A running server closes its connections when it retires a key. An outage is evidence against
+// all its open files, so each closed connection is first dialed again, once.
+func (s *server) probeWhileReachable(ctx context.Context) error {
+	for previous := (*connection)(nil); ; {
+		err := s.admitAndProbe(ctx)
+		current := s.view.Load().connection
+		if !errors.Is(err, rpc.ErrClosed) || current == previous {
+			return err
+		}
+		previous = current
+	}
+}
+
+// admitAndProbe serves one connection and returns what ended it.
 func (s *server) admitAndProbe(ctx context.Context) error {
 	var client *control.Client
 	var identity control.Identity
@@ -71,6 +87,9 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if previous := s.view.Load().connection; previous != nil && previous.header.Boot != identity.Boot {
+		return errors.New("the server has restarted") // It counts as down until its admission.
 	}
 	if err := s.admit(ctx, client, identity); err != nil {
 		return err
@@ -176,7 +195,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 		select {
 		case <-ticker.C:
 		case <-admitted.Done():
-			return errors.New("the control connection was closed")
+			return rpc.ErrClosed
 		case <-ctx.Done():
 			return ctx.Err()
 		}
