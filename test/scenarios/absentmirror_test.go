@@ -43,6 +43,19 @@ func TestOpenFileContinuesAfterTotalCrashWithoutOneMirror(t *testing.T) {
 	}
 }
 
+// An announcement is a LAYOUTCOMMIT without receipts, but it saves no write.
+func TestAnnouncedAppendIsReadAfterTotalCrashWithoutOneMirror(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	record := generateData(1, 2*mebibyte)
+	newLogWriter(t, c, "writer", logAppendFlags).saveString(string(record))
+	servers := c.listMirrorServers("log")
+	c.setServerState(servers[0], admin.ServerMaintenance)
+	c.applyToNodes(c.KillNode, "mds0", servers[0], servers[1])
+	c.startNodes("mds0", servers[1])
+	c.requireReadable(contentByPath{"log": record})
+}
+
 func TestOnlySurvivorWithoutLastSavedWriteIsNotRead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})

@@ -42,14 +42,14 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return nil, nfs4.ErrBadLayout
 	}
-	if err := m.recordCommitBody(entry, args.Body); err != nil {
-		return nil, err
-	}
-	// The Go client announces an append with a range in which nothing is written yet.
+	// The Go client announces an append with a range in which nothing is written yet, so it has no receipts.
 	if args.LastWriteOffset == nil && args.Length > 0 && args.Length != nfs4.LengthToEOF && !entry.File.Intent.SavesWithoutCommit {
 		return &nfs4.LayoutCommitResult{}, m.announceAppend(entry.File, args.Offset, args.Length)
 	}
-	// Without a range, it commits writes that preceded another client's change. The
+	if err := m.recordCommitBody(entry, args.Body); err != nil {
+		return nil, err
+	}
+	// Without a range, the Go client commits writes that preceded another client's change. The
 	// size and the mtime covered them before that change, and must not follow them now.
 	if args.LastWriteOffset == nil && args.Length == 0 && !entry.File.Intent.SavesWithoutCommit {
 		return &nfs4.LayoutCommitResult{}, nil
