@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,6 +68,47 @@ func TestWritersWithOppositePartitionsConverge(t *testing.T) {
 			c.requireIntact(contentByPath{"shared": slices.Concat(writers[0].finish(), writers[1].finish())})
 		})
 	}
+}
+
+// Without a spare server neither writer can save, and the first one's reservation ends. A write
+// may then be discarded, but only with an error, and the saved data must remain.
+func TestLongOppositePartitionsLoseNoSavedData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.saveFiles(contentByPath{"log": []byte("..saved")})
+	addresses := []string{c.getNode("ds0").NFSAddress, c.getNode("ds1").NFSAddress}
+	var dialers [2]harness.Dialer
+	var hasReported [2]atomic.Bool
+	var writeErrors [2]error
+	var writers sync.WaitGroup
+	for index, address := range addresses {
+		dialers[index].Block(address)
+		file, err := c.NewClient(client.Options{DialContext: dialers[index].DialContext, Trace: client.Trace{
+			ErrorReportAcknowledged: func(client.ErrorReport) { hasReported[index].Store(true) },
+		}}).OpenFile(c.newContext(), "log", os.O_RDWR, 0)
+		require.NoError(t, err)
+		writers.Go(func() {
+			_, err := file.WriteAt([]byte("x"), int64(index))
+			writeErrors[index] = errors.Join(err, file.Close())
+		})
+		harness.WaitUntil(t, "the writer reports an error", hasReported[index].Load)
+	}
+	c.RestartMDS()
+	for index, address := range addresses {
+		dialers[index].Restore(address)
+	}
+	writers.Wait()
+
+	require.NoError(t, writeErrors[1])
+	expected := []byte("xxsaved")
+	if writeErrors[0] != nil {
+		require.ErrorIs(t, writeErrors[0], client.ErrDataLost)
+		c.WaitUntilVerified()
+		if readLogFile(t, c)[0] == '.' {
+			expected[0] = '.'
+		}
+	}
+	c.requireIntact(contentByPath{"log": expected})
 }
 
 // Scenario 1: errors on every mirror still yield one source.
