@@ -109,12 +109,17 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	barrier := &entry.Barrier
 	// A host's late write would also undo its own truncate.
 	isBehindOwnMark := func() bool { return waiter == recovery.AttributeWaiter && barrier.Marks[client] != nil }
-	if err := m.awaitMarks(ctx, entry, func() bool { return barrier.IsBlocking(client) || isBehindOwnMark() }); err != nil {
+	// A writer that was admitted before the marks must finish first. After the write-back it would have to discard its writes.
+	isContinuing := func() bool {
+		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
+	}
+	isBlocked := func() bool { return barrier.IsBlocking(client) && !isContinuing() || isBehindOwnMark() }
+	if err := m.awaitMarks(ctx, entry, isBlocked); err != nil {
 		return err
 	}
 	entry.ChangeCount++
 	err := m.awaitGrant(ctx, entry, waiter, func() error {
-		if isBehindOwnMark() || !barrier.AdmitQueuedChange(client) {
+		if isBehindOwnMark() || !isContinuing() && !barrier.AdmitQueuedChange(client) {
 			return errFlushInterrupted
 		}
 		if intent := entry.File.Intent; intent.SavesWithoutCommit && intent.Client != client {

@@ -16,6 +16,9 @@ type fileCursor struct {
 	named *namespace.Inode
 	// location is the entry by which a LOOKUP reached the file, or zero.
 	location namespace.Location
+	// isWritten follows a layout commit, or a write grant without an OPEN. A GETATTR then serves
+	// the file's writer and precedes no open or lock, so it waits for no other host's flush.
+	isWritten bool
 }
 
 func (f *fileCursor) getFile() (object.FileID, error) {

@@ -125,7 +125,7 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 // executeGetAttr returns a result that is valid until its next call.
 func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
 	file, err := c.getCurrentFile()
-	if err == nil && !args.Mask.Intersect(contentAttributes).IsEmpty() {
+	if err == nil && !c.current.isWritten && !args.Mask.Intersect(contentAttributes).IsEmpty() {
 		err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
 	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.

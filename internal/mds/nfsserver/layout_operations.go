@@ -46,6 +46,9 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	result, err := c.layouts.GetLayout(c.ctx, c.client, inode.ID, args)
 	if err == nil {
 		c.current.stateID = result.StateID
+		if args.IOMode == nfs4.IOModeReadWrite && !c.isOpenWithGrant() {
+			c.current.isWritten = true
+		}
 	}
 	return result, err
 }
@@ -84,6 +87,7 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 	if err != nil {
 		return nil, err
 	}
+	c.current.isWritten = true
 	return result, c.namespace.ClearSetIDBits(c.credentials, inode.ID)
 }
 
