@@ -202,7 +202,8 @@ func newWaitCommand(global *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait",
 		Short: "Wait until every mirror is online and verified",
-		Long: `Wait until grace has ended, no verification or repair is pending, and no file has an offline mirror.
+		Long: `Wait until grace has ended, no verification or repair is pending, no file has an offline mirror
+or awaits a Linux host's flush, and every metadata member has caught up.
 
 It also waits through a metadata server restart. After --timeout it fails and names what is pending.`,
 		Example: "  mirrorfs wait --cluster demo --timeout 90s",
@@ -213,7 +214,7 @@ It also waits through a metadata server restart. After --timeout it fails and na
 			}
 			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the cluster is not verified after %s", timeout))
 			defer cancel()
-			status, err := operator.WaitUntilVerified(ctx)
+			status, err := operator.WaitUntilSafe(ctx)
 			if err != nil {
 				return err
 			}

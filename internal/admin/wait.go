@@ -40,6 +40,27 @@ func (c *Client) WaitUntilVerified(ctx context.Context) (Status, error) {
 	return c.WaitForStatus(ctx, checkVerified)
 }
 
+// WaitUntilSafe is WaitUntilVerified that also waits for every metadata member to
+// catch up, and for the interrupted flushes of Linux hosts. Any one server may then stop.
+func (c *Client) WaitUntilSafe(ctx context.Context) (Status, error) {
+	return c.WaitForStatus(ctx, checkSafe)
+}
+
+func checkSafe(status Status) error {
+	if err := checkVerified(status); err != nil {
+		return err
+	}
+	for _, member := range status.Members {
+		if member.State != MemberLeader && member.State != MemberFollower {
+			return fmt.Errorf("metadata member %d is %s", member.ID, member.State)
+		}
+	}
+	if status.InterruptedFlushCount > 0 {
+		return fmt.Errorf("%d files wait for the write-back of a Linux host", status.InterruptedFlushCount)
+	}
+	return nil
+}
+
 func checkVerified(status Status) error {
 	if status.IsVerified() {
 		return nil

@@ -136,3 +136,15 @@ func TestMemberCanBeReplacedAtNewAddress(t *testing.T) {
 	c.writeFile("/after", 0, []byte("after"))
 	c.requireContent("/before", []byte("before"))
 }
+
+func TestWaitFailsWhileAMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
+	c.waitForAllMembers()
+	c.runCommand("node", "kill", "mds2")
+	c.waitForMembers(admin.MemberLeader, admin.MemberFollower, admin.MemberUnreachable)
+	_, err := c.RunCommand("wait", "--timeout=1s")
+	require.ErrorContains(t, err, "metadata member 3 is unreachable")
+	require.NoError(t, c.StartNode("mds2"))
+	c.runCommand("wait", "--timeout=60s")
+}

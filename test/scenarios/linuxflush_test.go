@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -150,4 +151,48 @@ func TestQuotaAdmitsRepetitionOfInterruptedLinuxFlush(t *testing.T) {
 	writer.GetLayout()
 	writer.SaveData(flushBytes, generateData(2, flushBytes))
 	require.EqualValues(t, 1, c.WriteAsLinux(writer.Mirrors[0], 0, []byte("x")).Count)
+}
+
+// If the mark delayed the writer's reserved grant, the Linux host would get the file first,
+// and the writer would have to discard its write.
+func TestInterruptedLinuxFlushLetsCurrentWriterFinish(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{RecallTimeout: time.Second})
+	revoked := c.NewScriptedLinuxClient("revoked").OpenFile("log")
+	revoked.GetLayout()
+	revoked.SaveData(0, []byte("..."))
+	c.WriteAsLinux(revoked.Mirrors[0], 0, []byte("."))
+	c.WriteAsLinux(revoked.Mirrors[1], 0, []byte("."))
+	finishLinuxFlush(c.Cluster, revoked)
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY)
+	writer.saveString("a")
+	mirrorAddress := revoked.Mirrors[0].Address
+	writer.Delay(mirrorAddress)
+	writer.writeString("b")
+	// The late report marks the file, and its repair recalls the writer, whose write cannot finish.
+	revoked.ReturnLayout(revoked.Devices[0])
+	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
+	time.Sleep(observationPeriod)
+	writer.Restore(mirrorAddress)
+
+	revoked.GetLayout()
+	revoked.SaveData(2, []byte("c"))
+	revoked.ReturnLayoutWithStatistics(1, 1)
+	revoked.Close()
+	require.NoError(t, writer.Close())
+	require.Equal(t, "abc", readLogFile(t, c))
+}
+
+func TestFileWithInterruptedLinuxFlushIsNotCalledSafe(t *testing.T) {
+	c, writer, _ := startLinuxFlush(t)
+	writer.ReturnLayoutWithStatistics(flushBytes, 0)
+	c.WaitUntilVerified()
+	require.Equal(t, "awaiting flush", c.ExplainFile("/output").State)
+	_, err := c.RunCommand("wait", "--timeout=1s")
+	require.ErrorContains(t, err, "1 files wait for the write-back of a Linux host")
+
+	_, err = c.RunCommand("evict", "Linux NFSv4.2 writer")
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the flush is lost", func() bool { return c.GetStatus().LostFlushCount == 1 })
+	require.Equal(t, "incomplete", c.ExplainFile("/output").State)
 }

@@ -38,6 +38,12 @@ func (m *Manager) recordLostFlush(file object.FileID) {
 	}
 }
 
+// HasLostFlush reports whether recordLostFlush applies to file.
+func (m *Manager) HasLostFlush(file object.FileID) bool {
+	_, isLost := m.lostFlushes.Load(file)
+	return isLost
+}
+
 // clearLostFlush undoes recordLostFlush for a file whose content has been discarded.
 func (m *Manager) clearLostFlush(file object.FileID) {
 	if _, isKnown := m.lostFlushes.LoadAndDelete(file); isKnown {

@@ -22,7 +22,7 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 		// The scan of a dead or rolled-back server may not have reached the file yet.
 		file.ObserveServers()
 		inode, err := b.Namespace.GetInode(file.ID)
-		explanation = admin.Explanation{File: file.ID, Size: inode.Size, State: describeState(file)}
+		explanation = admin.Explanation{File: file.ID, Size: inode.Size, State: b.describeState(entry)}
 		holder = file.Intent.Client
 		if file.Evidence != 0 {
 			explanation.Evidence = strings.Split(file.Evidence.String(), ", ")
@@ -50,14 +50,18 @@ func (b *Backend) ExplainFile(ctx context.Context, path string) (explanation adm
 	return explanation, b.finishCall(ctx, err)
 }
 
-func describeState(file *recovery.File) string {
-	switch {
+func (b *Backend) describeState(entry *filestate.Entry) string {
+	switch file := entry.File; {
 	case file.Evidence != 0:
 		return "repairing"
 	case file.HasIntent():
 		return "intent"
 	case file.IsUnverified:
 		return "unverified"
+	case b.Layouts.HasLostFlush(file.ID):
+		return "incomplete"
+	case len(entry.Barrier.Marks) > 0:
+		return "awaiting flush"
 	case len(file.Mirrors) > 0 && file.CountAvailableCopies() == 0:
 		return "unavailable"
 	case file.CountAvailableCopies() < len(file.Mirrors):
