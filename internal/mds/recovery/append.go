@@ -63,6 +63,9 @@ func (f *File) withholdUnmirroredTail(length uint64) {
 		offset := max(mirror.round.status.Length, f.round.recordedSize)
 		if offset < length && (!f.hasPendingAppend() || offset < f.PendingAppend.Offset) {
 			f.PendingAppend = PendingAppend{Offset: offset, End: max(length, f.PendingAppend.End)}
+			// The tail can hold several writes. If it stayed pending under the next grant,
+			// its removal could take one that every mirror has acknowledged by then.
+			f.reservation.willRepeat = false
 			f.markChanged()
 		}
 	}

@@ -52,3 +52,31 @@ func TestSizeCoversDiscardedWritesBeforeTheNextGrant(t *testing.T) {
 	require.EqualValues(t, 2, f.TakeEffects().MinimumSize)
 	f.requireGrant(writer)
 }
+
+// The writer never repeats a write that every mirror has acknowledged, and its next commit covers it.
+func TestRemovalOfUnmirroredTailKeepsAcknowledgedWrite(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA)
+	f.appendTo(storeA)
+	f.size = 1
+	require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
+	f.ReturnUnfinished(writer)
+	f.AddWaiter(writer)
+	f.runToEnd(false)
+	grant, err := f.requestGrant(writer)
+	f.RemoveWaiter(writer)
+	if err != nil {
+		grant = f.resumeWriter()
+	}
+	f.appendTo(listStores(grant.Mirrors)...)
+	f.appendTo(storeA)
+	f.size = 1
+	f.LoseClient(writer)
+
+	f.planPastFences()
+	f.requireNoGrant(otherWriter)
+	f.runToEnd(true)
+	require.GreaterOrEqual(t, f.Length, uint64(2))
+	require.GreaterOrEqual(t, f.TakeEffects().MinimumSize, uint64(2))
+}

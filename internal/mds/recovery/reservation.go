@@ -18,7 +18,8 @@ type reservation struct {
 	// the reserved grants before it took. A commit or any other grant clears both.
 	grantTime    time.Time
 	usedDuration time.Duration
-	// willRepeat means that the writer has said that it still has its unfinished writes.
+	// willRepeat means that the writer has said that it still has its unfinished writes,
+	// and that a pending append is one of them.
 	willRepeat bool
 	// wasRefused means that a grant was refused since, so that it may have discarded them.
 	wasRefused bool
