@@ -152,7 +152,7 @@ func TestThreeMemberClusterServesCommandsAfterLeaderIsKilled(t *testing.T) {
 	require.NoError(t, err)
 
 	runCommand(t, cluster, "node", "kill", leader.Name)
-	runCommand(t, cluster, "wait", "--timeout", "60s")
+	cluster.WaitUntilVerified()
 	require.NotEqual(t, leader.NFSAddress, getStatus(t, cluster).MDSAddress)
 	require.Equal(t, "content", runCommand(t, cluster, "cat", "/file"))
 }
