@@ -38,6 +38,7 @@ type compound struct {
 	// client fetches the reply from the reply cache after it reconnects.
 	ctx          context.Context
 	rpcRequest   *rpc.Request
+	decoder      *nfs4.RequestDecoder
 	startTime    time.Time
 	connection   connection
 	peer         peer
@@ -85,6 +86,7 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		Server:         s,
 		ctx:            ctx,
 		rpcRequest:     request,
+		decoder:        decoder,
 		startTime:      time.Now(),
 		connection:     connection{request.Conn()},
 		minorVersion:   decoder.MinorVersion,
@@ -101,8 +103,8 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 	case !utf8.ValidString(decoder.Tag):
 		c.reply.SetStatus(nfs4.ErrInval)
 	case decoder.OperationCount > 0:
-		c.decodeOperations(decoder)
-		c.executeOperations(decoder.OperationCount, request.Size())
+		c.decodeOperations()
+		c.executeOperations()
 	default:
 		c.skipCommitWait()
 	}
@@ -131,15 +133,16 @@ func (c *compound) finishRequest(durabilityErr error) {
 		c.rpcRequest.Drop()
 	}
 	c.peer.pendingReplies.Done()
+	c.decoder.Release()
 	*c = compound{}
 	compoundPool.Put(c)
 }
 
-func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {
-	count := int(min(decoder.OperationCount, session.MaxOperationCount))
+func (c *compound) decodeOperations() {
+	count := int(min(c.decoder.OperationCount, session.MaxOperationCount))
 	c.operations = slices.Grow(c.operationBuffer[:0], count)[:count]
 	for index := range c.operations {
-		opcode, args, status := decoder.DecodeOperation()
+		opcode, args, status := c.decoder.DecodeOperation()
 		if c.peer.access.IsReadOnly {
 			removeEvidence(args)
 		}
@@ -153,16 +156,16 @@ func (c *compound) decodeOperations(decoder *nfs4.RequestDecoder) {
 
 // executeOperations applies the rules for the first operation of a compound
 // (RFC 8881 section 18.46.3).
-func (c *compound) executeOperations(operationCount uint32, requestSize int) {
+func (c *compound) executeOperations() {
 	switch first := c.operations[0]; {
 	case first.status != nfs4.OK && first.status != nfs4.ErrNotSupp:
 		c.reply.AppendResult(first.opcode, first.status, nil)
 	case first.opcode == nfs4.OpSequence:
 		c.sequence = first.args.(*nfs4.SequenceArgs)
-		c.executeSequence(operationCount, requestSize)
+		c.executeSequence()
 	case !isAllowedWithoutSession(first.opcode):
 		c.reply.AppendResult(first.opcode, nfs4.ErrOpNotInSession, nil)
-	case operationCount > 1:
+	case c.decoder.OperationCount > 1:
 		c.reply.AppendResult(first.opcode, nfs4.ErrNotOnlyOp, nil)
 	default:
 		c.executeFrom(0)
@@ -177,12 +180,12 @@ func isAllowedWithoutSession(opcode nfs4.Opcode) bool {
 	return false
 }
 
-func (c *compound) executeSequence(operationCount uint32, requestSize int) {
+func (c *compound) executeSequence() {
 	var err error
 	c.request, err = c.sessions.BeginRequest(c.sequence, session.RequestSummary{
 		Connection:       c.connection,
-		Size:             requestSize,
-		OperationCount:   operationCount,
+		Size:             c.rpcRequest.Size(),
+		OperationCount:   c.decoder.OperationCount,
 		MinimumReplySize: c.reply.Len() + sequenceResultSize,
 		Fingerprint:      c.computeFingerprint(),
 	})

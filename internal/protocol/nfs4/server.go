@@ -2,6 +2,7 @@ package nfs4
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -31,7 +32,10 @@ type RequestDecoder struct {
 	codec               xdr.Codec
 	operationTypes      []operationType // indexed by every opcode of the minor version
 	privateTypeByOpcode map[Opcode]operationType
+	arena               argsArena
 }
+
+var decoderPool = sync.Pool{New: func() any { return new(RequestDecoder) }}
 
 // DecodeRequest decodes the header of a COMPOUND.
 func DecodeRequest(input []byte) (*RequestDecoder, error) {
@@ -44,7 +48,9 @@ func DecodeCallbackRequest(input []byte) (*RequestDecoder, error) {
 }
 
 func decodeRequest(input []byte, isCallback bool, types []operationType, privateTypes map[Opcode]operationType, last41 Opcode) (*RequestDecoder, error) {
-	d := &RequestDecoder{operationTypes: types, privateTypeByOpcode: privateTypes}
+	d := decoderPool.Get().(*RequestDecoder)
+	d.operationTypes = types
+	d.privateTypeByOpcode = privateTypes
 	d.codec.ResetDecoder(input)
 	if d.code(&d.codec, isCallback); d.codec.Err() != nil {
 		return nil, fmt.Errorf("compound header: %w", d.codec.Err())
@@ -77,11 +83,18 @@ func (d *RequestDecoder) DecodeOperation() (Opcode, Args, Status) {
 	case decodedType.newArgs == nil:
 		return opcode, nil, ErrNotSupp
 	}
-	args := decodedType.newArgs()
+	args := d.arena.allocateArgs(opcode, decodedType)
 	if args.CodeXDR(&d.codec); d.codec.Err() != nil {
 		return opcode, nil, ErrBadXDR
 	}
 	return opcode, args, OK
+}
+
+// Release lets a later request reuse d and the Args that it has returned. Calling it is optional.
+func (d *RequestDecoder) Release() {
+	d.arena.releaseAll()
+	*d = RequestDecoder{arena: d.arena}
+	decoderPool.Put(d)
 }
 
 // ReplyEncoder appends the reply of a compound to an encoder. The output is a

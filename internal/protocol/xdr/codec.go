@@ -8,6 +8,7 @@ package xdr
 import (
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // Errors that a Codec wraps.
@@ -152,6 +153,14 @@ func (c *Codec) requireEnd() {
 	}
 }
 
+// codecPool holds the codecs that would otherwise escape to the heap through Value.
+var codecPool = sync.Pool{New: func() any { return new(Codec) }}
+
+func releaseCodec(c *Codec) {
+	*c = Codec{}
+	codecPool.Put(c)
+}
+
 // Marshal returns the encoding of value. See Append.
 func Marshal(value Value) []byte { return Append(make([]byte, 0, 128), value) }
 
@@ -159,7 +168,9 @@ func Marshal(value Value) []byte { return Append(make([]byte, 0, 128), value) }
 // a limit of its own format, because the output could not be decoded. Use a
 // Codec for values that have not been validated.
 func Append(buffer []byte, value Value) []byte {
-	c := NewEncoder(buffer)
+	c := codecPool.Get().(*Codec)
+	defer releaseCodec(c)
+	c.ResetEncoder(buffer)
 	value.CodeXDR(c)
 	if c.err != nil {
 		panic(fmt.Errorf("encode %T: %w", value, c.err))
@@ -169,7 +180,9 @@ func Append(buffer []byte, value Value) []byte {
 
 // Unmarshal decodes all of input into value.
 func Unmarshal(input []byte, value Value) error {
-	c := NewDecoder(input)
+	c := codecPool.Get().(*Codec)
+	defer releaseCodec(c)
+	c.ResetDecoder(input)
 	value.CodeXDR(c)
 	c.requireEnd()
 	return c.err
