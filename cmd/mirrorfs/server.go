@@ -20,6 +20,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/activation"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
@@ -284,6 +285,8 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 		return err
 	}
 	config.Announce = admin.NewClient(admin.ClientConfig{Addresses: global.adminAddresses, TLS: config.Key.ClientTLSConfig()}).Announce
+	interceptor := proxy.NewInterceptor(ctx, proxy.Config{Key: config.Key, AdminAddresses: global.adminAddresses, Logger: logger})
+	config.InterceptConnection = interceptor.InterceptConnection
 	gctuning.ConfigureHeap(dsHeapHeadroom, config.Logger)
 	return ignoreShutdown(ctx, ds.Run(ctx, config))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
@@ -48,6 +49,9 @@ type Config struct {
 	// Announce asks the MDS to connect to the control address. It is called at
 	// the start and whenever probes cease. It may be nil.
 	Announce func(context.Context, control.Identity) error
+	// InterceptConnection gets each NFS connection first. If it returns true, it has served
+	// and closed the connection, which was meant for the MDS. It may be nil.
+	InterceptConnection func(context.Context, net.Conn, *connlimit.Permit) bool
 	// Monitoring receives the server's metrics and readiness. It may be nil.
 	Monitoring *monitoring.Endpoint
 	// Logger may be nil.

@@ -36,6 +36,9 @@ type nfsConnection struct {
 }
 
 func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, permit *connlimit.Permit, serial uint64) {
+	if intercept := s.config.InterceptConnection; intercept != nil && intercept(ctx, transport, permit) {
+		return
+	}
 	connection := &nfsConnection{server: s, transport: transport, serial: serial}
 	err := rpc.NewConn(transport, rpc.Config{
 		Programs:         []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall}},

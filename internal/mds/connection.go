@@ -7,17 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
 const (
-	// leaderTimeout is how long a new connection waits for a leader.
-	leaderTimeout = 10 * time.Second
 	// refusalDelay is how long an operator waits for this member to join before it learns the reason.
-	refusalDelay = time.Second
-	// forwardRetryDelay follows a failure to reach the leader.
-	forwardRetryDelay = 50 * time.Millisecond
-	acceptRetryDelay  = 20 * time.Millisecond
+	refusalDelay     = time.Second
+	acceptRetryDelay = 20 * time.Millisecond
 )
 
 func (p *port) acceptConnections(ctx context.Context, listener net.Listener) {
@@ -44,30 +41,31 @@ func (p *port) acceptConnections(ctx context.Context, listener net.Listener) {
 
 // routeConnection calls serve if this member leads, and otherwise
 // forwards connection to the leader, so that a client needs only one address.
-func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit, target *port, serve func(*service)) {
-	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
-		started := *n.serviceStarted.Load()
-		if current := n.service.Load(); current != nil && current.ctx.Err() == nil {
-			serve(current)
+//
+// serve may run before the service of the term has started. Its context ends with the term.
+func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit, target *port, serve func(context.Context)) {
+	for deadline := time.Now().Add(proxy.LeaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
+		leaderID, leaderChanged := n.store.WatchLeaderID()
+		if leaderID == n.config.MemberID {
+			termCtx, cancel := proxy.WithLeader(ctx, leaderChanged)
+			serve(termCtx)
+			cancel()
 			return
 		}
-		leaderID, leaderChanged := n.store.WatchLeaderID()
-		leader, found := n.config.findMember(leaderID)
-		isForwarded := found && leader.ID != n.config.MemberID
-		if isForwarded && forwardConnection(ctx, connection, permit, leader.AdminAddress, target, leaderChanged) {
+		leader, isForwarded := n.config.findMember(leaderID)
+		if isForwarded && proxy.ForwardConnection(ctx, connection, permit, leader.AdminAddress, target.dialLeader, leaderChanged) {
 			break
 		}
-		if reason := n.store.GetStatus().WaitReason; reason != "" && target.refuse != nil && time.Until(deadline) < leaderTimeout-refusalDelay {
+		if reason := n.store.GetStatus().WaitReason; reason != "" && target.refuse != nil && time.Until(deadline) < proxy.LeaderTimeout-refusalDelay {
 			target.refuse(connection, reason)
 			break
 		}
-		// Thousands of clients wait here while a term starts, so they do not poll.
+		// Thousands of clients wait here during an election, so they do not poll.
 		delay := time.Until(deadline)
 		if isForwarded || target.refuse != nil {
-			delay = forwardRetryDelay
+			delay = proxy.RetryDelay
 		}
 		select {
-		case <-started:
 		case <-leaderChanged:
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -76,26 +74,21 @@ func (n *node) routeConnection(ctx context.Context, connection net.Conn, permit 
 	connection.Close()
 }
 
-// forwardConnection relays connection to leaderAddress until leaderChanged is closed.
-// It returns false, having relayed nothing, if it cannot reach that member.
-func forwardConnection(
-	ctx context.Context, connection net.Conn, permit *connlimit.Permit, leaderAddress string, service *port, leaderChanged <-chan struct{},
-) bool {
-	ctx, cancel := context.WithCancel(ctx)
+// awaitService returns the running service. If none starts before ctx
+// or proxy.LeaderTimeout ends, it closes connection and returns nil.
+func (n *node) awaitService(ctx context.Context, connection net.Conn) *service {
+	ctx, cancel := context.WithTimeout(ctx, proxy.LeaderTimeout)
 	defer cancel()
-	go func() {
-		defer cancel()
-		select {
-		case <-leaderChanged:
-		case <-ctx.Done():
+	for {
+		started := *n.serviceStarted.Load()
+		if current := n.service.Load(); current != nil && current.ctx.Err() == nil {
+			return current
 		}
-	}()
-	upstream, err := service.dialLeader(ctx, leaderAddress, connection)
-	if err != nil {
-		return false
+		select {
+		case <-started:
+		case <-ctx.Done():
+			connection.Close()
+			return nil
+		}
 	}
-	defer upstream.Close()
-	permit.MarkAuthenticated() // The leader closes the connection unless the peer authenticates there.
-	relayConnections(ctx, connection, upstream)
-	return true
 }

@@ -7,11 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
@@ -31,45 +31,34 @@ type GatewayConfig struct {
 // and does not vote. Gateways take the clients' packets off the members' network
 // interfaces; see journal/scale-run.md.
 type gateway struct {
-	port    *nfsPort
-	tracker *leaderTracker
+	port      *nfsPort
+	forwarder *proxy.Forwarder
 }
 
 // RunGateway serves until ctx ends, and closes the listener.
 func RunGateway(ctx context.Context, config GatewayConfig) {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	g := &gateway{port: newNFSPort(config.Key, config.Exports, config.MaxHostConnectionCount, logger), tracker: newLeaderTracker(logger)}
+	g := &gateway{
+		port:      newNFSPort(config.Exports, config.MaxHostConnectionCount, logger),
+		forwarder: proxy.NewForwarder(proxy.Config{Key: config.Key, AdminAddresses: config.AdminAddresses, Logger: logger}, proxy.GatewayProtocol),
+	}
 	g.port.route = g.routeConnection
 	defer config.Monitoring.Register(g)()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for _, address := range config.AdminAddresses {
-		tasks.Go(func() { g.tracker.followMember(ctx, config.Key, address) })
-	}
+	tasks.Go(func() { g.forwarder.FollowMembers(ctx) })
 	g.port.acceptConnections(ctx, config.NFSListener)
 }
 
 func (g *gateway) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-	if _, isAllowed := g.port.findAccess(ctx, connection, permit); !isAllowed {
-		return
-	}
-	defer connection.Close()
-	for deadline := time.Now().Add(leaderTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
-		address, changed := g.tracker.watchAddress()
-		if address != "" && forwardConnection(ctx, connection, permit, address, g.port.port, changed) {
-			return
-		}
-		select {
-		case <-changed:
-		case <-time.After(forwardRetryDelay):
-		case <-ctx.Done():
-		}
+	if _, isAllowed := g.port.findAccess(ctx, connection, permit); isAllowed {
+		g.forwarder.ServeConnection(ctx, connection, permit)
 	}
 }
 
 // CheckReadiness implements monitoring.Component.
 func (g *gateway) CheckReadiness(context.Context) error {
-	if g.tracker.getTerm() == 0 {
+	if g.forwarder.GetTerm() == 0 {
 		return errors.New("no active member is reachable")
 	}
 	return nil
@@ -77,5 +66,5 @@ func (g *gateway) CheckReadiness(context.Context) error {
 
 // WriteMetrics implements monitoring.Component.
 func (g *gateway) WriteMetrics(_ context.Context, writer monitoring.Writer) {
-	writer.WriteGauge("gateway_term", "Raft term of the active member, or 0 if none is reachable.", float64(g.tracker.getTerm()))
+	writer.WriteGauge("gateway_term", "Raft term of the active member, or 0 if none is reachable.", float64(g.forwarder.GetTerm()))
 }

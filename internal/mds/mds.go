@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
@@ -103,7 +104,7 @@ func (c *Config) findMember(id uint64) (Member, bool) {
 type node struct {
 	config Config
 	store  *metastore.Store
-	// nfsPort also admits the connections that other members and gateways forward.
+	// nfsPort also admits the connections that other servers forward.
 	nfsPort *nfsPort
 	// service is nil unless this member leads.
 	service atomic.Pointer[service]
@@ -135,7 +136,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := &node{config: config, store: store}
-	n.nfsPort = newNFSPort(config.Key, config.Exports, config.MaxHostConnectionCount, config.Logger)
+	n.nfsPort = newNFSPort(config.Exports, config.MaxHostConnectionCount, config.Logger)
+	n.nfsPort.dialLeader = proxy.NewStreamDialer(config.Key, proxy.ServerProtocol)
 	n.nfsPort.route = n.routeNFSConnection
 	n.serviceStarted.Store(new(make(chan struct{})))
 	defer config.Monitoring.Register(n)()

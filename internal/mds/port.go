@@ -2,17 +2,16 @@ package mds
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
-	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
@@ -24,7 +23,7 @@ type port struct {
 	limiter *connlimit.Limiter
 	// route handles an admitted connection on any member.
 	route      func(context.Context, net.Conn, *connlimit.Permit)
-	dialLeader func(ctx context.Context, leaderAddress string, client net.Conn) (net.Conn, error)
+	dialLeader proxy.DialFunc
 	// refuse, if not nil, tells a caller why this member has not joined the others.
 	refuse func(connection net.Conn, reason string)
 
@@ -55,31 +54,32 @@ func (p *port) logRefusal(connection net.Conn, reason string) {
 // client connects to must admit it, and the leader's rule decides its access.
 type nfsPort struct {
 	*port
-	key     clusterkey.Key
 	exports export.Rules
-	// forwardDialer carries the connections that are forwarded to the leader.
-	forwardDialer multiplex.Dialer
 }
 
 // newNFSPort returns a port without a route. Nil exports select export.GetDefaultRules.
-func newNFSPort(key clusterkey.Key, exports export.Rules, maxHostConnectionCount int, logger *slog.Logger) *nfsPort {
+func newNFSPort(exports export.Rules, maxHostConnectionCount int, logger *slog.Logger) *nfsPort {
 	if exports == nil {
 		exports = export.GetDefaultRules()
 	}
-	p := &nfsPort{port: newPort(connlimit.NewNFSConfig(maxHostConnectionCount), logger), key: key, exports: exports}
-	p.dialLeader = p.dialForward
-	return p
+	return &nfsPort{port: newPort(connlimit.NewNFSConfig(maxHostConnectionCount), logger), exports: exports}
 }
 
 func (n *node) routeNFSConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-	if access, isAllowed := n.nfsPort.findAccess(ctx, connection, permit); isAllowed {
-		n.routeConnection(ctx, connection, permit, n.nfsPort.port, func(s *service) { s.serveNFS(connection, access, permit) })
+	access, isAllowed := n.nfsPort.findAccess(ctx, connection, permit)
+	if !isAllowed {
+		return
 	}
+	n.routeConnection(ctx, connection, permit, n.nfsPort.port, func(termCtx context.Context) {
+		if s := n.awaitService(termCtx, connection); s != nil {
+			s.serveNFS(connection, access, permit, true)
+		}
+	})
 }
 
 // findAccess applies the export rules. It returns false once it has refused connection.
 func (p *nfsPort) findAccess(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
-	isPrivileged, err := isClientPrivileged(connection)
+	isPrivileged, err := proxy.IsClientPrivileged(connection)
 	access, refusal := p.exports.FindAccess(connection.RemoteAddr(), isPrivileged)
 	switch {
 	case refusal == nil:
@@ -94,46 +94,50 @@ func (p *nfsPort) findAccess(ctx context.Context, connection net.Conn, permit *c
 	return export.Access{}, false
 }
 
-func (s *service) serveNFS(connection net.Conn, access export.Access, permit *connlimit.Permit) {
-	if s.awaitConfirmation() {
-		s.nfs.ServeConnection(s.ctx, connection, access, permit)
-	} else {
+func (s *service) serveNFS(connection net.Conn, access export.Access, permit *connlimit.Permit, offersAdvice bool) {
+	switch {
+	case !s.awaitConfirmation():
 		connection.Close()
+	case offersAdvice:
+		s.nfs.ServeConnection(s.ctx, connection, access, permit, s.advisor.NewProgram(connlimit.GetHost(connection)))
+	default:
+		s.nfs.ServeConnection(s.ctx, connection, access, permit)
 	}
-}
-
-// isClientPrivileged reports whether no ordinary user can have opened connection.
-// Only the member that has accepted a connection can find that out.
-func isClientPrivileged(connection net.Conn) (bool, error) {
-	if forwarded, isForwarded := connection.(forwardedConnection); isForwarded {
-		return forwarded.isPrivileged, nil
-	}
-	return privilege.IsPeerPrivileged(connection)
 }
 
 // newOperatorPort returns the port that requires the cluster key.
 func (n *node) newOperatorPort() *port {
 	p := newPort(connlimit.NewTLSConfig(), n.config.Logger)
-	p.dialLeader, p.refuse = dialOperatorForward, n.refuseOperator
-	serve := func(s *service, connection net.Conn, permit *connlimit.Permit) {
-		stream, err := n.acceptTLS(s.ctx, connection)
-		if err != nil {
-			p.logRefusal(connection, "TLS handshake: "+err.Error())
-			connection.Close()
-			return
-		}
-		permit.MarkAuthenticated()
-		switch stream.ConnectionState().NegotiatedProtocol {
-		case forwardProtocol:
-			n.serveNFSForward(s, stream)
-		case announcementProtocol:
-			s.announceLeader(stream)
-		default:
-			s.operator.serveConnection(stream)
-		}
-	}
+	p.dialLeader = dialOperatorForward
+	p.refuse = n.refuseOperator
 	p.route = func(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-		n.routeConnection(ctx, connection, permit, p, func(s *service) { serve(s, connection, permit) })
+		n.routeConnection(ctx, connection, permit, p, func(termCtx context.Context) {
+			stream, err := n.acceptTLS(termCtx, connection)
+			if err != nil {
+				p.logRefusal(connection, "TLS handshake: "+err.Error())
+				connection.Close()
+				return
+			}
+			permit.MarkAuthenticated()
+			n.serveKeyHolder(termCtx, stream)
+		})
 	}
 	return p
+}
+
+// serveKeyHolder serves an authenticated connection to the operator port of the leader.
+func (n *node) serveKeyHolder(termCtx context.Context, stream *tls.Conn) {
+	protocol := stream.ConnectionState().NegotiatedProtocol
+	if protocol == proxy.AnnouncementProtocol {
+		// This precedes the service, so that forwarders and their clients reconnect while it starts.
+		proxy.AnnounceLeader(termCtx, stream, n.makeAnnouncement())
+		return
+	}
+	switch s := n.awaitService(termCtx, stream.NetConn()); {
+	case s == nil:
+	case protocol == proxy.ServerProtocol, protocol == proxy.GatewayProtocol:
+		n.serveForwarder(s, stream, protocol == proxy.ServerProtocol)
+	default:
+		s.operator.serveConnection(stream)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/nfsserver"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
@@ -35,6 +36,7 @@ type service struct {
 	layouts   *layout.Manager
 	nfs       *nfsserver.Server
 	operator  *operatorServer
+	advisor   *proxy.Advisor
 	// confirmed is closed once a data server has confirmed that the metadata is current.
 	confirmed chan struct{}
 }
@@ -89,6 +91,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		return nil, err
 	}
 	s.operator = newOperatorServer(s)
+	s.advisor = s.newAdvisor()
 	s.registry.AwaitFirstContact(ctx)
 	return s, context.Cause(ctx)
 }
@@ -118,13 +121,13 @@ func (s *service) run() {
 	s.registry.Wait()
 }
 
-// awaitConfirmation reports whether NFS may be served, after waiting up to leaderTimeout for that.
+// awaitConfirmation reports whether NFS may be served, after waiting up to proxy.LeaderTimeout for that.
 func (s *service) awaitConfirmation() bool {
 	select {
 	case <-s.confirmed:
 		return true
 	case <-s.ctx.Done():
-	case <-time.After(leaderTimeout):
+	case <-time.After(proxy.LeaderTimeout):
 		s.config.Logger.Warn("no client is served until a data server is reachable")
 	}
 	return false

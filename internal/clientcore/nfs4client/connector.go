@@ -2,6 +2,7 @@ package nfs4client
 
 import (
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,20 +10,19 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 const (
 	// Silence is counted in ticks, so that a pause of this process is not taken for it.
-	silenceTick = 250 * time.Millisecond
+	silenceTick = 100 * time.Millisecond
 	// A connection that stays silent for this many ticks gets a competitor: soon
-	// if another member could have taken over, later if only the path can be at fault.
+	// if there is another endpoint, later if only the path can be at fault.
 	failoverTickCount  = 3
-	reconnectTickCount = 12
+	reconnectTickCount = 30
 
-	// A client tries the members that it prefers to its current one at about this interval.
-	returnInterval = 2 * time.Second
-	// After such a move, the old connection stays open for the replies that are due on it.
+	// After a move to a preferred endpoint, the old connection stays open for the replies that are due on it.
 	drainTimeout = time.Second
 )
 
@@ -31,8 +31,7 @@ var nullCall = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure:
 // connection is an RPC connection that counts its progress.
 type connection struct {
 	*rpc.Conn
-	// rank is the index of the member in connector.addresses.
-	rank         int
+	endpoint
 	pendingCount atomic.Int64
 	replyCount   atomic.Uint64
 }
@@ -47,7 +46,7 @@ func (c *connection) call(ctx context.Context, call rpc.Call) error {
 	return err
 }
 
-// connector keeps one working connection to any of the members.
+// connector keeps one working connection to any of the members, or to a forwarder that they advise.
 //
 // It gives up a silent connection only after another one has answered. A busy
 // server answers neither, so load alone causes no reconnection.
@@ -60,6 +59,9 @@ type connector struct {
 	// addresses starts with the preferred member.
 	addresses []string
 	current   atomic.Pointer[connection]
+	// advice is nil until the first one has arrived. seed orders its forwarders.
+	advice atomic.Pointer[route.Advice]
+	seed   maphash.Seed
 
 	mutex sync.Mutex
 	// connected is closed and replaced whenever current is set.
@@ -85,6 +87,7 @@ func (c *connector) await(ctx context.Context) (*connection, error) {
 }
 
 func (c *connector) maintain(ctx context.Context) {
+	c.seed = maphash.MakeSeed()
 	c.addresses = slices.Clone(c.session.config.Addresses)
 	rand.Shuffle(len(c.addresses), func(i, j int) { c.addresses[i], c.addresses[j] = c.addresses[j], c.addresses[i] })
 	for ctx.Err() == nil {
@@ -117,24 +120,18 @@ func (c *connector) replaceConnection(replacement *connection, closeDelay time.D
 	}
 }
 
-// watch returns a connection to a preferred member, or nil when the watched one has
+// watch returns a connection to a preferred endpoint, or nil when the watched one has
 // ended or stays silent. The server may hold a request for seconds, so silence means
 // that a NULL call is unanswered too.
 func (c *connector) watch(ctx context.Context, watched *connection) *connection {
 	preferred := make(chan *connection)
-	if watched.rank > 0 {
-		searchCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go c.findPreferredMember(searchCtx, watched.rank, preferred)
-	}
-	tickLimit := failoverTickCount
-	if len(c.addresses) == 1 {
-		tickLimit = reconnectTickCount
-	}
+	searchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.findPreferredEndpoint(searchCtx, watched, preferred)
 	ticker := time.NewTicker(silenceTick)
 	defer ticker.Stop()
 	replyCount := watched.replyCount.Load()
-	for silentTickCount := 0; silentTickCount < tickLimit; {
+	for silentTickCount := 0; silentTickCount < c.getTickLimit(); {
 		select {
 		case <-ticker.C:
 		case found := <-preferred:
@@ -154,20 +151,15 @@ func (c *connector) watch(ctx context.Context, watched *connection) *connection 
 	return nil
 }
 
-// findPreferredMember sends one connection with a rank below currentRank, unless ctx ends first.
-func (c *connector) findPreferredMember(ctx context.Context, currentRank int, found chan<- *connection) {
-	for sleepWithJitter(ctx, returnInterval) == nil {
-		for rank := range currentRank {
-			candidate, err := c.dial(ctx, rank, minConnectTimeout, minConnectTimeout)
-			if err != nil {
-				continue
-			}
-			select {
-			case found <- candidate:
-			case <-ctx.Done():
-				candidate.Close()
-			}
-			return
-		}
+func (c *connector) getTickLimit() int {
+	if c.hasAlternatives() {
+		return failoverTickCount
 	}
+	return reconnectTickCount
+}
+
+// hasAlternatives reports whether there is more than one endpoint.
+func (c *connector) hasAlternatives() bool {
+	advice := c.advice.Load()
+	return len(c.addresses) > 1 || (advice != nil && len(advice.Forwarders) > 0)
 }

@@ -48,7 +48,7 @@ type dialResult struct {
 // connect returns a connection that a member has admitted. It returns nil if ctx
 // ends, or if old, which may be nil, answers first.
 //
-// It adds the members in the order of preference, each after a failure or hedgeDelay.
+// It adds the endpoints in the order of preference, each after a failure or hedgeDelay.
 func (c *connector) connect(ctx context.Context, old *connection) *connection {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -57,12 +57,12 @@ func (c *connector) connect(ctx context.Context, old *connection) *connection {
 		oldReplyCount = old.replyCount.Load()
 	}
 	results := make(chan dialResult)
-	for rank := 0; ; {
+	for remaining := c.listEndpoints(); ; {
 		var hedge <-chan time.Time
-		if rank < len(c.addresses) {
-			delay := c.getFirstDelay(rank, old)
-			go c.dialUntilAnswered(ctx, rank, delay, results)
-			if rank++; delay > hedgeDelay {
+		if len(remaining) > 0 {
+			delay := c.getFirstDelay(remaining[0], old)
+			go c.dialUntilAnswered(ctx, remaining[0], delay, results)
+			if remaining = remaining[1:]; delay > hedgeDelay {
 				continue
 			}
 			hedge = time.After(hedgeDelay)
@@ -91,14 +91,14 @@ func (r dialResult) closeConnection() {
 }
 
 // getFirstDelay returns the limit of the delay before the first attempt on a member.
-func (c *connector) getFirstDelay(rank int, old *connection) time.Duration {
+func (c *connector) getFirstDelay(target endpoint, old *connection) time.Duration {
 	switch {
-	case old == nil || old.rank != rank:
+	case old == nil || old.endpoint != target:
 		return 0
-	case len(c.addresses) == 1 && old.Err() != nil:
+	case !c.hasAlternatives() && old.Err() != nil:
 		// A killed server closes its listener last, and each connection to that delays its exit.
 		return minReconnectDelay
-	case len(c.addresses) > 1 && old.Err() == nil:
+	case c.hasAlternatives() && old.Err() == nil:
 		// The member is silent, and old shows when it answers again.
 		return maxConnectTimeout
 	}
@@ -106,11 +106,11 @@ func (c *connector) getFirstDelay(rank int, old *connection) time.Duration {
 }
 
 // dialUntilAnswered sends the result of each attempt on one member, until one succeeds or ctx ends.
-func (c *connector) dialUntilAnswered(ctx context.Context, rank int, delay time.Duration, results chan<- dialResult) {
+func (c *connector) dialUntilAnswered(ctx context.Context, target endpoint, delay time.Duration, results chan<- dialResult) {
 	for startedAt := time.Now(); delay == 0 || sleepWithJitter(ctx, delay) == nil; {
 		var result dialResult
 		connectTimeout := min(max(time.Since(startedAt)/4, minConnectTimeout), maxConnectTimeout)
-		result.connection, result.err = c.dial(ctx, rank, connectTimeout, maxConnectTimeout)
+		result.connection, result.err = c.dial(ctx, target, connectTimeout, maxConnectTimeout)
 		select {
 		case results <- result:
 		case <-ctx.Done():
@@ -125,21 +125,25 @@ func (c *connector) dialUntilAnswered(ctx context.Context, rank int, delay time.
 }
 
 // dial connects within connectTimeout, and then waits up to replyTimeout for the reply to admissionProbe.
-func (c *connector) dial(ctx context.Context, rank int, connectTimeout, replyTimeout time.Duration) (*connection, error) {
+func (c *connector) dial(ctx context.Context, target endpoint, connectTimeout, replyTimeout time.Duration) (*connection, error) {
 	connectCtx, cancelConnect := context.WithTimeout(ctx, connectTimeout)
 	defer cancelConnect()
-	address := c.addresses[rank]
-	transport, err := c.session.config.DialContext(connectCtx, "tcp", address)
+	transport, err := c.session.config.DialContext(connectCtx, "tcp", target.address)
 	if err != nil {
 		return nil, err
 	}
 	replyCtx, cancelReply := context.WithTimeout(ctx, replyTimeout)
 	defer cancelReply()
 	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
-	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), rank: rank}
-	if err := dialed.call(replyCtx, admissionProbe); err != nil {
+	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), endpoint: target}
+	if target.isForwarder {
+		err = c.probeForwarder(replyCtx, dialed)
+	} else {
+		err = dialed.call(replyCtx, admissionProbe)
+	}
+	if err != nil {
 		dialed.Close()
-		return nil, fmt.Errorf("first call to %s: %w", address, err)
+		return nil, fmt.Errorf("first call to %s: %w", target.address, err)
 	}
 	return dialed, nil
 }

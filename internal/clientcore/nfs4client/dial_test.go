@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 )
 
 // These tests run on the simulated clock of package synctest.
@@ -53,7 +55,7 @@ func TestSilentMemberCostsOneHedgeDelayAndLosesItsConnection(t *testing.T) {
 		connected := c.connect(t.Context(), nil)
 		defer connected.Close()
 		<-isSilentClosed
-		require.Equal(t, 2, connected.rank)
+		require.Equal(t, "serving", connected.address)
 		require.Equal(t, hedgeDelay, time.Since(startedAt))
 	})
 }
@@ -111,14 +113,14 @@ func TestConnectionThatIsNotAdmittedIsNeverUsed(t *testing.T) {
 		}, "preferred", "serving")
 		connected := c.connect(t.Context(), nil)
 		defer connected.Close()
-		require.Equal(t, 1, connected.rank)
+		require.Equal(t, "serving", connected.address)
 
-		ctx, cancel := context.WithTimeout(t.Context(), 10*returnInterval)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*route.QueryInterval)
 		defer cancel()
 		require.Nil(t, c.watch(ctx, connected), "the client stays on the member that admits it")
 		isAdmitting.Store(true)
 		preferred := c.watch(t.Context(), connected)
 		defer preferred.Close()
-		require.Zero(t, preferred.rank)
+		require.Equal(t, "preferred", preferred.address)
 	})
 }

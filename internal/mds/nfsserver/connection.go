@@ -31,12 +31,13 @@ type peer struct {
 // ServeConnection serves transport until it or ctx ends, closes it, and waits
 // for its requests. ctx should last as long as the leadership term. limiter may
 // be nil; it learns when the connection is first used for a session.
-func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter) {
+// otherPrograms are served beside NFS.
+func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup)}
 	defer client.pendingReplies.Wait()
 	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request) }
 	conn := rpc.NewConn(transport, rpc.Config{
-		Programs:       []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}},
+		Programs:       append([]rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}}, otherPrograms...),
 		MaxMessageSize: maxRPCMessageSize,
 		Limiter:        limiter,
 	})

@@ -36,6 +36,9 @@ const (
 // unacknowledged, so that new streams do not wait for TCP's retransmission backoff.
 const forwardTimeout = 5 * time.Second
 
+// keepAlive ends an idle connection within a second of its member's return from a power loss.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
+
 // streamHeader describes the client.
 type streamHeader struct {
 	IP           [16]byte
@@ -99,7 +102,7 @@ func ServeStreams(ctx context.Context, connection net.Conn, serve func(client ne
 
 // dialOperatorPort returns a connection on which the leader has agreed to protocol.
 func dialOperatorPort(ctx context.Context, key clusterkey.Key, address, protocol string) (*tls.Conn, error) {
-	dialer := tls.Dialer{Config: key.ClientTLSConfig(), NetDialer: &net.Dialer{Control: setForwardTimeout}}
+	dialer := tls.Dialer{Config: key.ClientTLSConfig(), NetDialer: &net.Dialer{Control: setForwardTimeout, KeepAliveConfig: keepAlive}}
 	dialer.Config.NextProtos = []string{protocol}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

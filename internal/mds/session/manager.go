@@ -245,6 +245,13 @@ type Status struct {
 	MissingClients []string
 }
 
+// CountRecordedClients returns the number of confirmed clients and of those that have yet to reconnect.
+func (m *Manager) CountRecordedClients() int {
+	m.mutex.Lock()
+	defer m.unlock()
+	return len(m.confirmedByOwner)
+}
+
 // GetStatus returns the current Status.
 func (m *Manager) GetStatus() Status {
 	m.mutex.Lock()
