@@ -72,8 +72,9 @@ type node struct {
 	// logAgeTicks is the time since the log writer last became busy or finished a request.
 	logAgeTicks int
 	// leadership is nil unless raft is in the leader state.
-	leadership *leadership
-	election   earlyElection
+	leadership  *leadership
+	election    earlyElection
+	leaderProbe leaderProbe
 	// campaign is this member's latest candidacy, or nil.
 	campaign *campaign
 	// certificate is the latest one that this member has issued.
@@ -194,6 +195,7 @@ func (n *node) handleTick() {
 		n.leadership.gate.handleTick()
 	}
 	n.tickEarlyElection()
+	n.tickLeaderProbe()
 	n.pinLog()
 	n.logAgeTicks++
 	if n.pendingRequestCount == 0 && n.logAgeTicks >= idleFrameTicks && n.state != n.requestedState {

@@ -68,6 +68,9 @@ func (n *node) onVersionMismatch(peerID uint64, err error) {
 
 func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 	n.postEvent(func() {
+		if message.GetFrom() == n.leaderID.getValue() {
+			n.leaderProbe.silentTicks = 0
+		}
 		if n.acceptsMessage(incarnation, message) {
 			n.stepMessage(message)
 		}

@@ -112,6 +112,13 @@ func (t *transport) runLink(ctx context.Context, peerID uint64) error {
 	return tasks.Wait()
 }
 
+// closeLink ends the current link to peerID, if there is one. maintainLink then dials again.
+func (t *transport) closeLink(peerID uint64) {
+	if current := t.linksByID[peerID].getValue(); current.disconnect != nil {
+		current.disconnect()
+	}
+}
+
 func sendMessages(ctx context.Context, connection *wireConnection, outbox <-chan *raftpb.Message) (err error) {
 	for err == nil {
 		select {
