@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -29,6 +30,7 @@ type testCluster struct {
 	random               *rand.Rand
 	serverTLS, clientTLS *tls.Config
 	stallTimeout         time.Duration
+	logger               *slog.Logger
 	load                 workload
 	witnesses            testWitnesses
 	// members is indexed by member ID.
@@ -72,6 +74,7 @@ func (c *testCluster) startMembers(ids ...uint64) {
 		config := buildTestConfig(interceptLog(member.disk, errorfs.OpFileSyncData, member.syncGate.waitUntilOpen))
 		config.MemberID, config.Peers = id, map[uint64]string{1: "1", 2: "2", 3: "3"}
 		config.Listener, config.ServerTLS, config.ClientTLS = listener, c.serverTLS, c.clientTLS
+		config.Logger = c.logger
 		config.CallWitness = c.witnesses.mergeRecord
 		config.tuning.stallTimeout = c.stallTimeout
 		config.tuning.dial = func(ctx context.Context, _, name string) (net.Conn, error) { return c.dialMember(ctx, member, name) }
