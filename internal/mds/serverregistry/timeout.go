@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -12,6 +14,9 @@ import (
 const (
 	// A call is overdue after overdueTickCount ticks.
 	overdueTickCount = 2
+	// A call to a server that is up ends after silentHostTickCount ticks, unless its host has
+	// completed a TCP handshake meanwhile. A slow process does not delay that, but a power loss does.
+	silentHostTickCount = 4
 	// The registry is congested while a quarter of the servers, and at least
 	// minCongestedCount, have an overdue call. Timeouts are then congestionFactor times as long.
 	minCongestedCount = 4
@@ -20,13 +25,15 @@ const (
 
 var errNoReply = errors.New("no reply")
 
-// callWithTicks runs call with a context that ends after tickCount ticks.
+// callWithTicks runs call with a context that ends after tickCount ticks, or sooner if the host is silent.
 func (s *server) callWithTicks(parent context.Context, tickCount int, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	start, stopped := time.Now(), make(chan struct{})
 	go func() {
 		defer close(stopped)
 		defer s.isOverdue.Store(false)
+		var hasHostAnswered atomic.Bool
+		silentTickCount := 0
 		for elapsed, remaining := 1, tickCount*congestionFactor; remaining > 0; elapsed++ {
 			select {
 			case <-time.After(probeTick):
@@ -34,8 +41,16 @@ func (s *server) callWithTicks(parent context.Context, tickCount int, call func(
 				return
 			}
 			s.isOverdue.Store(elapsed >= overdueTickCount)
-			if remaining--; !s.registry.isCongested() {
-				remaining -= congestionFactor - 1
+			if remaining--; s.registry.isCongested() {
+				continue
+			}
+			remaining -= congestionFactor - 1
+			if view := s.view.Load(); view.connection != nil && !hasHostAnswered.Load() {
+				if silentTickCount++; silentTickCount == silentHostTickCount {
+					break
+				}
+				// Each tick starts a handshake, so one lost packet condemns no server.
+				go probeHost(ctx, view.NFSAddress, &hasHostAnswered)
 			}
 		}
 		cancel(errNoReply)
@@ -47,6 +62,13 @@ func (s *server) callWithTicks(parent context.Context, tickCount int, call func(
 		return fmt.Errorf("%w within %v", errNoReply, time.Since(start).Round(probeTick))
 	}
 	return err
+}
+
+func probeHost(ctx context.Context, address string, hasAnswered *atomic.Bool) {
+	if connection, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+		hasAnswered.Store(true)
+		connection.Close()
+	}
 }
 
 // isCongested reports whether many servers are late at once. The likely cause is

@@ -2,6 +2,7 @@ package serverregistry
 
 import (
 	"context"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,4 +45,25 @@ func TestProbeTimeoutIsLongerWhenManyServersAreLate(t *testing.T) {
 		require.NoError(t, callLateServers(8, 4*time.Second))
 		require.ErrorIs(t, callLateServers(8, 6*time.Second), errNoReply)
 	})
+}
+
+func TestCallEndsEarlyOnlyIfTheHostIsSilent(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	s := &server{registry: &Registry{}}
+	s.registry.servers.Store(&serverSet{})
+	s.view.Store(&View{NFSAddress: listener.Addr().String(), connection: new(connection)})
+	callWithDelay := func(delay time.Duration) error {
+		return s.callWithTicks(t.Context(), 1000, func(ctx context.Context) error {
+			select {
+			case <-time.After(delay):
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}
+	require.NoError(t, callWithDelay(2*silentHostTickCount*probeTick))
+	require.NoError(t, listener.Close())
+	require.ErrorIs(t, callWithDelay(30*time.Second), errNoReply)
 }
