@@ -57,7 +57,10 @@ func (c *connector) recordAdvice(advice *route.Advice) {
 }
 
 // fetchAdvice fails on a gateway and on the server of an older release. Its reply does not count as activity.
+// It does count as pending, so an idle client leaves a silent connection before a recall can time out.
 func (c *connection) fetchAdvice(ctx context.Context, query route.Query) (*route.Advice, error) {
+	c.pendingCount.Add(1)
+	defer c.pendingCount.Add(-1)
 	advice := new(route.Advice)
 	return advice, c.Call(ctx, rpc.Call{
 		Program: route.Program, Version: route.Version, Procedure: route.ProcedureGetAdvice, Args: &query, Result: advice,

@@ -41,6 +41,22 @@ type backchannel struct {
 	// target is nil if the client offered no supported credential.
 	target    atomic.Pointer[callbackTarget]
 	freeSlots chan *callbackSlot
+	path      atomic.Pointer[callbackPath]
+}
+
+// callbackPath lasts until the client binds another connection to the backchannel. The
+// callbacks in progress then fail, so that their senders repeat them: a connection through
+// a paused forwarder stays open after its client has left, and would delay them until their timeout.
+type callbackPath struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (b *backchannel) replacePath() {
+	ctx, cancel := context.WithCancel(context.Background())
+	if old := b.path.Swap(&callbackPath{ctx: ctx, cancel: cancel}); old != nil {
+		old.cancel()
+	}
 }
 
 type callbackTarget struct {
@@ -57,6 +73,7 @@ type callbackSlot struct {
 
 func (b *backchannel) initialize(minorVersion uint32, limits nfs4.ChannelAttributes) {
 	b.minorVersion, b.limits = minorVersion, limits
+	b.replacePath()
 	slots := make([]callbackSlot, limits.MaxRequests)
 	b.freeSlots = make(chan *callbackSlot, len(slots))
 	for id := range limits.MaxRequests {
@@ -154,6 +171,9 @@ func (s *session) sendCallback(ctx context.Context, args nfs4.Args, result xdr.V
 	compound := &nfs4.Compound{MinorVersion: b.minorVersion, IsCallback: true}
 	compound.Add(sequence, new(nfs4.CallbackSequenceResult))
 	compound.Add(args, result)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(b.path.Load().ctx, cancel)()
 	connection, target := s.findCallbackConnection(), b.target.Load()
 	if connection == nil || target == nil || !b.admitsCallback(target, compound) {
 		return ErrNoBackchannel

@@ -188,7 +188,11 @@ func (m *Manager) BindConnection(connection Connection, args *nfs4.BindConnToSes
 	default:
 		return nil, nfs4.ErrInval
 	}
+	previous := s.findCallbackConnection()
 	s.bindConnection(connection, direction != nfs4.ChannelFore)
+	if s.findCallbackConnection() != previous {
+		s.backchannel.replacePath()
+	}
 	s.client.renewLease()
 	return &nfs4.BindConnToSessionResult{SessionID: s.id, Direction: direction}, nil
 }
