@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -36,5 +37,45 @@ func TestServerThatLacksMemoryIsNotSilent(t *testing.T) {
 			})
 		}
 		require.NoError(t, writers.Wait())
+	})
+}
+
+// A server gives each connection one reply in each round of 24 s. The first replies are for abandoned reads.
+func TestLongQueueOfReadsCausesNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, streamCount, readsPerStream = 24, 3, 4
+		mirrors := []Mirror{{Address: "first"}, {Address: "second"}}
+		diskByAddress := map[string]<-chan time.Time{"first": time.Tick(time.Second), "second": time.Tick(time.Second)}
+		dial := func(_ context.Context, _, address string) (net.Conn, error) {
+			queuePosition := make(chan struct{}, 1)
+			serveRead := func(ctx context.Context, request *rpc.Request) {
+				queuePosition <- struct{}{}
+				defer func() { <-queuePosition }()
+				select {
+				case <-diskByAddress[address]:
+				case <-ctx.Done():
+				}
+				request.Reply(&nfs3.ReadResult{Data: []byte{1}, EOF: true})
+			}
+			clientEnd, serverEnd := net.Pipe()
+			rpc.Start(serverEnd, rpc.Config{Programs: []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: serveRead}}})
+			return clientEnd, nil
+		}
+		var streams errgroup.Group
+		for range clientCount {
+			pool := NewPool(dial)
+			t.Cleanup(pool.Close)
+			for range streamCount {
+				streams.Go(func() error {
+					for range readsPerStream {
+						if _, failures, err := pool.Read(t.Context(), mirrors, 0, make([]byte, 1)); err != nil || len(failures) > 0 {
+							return combineFailures(t.Context(), failures)
+						}
+					}
+					return nil
+				})
+			}
+		}
+		require.NoError(t, streams.Wait())
 	})
 }

@@ -74,8 +74,8 @@ type connection struct {
 	// them. Replies to NULL and keepalives reset only silentTickCount.
 	silentTickCount, stalledTickCount atomic.Int32
 	hasTimedOut                       atomic.Bool
-	// receivedCount is the number of received messages at the latest tick. Pool.mutex guards it.
-	receivedCount uint64
+	// These are the numbers of received messages and results at the latest tick. Pool.mutex guards them.
+	receivedCount, resultCount uint64
 	// Reads prefer other mirrors while slowTickCount, which counts down, is positive.
 	slowTickCount atomic.Int32
 }
@@ -202,6 +202,11 @@ func (c *connection) countSilentTick() {
 	if conn := c.rpc.Load(); conn != nil && conn.CountReceivedMessages() != c.receivedCount {
 		c.receivedCount = conn.CountReceivedMessages()
 		c.silentTickCount.Store(0)
+		// The result of an abandoned read shows that the disk works through the queue.
+		if resultCount := conn.CountReceivedResults(); resultCount != c.resultCount {
+			c.resultCount = resultCount
+			c.recordProgress()
+		}
 	}
 	silentCount, stalledCount := c.silentTickCount.Add(1), c.stalledTickCount.Add(1)
 	switch conn := c.rpc.Load(); {

@@ -90,6 +90,7 @@ type Conn struct {
 
 	isUnauthenticated atomic.Bool
 	receivedCount     atomic.Uint64
+	resultCount       atomic.Uint64
 	memory            memoryAccount
 
 	mutex     sync.Mutex
@@ -174,6 +175,10 @@ func (c *Conn) Err() error { return context.Cause(c.ctx) }
 
 // CountReceivedMessages returns the number of messages so far, keepalives included.
 func (c *Conn) CountReceivedMessages() uint64 { return c.receivedCount.Load() }
+
+// CountReceivedResults returns the number of replies so far that hold a result, those of
+// abandoned calls included. Keepalives and replies to NULL hold none.
+func (c *Conn) CountReceivedResults() uint64 { return c.resultCount.Load() }
 
 // RemoteAddr returns the address of the peer.
 func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }

@@ -12,6 +12,9 @@ import (
 // read directly into Call.PayloadBuffer.
 const replyPrefixSize = 256
 
+// emptyReplySize is the length of a successful reply without a result.
+const emptyReplySize = messagePrefixSize + 4*4
+
 // receiveMessages runs until the connection has ended.
 func (c *Conn) receiveMessages() {
 	for {
@@ -44,6 +47,9 @@ func (c *Conn) receiveMessage() error {
 		return err
 	}
 	if !isCall {
+		if length > emptyReplySize {
+			c.resultCount.Add(1)
+		}
 		return c.receiveReply(xid, length)
 	}
 	c.memory.latestXID.Store(xid)
