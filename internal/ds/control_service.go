@@ -113,11 +113,11 @@ func (s controlService) FindDifferences(_ context.Context, request control.Compa
 	return reply, addControlCode(err)
 }
 
-func (s controlService) ReadDifferences(ctx context.Context, request control.CompareRequest, buffer []byte) (control.CompareReply, error) {
+func (s controlService) ReadDifferences(ctx context.Context, request control.CompareRequest, allocate control.AllocateFunc) (control.CompareReply, error) {
 	if err := s.admission.checkHeader(request.Source.Header); err != nil {
 		return control.CompareReply{}, err
 	}
-	reply, err := s.copies.ReadDifferences(ctx, request, buffer)
+	reply, err := s.copies.ReadDifferences(ctx, request, allocate)
 	return reply, addControlCode(err)
 }
 

@@ -28,6 +28,8 @@ import (
 
 const (
 	acceptRetryDelay = 50 * time.Millisecond
+	// maxCopySourceBytes limits the data that this server has read for the targets of copies and not yet sent.
+	maxCopySourceBytes = 64 << 20
 )
 
 // server is one run of a DS.
@@ -45,7 +47,8 @@ type server struct {
 	copies    *mirrorcopy.Service
 	events    *eventRecorder
 	// requestMemory is for NFS connections only, so that control calls never wait behind client data.
-	requestMemory *rpc.MemoryPool
+	requestMemory    *rpc.MemoryPool
+	copySourceMemory *rpc.MemoryPool
 
 	// lastProbeTime is the time of the last accepted probe, or nil.
 	lastProbeTime atomic.Pointer[time.Time]
@@ -106,6 +109,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 		events:    newEventRecorder(eventWriter, boot, config.Logger),
 	}
 	s.requestMemory = rpc.NewMemoryPool(maxRequestBytes)
+	s.copySourceMemory = rpc.NewPayloadPool(maxCopySourceBytes)
 	s.copies = mirrorcopy.New(mirrorcopy.Config{
 		Store: store, Throttle: s.throttle, ControlAddress: config.AdvertisedControlAddress,
 		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
@@ -126,14 +130,14 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 	})
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
 	serveControl := func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, _ uint64) {
-		if err := control.ServeConnection(ctx, transport, tlsConfig, controlService{s}, permit.MarkAuthenticated); err != nil && ctx.Err() == nil {
+		if err := control.ServeConnection(ctx, transport, tlsConfig, controlService{s}, s.copySourceMemory, permit.MarkAuthenticated); err != nil && ctx.Err() == nil {
 			warningLimit.Do(func() { s.config.Logger.Warn("control connection refused", "error", err) })
 		}
 	}
 	group.Go(func() error {
 		return s.acceptConnections(ctx, s.config.Key.GuardListener(s.config.ControlListener), connlimit.NewTLSConfig(), serveControl)
 	})
-	for _, loop := range []func(context.Context){s.throttle.Run, s.requestMemory.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
+	for _, loop := range []func(context.Context){s.throttle.Run, s.requestMemory.Run, s.copySourceMemory.Run, s.runAnnouncements, s.runStateSaves, s.runScrub} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

@@ -94,9 +94,9 @@ func (s *Service) compareDigests(request control.CompareRequest) ([]control.Exte
 	return extents, nil
 }
 
-// ReadDifferences reads the differing blocks of one chunk into buffer, which
-// holds request.SubrangeCount blocks.
-func (s *Service) ReadDifferences(ctx context.Context, request control.CompareRequest, buffer []byte) (control.CompareReply, error) {
+// ReadDifferences reads the differing blocks of one chunk. It allocates their buffer after
+// the throttle's delay, so that throttled copies hold no memory for which an urgent one waits.
+func (s *Service) ReadDifferences(ctx context.Context, request control.CompareRequest, allocate control.AllocateFunc) (control.CompareReply, error) {
 	if request.SubrangeLength != object.BlockSize {
 		return control.CompareReply{}, fmt.Errorf("subrange length %d, expected %d", request.SubrangeLength, object.BlockSize)
 	}
@@ -106,6 +106,10 @@ func (s *Service) ReadDifferences(ctx context.Context, request control.CompareRe
 	}
 	if isAdmitted, err := s.admitRead(ctx, request, sumDataLengths(extents)); !isAdmitted {
 		return control.CompareReply{IsRefused: true}, err
+	}
+	buffer := allocate(int(sumDataLengths(extents)))
+	if buffer == nil {
+		return control.CompareReply{}, context.Cause(ctx)
 	}
 	reply := control.CompareReply{Data: buffer[:0]}
 	for _, extent := range extents {

@@ -50,7 +50,7 @@ func newConnectedServer(t *testing.T, registry *Registry, store object.StoreID, 
 	defer listener.Close()
 	go func() {
 		if transport, err := listener.Accept(); err == nil {
-			_ = control.ServeConnection(ctx, transport, key.ServerTLSConfig(), recorder, func() {}) // It ends with ctx.
+			_ = control.ServeConnection(ctx, transport, key.ServerTLSConfig(), recorder, nil, func() {}) // It ends with ctx.
 		}
 	}()
 	client, err := control.Dial(ctx, listener.Addr().String(), key.ClientTLSConfig())

@@ -57,13 +57,20 @@ type Service interface {
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
 	FindDifferences(context.Context, CompareRequest) (CompareReply, error)
-	ReadDifferences(ctx context.Context, request CompareRequest, buffer []byte) (CompareReply, error)
+	ReadDifferences(context.Context, CompareRequest, AllocateFunc) (CompareReply, error)
 }
+
+// AllocateFunc waits for the buffer of a reply's data, at most once for each call.
+// It returns nil if the connection ends first.
+type AllocateFunc func(length int) []byte
 
 // ServeConnection authenticates the peer and serves its calls until the
 // connection or ctx ends. It closes transport, and returns once no call runs.
 // The result is nil unless the handshake failed; markAuthenticated follows its success.
-func ServeConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service Service, markAuthenticated func()) error {
+// replyMemory, if not nil, limits the data of replies together with other connections.
+func ServeConnection(
+	ctx context.Context, transport net.Conn, tlsConfig *tls.Config, service Service, replyMemory *rpc.MemoryPool, markAuthenticated func(),
+) error {
 	defer transport.Close()
 	stream := tls.Server(transport, tlsConfig)
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -76,6 +83,7 @@ func ServeConnection(ctx context.Context, transport net.Conn, tlsConfig *tls.Con
 	_ = rpc.NewConn(abortingConn{stream}, rpc.Config{
 		Programs:       []rpc.Program{{Number: program, Version: version, Handler: handler}},
 		MaxMessageSize: maxRequestSize,
+		MemoryPool:     replyMemory,
 	}).Serve(ctx) // the peer learns why its calls failed, and every connection ends with an error
 	return nil
 }
@@ -118,7 +126,7 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.FindDifferences)
 	case procedureReadDifferences:
 		serveCall(ctx, call, func(ctx context.Context, request CompareRequest) (CompareReply, error) {
-			return service.ReadDifferences(ctx, request, call.AllocatePayload(int(request.SubrangeCount)*object.BlockSize))
+			return service.ReadDifferences(ctx, request, call.AllocatePayload)
 		})
 	default:
 		call.Reject(rpc.ErrProcedureUnavailable)

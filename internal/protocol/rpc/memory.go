@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +54,15 @@ func NewMemoryPool(limitBytes int) *MemoryPool {
 	for class := range p.budgetByClass {
 		p.budgetByClass[class] = memorybudget.New(p.budgetBytes)
 	}
+	return p
+}
+
+// NewPayloadPool returns a pool of limitBytes that limits only Request.AllocatePayload, so that
+// a call without a payload never waits. The caller must run Run.
+func NewPayloadPool(limitBytes int) *MemoryPool {
+	p := NewMemoryPool(limitBytes * int(memoryClassCount))
+	p.budgetByClass[smallCalls].SetLimit(math.MaxInt)
+	p.budgetByClass[largeCalls].SetLimit(math.MaxInt)
 	return p
 }
 

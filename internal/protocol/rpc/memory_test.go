@@ -145,3 +145,27 @@ func TestPeersThatReadNoRepliesDelayNoOtherClient(t *testing.T) {
 	}
 	waitUntil(t, func() bool { return pool.GetUsedBytes() == 0 })
 }
+
+func TestPayloadPoolBoundsStreamsThatReadNoReplies(t *testing.T) {
+	pool := NewPayloadPool(testPoolBytes)
+	config := newConfig(func(_ context.Context, request *Request) {
+		request.Reply(&payload{data: request.AllocatePayload(1 << 20)})
+	})
+	var servers []*Conn
+	for range 30 {
+		transport, server := servePooled(t, newPipePair, pool, config)
+		writeBytes(t, transport, bytes.Repeat(frameRecord(encodeEchoCall(1, nil)), 64))
+		waitUntil(t, func() bool { return server.memory.waiterCount.Load() > 0 })
+		servers = append(servers, server)
+	}
+	require.LessOrEqual(t, pool.budgetByClass[replyPayloads].GetUsedBytes(), testPoolBytes)
+	transport, _ := servePooled(t, newPipePair, pool, config)
+	client := Start(transport, Config{})
+	require.NoError(t, client.Call(newContext(t), Call{Program: testProgram, Version: testVersion}), "a call without a payload")
+
+	waitUntil(t, func() bool {
+		pool.sweepConnections()
+		return servers[len(servers)-1].Err() != nil
+	})
+	require.ErrorIs(t, servers[0].Err(), ErrStalled)
+}

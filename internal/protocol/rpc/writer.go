@@ -173,7 +173,9 @@ func (w *writer) writeStream() error {
 
 	stream := streamWriterPool.Get().(*bufio.Writer)
 	stream.Reset(w.conn.transport)
+	defer w.conn.memory.output.endTransfer()
 	for _, m := range messages {
+		w.conn.memory.output.beginTransfer()
 		for _, segment := range m.segments {
 			_, _ = stream.Write(segment) // the error is sticky, and Flush returns it
 		}
