@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 )
 
 // maxBacklogCount limits the calls that are read beyond the in-flight limits.
@@ -33,13 +31,15 @@ type admission struct {
 // admitRequest starts or queues request, and returns when reading may continue.
 func (c *Conn) admitRequest(request *Request) error {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	a := &c.admission
+	if !c.closed && len(a.backlog) == 0 && c.reserveCall(request) {
+		c.mutex.Unlock()
+		c.dispatchFromReader(request)
+		return nil
+	}
+	defer c.mutex.Unlock()
 	if c.closed {
 		return c.Err()
-	}
-	if len(a.backlog) == 0 && c.startRequest(request) {
-		return nil
 	}
 	a.backlog = append(a.backlog, request)
 	a.backlogBytes += len(request.record)
@@ -70,9 +70,8 @@ func (c *Conn) waitForBacklog() {
 	}
 }
 
-// startRequest starts the handler of request if the limits permit it. The caller
-// holds c.mutex.
-func (c *Conn) startRequest(request *Request) bool {
+// reserveCall counts request as in flight if the limits permit it. The caller holds c.mutex.
+func (c *Conn) reserveCall(request *Request) bool {
 	a := &c.admission
 	maxCalls, maxBytes := c.getInFlightLimits()
 	if a.callCount >= maxCalls || (a.callCount > 0 && a.argumentBytes+len(request.record) > maxBytes) {
@@ -81,10 +80,6 @@ func (c *Conn) startRequest(request *Request) bool {
 	a.callCount++
 	a.argumentBytes += len(request.record)
 	request.inFlightCount = a.callCount
-	c.handlers.Go(func() {
-		goroutine.GrowStack()
-		c.dispatchRequest(request)
-	})
 	return true
 }
 
@@ -115,8 +110,14 @@ func (c *Conn) finishRequest(request *Request) {
 // startBacklog starts the queued calls that the limits permit. The caller holds c.mutex.
 func (c *Conn) startBacklog() {
 	a := &c.admission
-	for len(a.backlog) > 0 && c.startRequest(a.backlog[0]) {
-		a.backlogBytes -= len(a.backlog[0].record)
+	for len(a.backlog) > 0 && c.reserveCall(a.backlog[0]) {
+		request := a.backlog[0]
+		a.backlogBytes -= len(request.record)
+		request.ContinueInGoroutine(func() {
+			if program := c.selectProgram(request); program != nil {
+				program.Handler(c.ctx, request)
+			}
+		})
 		a.backlog[0] = nil
 		a.backlog = a.backlog[1:]
 	}

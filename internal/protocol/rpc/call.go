@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -24,28 +23,38 @@ type Call struct {
 	// as the data of a READ. A longer payload is an error. After an error its
 	// content is undefined.
 	PayloadBuffer []byte
+	// BorrowsReply saves StartCall an allocation: the byte slices in Result, other
+	// than PayloadBuffer, are then valid only until Completion.CompleteCall returns.
+	BorrowsReply bool
 }
 
-// pendingCall is a call that awaits its reply. Whoever removes it from
-// Conn.callByXID, other than its caller, sets record or err and closes done.
-type pendingCall struct {
+// Completion receives the outcome of Conn.StartCall.
+type Completion interface {
+	// CompleteCall gets the error that Conn.Call would return. It usually runs on the goroutine
+	// that reads the connection, so it must not block. It may start calls and close connections.
+	CompleteCall(err error)
+}
+
+// PendingCall is the state of one Conn.StartCall. The caller provides it, so that a call
+// allocates nothing. Its zero value is ready, and it may be used again once CompleteCall
+// has begun or Conn.CancelCall has returned true.
+//
+// Whoever removes it from Conn.callByXID calls Conn.detachCall and reports the outcome.
+type PendingCall struct {
 	result        xdr.Value
 	payloadBuffer []byte
-	inFlightCount int // of the connection, when the call began
-
-	done   chan struct{}
-	record []byte // nil if the reading goroutine has decoded the reply
-	err    error
-
+	borrowsReply  bool
+	completion    Completion
+	xid           uint32
+	decoder       xdr.Codec
 	// written is set once the writer no longer references the arguments.
 	written atomic.Bool
-
-	// The reading goroutine uses result, payloadBuffer and decoder only under
-	// mutex, and only while abandoned is false.
-	mutex     sync.Mutex
-	abandoned bool
-	decoder   xdr.Codec
 }
+
+// blockingCall is the Completion of Conn.Call.
+type blockingCall chan error
+
+func (b blockingCall) CompleteCall(err error) { b <- err }
 
 // Call sends call and waits for its reply, the end of ctx (ctx.Err()), or the
 // end of the connection (ErrClosed). In the last two cases the peer may or may
@@ -55,56 +64,71 @@ func (c *Conn) Call(ctx context.Context, call Call) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	pending := &pendingCall{result: call.Result, payloadBuffer: call.PayloadBuffer, done: make(chan struct{})}
-	xid, err := c.registerCall(pending)
-	if err != nil {
+	call.BorrowsReply = false
+	var pending PendingCall
+	outcome := make(blockingCall, 1)
+	if err := c.StartCall(&pending, call, outcome); err != nil {
 		return err
 	}
-	if err = c.sendCall(xid, &call, pending); err == nil {
-		select {
-		case <-pending.done:
-			err = pending.err
-		case <-ctx.Done():
-			err = ctx.Err()
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		if c.CancelCall(&pending) {
+			return ctx.Err()
 		}
+		return <-outcome
 	}
-	if !pending.written.Load() {
-		c.writer.withdrawCall(pending)
-	}
+}
+
+// StartCall is Call without any wait. If it returns an error, it has sent nothing. Otherwise
+// completion runs exactly once, unless CancelCall returns true. It may run before StartCall
+// returns, but never on the stack of StartCall, CancelCall or Close, so their callers may hold
+// a lock that it takes. From then on the connection uses no memory that call references.
+func (c *Conn) StartCall(pending *PendingCall, call Call, completion Completion) error {
+	m, err := c.encodeCall(&call)
 	if err != nil {
-		c.removeCall(xid)
-		pending.mutex.Lock()
-		pending.abandoned = true
-		pending.mutex.Unlock()
 		return err
 	}
-	if pending.record == nil {
-		return nil
-	}
-	return pending.decodeReply(pending.record, 0)
-}
-
-func (c *Conn) registerCall(call *pendingCall) (xid uint32, err error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.closed {
-		return 0, c.Err()
+		c.mutex.Unlock()
+		m.release()
+		return c.Err()
 	}
-	if c.callByXID == nil {
-		c.callByXID = make(map[uint32]*pendingCall)
-	}
-	for c.nextXID++; c.callByXID[c.nextXID] != nil; {
-		c.nextXID++
-	}
-	c.callByXID[c.nextXID] = call
-	call.inFlightCount = len(c.callByXID)
-	c.admission.changed.Broadcast()
-	return c.nextXID, nil
+	pending.result = call.Result
+	pending.payloadBuffer = call.PayloadBuffer
+	pending.borrowsReply = call.BorrowsReply
+	pending.completion = completion
+	pending.written.Store(false)
+	c.registerCall(pending)
+	m.call = pending
+	m.encoder.PatchUint32(recordMarkSize, pending.xid)
+	// The message is queued under c.mutex, so that whoever removes the call can withdraw it.
+	action := c.writer.queueMessage(m, len(c.callByXID))
+	c.mutex.Unlock()
+	c.writer.startFlush(action)
+	return nil
 }
 
-func (c *Conn) sendCall(xid uint32, call *Call, pending *pendingCall) error {
-	m := newMessage(xid)
-	m.call = pending
+// CancelCall abandons a call of this connection, which the peer may or may not execute. It
+// returns false if the completion has run or is about to. It must not be concurrent with a
+// StartCall that uses pending on another connection.
+func (c *Conn) CancelCall(pending *PendingCall) bool {
+	c.mutex.Lock()
+	isPending := c.callByXID[pending.xid] == pending
+	if isPending {
+		delete(c.callByXID, pending.xid)
+	}
+	c.mutex.Unlock()
+	if isPending {
+		c.detachCall(pending)
+	}
+	return isPending
+}
+
+func (c *Conn) encodeCall(call *Call) (*message, error) {
+	m := newMessage(0)
 	if c.writer.socket != nil {
 		m.encoder.EnablePayloadReference()
 	}
@@ -114,30 +138,68 @@ func (c *Conn) sendCall(xid uint32, call *Call, pending *pendingCall) error {
 	}
 	if err := m.encoder.Err(); err != nil {
 		m.release()
-		return fmt.Errorf("encode call of program %d, procedure %d: %w", call.Program, call.Procedure, err)
+		return nil, fmt.Errorf("encode call of program %d, procedure %d: %w", call.Program, call.Procedure, err)
 	}
-	c.writer.send(m, pending.inFlightCount)
-	return nil
+	return m, nil
 }
 
-func (c *Conn) removeCall(xid uint32) *pendingCall {
+// registerCall assigns an unused XID. The caller holds c.mutex.
+func (c *Conn) registerCall(call *PendingCall) {
+	if c.callByXID == nil {
+		c.callByXID = make(map[uint32]*PendingCall)
+	}
+	for c.nextXID++; c.callByXID[c.nextXID] != nil; {
+		c.nextXID++
+	}
+	call.xid = c.nextXID
+	c.callByXID[call.xid] = call
+	c.admission.changed.Broadcast()
+}
+
+// takeCall removes and detaches a call. It returns nil if the call is abandoned or unknown.
+func (c *Conn) takeCall(xid uint32) *PendingCall {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	call := c.callByXID[xid]
 	delete(c.callByXID, xid)
+	c.mutex.Unlock()
+	if call != nil {
+		c.detachCall(call)
+	}
 	return call
 }
 
-// completeCall delivers a reply. The reply of an abandoned call is ignored.
-func (c *Conn) completeCall(xid uint32, record []byte) {
-	if call := c.removeCall(xid); call != nil {
-		call.record = record
-		close(call.done)
+// detachCall ends the use of the memory of a removed call by the writer and the reader.
+func (c *Conn) detachCall(call *PendingCall) {
+	if !call.written.Load() {
+		c.writer.withdrawCall(call)
+	}
+	if call.payloadBuffer != nil {
+		c.reader.releasePayload(call)
+	}
+}
+
+// completeCall delivers a reply. If isBorrowed is true, record is part of the read buffer.
+func (c *Conn) completeCall(xid uint32, record []byte, isBorrowed bool) {
+	call := c.takeCall(xid)
+	if call == nil {
+		return
+	}
+	if isBorrowed && !call.borrowsReply {
+		record = slices.Clone(record)
+	}
+	call.completion.CompleteCall(call.decodeReply(record, 0))
+}
+
+// failCalls completes the calls of a connection that has ended.
+func (c *Conn) failCalls(callByXID map[uint32]*PendingCall) {
+	for _, call := range callByXID {
+		c.detachCall(call)
+		call.completion.CompleteCall(c.Err())
 	}
 }
 
 // decodeReply decodes a reply whose last missingLength bytes are not in record.
-func (p *pendingCall) decodeReply(record []byte, missingLength int) error {
+func (p *PendingCall) decodeReply(record []byte, missingLength int) error {
 	p.decoder.ResetDecoder(record[messagePrefixSize:])
 	p.decoder.SetPayloadDestination(p.payloadBuffer, missingLength)
 	if err := decodeReplyHeader(&p.decoder); err != nil || p.result == nil {
@@ -147,19 +209,4 @@ func (p *pendingCall) decodeReply(record []byte, missingLength int) error {
 		return fmt.Errorf("%w: result: %w", ErrMalformed, p.decoder.Err())
 	}
 	return nil
-}
-
-// decodePrefix decodes a reply of length bytes from its prefix, and returns the
-// part of the payload buffer that the remainder fills. The result is empty if
-// the remainder holds anything except payload.
-func (p *pendingCall) decodePrefix(prefix []byte, length int) []byte {
-	if p.payloadBuffer == nil {
-		return nil
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.abandoned || p.decodeReply(slices.Clone(prefix), length-len(prefix)) != nil {
-		return nil
-	}
-	return p.decoder.UnfilledPayload()
 }

@@ -43,12 +43,24 @@ var (
 // The context ends with the connection.
 type Handler func(ctx context.Context, request *Request)
 
+// InlineHandler serves a call on the goroutine that reads the connection, which saves a
+// goroutine and its wake-up. It must not wait for a disk, for a peer, or for a lock that is
+// held during such a wait, and must not call Request.AllocatePayload.
+//
+// If it returns false, it has not completed request, and the Handler gets it. Otherwise it
+// completes request exactly once, before it returns or later from any goroutine. The Request
+// itself is then reused, so none of its fields or methods may be used after its completion.
+type InlineHandler func(ctx context.Context, request *Request) (isAccepted bool)
+
 // Program is one version of an RPC program. The connection itself answers
 // procedure 0 (NULL).
 type Program struct {
 	Number  uint32
 	Version uint32
 	Handler Handler
+	// InlineHandler, if not nil, is offered the calls of at most 16 KiB that did not
+	// have to wait for the in-flight limits. Handler must be able to serve every call.
+	InlineHandler InlineHandler
 }
 
 // Config configures a Conn. A zero limit selects the default.
@@ -78,7 +90,7 @@ type Config struct {
 
 // Conn is one end of an RPC connection. Its methods are safe for concurrent use.
 //
-// Lock order: writer.ioMutex, then writer.mutex or Conn.mutex.
+// Lock order: writer.ioMutex or reader.payloadMutex, then Conn.mutex, then writer.mutex.
 type Conn struct {
 	transport net.Conn
 	config    Config
@@ -96,7 +108,7 @@ type Conn struct {
 	mutex     sync.Mutex
 	closed    bool
 	nextXID   uint32
-	callByXID map[uint32]*pendingCall
+	callByXID map[uint32]*PendingCall
 	admission admission
 }
 
@@ -197,9 +209,8 @@ func (c *Conn) fail(cause error) {
 	c.admission.changed.Broadcast()
 	c.mutex.Unlock()
 
-	for _, call := range calls {
-		call.err = c.Err()
-		close(call.done)
+	if len(calls) > 0 {
+		go c.failCalls(calls)
 	}
 	_ = c.transport.Close() // cause is the error that callers need
 }

@@ -113,11 +113,10 @@ func FuzzReceive(f *testing.F) {
 		config.MaxMessageSize = 4096
 		conn := NewConn(replayTransport{input: bytes.NewReader(input)}, config)
 		var result payload
-		call := &pendingCall{result: &result, payloadBuffer: make([]byte, 400), done: make(chan struct{})}
-		conn.callByXID = map[uint32]*pendingCall{xid: call}
+		outcome := make(blockingCall, 1)
+		conn.callByXID = map[uint32]*PendingCall{xid: {result: &result, payloadBuffer: make([]byte, 400), completion: outcome}}
 		require.ErrorIs(t, conn.Serve(t.Context()), ErrClosed)
-		<-call.done
-		if call.err == nil && (call.record == nil || call.decodeReply(call.record, 0) == nil) {
+		if <-outcome == nil {
 			require.Less(t, len(result.data), len(input))
 		}
 	})

@@ -19,7 +19,7 @@ type message struct {
 	started  bool      // some bytes have been written
 
 	// At most one of these is set. It is notified by release.
-	call    *pendingCall
+	call    *PendingCall
 	request *Request
 }
 
@@ -58,14 +58,21 @@ func (m *message) advance(count int) (remainder int, isComplete bool) {
 
 // detachCall ends the use of the memory of the caller.
 func (m *message) detachCall() {
-	m.segments[1], m.call = slices.Clone(m.segments[1]), nil
+	m.segments[1] = slices.Clone(m.segments[1])
+	m.releaseCall()
+}
+
+// releaseCall tells the call, if any, that m references neither it nor its arguments.
+func (m *message) releaseCall() {
+	if m.call != nil {
+		m.call.written.Store(true)
+		m.call = nil
+	}
 }
 
 // release ends the life of a message, whether or not it was written.
 func (m *message) release() {
-	if m.call != nil {
-		m.call.written.Store(true)
-	}
+	m.releaseCall()
 	if m.request != nil {
 		m.request.release()
 	}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 )
 
@@ -25,6 +26,11 @@ type reader struct {
 	burst     *buffer
 	inMessage bool // the current message is incomplete
 	idle      [idleBufferSize]byte
+
+	// The reader writes to the payload buffer of a call only under payloadMutex,
+	// and only while that call is payloadOwner.
+	payloadMutex sync.Mutex
+	payloadOwner *PendingCall
 
 	socketErr    error
 	fillCallback func(uintptr) bool // fillFromSocket, bound once to avoid an allocation per read
@@ -117,15 +123,15 @@ func (r *reader) discard(length int) error {
 	return nil
 }
 
-// readPayload fills destination, which belongs to call, and returns the number
+// readPayload fills destination, which belongs to r.payloadOwner, and returns the number
 // of bytes consumed. It stops early once the call is abandoned. It never waits
-// for input while it holds call.mutex.
-func (r *reader) readPayload(call *pendingCall, destination []byte) (consumed int, err error) {
+// for input while it holds r.payloadMutex.
+func (r *reader) readPayload(destination []byte) (consumed int, err error) {
 	abandoned := false
 	readDirectly := func(descriptor uintptr) bool {
-		call.mutex.Lock()
-		defer call.mutex.Unlock()
-		if abandoned = call.abandoned; abandoned {
+		r.payloadMutex.Lock()
+		defer r.payloadMutex.Unlock()
+		if abandoned = r.payloadOwner == nil; abandoned {
 			return true
 		}
 		count, errno := readSocket(descriptor, destination[consumed:])
@@ -140,11 +146,11 @@ func (r *reader) readPayload(call *pendingCall, destination []byte) (consumed in
 		missing := len(destination) - consumed
 		switch {
 		case len(r.unread) > 0:
-			call.mutex.Lock()
-			if abandoned = call.abandoned; !abandoned {
+			r.payloadMutex.Lock()
+			if abandoned = r.payloadOwner == nil; !abandoned {
 				consumed += r.copyUnread(destination[consumed:])
 			}
-			call.mutex.Unlock()
+			r.payloadMutex.Unlock()
 		case r.socket != nil && missing >= directReadSize:
 			if waitErr := r.socket.Read(readDirectly); waitErr != nil {
 				err = waitErr
@@ -154,4 +160,13 @@ func (r *reader) readPayload(call *pendingCall, destination []byte) (consumed in
 		}
 	}
 	return consumed, err
+}
+
+// releasePayload ends the use of the payload buffer of call. Any goroutine may call it.
+func (r *reader) releasePayload(call *PendingCall) {
+	r.payloadMutex.Lock()
+	defer r.payloadMutex.Unlock()
+	if r.payloadOwner == call {
+		r.payloadOwner = nil
+	}
 }

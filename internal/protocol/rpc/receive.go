@@ -67,7 +67,9 @@ func (c *Conn) receiveMessage() error {
 	if err := c.reader.readFull(storage.data); err != nil {
 		return err
 	}
-	return c.acceptCall(&Request{conn: c, XID: xid, record: storage.data, recordStorage: storage, recordMemory: reserved})
+	request := requestPool.Get().(*Request)
+	*request = Request{conn: c, XID: xid, record: storage.data, recordStorage: storage, recordMemory: reserved}
+	return c.acceptCall(request)
 }
 
 // acceptCall follows the last read of a call. A small one gets its memory only
@@ -144,41 +146,65 @@ func (c *Conn) receiveFragments(length int, isLast bool) (err error) {
 	c.mutex.Lock()
 	c.releaseMemory(reserved)
 	c.mutex.Unlock()
-	c.completeCall(xid, record)
+	c.completeCall(xid, record, false)
 	return nil
 }
 
 // receiveReply reads a reply of one fragment whose prefix is buffered.
 func (c *Conn) receiveReply(xid uint32, length int) error {
 	if length > replyPrefixSize {
-		c.mutex.Lock()
-		call := c.callByXID[xid]
-		c.mutex.Unlock()
-		if call == nil {
+		unfilled, isPending := c.decodePrefix(xid, length)
+		if !isPending {
 			return c.reader.discard(length)
 		}
-		if unfilled := call.decodePrefix(c.reader.unread[:replyPrefixSize], length); len(unfilled) > 0 {
-			return c.receivePayload(xid, call, unfilled, length)
+		if len(unfilled) > 0 {
+			return c.receivePayload(xid, unfilled, length)
 		}
+	}
+	if unread := c.reader.unread; length <= len(unread) {
+		c.reader.unread = unread[length:]
+		c.completeCall(xid, unread[:length], true)
+		return nil
 	}
 	record := make([]byte, length)
 	if err := c.reader.readFull(record); err != nil {
 		return err
 	}
-	c.completeCall(xid, record)
+	c.completeCall(xid, record, false)
 	return nil
 }
 
+// decodePrefix decodes a reply of length bytes from its buffered prefix, and returns the part
+// of the call's payload buffer that the remainder fills. That is empty if the remainder
+// holds anything except payload. Otherwise the call becomes reader.payloadOwner.
+func (c *Conn) decodePrefix(xid uint32, length int) (unfilled []byte, isPending bool) {
+	r := &c.reader
+	// Whoever removes the call after this lookup waits for the mutex in releasePayload.
+	r.payloadMutex.Lock()
+	defer r.payloadMutex.Unlock()
+	c.mutex.Lock()
+	call := c.callByXID[xid]
+	hasBuffer := call != nil && call.payloadBuffer != nil
+	c.mutex.Unlock()
+	if hasBuffer && call.decodeReply(slices.Clone(r.unread[:replyPrefixSize]), length-replyPrefixSize) == nil {
+		r.payloadOwner = call
+		unfilled = call.decoder.UnfilledPayload()
+	}
+	return unfilled, call != nil
+}
+
 // receivePayload reads the remainder of a reply whose prefix has been decoded.
-func (c *Conn) receivePayload(xid uint32, call *pendingCall, unfilled []byte, length int) error {
+func (c *Conn) receivePayload(xid uint32, unfilled []byte, length int) error {
 	c.reader.unread = c.reader.unread[replyPrefixSize:]
-	consumed, err := c.reader.readPayload(call, unfilled)
+	consumed, err := c.reader.readPayload(unfilled)
 	if err != nil {
 		return err
 	}
 	if err := c.reader.discard(length - replyPrefixSize - consumed); err != nil {
 		return err
 	}
-	c.completeCall(xid, nil)
+	if call := c.takeCall(xid); call != nil {
+		call.completion.CompleteCall(nil)
+	}
 	return nil
 }

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"fmt"
+	"sync"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -29,6 +31,20 @@ type Request struct {
 	reply         *message
 	completed     bool
 	inFlightCount int // of the connection, when the handler started
+	// isReusable is true if an InlineHandler has the request.
+	isReusable bool
+}
+
+var requestPool = sync.Pool{New: func() any { return new(Request) }}
+
+// ContinueInGoroutine lets an InlineHandler that has accepted the request do the
+// remaining work, which may block, in a goroutine for which Conn.Serve waits. It must
+// be called before the handler returns.
+func (r *Request) ContinueInGoroutine(work func()) {
+	r.conn.handlers.Go(func() {
+		goroutine.GrowStack()
+		work()
+	})
 }
 
 // Conn returns the connection that received the request.
@@ -150,4 +166,8 @@ func (r *Request) release() {
 	r.payload.release()
 	r.recordStorage.release()
 	r.conn.finishRequest(r)
+	if r.isReusable {
+		*r = Request{}
+		requestPool.Put(r)
+	}
 }

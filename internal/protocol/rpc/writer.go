@@ -53,18 +53,38 @@ func (w *writer) initialize(conn *Conn, socket syscall.RawConn) {
 	w.conn, w.socket, w.writeCallback = conn, socket, w.writeSocket
 }
 
-// send queues m, which belongs to one of inFlightCount calls.
-func (w *writer) send(m *message, inFlightCount int) {
+// flushAction is what the sender of a queued message must do.
+type flushAction int
+
+const (
+	flushIsRunning flushAction = iota
+	flushNow
+	flushAfterYield
+)
+
+// send queues m, which belongs to one of inFlightCount calls, and starts its flush.
+func (w *writer) send(m *message, inFlightCount int) { w.startFlush(w.queueMessage(m, inFlightCount)) }
+
+// queueMessage is the part of send that may run under Conn.mutex. startFlush must follow.
+func (w *writer) queueMessage(m *message, inFlightCount int) flushAction {
 	m.seal()
-	shouldYield := inFlightCount >= coalescingCallCount && m.encoder.Len() <= maxCoalescedSize
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.queue = append(w.queue, m)
-	wasFlushing := w.flushing
+	if w.flushing {
+		return flushIsRunning
+	}
 	w.flushing = true
-	w.mutex.Unlock()
+	if inFlightCount >= coalescingCallCount && m.encoder.Len() <= maxCoalescedSize {
+		return flushAfterYield
+	}
+	return flushNow
+}
+
+func (w *writer) startFlush(action flushAction) {
 	switch {
-	case wasFlushing:
-	case shouldYield:
+	case action == flushIsRunning:
+	case action == flushAfterYield:
 		go func() {
 			runtime.Gosched()
 			w.flushAll()
@@ -169,6 +189,9 @@ func (w *writer) writeStream() error {
 	w.mutex.Lock()
 	messages := w.queue
 	w.queue = nil
+	for _, m := range messages {
+		m.releaseCall()
+	}
 	w.mutex.Unlock()
 
 	stream := streamWriterPool.Get().(*bufio.Writer)
@@ -189,7 +212,7 @@ func (w *writer) writeStream() error {
 
 // withdrawCall ends all use of the arguments of call. An unsent message is
 // dropped. A partly written one is completed from a copy, to keep the framing.
-func (w *writer) withdrawCall(call *pendingCall) {
+func (w *writer) withdrawCall(call *PendingCall) {
 	w.ioMutex.Lock()
 	defer w.ioMutex.Unlock()
 	w.mutex.Lock()
