@@ -16,6 +16,10 @@ const (
 	fallbackPattern = `nfs4_(read|write|commit):|pnfs_mds_fallback`
 	// dataServerErrorPattern matches failed I/O on a data server.
 	dataServerErrorPattern = `ff_layout_\w+_error`
+	// unknownXIDPattern matches a reply to no call.
+	unknownXIDPattern = `xprt_lookup_rqst:`
+	// disconnectionPattern matches a connection that the client has given up.
+	disconnectionPattern = `xprt_disconnect_force:`
 )
 
 // enableTracepoints runs in the guest before it connects. It patches the kernel's
@@ -24,7 +28,9 @@ func enableTracepoints() error {
 	var reply Reply
 	err := SystemCalls{}.RunScript(Request{Path: tracingDirectory, Script: `
 		echo 8192 >buffer_size_kb
-		for event in events/nfs4/*{layout,pnfs,deviceinfo,reclaim,setattr}* events/nfs4/nfs4_{read,write,commit,open_file,close}; do
+		echo 'status != 0' >events/sunrpc/xprt_lookup_rqst/filter
+		for event in events/sunrpc/xprt_{lookup_rqst,disconnect_force} \
+			events/nfs4/*{layout,pnfs,deviceinfo,reclaim,setattr}* events/nfs4/nfs4_{read,write,commit,open_file,close}; do
 			echo 1 >"$event/enable"
 		done`}, &reply)
 	if err == nil && reply.ExitCode != 0 {
