@@ -144,6 +144,21 @@ func (t *Table) LockIfActive(id object.FileID) *Entry {
 	return entry
 }
 
+// MatchesIdleEntry reports whether file id is in memory, is unlocked and satisfies
+// condition, which must change nothing. It never blocks.
+func (t *Table) MatchesIdleEntry(id object.FileID, condition func(*Entry) bool) bool {
+	shard := &t.shards[id%shardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	// This reverses the lock order of Unlock, but TryLock cannot deadlock.
+	entry := shard.entries[id]
+	if entry == nil || !entry.mutex.TryLock() {
+		return false
+	}
+	defer entry.mutex.Unlock()
+	return entry.File != nil && condition(entry)
+}
+
 func (t *Table) lock(id object.FileID, canLoad bool) (*Entry, error) {
 	shard := &t.shards[id%shardCount]
 	shard.mutex.Lock()

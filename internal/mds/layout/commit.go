@@ -72,6 +72,14 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	return result, nil
 }
 
+// CanCommitWithoutWait implements nfsserver.Layouts. It refuses every Linux host, because the
+// recall for which recallDuringCommit waits can become due at any time.
+func (m *Manager) CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool {
+	return m.Files.MatchesIdleEntry(file, func(entry *filestate.Entry) bool {
+		return entry.File.IsHeldBy(client) && !entry.File.Intent.SavesWithoutCommit
+	})
+}
+
 func (m *Manager) announceAppend(file *recovery.File, offset, length uint64) error {
 	if offset > object.MaxLength || length > object.MaxLength-offset {
 		return nfs4.ErrFBig

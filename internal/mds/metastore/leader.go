@@ -55,6 +55,9 @@ func (l *Leader) GetCommittedIndex() uint64 { return l.committedIndex.Load() }
 // be nil and must not exceed MaxBatchBytes.
 func (l *Leader) Submit(batch *Batch) { l.SubmitWithDelta(batch, nil, 0) }
 
+// HasSpareCapacity reports whether the backlog is far from the size at which Submit blocks.
+func (l *Leader) HasSpareCapacity() bool { return l.queue.backlogCost.Load() < maxBacklogCost*3/4 }
+
 // SubmitWithDelta is Submit, and adds delta to counter atomically with batch, unless batch is empty.
 func (l *Leader) SubmitWithDelta(batch *Batch, counter *Counter, delta int64) {
 	if batch.IsEmpty() {

@@ -186,6 +186,12 @@ func (s *cacheShard) removeIdleNode(node *cacheNode) {
 	s.idleCount--
 }
 
+// IsInodeIdle reports whether inode id is in memory and unlocked. It never blocks.
+func (n *Namespace) IsInodeIdle(id object.FileID) bool {
+	_, isIdle := n.cache.copyIdleInode(id, false)
+	return isIdle
+}
+
 // pinInode returns the loaded node of id. The caller must unpin it, and must hold no inode lock,
 // because a load can read the disk.
 func (n *Namespace) pinInode(id object.FileID) (*cacheNode, error) {

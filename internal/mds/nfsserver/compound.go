@@ -50,6 +50,10 @@ type compound struct {
 	operations []operation
 	// operationBuffer holds the operations of a short compound.
 	operationBuffer [8]operation
+	// isInline means that the compound must not block. needsGoroutine is set if it has
+	// therefore stopped before the operation at nextIndex.
+	isInline, needsGoroutine bool
+	nextIndex                int
 	// sequence is nil in a compound without SEQUENCE.
 	sequence *nfs4.SequenceArgs
 	client   clientstate.Key
@@ -78,21 +82,20 @@ var compoundPool = sync.Pool{New: func() any { return new(compound) }}
 
 // executeCompound encodes the reply of request, which is sent once all that it
 // reveals is durable.
-func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.Request, decoder *nfs4.RequestDecoder) {
-	output := request.BeginReply()
-	start := output.Len()
+func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.Request, decoder *nfs4.RequestDecoder, isInline bool) {
 	c := compoundPool.Get().(*compound)
 	*c = compound{
 		Server:         s,
 		ctx:            ctx,
 		rpcRequest:     request,
 		decoder:        decoder,
+		isInline:       isInline,
 		startTime:      time.Now(),
 		connection:     connection{request.Conn()},
 		minorVersion:   decoder.MinorVersion,
 		peer:           client,
 		view:           s.namespace.BeginView(),
-		reply:          nfs4.BeginReply(output, decoder.Tag),
+		reply:          nfs4.BeginReply(request.BeginReply(), decoder.Tag),
 		replyLimit:     session.MaxMessageSize,
 		overflowStatus: nfs4.ErrRepTooBig,
 	}
@@ -108,11 +111,14 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 	default:
 		c.skipCommitWait()
 	}
+	c.replyOrContinue()
+}
+
+func (c *compound) completeExecution() {
 	if c.hasRequest && len(c.request.CachedReply) > 0 {
-		output.Truncate(start)
-		xdr.Raw(output, c.request.CachedReply)
+		c.reply.ReplaceReply(c.request.CachedReply)
 	}
-	client.pendingReplies.Add(1)
+	c.peer.pendingReplies.Add(1)
 	c.scheduleReply()
 }
 
@@ -188,8 +194,15 @@ func (c *compound) executeSequence() {
 		OperationCount:   c.decoder.OperationCount,
 		MinimumReplySize: c.reply.Len() + sequenceResultSize,
 		Fingerprint:      c.computeFingerprint(),
+		MustNotWait:      c.isInline,
 	})
-	if errors.Is(err, nfs4.ErrBadSession) {
+	isSessionLost := errors.Is(err, nfs4.ErrBadSession)
+	// The replay record of a lost session may be on the disk.
+	if c.isInline && (isSessionLost || errors.Is(err, session.ErrSlotBusy)) {
+		c.needsGoroutine = true
+		return
+	}
+	if isSessionLost {
 		c.handleLostSession()
 		return
 	}
@@ -223,7 +236,12 @@ func (c *compound) computeFingerprint() uint64 {
 
 // executeFrom runs the operations from firstIndex on, until one fails.
 func (c *compound) executeFrom(firstIndex int) {
-	for _, op := range c.operations[firstIndex:] {
+	for c.nextIndex = firstIndex; c.nextIndex < len(c.operations); c.nextIndex++ {
+		op := c.operations[c.nextIndex]
+		if c.isInline && !c.canRunInline(op.args) {
+			c.needsGoroutine = true
+			return
+		}
 		var result xdr.Value
 		status := op.status
 		if status == nfs4.OK {

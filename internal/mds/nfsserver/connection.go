@@ -35,9 +35,17 @@ type peer struct {
 func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup)}
 	defer client.pendingReplies.Wait()
-	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request) }
+	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request, false) }
+	inlineHandler := func(_ context.Context, request *rpc.Request) bool {
+		// A full list of groups leads to a query of the user database.
+		isAccepted := len(request.Credential.Groups) < rpc.MaxGroupCount
+		if isAccepted {
+			s.handleRequest(ctx, client, request, true)
+		}
+		return isAccepted
+	}
 	conn := rpc.NewConn(transport, rpc.Config{
-		Programs:       append([]rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}}, otherPrograms...),
+		Programs:       append([]rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler, InlineHandler: inlineHandler}}, otherPrograms...),
 		MaxMessageSize: maxRPCMessageSize,
 		Limiter:        limiter,
 	})
@@ -60,7 +68,7 @@ func RefuseConnection(ctx context.Context, transport net.Conn, limiter rpc.Limit
 	}).Serve(ctx) // Every connection ends with an error.
 }
 
-func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Request) {
+func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Request, isInline bool) {
 	if request.Procedure != nfs4.ProcedureCompound {
 		request.Reject(rpc.ErrProcedureUnavailable)
 		return
@@ -70,7 +78,7 @@ func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Re
 		request.Reject(rpc.ErrGarbageArgs)
 		return
 	}
-	s.executeCompound(ctx, client, request, decoder)
+	s.executeCompound(ctx, client, request, decoder, isInline)
 }
 
 // connection adapts an RPC connection to session.Connection.

@@ -26,6 +26,8 @@ type Layouts interface {
 	// RECLAIM_COMPLETE. A stateid that is not a layout stateid has been checked.
 	GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
 	CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error)
+	// CanCommitWithoutWait never blocks. It reports whether CommitLayout needs no disk, client or data server.
+	CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool
 	// ReturnLayout applies the stateid rules of RFC 9737. file is 0 unless the
 	// return type is nfs4.ReturnFile.
 	ReturnLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error)

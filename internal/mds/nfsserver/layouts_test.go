@@ -31,6 +31,8 @@ type fakeLayouts struct {
 	attributeError error
 	// refreshAttributes, if not nil, implements RefreshAttributes.
 	refreshAttributes func() error
+	// waitInCommit, if not nil, runs in CommitLayout.
+	waitInCommit func()
 	// discardsCalls keeps the mutex out of benchmarks.
 	discardsCalls bool
 
@@ -78,7 +80,14 @@ func (f *fakeLayouts) GetLayout(_ context.Context, client clientstate.Key, file 
 
 func (f *fakeLayouts) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
 	f.recordCall(layoutCall{method: "CommitLayout", client: client, file: file, stateID: args.StateID})
+	if f.waitInCommit != nil {
+		f.waitInCommit()
+	}
 	return new(nfs4.LayoutCommitResult), nil
+}
+
+func (f *fakeLayouts) CanCommitWithoutWait(clientstate.Key, object.FileID) bool {
+	return f.waitInCommit == nil
 }
 
 func (f *fakeLayouts) ReturnLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {

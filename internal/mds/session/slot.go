@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +18,9 @@ const (
 	// the client did not ask for it, in bytes.
 	alwaysCachedReplySize = 2048
 )
+
+// ErrSlotBusy is the result of BeginRequest with MustNotWait while the slot has a request in progress.
+var ErrSlotBusy = errors.New("the slot has a request in progress")
 
 // slot is one entry of a session's reply cache (RFC 8881 section 2.10.6). Its
 // mutex is held from BeginRequest to EndRequest, so a retry of a request that
@@ -43,6 +47,8 @@ type RequestSummary struct {
 	MinimumReplySize int
 	// Fingerprint is equal for a request and its retries, and usually differs otherwise.
 	Fingerprint uint64
+	// MustNotWait replaces the wait for the slot by ErrSlotBusy.
+	MustNotWait bool
 }
 
 // Request is a compound that occupies a slot. While it does, its client's lease
@@ -82,7 +88,11 @@ func (m *Manager) BeginRequest(args *nfs4.SequenceArgs, summary RequestSummary) 
 	if limit, status := request.GetReplyLimit(); summary.MinimumReplySize > limit {
 		return Request{}, status
 	}
-	request.slot.mutex.Lock()
+	if !summary.MustNotWait {
+		request.slot.mutex.Lock()
+	} else if !request.slot.mutex.TryLock() {
+		return Request{}, ErrSlotBusy
+	}
 	if err := request.occupySlot(args.SequenceID, summary.Fingerprint); err != nil {
 		request.slot.mutex.Unlock()
 		return Request{}, err

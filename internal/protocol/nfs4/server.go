@@ -143,6 +143,12 @@ func (e *ReplyEncoder) ReplaceLastResult(opcode Opcode, status Status) {
 	e.AppendResult(opcode, status, nil)
 }
 
+// ReplaceReply replaces the whole reply with the Bytes of an earlier one. No result may follow.
+func (e *ReplyEncoder) ReplaceReply(encoded []byte) {
+	e.codec.Truncate(e.statusPosition)
+	xdr.Raw(e.codec, encoded)
+}
+
 // Len returns the encoded size of the reply.
 func (e *ReplyEncoder) Len() int { return e.codec.Len() - e.statusPosition }
 
