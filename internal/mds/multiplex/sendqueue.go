@@ -74,11 +74,26 @@ func (q *sendQueue) sendData(sender *stream, data []byte) error {
 		return net.ErrClosed
 	}
 	if q.err == nil {
-		q.pending = append(appendFrameHeader(q.pending, frameData, sender.id, len(data)), data...)
-		q.activity.recordSend(sender)
-		q.nonempty.Signal()
+		q.appendDataLocked(sender, data)
 	}
 	return q.err
+}
+
+// trySendData returns false where sendData would wait or fail.
+func (q *sendQueue) trySendData(sender *stream, data []byte) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.err != nil || len(q.pending) >= maxPendingSize {
+		return false
+	}
+	q.appendDataLocked(sender, data)
+	return true
+}
+
+func (q *sendQueue) appendDataLocked(sender *stream, data []byte) {
+	q.pending = append(appendFrameHeader(q.pending, frameData, sender.id, len(data)), data...)
+	q.activity.recordSend(sender)
+	q.nonempty.Signal()
 }
 
 func (q *sendQueue) sendControl(kind frameKind, id uint64, length int) {

@@ -84,6 +84,21 @@ func (s *stream) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
+// TryWrite writes all of data if that needs no wait, and otherwise nothing.
+func (s *stream) TryWrite(data []byte) (isWritten bool) {
+	if len(data) > maxFrameLength || !s.writeMutex.TryLock() {
+		return false
+	}
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err != nil || s.credit < len(data) || !s.link.sendQueue.trySendData(s, data) {
+		return false
+	}
+	s.credit -= len(data)
+	return true
+}
+
 // takeCredit waits for permission to send from 1 to limit bytes.
 func (s *stream) takeCredit(limit int) (int, error) {
 	s.mutex.Lock()

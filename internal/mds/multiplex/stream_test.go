@@ -1,6 +1,7 @@
 package multiplex
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -80,4 +81,55 @@ func TestCloseEndsAWriteThatWaitsForAPausedPeer(t *testing.T) {
 		}
 		writers.Wait()
 	})
+}
+
+func TestTryWriteStopsAtTheWindowAndAtTheQueueLimit(t *testing.T) {
+	local, remote := net.Pipe()
+	defer remote.Close()
+	// The link has no flushing goroutine, so its queue only grows.
+	paused := &link{connection: local, sendQueue: newSendQueue(), streamsByID: map[uint64]*stream{}}
+	defer paused.fail(net.ErrClosed)
+	fillStream := func() (byteCount int) {
+		opened, err := paused.openStream()
+		require.NoError(t, err)
+		for byteCount <= windowSize && opened.TryWrite(make([]byte, maxFrameLength)) {
+			byteCount += maxFrameLength
+		}
+		return byteCount
+	}
+	for range maxPendingSize / windowSize {
+		require.Equal(t, windowSize, fillStream())
+	}
+	require.Zero(t, fillStream())
+}
+
+// Small messages use TryWrite, unless a large one has taken the window or is being written.
+func TestSmallAndLargeMessagesKeepTheirFraming(t *testing.T) {
+	const program, version, callCount = 1, 1, 50
+	p := &peer{t: t, handle: func(served net.Conn) {
+		echoArguments := func(_ context.Context, request *rpc.Request) {
+			xdr.Raw(request.BeginReply(), request.Args)
+			request.SendReply()
+		}
+		programs := []rpc.Program{{Number: program, Version: version, Handler: echoArguments}}
+		_ = rpc.NewConn(served, rpc.Config{Programs: programs}).Serve(t.Context()) // Every connection ends with an error.
+	}}
+	client := rpc.Start(p.requireStream(), rpc.Config{})
+	defer client.Close()
+	var callers sync.WaitGroup
+	for index, length := range []int{4, 200, 4000, maxFrameLength, windowSize} {
+		callers.Go(func() {
+			expected := bytes.Repeat([]byte{byte(index + 1)}, length)
+			for range callCount {
+				actual := make([]byte, length)
+				assert.NoError(t, client.Call(t.Context(), rpc.Call{
+					Program: program, Version: version, Procedure: 1,
+					Args:   xdr.Func(func(c *xdr.Codec) { xdr.FixedOpaque(c, expected) }),
+					Result: xdr.Func(func(c *xdr.Codec) { xdr.FixedOpaque(c, actual) }),
+				}))
+				assert.Equal(t, expected, actual)
+			}
+		})
+	}
+	callers.Wait()
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/multiplex"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // These ALPN names forward NFS connections to the leader's operator port. Each connection
@@ -49,6 +50,7 @@ type streamHeader struct {
 // forwardedConnection is a stream at the leader. It stands for the client's connection.
 type forwardedConnection struct {
 	net.Conn
+	rpc.TryWriter
 	client       net.Addr
 	isPrivileged bool
 }
@@ -96,7 +98,7 @@ func ServeStreams(ctx context.Context, connection net.Conn, serve func(client ne
 			return
 		}
 		client := netip.AddrPortFrom(netip.AddrFrom16(header.IP).Unmap(), header.Port)
-		serve(forwardedConnection{Conn: stream, client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged})
+		serve(forwardedConnection{Conn: stream, TryWriter: stream.(rpc.TryWriter), client: net.TCPAddrFromAddrPort(client), isPrivileged: header.IsPrivileged})
 	})
 }
 

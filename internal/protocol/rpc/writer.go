@@ -21,6 +21,12 @@ const (
 
 var streamWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, streamBufferSize) }}
 
+// TryWriter is a transport other than a socket on which a sender needs no goroutine.
+type TryWriter interface {
+	// TryWrite writes all of data if that needs no wait, and otherwise nothing.
+	TryWrite(data []byte) (isWritten bool)
+}
+
 // writer sends messages in order without blocking the sender.
 //
 // At most one goroutine flushes at a time. A sender that finds no flush running
@@ -31,8 +37,9 @@ var streamWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(ni
 // The queue is bounded by its producers: a reply counts as in flight until it is
 // written, and a call is withdrawn when its caller returns.
 type writer struct {
-	conn   *Conn
-	socket syscall.RawConn // nil if the transport is not a plain socket
+	conn      *Conn
+	socket    syscall.RawConn // nil if the transport is not a plain socket
+	tryWriter TryWriter       // nil if the transport is none
 
 	mutex    sync.Mutex
 	queue    []*message
@@ -51,6 +58,7 @@ type writer struct {
 
 func (w *writer) initialize(conn *Conn, socket syscall.RawConn) {
 	w.conn, w.socket, w.writeCallback = conn, socket, w.writeSocket
+	w.tryWriter, _ = conn.transport.(TryWriter)
 }
 
 // flushAction is what the sender of a queued message must do.
@@ -84,6 +92,7 @@ func (w *writer) queueMessage(m *message, inFlightCount int) flushAction {
 func (w *writer) startFlush(action flushAction) {
 	switch {
 	case action == flushIsRunning:
+	case w.tryWriter != nil && w.tryFlushStream():
 	case action == flushAfterYield:
 		go func() {
 			runtime.Gosched()
@@ -180,6 +189,26 @@ func (w *writer) advanceBatch(byteCount int) {
 		}
 	}
 	w.releaseBatch(completeCount)
+}
+
+// tryFlushStream passes the queue to tryWriter and reports whether the flush has ended.
+func (w *writer) tryFlushStream() (isFinished bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.queue) > 0 {
+		m := w.queue[0]
+		if hasPayload := len(m.segments[1]) > 0; hasPayload || !w.tryWriter.TryWrite(m.segments[0]) {
+			return false
+		}
+		w.queue = slices.Delete(w.queue, 0, 1)
+		m.releaseCall()
+		// The release of a reply takes Conn.mutex, which precedes mutex in the lock order.
+		w.mutex.Unlock()
+		m.release()
+		w.mutex.Lock()
+	}
+	w.flushing = false
+	return true
 }
 
 // writeStream writes the queue to a transport that only has a blocking Write.
