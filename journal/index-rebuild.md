@@ -48,3 +48,8 @@ which get their backup at the first start. The format version is unchanged: a st
 
 Pebble's manifest and marker files need a directory sync between them, which only the MDS had. The test for a power loss
 during `Open` now also requires that no rebuild ran, because a rebuild would hide that fault.
+
+## Stores of the first release
+
+2,048 files were written by 035220a, and one index bit was flipped on both servers before the upgrade. Both rebuilt their
+index, and every file was intact, with the bits at 40% and 60% of the table and at 8% and 12%.

@@ -49,3 +49,9 @@ reply is lost. No schedule has reached either.
 - A read that pairs an old size with data from after a truncate looks like a torn append, and is none.
 - The state "blocked by revoked writes" was counted 82 times in 100,000 schedules, and the default 4,000 reached it by
   luck. A fault that orders its steps now gives 245 in 4,000.
+
+## Results
+
+`go test ./test/simulation -cpu 12 -run 'Random|Revoked|Hosts' -schedules 200000 -first-seed 1000001` runs a million
+schedules in about 25 minutes of CPU time. At b6ab03c two failed: the last fault above, and a case of the third exemption
+that the oracle missed because it looked at a disk that was already wiped. At 8b539aa none failed.
