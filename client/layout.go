@@ -20,6 +20,8 @@ const (
 	// maxDrainDoublings limits how often drainTimeout doubles after recalls that let no write
 	// finish. Without the doubling, the writers of a slow disk would cancel each other forever.
 	maxDrainDoublings = 4
+	// revocationPollInterval leaves a writer most of the 3 s for which its next grant is reserved.
+	revocationPollInterval = 500 * time.Millisecond
 	// firstUseTimeout is how long a recall waits for a new layout to be put to use.
 	firstUseTimeout = 50 * time.Millisecond
 )
@@ -214,6 +216,37 @@ func (s *fileState) releaseAfterDrain(timeout time.Duration) {
 		l.write.hasDrainTimer = true
 		time.AfterFunc(timeout, l.write.cancel)
 	}
+}
+
+// releaseAfterRestart is beginRelease without a timeout, because a canceled write is sent
+// again, which would add to the load of a busy disk.
+func (s *fileState) releaseAfterRestart() {
+	s.writes.log.Stop()
+	s.layouts.isReleasing = true
+	s.dropReadLayout()
+	if held := s.layouts.write; held != nil && !s.writes.log.IsDrained() {
+		s.pollForRevocation(held)
+	}
+}
+
+// pollForRevocation cancels the writes in flight under held once the file changes. No recall
+// reaches a layout from before a restart, and a hung write must not outlast the reserved grant.
+func (s *fileState) pollForRevocation(held *layout) {
+	time.AfterFunc(revocationPollInterval, func() {
+		if held.ctx.Err() != nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(held.ctx, revocationPollInterval)
+		defer cancel()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		_ = s.revalidate(ctx) // It times out if the writes are in doubt. The next poll follows any other failure.
+		if s.writes.isInDoubt {
+			held.cancel()
+		} else {
+			s.pollForRevocation(held)
+		}
+	})
 }
 
 // advanceRelease ends a release once nothing is left to tell the server.

@@ -95,9 +95,8 @@ func isSameIdentity(a, b *rpc.Credential) bool {
 
 func collectOpenReclaims(s *fileState, tasks *taskList) {
 	// Layouts are not reclaimed. The writes in flight finish, and are committed with the old stateid.
-	// One that hangs is canceled in time to ask for the next grant while that is still reserved.
 	s.layouts.hasStateID = false
-	s.beginRelease(drainTimeout << maxDrainDoublings)
+	s.releaseAfterRestart()
 	for _, file := range s.opens {
 		if !file.isStateLost {
 			tasks.add(file.credential, &openTask{file: file, claim: nfs4.ClaimPrevious})
