@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,9 @@ func (e *testCase) runLog(ctx context.Context, use func(context.Context, *sessio
 	violations := log.CheckReads(tracked.history)
 	e.addViolations(tracked.name, violations...)
 	if isFinal && len(violations) == 0 {
+		if slices.ContainsFunc(tracked.history, func(c model.Change) bool { return c.Kind == model.Truncate }) {
+			tracked.checks = nil // The resolved history lacks the removed appends, which explain earlier sizes.
+		}
 		tracked.history = log.ResolveAppends(tracked.history)
 		tracked.log = nil
 		e.files = append(e.files, tracked)

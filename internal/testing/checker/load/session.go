@@ -29,7 +29,7 @@ type trackedFile struct {
 	history model.FileHistory
 	// checks wait until the outcome of the changes around them is known.
 	checks []func(model.FileHistory) []model.Violation
-	// log is not nil while the offsets of the appends in history are unknown. It replaces checks.
+	// log is not nil while the offsets of the appends in history are unknown. checks need those offsets.
 	log *model.Log
 }
 
@@ -51,9 +51,7 @@ func (f *trackedFile) endChanges(indexes []int, isSaved bool) {
 func (f *trackedFile) addCheck(check func(model.FileHistory) []model.Violation) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.log == nil {
-		f.checks = append(f.checks, check)
-	}
+	f.checks = append(f.checks, check)
 }
 
 // session records the calls on one open file.
