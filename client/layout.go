@@ -238,9 +238,10 @@ func (s *fileState) pollForRevocation(held *layout) {
 		}
 		ctx, cancel := context.WithTimeout(held.ctx, revocationPollInterval)
 		defer cancel()
+		// This times out if the writes are in doubt. The next poll follows any other failure.
+		_, _ = s.client.fetchAttributes(ctx, s.handle)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		_ = s.revalidate(ctx) // It times out if the writes are in doubt. The next poll follows any other failure.
 		if s.writes.isInDoubt {
 			held.cancel()
 		} else {
