@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"syscall"
 	"time"
 )
 
@@ -34,8 +35,8 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 	case source.mayBeSameFile(target):
 		return openExisting(ctx, target, 0, writeInPlace)
 	case c.isReplaceable(ctx, source, target):
-		// A writable file can be in a directory that is not writable.
-		if output, err := createTemporary(ctx, source, target); !errors.Is(err, fs.ErrPermission) {
+		// A writable file can be in a directory that is not writable, or at its file limit.
+		if output, err := createTemporary(ctx, source, target); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EDQUOT) {
 			return output, err
 		}
 	}

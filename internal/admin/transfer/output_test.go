@@ -49,3 +49,19 @@ func TestOverwriteKeepsGroupInSetgidDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, os.Getegid(), Local{}.GetIdentity(info).GID)
 }
+
+// quotaFileSystem has reached its file limit.
+type quotaFileSystem struct{ Local }
+
+func (q quotaFileSystem) Open(ctx context.Context, path string, flag int, permissions os.FileMode) (File, error) {
+	if flag&os.O_CREATE != 0 {
+		return nil, syscall.EDQUOT
+	}
+	return q.Local.Open(ctx, path, flag, permissions)
+}
+
+func TestOverwriteSucceedsAtFileLimit(t *testing.T) {
+	createFiles(t, "source", "target")
+	require.NoError(t, copyPaths(t, quotaFileSystem{}, false, "source", "target"))
+	requireContent(t, "target", "source")
+}
