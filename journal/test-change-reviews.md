@@ -56,3 +56,27 @@ The two tightened tests passed once on NFS 4.2, with Linux 6.1 and 6.12.
 | The repair check of `internal/testing/bench/history` (commit `aa6ea47`) | It has a `ClockTolerance`. | No. It assumed one clock, which a run on many machines lacks. | Yes at the default of 0, which every run on one machine uses; only `bench check-repairs` can set it. A tolerance excuses an overlap of a copy and a layout, or a fence before its report, of up to that length. The data servers' own order of fences, writes and copies uses no tolerance. A test checks both sides of the limit. | None. |
 | `TestEveryMemberEnforcesAccessRules` (commit `ccedf60`) | The forwarded client uses the multiplexed protocol. | No. The protocol changed. | Yes. The three assertions are unchanged, and the accepted case shows that the refusals do not come from a protocol error. | None. |
 | The simulation's oracle (commit `3e27bcf`) | It ignores a revoked write in the reply to a read that has already ended. | Yes. The client had timed out and discards that reply, so nobody saw the bytes. | Yes for every reply that a client receives, and for settled files. A live read could take the same path, which `docs/guarantees.md` now lists as a limit. | None. |
+
+## Review of the changes from `035220a` to `8d7caba`
+
+Renames, moved tests and added assertions are not listed.
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `TestWritersWithOppositePartitionsConverge`, no spare server | One partition ends before the other writer fails. | No. The ranges are disjoint, so repeating both writes was correct. Whole-file epochs cannot prove that, so after 20 s one writer now gets `ErrDataLost`. | No. Nothing covered two failing writers. | Added `TestLongOppositePartitionsLoseNoSavedData`. The error is a regression in availability, and [remains](correctness-review.md#what-remains). |
+| `TestCloseSavesDataAfterAFailedWrite` | Replaced by a test of what other hosts read on default mounts. | No. | No. The new one allows writes after `close`, and needs no canceled write beside a second writer. | Added `TestCloseOnSyncMountSavesDataAfterAFailedWrite` for a killed server. A canceled write is required only of the scripted client. |
+| The two Linux checker tests | One, with default options and a plain `close`. | No. | Stricter for default mounts. | None. |
+| The checker's `append` case | Checked read by read, without the size at a write-only open. | No. | Stricter for reads, weaker for those sizes. | Restored the sizes for every log without a truncate. |
+| The checker: short write, `ESTALE` from `fstat` | Accepted with an accepted `EIO`, or after an outage. | Yes. Linux returns a short count for an error after a part of the data, and `ESTALE` was accepted from the next call. | Yes. | None. |
+| The checker: `mds_quiet`, partitions, eviction | No pause in the faults; a partition from data servers excuses no error; with a long lease, a crashed client is evicted. | The pause hid the renewal of grace. | Stricter, but with a lease above 15 s no crashed client's lease expires. | None. |
+| The checker's `evidence` window | It starts at the file's grant. | Yes. A report can belong to an abandoned call. | Yes. A failure on that connection is still required. | None. |
+| `TestQuotaStopsWriterThatNeverCommits` | `EIO` may precede `EDQUOT`. | No, but only `EIO` can make `close` fail. | Weaker for the first errno, stricter for the data. | None. The changelog names it. |
+| `TestTimestampsIncreaseAcrossRestartWithEarlierClock` | It steps by 200 ms, not 1 h. | Yes. It required timestamps that stand still for an hour. | Yes, within the 1 s that is promised. | None. |
+| The refusals of a damaged, old or missing index | They require a rebuild. | Superseded. | Yes. They require the exact content. | None. |
+| `TestStatusNamesMemberThatOthersWaitFor` | One of the two members lags. | Yes. It required two complete members to wait. | Yes. | None. |
+| `TestMaintenanceSuspendsRemirroringAcrossRestart` | It expects `degraded`. | Yes. It required `clean` with an offline mirror. | Stricter. | None. |
+| The two tests of a restarted source; `TestNothingIsCopiedOrDroppedWithoutSource` | The writes lack receipts; surviving ranges are readable. | Superseded. | Yes. The waits are still required where they apply. | None. |
+| The simulation's `checkFence` | A cut at a pending append is allowed. | Superseded. | Weaker: it trusts the server's own record, for the rest of the schedule. The data checks are unchanged. | Added `TestRemovalOfUnmirroredTailKeepsAcknowledgedWrite` for a wrong cut that the default schedules missed. |
+| The simulation's `checkReclaimVerdict` | A closed file needs no evidence. | Yes. It had no open to reclaim. | Yes. The oracle must have seen the close. | None. |
+| The benchmark's repair check | A report or an interrupted create excuses no repair. | Yes. | Stricter. | None. |
+| `writelog`, `contention_test.go`, `fusefs/file_test.go` | Removed with their code. | No. | Yes. The convergence test moved with all its seeds. | None. |
