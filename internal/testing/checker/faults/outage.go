@@ -34,13 +34,12 @@ func killMember(ctx context.Context, s *sequence) error {
 	return s.runWhileKilled(newSleep(ctx, s.drawOutage()), members[:count]...)
 }
 
-// pauseMember pauses the leader. Its clock goes on, so it may expire leases when it resumes.
+// pauseMember pauses the leader. Its clock goes on, but no connected client may lose its lease.
 func pauseMember(ctx context.Context, s *sequence) error {
 	members, err := s.drawMembers(ctx)
 	if err != nil {
 		return err
 	}
-	defer s.Load.AllowLeaseExpiry()()
 	return s.runWhilePaused(newSleep(ctx, s.drawOutage()+s.drawDuration(2*time.Second)), members[0])
 }
 

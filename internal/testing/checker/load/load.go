@@ -210,9 +210,6 @@ func (l *Load) evictClient(ctx context.Context, name string) error {
 	return nil
 }
 
-// AllowLeaseExpiry accepts the errors of an expired lease from all clients, until end is called.
-func (l *Load) AllowLeaseExpiry() (end func()) { return l.leaseRisk.startOutage() }
-
 // TakeCleanFiles returns the private files that have been reclaimed for writing
 // without an error report. Only the first call returns any.
 func (l *Load) TakeCleanFiles() map[object.FileID]bool { return l.reclaims.takeCleanFiles() }
