@@ -10,6 +10,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/leasecache"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/lru"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -31,17 +32,19 @@ const (
 // maxCachedCallerCount bounds the identities whose rights in one directory are cached.
 const maxCachedCallerCount = 32
 
-// metadataCache answers for names, attributes and listings without a request.
+// metadataCache answers for names, attributes, listings and read-only opens without a request.
 //
 // Invariant: an answer equals one that the server could give now. The server invalidates a record
 // for this client's own changes as for any other's, so no request has to declare what it changes.
 type metadataCache struct {
 	client *Client
 
+	// mutex may be taken under that of a fileState.
 	mutex sync.Mutex
 	// records holds a *cachedAttributes, *cachedDirectory or *cachedEntry, by the kind of the subject.
-	records    *leasecache.Cache[any]
-	isRenewing bool
+	records         *leasecache.Cache[any]
+	isRenewing      bool
+	idleOpensByFile *lru.Map[object.FileID, []*idleOpen]
 }
 
 // cachedAttributes is the record of an attributes subject.
@@ -99,8 +102,8 @@ func (d *cachedDirectory) addRights(caller *rpc.Credential, access uint32) {
 }
 
 func newMetadataCache(client *Client) *metadataCache {
-	m := &metadataCache{client: client}
-	m.records = leasecache.New[any](maxCacheBytes, func(coherence.Subject) {})
+	m := &metadataCache{client: client, idleOpensByFile: lru.NewMap[object.FileID, []*idleOpen](maxIdleOpenCount)}
+	m.records = leasecache.New[any](maxCacheBytes, m.handleRemoval)
 	return m
 }
 

@@ -97,6 +97,9 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		return nil, fmt.Errorf("dial mirrorfs at %v: %w", addresses, err)
 	}
 	c.root = Handle(root)
+	if c.cache != nil {
+		go c.cache.checkIdleOpens()
+	}
 	return c, nil
 }
 

@@ -33,6 +33,7 @@ type File struct {
 
 	// The remaining fields are guarded by state.mutex.
 	stateID nfs4.StateID
+	origin  openOrigin
 	// isStateLost means that the server does not know stateID.
 	isStateLost bool
 	// err fails all I/O. writeErr fails writes, Sync and Close, because unsaved
@@ -251,6 +252,9 @@ func (f *File) beginClose() bool {
 		return false
 	}
 	f.isClosing = true
+	if f.retainOpen() {
+		s.removeOpens(func(file *File) bool { return file == f })
+	}
 	if f.isWritable() || s.locks.isHeldThrough(f) {
 		f.closeAfter = s.writes.log.GetLast()
 		s.writes.log.Flush()

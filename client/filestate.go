@@ -82,8 +82,12 @@ func (s *fileState) advance() {
 	}
 }
 
+func (s *fileState) isUnused() bool {
+	return len(s.opens) == 0 && !s.layouts.isReleasing && !s.update.isActive
+}
+
 func (s *fileState) removeIfUnused() {
-	if len(s.opens) > 0 || s.layouts.isReleasing || s.update.isActive {
+	if !s.isUnused() {
 		return
 	}
 	s.dropLayouts()

@@ -198,6 +198,8 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 	s := f.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// Only a CLOSE ends the lock state that the server binds to this open.
+	f.origin = openOrigin{}
 	// The next holder must see the writes made under a lock that is released or downgraded.
 	if s.isLocked(lock) {
 		if err := s.saveAndWait(ctx); err != nil {

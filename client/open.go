@@ -14,7 +14,11 @@ import (
 
 // OpenHandle opens a regular file. flag is as for OpenFile, without os.O_CREATE.
 func (c *Client) OpenHandle(ctx context.Context, handle Handle, flag int) (*File, error) {
-	return c.open(ctx, openRequest{target: location{base: handle}, isByHandle: true, flag: flag &^ (os.O_CREATE | os.O_EXCL)})
+	request := openRequest{target: location{base: handle}, isByHandle: true, flag: flag &^ (os.O_CREATE | os.O_EXCL)}
+	if c.cache != nil && request.flag == os.O_RDONLY {
+		return c.cache.openForReading(ctx, request)
+	}
+	return c.open(ctx, request)
 }
 
 // OpenAt opens the entry name of parent. With os.O_CREATE it creates a missing
@@ -30,6 +34,7 @@ type openRequest struct {
 	name       string // for File.Name
 	flag       int
 	mode       uint32
+	origin     openOrigin
 }
 
 func (r *openRequest) getAccess() nfs4.ShareAccess {
@@ -69,6 +74,7 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 		flag:       request.flag,
 		access:     request.getAccess(),
 		credential: c.getCredential(ctx),
+		origin:     request.origin,
 		// Each File is its own open-owner, so that opens and closes of one file never race for a stateid.
 		owner: strconv.FormatUint(c.openCount.Add(1), 36),
 	}

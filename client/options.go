@@ -32,8 +32,8 @@ type Options struct {
 	// MaxUnsavedBytes bounds the memory of writes that are not yet saved. At the
 	// bound, writers wait. Each concurrent writer can exceed it by 1 MiB.
 	MaxUnsavedBytes int64
-	// CachesDirectories lets Lookup, GetAttributes and ReadDirPage answer without
-	// a request, from a cache of at most 128 MiB that the server keeps exact. It
+	// CachesDirectories lets Lookup, GetAttributes, ReadDirPage and a read-only OpenHandle
+	// answer without a request, from a cache of at most 128 MiB that the server keeps exact. It
 	// suits an adapter that walks paths one name at a time. If this client is then
 	// cut off, other clients' changes of what it has cached wait for up to 150 ms.
 	CachesDirectories bool

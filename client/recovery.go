@@ -34,6 +34,7 @@ func (h stateHolder) EndRecovery() {
 
 // Reclaim follows the order of RFC 9737: opens, locks, then error reports.
 func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery) error {
+	h.client.cache.discardOpens()
 	for _, collect := range []func(*fileState, *taskList){collectOpenReclaims, collectLockReclaims, collectErrorReports} {
 		if err := h.runTasks(ctx, recovery, collect); err != nil {
 			return err

@@ -60,4 +60,8 @@ var cacheMutations = []mutation{
 		patch{cacheWaitPath, "open.Access&openstate.ShareWrite != 0", "open.Access&openstate.ShareWrite != 0 && false"}),
 	newCacheClusterMutation("cache: watch a file that is open for writing", "TestAttributesOfFileWithWriterAreNotCached", "answered from the cache",
 		patch{cacheWatchPath, "c.opens.HasWriter(file) || ", ""}),
+	newCacheClusterMutation("cache: reuse another user's open", "TestIdleOpenIsReusedOnlyIfOpenWouldHaveSameResult", "permission denied",
+		patch{"client/idleopen.go", " && isSameIdentity(idle.credential, caller)", ""}),
+	newCacheClusterMutation("cache: retain an open that has locks", "TestCloseOfReusedOpenReleasesItsLocks", "Should be false",
+		patch{"client/lock.go", "f.origin = openOrigin{}", ""}),
 }

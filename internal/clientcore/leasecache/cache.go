@@ -105,6 +105,9 @@ func (c *Cache[V]) ApplyInvalidations(received coherence.Invalidations) coherenc
 	return c.applied
 }
 
+// Clear discards every value.
+func (c *Cache[V]) Clear() { c.restartAt(c.applied) }
+
 // restartAt discards every value, because the invalidations before position are unknown.
 func (c *Cache[V]) restartAt(position coherence.Position) {
 	for subject := range c.values.All {
