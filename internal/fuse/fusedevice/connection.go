@@ -32,9 +32,9 @@ type Syncer interface {
 // Connection serves one mount.
 //
 // Invariant: exactly one worker is the reader. It passes each request to another
-// worker, except LOOKUP, FORGET, FLUSH, RELEASE, OPENDIR, RELEASEDIR and a small
-// WRITE from write(2). Those usually need no wait, so it serves them inline. If one
-// does, the file system must call PrepareToWait, which passes the reader's role on.
+// worker, except those that usually need no wait; see request.startsInline. It serves
+// them inline. If one does wait, the file system must call PrepareToWait, which
+// passes the reader's role on.
 type Connection struct {
 	device   *os.File
 	raw      syscall.RawConn
@@ -131,5 +131,8 @@ func (c *Connection) PrepareToWait(requestID uint64) {
 		c.startReader()
 	}
 }
+
+// ReleaseReader is PrepareToWait for a caller that does not know the ID of its request.
+func (c *Connection) ReleaseReader() { c.PrepareToWait(c.inlineID.Load()) }
 
 func (c *Connection) startReader() { c.takeWorker().tasks <- nil }

@@ -12,6 +12,7 @@ import (
 const (
 	opLookup      = 1
 	opForget      = 2
+	opGetAttr     = 3
 	opSetAttr     = 4
 	opSymlink     = 6
 	opMknod       = 8
@@ -20,6 +21,7 @@ const (
 	opRmdir       = 11
 	opRename      = 12
 	opLink        = 13
+	opOpen        = 14
 	opRead        = 15
 	opWrite       = 16
 	opRelease     = 18
@@ -88,8 +90,10 @@ func (r request) isChange() bool {
 // startsInline reports whether the request usually needs no wait; see Connection.
 func (r request) startsInline() bool {
 	switch r.getOpcode() {
-	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir:
+	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opGetXattr:
 		return true
+	case opOpen:
+		return r.getUint32(unsafe.Offsetof(fuse.OpenIn{}.Flags))&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
 	case opWrite:
 		return r.getUint32(unsafe.Offsetof(fuse.WriteIn{}.Size)) <= maxInlineWriteSize && !r.isWriteBack()
 	default:

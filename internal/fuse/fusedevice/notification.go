@@ -23,7 +23,7 @@ func (c *Connection) StoreData(nodeID, offset uint64, data []byte) error {
 
 // sendNotification takes a code of go-fuse, which is the negated code of the protocol.
 func (c *Connection) sendNotification(code int32, arguments any, data []byte) error {
-	c.PrepareToWait(c.inlineID.Load())
+	c.ReleaseReader()
 	header := &fuse.OutHeader{Length: uint32(replyHeaderSize + binary.Size(arguments) + len(data)), Status: -code}
 	var encoded []byte
 	var err error

@@ -62,7 +62,11 @@ func (fs *fileSystem) raiseKernelSize(ctx context.Context, open *openFile, size 
 
 // dropStaleCache drops the kernel's attributes and pages of n, unless they are as new as change.
 func (fs *fileSystem) dropStaleCache(n *node, change uint64) error {
-	n.cacheMutex.Lock()
+	if !n.cacheMutex.TryLock() {
+		// The holder can be waiting for a page whose READ has not been read from the device yet.
+		fs.connection.ReleaseReader()
+		n.cacheMutex.Lock()
+	}
 	defer n.cacheMutex.Unlock()
 	if n.cachedChange.Swap(change) != change {
 		n.isStale.Store(true)
