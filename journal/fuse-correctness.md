@@ -20,6 +20,11 @@ faults were of this kind: the zeros after the end of a mapped file overwrote ano
 were discarded even under a lock (`fuse_send_writepage`, `file.c:1859`). No reply to OPEN or SETLK has a
 size, so the mount stores the file's last byte with a notification.
 
+One of 1,500 appends was still lost once, in a test run whose child processes caused write-backs. On 7.3 a write-back
+evidently zeroes the page beyond the kernel's size, which includes an append only after the reply. With `sync_file_range` in
+a loop, 272 of 400 appended bytes became zeros. The mount now raises the kernel's size before it drops the page, and
+treats filled bytes beyond that size as padding.
+
 ## Mapped data at exit
 
 RELEASE is a background request (`fuse_file_put`, `file.c:102`), so the write-back is the last chance.

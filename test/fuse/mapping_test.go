@@ -65,6 +65,29 @@ func TestWritesSurviveStoresToSamePage(t *testing.T) {
 	}
 }
 
+// A write-back makes the kernel zero the last page from the size that it knows. That size
+// includes an append only after the reply, by which time a store can have filled the page again.
+func TestAppendsSurviveWriteBacksOfLastPage(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	const appendCount = 200
+	path := cluster.getPath(0, "file")
+	writeFile(t, path, "-")
+	mapped := openFile(t, path, os.O_RDWR)
+	mapping := mapFile(t, mapped, 1, readWriteProtection)
+	appender := openFile(t, path, os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	repeatDuring(t, func() error {
+		mapping[0]++
+		return unix.SyncFileRange(int(mapped.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	}, func() {
+		for range appendCount {
+			_, err := appender.WriteString("WW")
+			require.NoError(t, err)
+		}
+	})
+	require.NoError(t, mapped.Sync())
+	require.Equal(t, 2*appendCount, strings.Count(readFile(t, cluster.getPath(1, "file"))[1:], "W"))
+}
+
 func TestAppendOfOtherHostSurvivesStoreToLastPage(t *testing.T) {
 	cluster := startCluster(t, clustertest.Options{})
 	writeFile(t, cluster.getPath(0, "file"), "header ")
@@ -77,6 +100,25 @@ func TestAppendOfOtherHostSurvivesStoreToLastPage(t *testing.T) {
 	statFile(t, cluster.getPath(0, "file"))
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	require.Equal(t, "Header record", readFile(t, cluster.getPath(1, "file")))
+}
+
+func TestAppendOfOtherHostSurvivesWriteBackBeforeItsSizeIsKnown(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writeFile(t, cluster.getPath(0, "file"), "header ")
+	mapping := mapFile(t, openFile(t, cluster.getPath(0, "file"), os.O_RDWR), 2, readWriteProtection)
+	_, err := openFile(t, cluster.getPath(1, "file"), os.O_WRONLY|os.O_APPEND|os.O_SYNC).WriteString("record")
+	require.NoError(t, err)
+	// A listing tells the mount the new size, but not the kernel.
+	_, err = os.ReadDir(cluster.getPath(0))
+	require.NoError(t, err)
+	for index, stored := range []byte("HE") {
+		mapping[index] = stored
+		if index > 0 {
+			statFile(t, cluster.getPath(0, "file"))
+		}
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	}
+	require.Equal(t, "HEader record", readFile(t, cluster.getPath(1, "file")))
 }
 
 func TestAppendFlagSetAfterOpenLeavesNoMisplacedPage(t *testing.T) {

@@ -162,7 +162,7 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 		return nil, fs.toStatus(err)
 	}
 	if fillsPages {
-		open.node.pages.endFill(requested, count)
+		open.node.pages.endFill(requested, count, open.node.getAttributes().Size)
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }

@@ -25,6 +25,9 @@ type pageContents struct {
 	// file ended there. Another host may have appended since. Leaving out its zeros
 	// loses no store: without such an append, the file has zeros there too.
 	padding byteRange
+	// extension holds the bytes of a write in progress that the kernel's size does not include yet.
+	// A write-back zeroes them in their page, so they stay outdated even if the page is filled again.
+	extension byteRange
 }
 
 func (p *pageContents) markOutdated(r byteRange) {
@@ -33,19 +36,39 @@ func (p *pageContents) markOutdated(r byteRange) {
 	p.outdated.addRange(r)
 }
 
+func (p *pageContents) setExtension(r byteRange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.extension = r
+	p.markExtensionOutdated()
+}
+
+// markExtensionOutdated requires the mutex.
+func (p *pageContents) markExtensionOutdated() {
+	if p.extension != (byteRange{}) {
+		p.outdated.addRange(p.extension)
+	}
+}
+
 // beginFill precedes the read of the requested pages, because a write during the read
 // outdates them again. The kernel asks only after the write-back of their previous copies.
 func (p *pageContents) beginFill(requested byteRange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.outdated.removeRange(requested.expandToPages())
+	p.markExtensionOutdated()
 }
 
-// endFill follows a read that gave count bytes to the requested pages.
-func (p *pageContents) endFill(requested byteRange, count int) {
+// endFill follows a read that gave count bytes to the requested pages. Those after kernelSize
+// count as padding, because a write-back zeroes them.
+func (p *pageContents) endFill(requested byteRange, count int, kernelSize uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if filled := newByteRange(requested.start, count); filled.end%pageSize != 0 {
+	filled := newByteRange(requested.start, count)
+	if filled.contains(kernelSize) && kernelSize%pageSize != 0 {
+		filled.end = kernelSize
+	}
+	if filled.end%pageSize != 0 {
 		p.padding = byteRange{filled.end, filled.expandToPages().end}
 	} else if requested.expandToPages().contains(p.padding.start) {
 		p.padding = byteRange{}

@@ -24,7 +24,12 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 			return 0, fs.toStatus(err)
 		}
 	}
-	written, err := open.writeData(ctx, in, data)
+	// The kernel runs no other write beside one that extends the file.
+	isExtension := bypassesPageCache(in) && open.node.readWriterCount.Load() > 0 && in.Offset+uint64(len(data)) > open.node.getAttributes().Size
+	written, err := open.writeData(ctx, in, data, isExtension)
+	if isExtension && written.start < written.end {
+		err = errors.Join(err, fs.publishExtension(open.node, written, data))
+	}
 	if written.start < written.end {
 		err = errors.Join(err, fs.dropOutdatedPages(open.node, in, written))
 	}
@@ -54,7 +59,7 @@ func (n *node) unlockWrites() {
 }
 
 // writeData passes the data of a system call to the client, and updates node.pages.
-func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte) (written byteRange, err error) {
+func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte, isExtension bool) (written byteRange, err error) {
 	n := f.node
 	if err := n.lockWrites(ctx); err != nil {
 		return byteRange{}, err
@@ -72,6 +77,9 @@ func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte)
 	}
 	written = newByteRange(offset, count)
 	n.raiseSize(in.Offset + uint64(count))
+	if isExtension {
+		n.pages.setExtension(written)
+	}
 	if !bypassesPageCache(in) {
 		n.wasCached.Store(true)
 		n.pages.recordCachedWrite(newByteRange(in.Offset, count))
@@ -80,6 +88,15 @@ func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte)
 		n.pages.markOutdated(outdated)
 	}
 	return written, err
+}
+
+// publishExtension raises the kernel's size before the pages are dropped. The kernel would do so only
+// after the reply, and a page that is filled in between could lose the new bytes; see pageContents.extension.
+func (fs *fileSystem) publishExtension(n *node, written byteRange, data []byte) error {
+	defer n.pages.setExtension(byteRange{})
+	count := written.end - written.start
+	n.raiseSize(written.end)
+	return translateNotificationError(n, fs.connection.StoreData(n.id, written.end-1, data[count-1:count]))
 }
 
 // findOutdatedRange returns the bytes in which the kernel's pages can differ from the
