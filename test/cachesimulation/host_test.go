@@ -15,6 +15,8 @@ type host struct {
 	cache                  *leasecache.Cache[*versions]
 	clockRate              float64
 	partitionEnd, pauseEnd time.Duration
+	// Until callbackLossEnd the host has no backchannel, but can renew its lease.
+	callbackLossEnd time.Duration
 }
 
 // request changes the subjects in changedIndexes, if any, and then reads one.

@@ -125,7 +125,7 @@ func (l *leader) findHost(key clientstate.Key) *host {
 
 func (l *leader) sendCallback(key clientstate.Key) {
 	callback, isNeeded := l.table.PlanCallback(l.getServerTime(), key, 1+l.random.IntN(3))
-	if h := l.findHost(key); h != nil && isNeeded {
+	if h := l.findHost(key); h != nil && isNeeded && l.elapsed >= h.callbackLossEnd {
 		l.sendMessage(h, func() {
 			applied := h.cache.ApplyInvalidations(callback)
 			l.sendMessage(h, func() { l.table.Acknowledge(key, applied) })
@@ -137,8 +137,9 @@ func (l *leader) removeExpired() {
 	l.table.RemoveExpired(l.getServerTime(), func(key clientstate.Key) bool { return l.findHost(key) != nil })
 }
 
-// overflowStream fills the stream of h almost or more than to its limit, with changes of another file.
+// overflowStream follows one change with enough changes of another file to fill the stream of h.
 func (l *leader) overflowStream(h *host) {
+	l.executeRequest(&request{host: l.hosts[0], changedIndexes: []int{l.random.IntN(subjectCount)}})
 	subject := getSubject(subjectCount)
 	for range coherence.MaxInvalidationCount - l.random.IntN(3) {
 		l.table.Watch(l.getServerTime(), h.key, subject)

@@ -108,7 +108,7 @@ func (s *simulation) sendMessage(h *host, receive func()) {
 func (s *simulation) injectFault() {
 	h := s.hosts[s.random.IntN(hostCount)]
 	end := s.elapsed + s.drawDuration(3*coherence.LeaseDuration)
-	switch s.random.IntN(12) {
+	switch s.random.IntN(15) {
 	case 0, 1, 2:
 		h.partitionEnd = end
 	case 3, 4:
@@ -117,6 +117,8 @@ func (s *simulation) injectFault() {
 		s.leader = newLeader(s)
 	case 8, 9, 10:
 		h.key += hostCount // The server has released the host's state, and it starts a new session.
+	case 11, 12, 13:
+		h.callbackLossEnd = s.elapsed + s.drawDuration(runDuration)
 	default:
 		s.leader.overflowStream(h)
 	}
