@@ -55,6 +55,13 @@ func requireTools(t *testing.T, names ...string) {
 // startCluster marks the test as parallel. The default is two mounts.
 func startCluster(t *testing.T, options clustertest.Options) *mountedCluster {
 	t.Helper()
+	t.Parallel()
+	return startSerialCluster(t, options)
+}
+
+// startSerialCluster is startCluster for a test beside which no other may run.
+func startSerialCluster(t *testing.T, options clustertest.Options) *mountedCluster {
+	t.Helper()
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		skipOrFail(t, err)
@@ -63,7 +70,6 @@ func startCluster(t *testing.T, options clustertest.Options) *mountedCluster {
 	if os.Geteuid() != 0 {
 		requireTools(t, "fusermount3")
 	}
-	t.Parallel()
 	options.MountCount = max(options.MountCount, 2)
 	return &mountedCluster{clustertest.Start(t, options), t}
 }
@@ -71,13 +77,18 @@ func startCluster(t *testing.T, options clustertest.Options) *mountedCluster {
 // startMultiUserCluster starts a cluster whose mounts every user can reach.
 func startMultiUserCluster(t *testing.T) *mountedCluster {
 	t.Helper()
-	if os.Geteuid() != 0 {
-		t.Skip("only root can run programs as other users")
-	}
 	cluster := startCluster(t, clustertest.Options{})
-	require.NoError(t, os.Chmod(filepath.Dir(cluster.Directory()), 0o755))
-	require.NoError(t, os.Chmod(cluster.Directory(), 0o755))
+	cluster.admitAllUsers()
 	return cluster
+}
+
+func (c *mountedCluster) admitAllUsers() {
+	c.t.Helper()
+	if os.Geteuid() != 0 {
+		c.t.Skip("only root can run programs as other users")
+	}
+	require.NoError(c.t, os.Chmod(filepath.Dir(c.Directory()), 0o755))
+	require.NoError(c.t, os.Chmod(c.Directory(), 0o755))
 }
 
 func (c *mountedCluster) getPath(mountIndex int, names ...string) string {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/differential"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 var (
@@ -27,7 +28,9 @@ func makeSharedDirectory(t *testing.T) string {
 }
 
 func TestRandomCallsMatchLocalFileSystem(t *testing.T) {
-	cluster := startMultiUserCluster(t)
+	// Until its exec, a child process of another test would keep the locks of a closed local descriptor.
+	cluster := startSerialCluster(t, clustertest.Options{})
+	cluster.admitAllUsers()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		name := fmt.Sprint(seed)
 		t.Run(name, func(t *testing.T) {
