@@ -1,7 +1,6 @@
 package cachesimulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
@@ -59,11 +58,11 @@ func (l *leader) executeRequest(r *request) {
 			}
 		},
 		func() {
-			var waits []cachelease.Wait
+			var barriers []*cachelease.Barrier
 			if l.table.MayTrack(files) {
-				waits = l.table.ListWaits(l.getServerTime(), files, delivered)
+				barriers = l.table.ListBarriers(l.getServerTime(), files, delivered)
 			}
-			l.replyAfterWaits(r, waits, l.elapsed)
+			l.replyAfterWaits(r, barriers, delivered, l.elapsed)
 		},
 	)
 }
@@ -89,14 +88,19 @@ func (l *leader) applyChange(r *request) (files []object.FileID) {
 	return files
 }
 
-func (l *leader) replyAfterWaits(r *request, waits []cachelease.Wait, waitStart time.Duration) {
+func (l *leader) replyAfterWaits(r *request, barriers []*cachelease.Barrier, delivered coherence.Position, waitStart time.Duration) {
 	if l.leader != l {
 		return
 	}
 	now := l.getServerTime()
 	waitDuration := l.elapsed - waitStart
-	hadWaits := len(waits) > 0
-	waits = slices.DeleteFunc(waits, func(wait cachelease.Wait) bool { return wait.IsOver(now) })
+	hadWaits := len(barriers) > 0
+	var waits []cachelease.Wait
+	for _, barrier := range barriers {
+		if wait, found := barrier.FindWait(now, delivered); found {
+			waits = append(waits, wait)
+		}
+	}
 	if len(waits) == 0 && !now.Before(l.table.GetInheritedExpiry()) {
 		if hadWaits && waitDuration < coherence.LeaseDuration/2 {
 			l.acknowledgedWaitCount++
@@ -112,7 +116,7 @@ func (l *leader) replyAfterWaits(r *request, waits []cachelease.Wait, waitStart 
 	for _, wait := range waits {
 		l.sendCallback(wait.GetClient())
 	}
-	l.scheduleEvent(waitPollInterval, func() { l.replyAfterWaits(r, waits, waitStart) })
+	l.scheduleEvent(waitPollInterval, func() { l.replyAfterWaits(r, barriers, delivered, waitStart) })
 }
 
 // findHost returns nil for the key of a released client.

@@ -2,6 +2,7 @@ package mutation
 
 const (
 	leaseTablePath  = "internal/mds/cachelease/table.go"
+	barrierPath     = "internal/mds/cachelease/barrier.go"
 	leaseHolderPath = "internal/mds/cachelease/holder.go"
 	leaseCachePath  = "internal/clientcore/leasecache/cache.go"
 	cacheWaitPath   = "internal/mds/nfsserver/cache_wait.go"
@@ -25,15 +26,15 @@ var cacheMutations = []mutation{
 	newCacheProtocolMutation("cache: evict a watch without an invalidation", staleValueMessage,
 		patch{leaseTablePath, "t.Invalidate(now, []object.FileID{evicted.File}, []coherence.Subject{evicted})", "t.watches.Remove(evicted)"}),
 	newCacheProtocolMutation("cache: drop the waits of a file's earlier change", staleValueMessage,
-		patch{leaseTablePath, "waits := t.collectWaits(now, files)", "var waits []Wait"}),
+		patch{leaseTablePath, "earlier.waits...", "earlier.waits[:0]..."}),
 	newCacheProtocolMutation("cache: skip an own invalidation that the reply lacks", staleValueMessage,
-		patch{leaseTablePath, " && w.sequence <= delivered.Sequence", ""}),
+		patch{barrierPath, " && w.sequence <= delivered.Sequence", ""}),
 	newCacheProtocolMutation("cache: forget a released client during its lease", staleValueMessage,
 		patch{leaseTablePath, "now.After(h.leaseExpiry) && ", ""}),
 	newCacheProtocolMutation("cache: accept the acknowledgment of another stream", staleValueMessage,
 		patch{leaseHolderPath, "applied.StreamID != queue.End.StreamID || ", ""}),
 	newCacheProtocolMutation("cache: let a renewal extend a wait", "waits for more than one lease",
-		patch{leaseTablePath, "!now.Before(w.deadline)", "!now.Before(w.holder.leaseExpiry)"}),
+		patch{barrierPath, "!now.Before(w.deadline)", "!now.Before(w.holder.leaseExpiry)"}),
 	newCacheProtocolMutation("cache: count the lease from the reply", staleValueMessage,
 		patch{leaseCachePath, "c.leaseStart = renewal.sentAt", "c.leaseStart = time.Unix(1, 0)"},
 		patch{leaseCachePath, "return max(now.Sub", "if c.leaseStart.Unix() == 1 { c.leaseStart = now }; return max(now.Sub"}),
@@ -53,7 +54,7 @@ var cacheMutations = []mutation{
 	newCacheClusterMutation("cache: change a subject without an invalidation", cachedLookupTest, "cached lookup differs",
 		patch{"internal/mds/namespace/transaction.go", "t.invalidateSubjects()", ""}),
 	newCacheClusterMutation("cache: reply before the acknowledgments", "TestCutOffClientStopsUsingCacheBeforeChangeIsRevealed", "stale lookup",
-		patch{cacheWaitPath, "c.cacheLeases.AwaitAcknowledgments(waits)", ""}),
+		patch{cacheWaitPath, "c.cacheLeases.AwaitAcknowledgments(barriers, c.watch.delivered)", ""}),
 	newCacheClusterMutation("cache: keep rights after a change of mode", "TestChangeOfPermissionsEndsCachedLookups", "permission denied",
 		patch{"internal/mds/namespace/invalidation.go", "i.Mode == other.Mode && ", ""}),
 	newCacheClusterMutation("cache: keep the attributes of a file that is opened for writing", "TestAttributesOfFileWithWriterAreNotCached", "answered from the cache",

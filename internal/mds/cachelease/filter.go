@@ -9,7 +9,7 @@ import (
 
 var filterSeed = maphash.MakeSeed()
 
-// fileFilter counts the watched subjects and the records of waits, by a hash of their file. It is
+// fileFilter counts the watched subjects and the barriers, by a hash of their file. It is
 // readable without the lock of its table, which a layout commit therefore rarely needs.
 type fileFilter [1 << 20]atomic.Int32
 

@@ -98,36 +98,45 @@ func (m *Manager) RemoveExpired() {
 	m.table.RemoveExpired(now, m.clients.HasClient)
 }
 
-// BeginWaits is Table.ListWaits, and also starts the callbacks that end the waits.
-func (m *Manager) BeginWaits(files []object.FileID, delivered coherence.Position) []Wait {
+// BeginWaits is Table.ListBarriers, and also starts the callbacks that end the waits.
+func (m *Manager) BeginWaits(files []object.FileID, delivered coherence.Position) []*Barrier {
 	if !m.table.MayTrack(files) {
 		return nil
 	}
 	now := m.lockTable()
 	defer m.mutex.Unlock()
-	waits := m.table.ListWaits(now, files, delivered)
-	for _, wait := range waits {
-		m.startCallback(now, wait.GetClient())
+	barriers := m.table.ListBarriers(now, files, delivered)
+	for _, barrier := range barriers {
+		if barrier.hasCallbacks {
+			continue
+		}
+		barrier.hasCallbacks = true
+		for _, wait := range barrier.waits {
+			if !wait.isIncludedIn(delivered) {
+				m.startCallback(now, wait.GetClient())
+			}
+		}
 	}
-	return waits
+	return barriers
 }
 
-// AwaitAcknowledgments returns when waits are over, which takes at most coherence.LeaseDuration.
-func (m *Manager) AwaitAcknowledgments(waits []Wait) {
-	for {
+// AwaitAcknowledgments returns when barriers have no wait, which takes at most coherence.LeaseDuration.
+func (m *Manager) AwaitAcknowledgments(barriers []*Barrier, delivered coherence.Position) {
+	for len(barriers) > 0 {
 		now := m.lockTable()
-		for len(waits) > 0 && waits[0].IsOver(now) {
-			waits = waits[1:]
-		}
-		if len(waits) == 0 {
+		wait, hasWait := barriers[0].FindWait(now, delivered)
+		if !hasWait {
 			m.mutex.Unlock()
-			return
+			barriers = barriers[1:]
+			continue
 		}
-		callbackEnd := m.callbackEndByClient[waits[0].GetClient()]
+		// The client that made the change has had no callback.
+		m.startCallback(now, wait.GetClient())
+		callbackEnd := m.callbackEndByClient[wait.GetClient()]
 		m.mutex.Unlock()
 		select {
 		case <-callbackEnd:
-		case <-time.After(waits[0].deadline.Sub(now)):
+		case <-time.After(wait.deadline.Sub(now)):
 		}
 	}
 }
@@ -144,18 +153,19 @@ func (m *Manager) startCallback(now time.Time, client clientstate.Key) {
 	}
 }
 
-// runCallback does not retry after a failure, because the expiry of the lease ends the waits too.
 func (m *Manager) runCallback(client clientstate.Key, callback coherence.Invalidations) {
 	ctx, cancel := context.WithTimeout(context.Background(), coherence.LeaseDuration)
 	defer cancel()
 	applied, err := m.clients.InvalidateCache(ctx, client, callback)
+	if err != nil || applied.StreamID != callback.End.StreamID || applied.Sequence < callback.End.Sequence {
+		// A retry at once would fail too, and the expiry of the lease also ends the waits.
+		<-ctx.Done()
+	}
 
 	now := m.lockTable()
 	defer m.mutex.Unlock()
 	close(m.callbackEndByClient[client])
 	delete(m.callbackEndByClient, client)
-	if err == nil && applied.StreamID == callback.End.StreamID && applied.Sequence >= callback.End.Sequence {
-		m.table.Acknowledge(client, applied)
-		m.startCallback(now, client)
-	}
+	m.table.Acknowledge(client, applied)
+	m.startCallback(now, client)
 }

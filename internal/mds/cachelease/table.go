@@ -3,7 +3,6 @@
 package cachelease
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,7 +19,7 @@ import (
 // Otherwise one host could see a new name, and tell another host that still finds it missing.
 //
 // The caller must call Watch before it reads a subject for a client, Invalidate before a change
-// becomes readable, and ListWaits after the last read of a request. A read that follows
+// becomes readable, and ListBarriers after the last read of a request. A read that follows
 // Invalidate must return the changed value.
 type Table struct {
 	baseStreamID uint64
@@ -30,26 +29,8 @@ type Table struct {
 	holderByClient  map[clientstate.Key]*holder
 	holderByID      map[holderID]*holder
 	watches         watchIndex
-	// waitsByFile has immutable values, because the files of one change share a slice.
-	waitsByFile map[object.FileID][]Wait
-	filter      *fileFilter
-}
-
-// Wait ends when a client has acknowledged an invalidation, or its lease has expired.
-type Wait struct {
-	holder   *holder
-	sequence uint64
-	// deadline ends the lease that the client had at the time of the invalidation. A later
-	// renewal does not extend the wait, because it delivers the invalidation.
-	deadline time.Time
-}
-
-// GetClient returns the client whose acknowledgment ends the wait.
-func (w Wait) GetClient() clientstate.Key { return w.holder.client }
-
-// IsOver reads the state of the Table.
-func (w Wait) IsOver(now time.Time) bool {
-	return w.holder.acknowledgedSequence >= w.sequence || !now.Before(w.deadline)
+	barrierByFile   map[object.FileID]*Barrier
+	filter          *fileFilter
 }
 
 // NewTable returns the table of a term. No earlier leader may answer a request that was sent after
@@ -61,7 +42,7 @@ func NewTable(startTime time.Time, baseStreamID uint64, maxWatchBytes int) *Tabl
 		holderByClient:  make(map[clientstate.Key]*holder),
 		holderByID:      make(map[holderID]*holder),
 		watches:         newWatchIndex(maxWatchBytes),
-		waitsByFile:     make(map[object.FileID][]Wait),
+		barrierByFile:   make(map[object.FileID]*Barrier),
 		filter:          new(fileFilter),
 	}
 }
@@ -70,7 +51,7 @@ func NewTable(startTime time.Time, baseStreamID uint64, maxWatchBytes int) *Tabl
 // includes reads: the previous leader may have committed a change without finishing its waits.
 func (t *Table) GetInheritedExpiry() time.Time { return t.inheritedExpiry }
 
-// MayTrack returns false only if none of files has a watch or a wait. Invalidate and ListWaits
+// MayTrack returns false only if none of files has a watch or a wait. Invalidate and ListBarriers
 // can then be skipped. Unlike the other methods, it may run concurrently with any of them.
 func (t *Table) MayTrack(files []object.FileID) bool {
 	return slices.ContainsFunc(files, func(file object.FileID) bool { return t.filter.getCounter(file).Load() > 0 })
@@ -112,7 +93,10 @@ func (t *Table) Invalidate(now time.Time, files []object.FileID, subjects []cohe
 	t.filter.adjustCounts(files, 1)
 	defer t.filter.adjustCounts(files, -1)
 	// The change also reveals the earlier changes of its files, as a link reveals a create.
-	waits := t.collectWaits(now, files)
+	var waits []Wait
+	for _, earlier := range t.ListBarriers(now, files, coherence.Position{}) {
+		waits = append(waits, earlier.waits...)
+	}
 	for _, subject := range subjects {
 		watchers, found := t.watches.Remove(subject)
 		if found {
@@ -124,58 +108,41 @@ func (t *Table) Invalidate(now time.Time, files []object.FileID, subjects []cohe
 			}
 		}
 	}
-	waits = mergeWaits(now, waits)
+	barrier := newBarrier(now, waits)
 	for _, file := range files {
-		t.setWaits(file, waits)
+		t.setBarrier(file, barrier)
 	}
 }
 
-func (t *Table) setWaits(file object.FileID, waits []Wait) {
-	previousCount := len(t.waitsByFile)
-	if len(waits) == 0 {
-		delete(t.waitsByFile, file)
+func (t *Table) setBarrier(file object.FileID, barrier *Barrier) {
+	previousCount := len(t.barrierByFile)
+	if barrier == nil {
+		delete(t.barrierByFile, file)
 	} else {
-		t.waitsByFile[file] = waits
+		t.barrierByFile[file] = barrier
 	}
-	t.filter.getCounter(file).Add(int32(len(t.waitsByFile) - previousCount))
+	t.filter.getCounter(file).Add(int32(len(t.barrierByFile) - previousCount))
 }
 
-// ListWaits returns the waits that must precede a reply about files. The reply carries the stream
-// of its own client through delivered, so that part needs no acknowledgment.
-func (t *Table) ListWaits(now time.Time, files []object.FileID, delivered coherence.Position) []Wait {
-	return slices.DeleteFunc(mergeWaits(now, t.collectWaits(now, files)), func(w Wait) bool {
-		return w.holder.unacknowledged.End.StreamID == delivered.StreamID && w.sequence <= delivered.Sequence
-	})
-}
-
-// ListWaitingFiles includes every file for which ListWaits returns a wait.
-func (t *Table) ListWaitingFiles() []object.FileID { return slices.Collect(maps.Keys(t.waitsByFile)) }
-
-// collectWaits returns a new slice. It drops the records of files whose waits are all over.
-func (t *Table) collectWaits(now time.Time, files []object.FileID) (collected []Wait) {
+// ListBarriers returns the barriers that hold a reply about files back; see Barrier.FindWait.
+func (t *Table) ListBarriers(now time.Time, files []object.FileID, delivered coherence.Position) (barriers []*Barrier) {
 	for _, file := range files {
-		if waits := t.waitsByFile[file]; slices.ContainsFunc(waits, func(w Wait) bool { return !w.IsOver(now) }) {
-			collected = append(collected, waits...)
-		} else if waits != nil {
-			t.setWaits(file, nil)
+		if barrier := t.barrierByFile[file]; barrier != nil {
+			if _, hasWait := barrier.FindWait(now, delivered); hasWait && !slices.Contains(barriers, barrier) {
+				barriers = append(barriers, barrier)
+			}
 		}
 	}
-	return collected
+	return barriers
 }
 
-// mergeWaits keeps each client's latest wait, which outlasts its earlier ones, unless it is over.
-func mergeWaits(now time.Time, waits []Wait) []Wait {
-	waits = slices.DeleteFunc(waits, func(w Wait) bool { return w.IsOver(now) })
-	slices.SortFunc(waits, func(a, b Wait) int {
-		return cmp.Or(cmp.Compare(a.holder.id, b.holder.id), cmp.Compare(b.sequence, a.sequence))
-	})
-	return slices.CompactFunc(waits, func(a, b Wait) bool { return a.holder == b.holder })
-}
+// ListWaitingFiles returns the files that have a barrier.
+func (t *Table) ListWaitingFiles() []object.FileID { return slices.Collect(maps.Keys(t.barrierByFile)) }
 
 // PlanCallback returns the next maxCount invalidations of client, if they can shorten a wait.
 func (t *Table) PlanCallback(now time.Time, client clientstate.Key, maxCount int) (callback coherence.Invalidations, isNeeded bool) {
 	h := t.holderByClient[client]
-	if h == nil || h.getLatestWait().IsOver(now) {
+	if h == nil || h.getLatestWait().isOver(now) {
 		return callback, false
 	}
 	return h.copyUnacknowledged(maxCount), true
@@ -190,7 +157,11 @@ func (t *Table) Acknowledge(client clientstate.Key, applied coherence.Position) 
 
 // RemoveExpired frees the waits that are over, and the streams of clients that are gone.
 func (t *Table) RemoveExpired(now time.Time, hasClient func(clientstate.Key) bool) {
-	t.collectWaits(now, t.ListWaitingFiles())
+	for file, barrier := range t.barrierByFile {
+		if _, hasWait := barrier.FindWait(now, coherence.Position{}); !hasWait {
+			t.setBarrier(file, nil)
+		}
+	}
 	for client, h := range t.holderByClient {
 		// A client that has lost its session state does not know that, and uses its lease to the end.
 		if now.After(h.leaseExpiry) && !hasClient(client) {

@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -39,10 +40,31 @@ func (c *compound) extendScope(op operation, status nfs4.Status) {
 	if status != nfs4.OK || !isRecoveryOperation(op.args) {
 		c.revealed.hasMetadata = true
 	}
-	// An error such as NFS4ERR_NOTEMPTY depends on a file that never becomes the current one.
-	isByName := op.opcode == nfs4.OpRemove || op.opcode == nfs4.OpRename || op.opcode == nfs4.OpOpen
-	if isByName && status != nfs4.OK && status != nfs4.ErrNoEnt {
-		c.revealed.files = append(c.revealed.files, c.cacheLeases.ListWaitingFiles()...)
+	if status != nfs4.OK && status != nfs4.ErrNoEnt {
+		c.addCausesOfFailure(op.args, status)
+	}
+}
+
+// addCausesOfFailure adds the files that never become the current one, but decide an error such as NFS4ERR_NOTEMPTY.
+func (c *compound) addCausesOfFailure(arguments nfs4.Args, status nfs4.Status) {
+	addEntry := func(directory object.FileID, name string) {
+		// If the name has changed since, the directory has inherited the waits of its previous file.
+		if inode, err := c.namespace.Lookup(namespace.Credentials{}, directory, name); err == nil {
+			c.revealed.addFile(inode.ID)
+		}
+	}
+	switch args := arguments.(type) {
+	case *nfs4.OpenArgs:
+		addEntry(c.current.file, args.Name)
+	case *nfs4.RemoveArgs:
+		addEntry(c.current.file, args.Name)
+	case *nfs4.RenameArgs:
+		addEntry(c.saved.file, args.OldName)
+		addEntry(c.current.file, args.NewName)
+		if status == nfs4.ErrInval {
+			// A move into the directory's own subtree depends on all ancestors of the target.
+			c.revealed.files = append(c.revealed.files, c.cacheLeases.ListWaitingFiles()...)
+		}
 	}
 }
 
@@ -71,17 +93,17 @@ func (c *compound) invalidateForOpen(open *openstate.OpenRequest) {
 // beginCacheWaits returns finishRequest, delayed by the waits for other clients' caches. Their
 // callbacks start now, and so overlap the commit.
 func (c *compound) beginCacheWaits() (finish func(durabilityErr error)) {
-	waits := c.cacheLeases.BeginWaits(c.revealed.files, c.watch.delivered)
+	barriers := c.cacheLeases.BeginWaits(c.revealed.files, c.watch.delivered)
 	var inheritedExpiry time.Time
 	if c.revealed.hasMetadata {
 		inheritedExpiry = c.cacheLeases.GetInheritedExpiry()
 	}
-	if len(waits) == 0 && c.startTime.After(inheritedExpiry) {
+	if len(barriers) == 0 && c.startTime.After(inheritedExpiry) {
 		return c.finishRequest
 	}
 	return func(durabilityErr error) {
 		go func() {
-			c.cacheLeases.AwaitAcknowledgments(waits)
+			c.cacheLeases.AwaitAcknowledgments(barriers, c.watch.delivered)
 			time.Sleep(time.Until(inheritedExpiry))
 			c.finishRequest(durabilityErr)
 		}()
