@@ -1,0 +1,42 @@
+package fuse_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+func TestResumedMountSeesChangesMadeDuringItsPause(t *testing.T) {
+	// A child process of another test would wait for the paused mount to flush an inherited descriptor.
+	cluster := startSerialCluster(t, clustertest.Options{})
+	require.NoError(t, os.Mkdir(cluster.getPath(0, "current"), 0o755))
+	for version := range 6 {
+		content := strings.Repeat("x", version)
+		marker := fmt.Sprint("marker", version)
+		require.NoFileExists(t, cluster.getPath(1, "current", marker))
+
+		require.NoError(t, cluster.PauseNode("mount1"))
+		if version%3 == 2 {
+			cluster.RestartNode("mds0")
+		}
+		if version%2 == 1 {
+			require.NoError(t, os.Rename(cluster.getPath(0, "current"), cluster.getPath(0, fmt.Sprint(version))))
+			require.NoError(t, os.Mkdir(cluster.getPath(0, "current"), 0o755))
+		}
+		writeFile(t, cluster.getPath(0, "current", "file"), content)
+		writeFile(t, cluster.getPath(0, "current", marker), "")
+		require.NoError(t, cluster.ResumeNode("mount1"))
+
+		require.Equal(t, content, readFile(t, cluster.getPath(1, "current", "file")))
+		require.FileExists(t, cluster.getPath(1, "current", marker))
+		listDirectory := func(mountIndex int) string {
+			return runProgram(t, "ls", "-li", "--full-time", cluster.getPath(mountIndex, "current"))
+		}
+		require.Equal(t, listDirectory(0), listDirectory(1))
+	}
+}
