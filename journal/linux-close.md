@@ -79,7 +79,7 @@ read zeros after a DS failure (9 of 11) or beside a second writer (8 of 8). Thre
 | Which files wait after an MDS restart? | Those with a stored mark, and those for which a DS has an unstable WRITE without a COMMIT, a refused request, or another WRITE count than its peer. The DS is asked when a request needs the answer, when the grant leaves the record, or after 10 to 20 s. | Every reclaimed file: 45 s for all. A recent write time: it marks every busy file and compares two clocks. |
 | How does a DS know a Linux writer? | The layout's synthetic user ID, which also carries the policy for a full disk. Other clients' writes cost two comparisons. | A filehandle bit or a probe field, which a DS of the first release refuses during an upgrade. |
 | How does an OPEN avoid overtaking the report? | Its GETATTR asks every mirror, and waits after a failure, during a recall, and for a flush without progress. | A hook in OPEN: every client sends GETATTR with it, and a cached open sends only GETATTR. |
-| When does a mark end while the file stays open? | After 40 s, if the host answers a callback and its mirrors are idle. | At the next complete flush. The rest of the interrupted flush, and an `O_SYNC` write of another descriptor, look the same but leave the pages dirty. |
+| When does a mark end while the file stays open? | After 80 s, if the host answers a callback and its mirrors are idle. | At the next complete flush. The rest of the interrupted flush, and an `O_SYNC` write of another descriptor, look the same but leave the pages dirty. |
 | When is a writer recalled for a waiter? | During its LAYOUTCOMMIT, whose reply waits for the callback's; when idle; or by a limit. | The growing hold of [the first release](linux-client.md#the-hang-of-two-writers), which interrupted flushes by design. |
 | What bounds starvation? | A queued change waits for one mark, and passes the second. | No bound: a streaming writer is interrupted by each recall, and then has priority again. |
 | How does a quota stop Linux? | The mirrors fail its writes, and the recall follows. A marked file may grow by 1 GiB. | A recall alone, which was the fault. A count of 0 alone: `nfs_file_write` returns only `EDQUOT`, `EFBIG` and `ENOSPC`, so a program would write until its `close`. |
@@ -89,6 +89,10 @@ read zeros after a DS failure (9 of 11) or beside a second writer (8 of 8). Thre
 - **A sent count of 0 is not a received one.** The first version recalled a writer at its quota as soon as a DS had failed a write,
   and then gave it no mark. On 6.1 the recall canceled that WRITE before its reply was read, and `cp` exited 0 with 3 of 12 MiB.
   The first failure is now a stable reply, which Linux counts as not delivered. Without that confirmation the file is marked.
+- **One write-back period is too short.** With marks of 40 s, the checker (seed 9104) read stale data 53 s after a 6.1 host's `close`.
+  On 6.1 a whole-file flush leaves `writeback_index` at its last page (`mm/page-writeback.c:2433`), so the next periodic pass writes
+  at most that page, as a trace confirmed. `redirty_tail_locked` then restarts the inode's 30 s if another inode is newer. Tests with one
+  dirty file missed that. The truncate test now has a second one, and a mark lasts 80 s.
 - **All queries at once.** With 25,000 files of 250 scripted Linux clients, asking every mirror 2 s after the reclaim delayed
   a GETATTR by 0.06, 0.18 and 1.38 s in three restarts, at a load average above 60. The queries are now spread over 10 s.
   The reclaims took 0.32, 0.34 and 0.52 s, against 0.48, 0.56 and 0.63 s for other clients, so the noise exceeds any cost.
@@ -104,6 +108,6 @@ Line numbers are those of Debian's 6.12.124.
   segment before it counts the request, and `ff_layout_io_track_ds_error` (`:1397`) ignores `EAGAIN`. `initiate_file_draining`
   (`callback_proc.c:249`) gives the same answer for a segment in use and for an idle one that has statistics. Only a segment
   without earlier I/O differs, and the MDS uses that. Marking every recalled writer would close the gap, but would delay
-  each handover of a shared file, and each repair of an open one, by 40 s.
+  each handover of a shared file, and each repair of an open one, by 80 s.
 - **Order appends across hosts.** `nfs_file_write` (`file.c:647`) takes the offset from the cached size, and a WRITE has no append flag.
 - **Tell `rmdir` from `unlink`.** `nfs4_proc_remove` and `nfs4_proc_rmdir` (`nfs4proc.c:4914`, `:4942`) send the same REMOVE.

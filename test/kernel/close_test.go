@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -60,9 +61,16 @@ func TestInterruptedFlushDoesNotUndoTruncate(t *testing.T) {
 	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
 		const size = 210_859
 		m := g.mountWithoutOptions(t, clustertest.Options{})
+		var neighbor guestFile
 		content, _ := interruptFlush(m, func(file guestFile) error {
 			return errors.Join(file.Truncate(size), file.Sync(), file.Close())
-		}, skipNodeAction)
+		}, func(string) error {
+			// A file that turns dirty in a later pass makes 6.1 postpone all but one page for a second period.
+			time.Sleep(15 * time.Second)
+			neighbor = m.openFile("neighbor", unix.O_WRONLY|unix.O_CREAT)
+			return neighbor.Write(0, []byte("x"))
+		})
+		require.NoError(t, neighbor.Close())
 		m.requireContentOnOtherHost(outputName, content[:size])
 	})
 }

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// writeBackTimeout exceeds the sum of Linux's default dirty_expire_centisecs and dirty_writeback_centisecs.
-	writeBackTimeout = 40 * time.Second
+	// writeBackTimeout exceeds two write-back periods, each the sum of Linux's default dirty_expire_centisecs
+	// and dirty_writeback_centisecs. On 6.1 the first pass starts at the last page of the interrupted flush.
+	writeBackTimeout = 80 * time.Second
 	// retryTimeout exceeds the longest interval at which Linux repeats a delayed request.
 	retryTimeout = 20 * time.Second
 	// requestTimeout exceeds the time from a request for a layout to its refusal or its first write.
