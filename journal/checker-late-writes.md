@@ -57,7 +57,7 @@ With a client that reports an error in each reclaim, the benchmark counted 400 f
 | FUSE seed 9003 again | A revoked writer's late commit advanced the mtime of its retry's output. The first fix moved it backwards instead. | `8a0834c` and a later commit |
 | Seeds 9115, 9123 | A write or close got `EIO` after one disk was rolled back and all servers restarted. | The client repeats those writes. |
 | Seed 9130 | A client that only hung on a data server lost its reserved grant after a restart, and got `ErrDataLost`. | The wait for that write has a timeout. |
-| Seed 9011 | A member resumed from a pause of 4 s. Another was killed 1.5 s later, and the leader restarted after another 1.5 s. The two waited for the third, because the witnesses still excluded the resumed member. | None when this was written |
+| Seed 9011 | A member resumed from a pause of 4 s. Another was killed 1.5 s later, and the leader restarted after another 1.5 s. The two waited for the third, because the witnesses still excluded the resumed member. | None: this is the documented limit of a peer that has missed commits. The fault now waits, with a timeout, until `status` lists the peer as caught up. |
 
 Two failures were the checker's own. FUSE seed 9008 had the short write above. In seed 9121, an abandoned close reported a true
 error 5 s later, in the next step, because another mirror was paused. The period that `evidence` examines now starts at the grant.

@@ -27,8 +27,13 @@ func (d *Driver) requireAvailability(ctx context.Context, situation string, prob
 // restartWithMemberDown restarts one member while another is down. The two must then commit a change.
 func restartWithMemberDown(ctx context.Context, s *sequence) error {
 	members := s.drawNodes(localcluster.KindMDS)
+	// The previous fault may have left a member that is still starting, which the promise covers only with a current peer.
+	if err := s.waitUntilCurrent(ctx, members...); err != nil {
+		return err
+	}
+	waitForPeer := func() error { return s.waitUntilCurrent(ctx, members[2]) }
 	return s.runWhileKilled(func() error {
-		err := runInOrder(newSleep(ctx, s.drawDuration(2*time.Second)), func() error {
+		err := runInOrder(newSleep(ctx, s.drawDuration(2*time.Second)), waitForPeer, func() error {
 			return s.runWhileKilled(newSleep(ctx, s.drawDuration(time.Second)), members[1])
 		})
 		if err == nil {
@@ -36,6 +41,22 @@ func restartWithMemberDown(ctx context.Context, s *sequence) error {
 		}
 		return err
 	}, members[0])
+}
+
+// waitUntilCurrent waits until the status lists each of members as caught up. A starting
+// member whose only peer has missed commits must wait for the third.
+func (d *Driver) waitUntilCurrent(ctx context.Context, members ...localcluster.Node) error {
+	return d.waitForStatus(ctx, func(status admin.Status) error {
+		for _, node := range members {
+			isCurrent := func(member admin.Member) bool {
+				return member.NFSAddress == node.NFSAddress && (member.State == admin.MemberLeader || member.State == admin.MemberFollower)
+			}
+			if !slices.ContainsFunc(status.Members, isCurrent) {
+				return fmt.Errorf("%s has not caught up: %+v", node.Name, status.Members)
+			}
+		}
+		return nil
+	})
 }
 
 // killAllAndKeepOneDown kills every server while a file is open for writing. One of its
