@@ -78,3 +78,6 @@ Errors during a pause of the MDS used to be accepted. Five runs whose only MDS f
 
 On 2 cores, 11 of 12 runs of 20 s found the planted fault that keeps appends in place beside an overwrite. The mutation tests
 therefore allow up to 3 minutes.
+
+Without the exemption for pauses, seeds 9370, 9371, 9373 and 9011 passed with 100 clients. Seed 9374 failed: a client that hung on
+one data server for 5 s, and always reached the MDS, got `ErrAppendInterrupted`. The cause was unknown when this was written.
