@@ -41,7 +41,9 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 	}
 	connection := &nfsConnection{server: s, transport: transport, serial: serial}
 	err := rpc.NewConn(transport, rpc.Config{
-		Programs:         []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall}},
+		Programs: []rpc.Program{{
+			Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall, InlineHandler: connection.tryWriteInline,
+		}},
 		MaxInFlightBytes: maxInFlightBytes,
 		Limiter:          permit,
 		MemoryPool:       s.requestMemory,
@@ -142,14 +144,18 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 			c.events.recordRefusedWrite(handle.Object, handle.Epoch, info)
 		}
 	}
-	result := nfs3.WriteResult{Status: convertToStatus(err), Count: uint32(len(args.Data)), Verifier: c.getVerifier()}
+	c.sendWriteReply(request, len(args.Data), args.Stability, err)
+}
+
+func (s *server) sendWriteReply(request *rpc.Request, byteCount int, stability nfs3.Stability, err error) {
+	result := nfs3.WriteResult{Status: convertToStatus(err), Count: uint32(byteCount), Verifier: s.getVerifier()}
 	if errors.Is(err, errWriteFailed) {
 		result.Status = nfs3.OK
 		result.Count = 0
 	}
-	if args.Stability != nfs3.Unstable || errors.Is(err, errFirstWriteFailed) {
+	if stability != nfs3.Unstable || errors.Is(err, errFirstWriteFailed) {
 		result.Stability = nfs3.FileSync
-		result.SetDurableSequence(c.signer.SignSequence(c.store.GetID(), c.boot, c.store.GetSequence()))
+		result.SetDurableSequence(s.signer.SignSequence(s.store.GetID(), s.boot, s.store.GetSequence()))
 	}
 	result.CodeXDR(request.BeginReply())
 	request.SendReply()
@@ -159,8 +165,7 @@ func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, h
 	defer c.endClientIO(&c.latencies.write, c.throttle.BeginClientIO())
 	access, isDuplicate := convertToAccess(handle), false
 	if len(args.Data) > 0 {
-		call := writeCall{transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args, object: handle.Object}
-		isDuplicate, err = c.writes.filterWrite(ctx, call, func() error {
+		isDuplicate, err = c.writes.filterWrite(ctx, c.newWriteCall(request, handle), func() error {
 			return c.store.Write(handle.Object, access, args.Offset, args.Data, handle.Access == filehandle.AccessPartial)
 		})
 	}
@@ -173,6 +178,10 @@ func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, h
 		return err
 	}
 	return c.store.Sync()
+}
+
+func (c *nfsConnection) newWriteCall(request *rpc.Request, handle filehandle.Handle) writeCall {
+	return writeCall{transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args, object: handle.Object}
 }
 
 func (c *nfsConnection) serveCommit(request *rpc.Request) {

@@ -70,10 +70,34 @@ type writeCall struct {
 
 // filterWrite calls write unless call is a duplicate or abandoned. ctx ends with the connection.
 func (f *writeFilter) filterWrite(ctx context.Context, call writeCall, write func() error) (isDuplicate bool, err error) {
-	key := writeFingerprint{xid: call.xid, argumentsHash: xxh3.Hash(call.arguments)}
-	lock := &f.objectLocks[maphash.Comparable(f.seed, call.object)%objectLockCount]
+	key := call.computeFingerprint()
+	lock := f.getLock(call.object)
 	lock.Lock()
 	defer lock.Unlock()
+	return f.applyRules(ctx, call, key, write)
+}
+
+// tryWrite is filterWrite without a wait for the lock. It reports whether write has succeeded.
+func (f *writeFilter) tryWrite(ctx context.Context, call writeCall, write func() error) bool {
+	lock := f.getLock(call.object)
+	if !lock.TryLock() {
+		return false
+	}
+	defer lock.Unlock()
+	isDuplicate, err := f.applyRules(ctx, call, call.computeFingerprint(), write)
+	return err == nil && !isDuplicate
+}
+
+func (c writeCall) computeFingerprint() writeFingerprint {
+	return writeFingerprint{xid: c.xid, argumentsHash: xxh3.Hash(c.arguments)}
+}
+
+func (f *writeFilter) getLock(id object.ID) *sync.Mutex {
+	return &f.objectLocks[maphash.Comparable(f.seed, id)%objectLockCount]
+}
+
+// applyRules requires the lock of the object.
+func (f *writeFilter) applyRules(ctx context.Context, call writeCall, key writeFingerprint, write func() error) (isDuplicate bool, err error) {
 	if _, isDuplicate := f.appliedWrites.loadValue(key); isDuplicate {
 		return true, nil
 	}

@@ -20,6 +20,14 @@ func (s *Store) commitRecord(entry objectEntry, r *record, parts ...[]byte) (obj
 	}
 	s.changeGate.RLock()
 	defer s.changeGate.RUnlock()
+	if len(r.checksums) > 0 {
+		s.log.awaitQueueSpace()
+	}
+	return s.appendAndApply(entry, r, parts)
+}
+
+// appendAndApply is commitRecord for a caller that holds s.changeGate.
+func (s *Store) appendAndApply(entry objectEntry, r *record, parts [][]byte) (objectEntry, location, error) {
 	dataStart, err := s.log.appendRecord(r, parts)
 	if err != nil {
 		return entry, 0, err
@@ -113,7 +121,7 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 		case current == nil:
 			current = &page{}
 		default:
-			current = &page{summary: current.summary, pointers: slices.Clone(current.pointers)}
+			current = current.clone()
 		}
 
 		*total = total.subtract(current.summary)
@@ -146,6 +154,8 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 	}
 	return nil
 }
+
+func (p *page) clone() *page { return &page{summary: p.summary, pointers: slices.Clone(p.pointers)} }
 
 func (s *Store) getPage(id object.ID, number uint64) (*page, error) {
 	found, _, err := getValue(s.index, makeKey(pageTable, id, number), decodePage)

@@ -27,16 +27,21 @@ func (s *Store) getBacklog() int64 {
 	return max(s.tailBytes.Load()/checkpointTailBytes, s.index.changedBytes.Load()/checkpointChangedBytes)
 }
 
-// limitBacklog requests a checkpoint when one is due, and waits when it is overdue.
-func (s *Store) limitBacklog() error {
-	switch s.getBacklog() {
-	case 0:
-		return nil
-	case 1:
+// requestDueCheckpoint requests a checkpoint when one is due.
+func (s *Store) requestDueCheckpoint() (isOverdue bool) {
+	backlog := s.getBacklog()
+	if backlog == 1 {
 		select {
 		case s.checkpointRequests <- struct{}{}:
 		default:
 		}
+	}
+	return backlog > 1
+}
+
+// limitBacklog requests a checkpoint when one is due, and waits when it is overdue.
+func (s *Store) limitBacklog() error {
+	if !s.requestDueCheckpoint() {
 		return nil
 	}
 	return s.writeCheckpointIf(func() bool { return s.getBacklog() > 1 })

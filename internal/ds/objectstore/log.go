@@ -18,16 +18,6 @@ type logBuffer struct {
 
 func (b *logBuffer) getEnd() location { return b.start + location(b.length/blockSize) }
 
-// syncGroup is the set of callers that wait for one sync.
-type syncGroup struct {
-	// sequence is the last frame that the sync covers. It is set when the sync starts.
-	sequence uint64
-	// waiterCount is guarded by writeLog.mutex.
-	waiterCount int
-	// done is closed when the sync has succeeded or the store has stopped.
-	done chan struct{}
-}
-
 // writeLog packs records into frames and group-commits them. An append assigns
 // locations and copies to memory; one goroutine writes and syncs.
 type writeLog struct {
@@ -81,7 +71,7 @@ func startWriteLog(s *Store, head location, sequence uint64) *writeLog {
 		l.hasWork.Signal()
 		l.hasQueueSpace.Broadcast()
 		if l.nextSync != nil {
-			close(l.nextSync.done)
+			go l.completeGroup(l.nextSync)
 			l.nextSync = nil
 		}
 	})
@@ -95,6 +85,15 @@ func (l *writeLog) close() error {
 	return l.writer.close()
 }
 
+// awaitQueueSpace bounds the cleaner. Its many small moves would starve in Store.admitData.
+func (l *writeLog) awaitQueueSpace() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.queued)*maxFrameBytes >= 2*l.queue.limitBytes && l.lifetime.Err() == nil {
+		l.hasQueueSpace.Wait()
+	}
+}
+
 // appendRecord adds r with its data blocks, given in parts, and returns the location of the first.
 func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 	// Most records fit, and a whole block here would grow the stack of every request.
@@ -104,10 +103,6 @@ func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// This bounds the cleaner. Its many small moves would starve in Store.admitData.
-	for blockCount > 0 && len(l.queued)*maxFrameBytes >= 2*l.queue.limitBytes && l.lifetime.Err() == nil {
-		l.hasQueueSpace.Wait()
-	}
 	if l.lifetime.Err() != nil {
 		return 0, context.Cause(l.lifetime)
 	}
@@ -221,31 +216,6 @@ func (l *writeLog) confirmTail() error {
 	return l.sync()
 }
 
-// sync waits until all appended records are durable.
-func (l *writeLog) sync() error {
-	l.mutex.Lock()
-	sequence := l.sequence
-	if l.lifetime.Err() != nil || l.durableSequence.Load() >= sequence {
-		l.mutex.Unlock()
-		return context.Cause(l.lifetime)
-	}
-	group := l.currentSync
-	if group == nil || group.sequence < sequence {
-		if l.nextSync == nil {
-			l.nextSync = &syncGroup{done: make(chan struct{})}
-			l.hasWork.Signal()
-		}
-		group = l.nextSync
-	}
-	group.waiterCount++
-	l.mutex.Unlock()
-	<-group.done
-	if l.durableSequence.Load() < sequence {
-		return context.Cause(l.lifetime)
-	}
-	return nil
-}
-
 func (l *writeLog) runWriter() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -259,13 +229,24 @@ func (l *writeLog) runWriter() {
 		start, firstBlock := time.Now(), l.writer.end
 		group := l.nextSync
 		l.writeQueue()
+		// The measurement of a large batch may wait for the disk, and its many replies would delay the next one.
+		isLarge := l.currentBatch.isLarge()
+		if group != nil && isLarge {
+			go l.completeGroup(group)
+		}
 		l.finishBatch(group != nil)
 		if group == nil {
 			continue
 		}
 		pause := pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
 		// A single writer has nothing to share a sync with.
-		if isShared := group.waiterCount > 1 || l.nextSync != nil; pause > 0 && isShared && len(l.queued) == 0 {
+		isShared := len(group.waiters) > 1 || l.nextSync != nil
+		if !isLarge {
+			l.mutex.Unlock()
+			l.completeGroup(group)
+			l.mutex.Lock()
+		}
+		if pause > 0 && isShared && len(l.queued) == 0 {
 			l.mutex.Unlock()
 			collectWrites(pause)
 			l.mutex.Lock()
@@ -276,8 +257,8 @@ func (l *writeLog) runWriter() {
 // admitRunnableWriters lets the requests that are already received join the next sync.
 // With one thread for Go code, they would otherwise get a sync each. It releases l.mutex meanwhile.
 func (l *writeLog) admitRunnableWriters() {
-	for waiterCount := 0; l.nextSync != nil && l.nextSync.waiterCount > waiterCount && len(l.queued) == 0 && isSingleThreaded(); {
-		waiterCount = l.nextSync.waiterCount
+	for waiterCount := 0; l.nextSync != nil && len(l.nextSync.waiters) > waiterCount && len(l.queued) == 0 && isSingleThreaded(); {
+		waiterCount = len(l.nextSync.waiters)
 		l.mutex.Unlock()
 		runtime.Gosched()
 		l.mutex.Lock()
@@ -291,7 +272,6 @@ func (l *writeLog) writeQueue() {
 		l.queueOpenBuffer()
 		group.sequence = l.sequence
 		l.currentSync, l.nextSync = group, nil
-		defer close(group.done)
 	}
 	buffers := l.queued
 	byteCount := 0

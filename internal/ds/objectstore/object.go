@@ -38,6 +38,8 @@ type lockedObject struct {
 	lock  *objectLock
 	mode  lockMode
 	entry objectEntry
+	// isImmediate makes operations return ErrWouldWait instead of waiting.
+	isImmediate bool
 }
 
 // hashObject uses Fibonacci hashing, so callers take the high bits.
@@ -46,8 +48,12 @@ func hashObject(id object.ID) uint64 {
 	return (uint64(id.File)*multiplier + uint64(id.Serial)) * multiplier
 }
 
+func (s *Store) getObjectLock(id object.ID) *objectLock {
+	return &s.objectLocks[hashObject(id)>>(64-objectLockBits)]
+}
+
 func (s *Store) lockObject(id object.ID, mode lockMode) (lockedObject, error) {
-	o := lockedObject{store: s, id: id, lock: &s.objectLocks[hashObject(id)>>(64-objectLockBits)], mode: mode}
+	o := lockedObject{store: s, id: id, lock: s.getObjectLock(id), mode: mode}
 	if mode == lockExclusive {
 		o.lock.Lock()
 	} else {
@@ -87,7 +93,11 @@ func (o *lockedObject) unlock() {
 // commitRecord logs and applies r, and returns the location of its data blocks.
 func (o *lockedObject) commitRecord(r record, parts ...[]byte) (dataStart location, err error) {
 	r.object = o.id
-	o.entry, dataStart, err = o.store.commitRecord(o.entry, &r, parts...)
+	if o.isImmediate {
+		o.entry, dataStart, err = o.store.tryCommitRecord(o.entry, &r, parts...)
+	} else {
+		o.entry, dataStart, err = o.store.commitRecord(o.entry, &r, parts...)
+	}
 	return dataStart, err
 }
 

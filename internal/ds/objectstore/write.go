@@ -38,8 +38,13 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 	if spaceError != nil {
 		return spaceError
 	}
-	s.idleTickCount.Store(0)
+	return o.writeRange(access, bytes, data, isPartial)
+}
 
+// writeRange stores data, which fills bytes, in an object that admits access.
+func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte, isPartial bool) error {
+	o.store.idleTickCount.Store(0)
+	offset := bytes.start
 	header := o.entry.header
 	header.State = header.ApplyWrite(access.Epoch, 0)
 	header.hasWrittenRanges = header.hasWrittenRanges || isPartial
@@ -127,13 +132,16 @@ func (o *lockedObject) mergeBlock(offset uint64, data []byte) ([]byte, error) {
 
 // readBlockForUpdate reads one block under the exclusive lock.
 func (o *lockedObject) readBlockForUpdate(block uint64, destination []byte) error {
-	current, err := o.store.getPage(o.id, block/pageBlocks)
+	current, err := o.getPage(block / pageBlocks)
 	if err != nil {
 		return err
 	}
 	if pointer := current.getPointer(block); pointer.isStored() && pointer.location == o.lock.tailLocation {
 		copy(destination, o.lock.tailBlock[:])
 		return nil
+	}
+	if o.isImmediate {
+		return ErrWouldWait
 	}
 	failures, err := o.store.readPageBlocks(current, block, destination, o.store.files.readCached)
 	if err != nil || len(failures) == 0 {

@@ -53,6 +53,14 @@ func (r *Request) Conn() *Conn { return r.conn }
 // Size returns the length of the call message with its RPC header.
 func (r *Request) Size() int { return len(r.record) }
 
+// ReleaseArguments ends the use of Args and of the slices decoded from it. If the reply
+// follows much later, the next call thus gets a buffer that is still in the CPU's cache.
+func (r *Request) ReleaseArguments() {
+	r.recordStorage.release()
+	r.recordStorage = nil
+	r.Args = nil
+}
+
 // Decode decodes Args into args. If that fails, it completes the request with
 // ErrGarbageArgs and returns false.
 func (r *Request) Decode(args xdr.Value) bool {
