@@ -4,7 +4,7 @@
 #
 # Usage: bench/posix.sh SYSTEM DIRECTORY [WORKLOAD...]
 #   SYSTEM     mirrorfs, or a peer with a script in PEERS: gluster, ceph, moosefs, seaweedfs
-#   WORKLOAD   stream, append_4k, append_64k, create, metadata (default: all, in this order)
+#   WORKLOAD   stream, append_4k, append_64k, create, metadata (the default, in this order), tasks, tools, ordered_writes
 # Environment: MIRRORFS and POSIXLOAD (programs; default: on PATH), PEERS (directory of the
 # peer scripts; default ../shared/peers), RUNS (3), METADATA_RUNS (1 to 2; default 1), DURATION (10s).
 set -euo pipefail
@@ -44,6 +44,53 @@ measure_metadata() {
   local TIMEFORMAT='ls_l_s=%R'
   run_load -runs "${METADATA_RUNS:-1}" -threads 64 metadata
   time ls -l "$directory"/mount/3/metadata-* >/dev/null
+}
+
+measure_tasks() { "${MIRRORFS:-mirrorfs}" bench tasks --workers 32 --duration "${DURATION:-10s}" "$directory"/mount/* | tr -s ' '; }
+
+# time_command NAME COMMAND... prints the seconds that COMMAND takes.
+time_command() {
+  local TIMEFORMAT="$1_s=%R"
+  time "${@:2}" || echo "$1: exit status $?"
+}
+
+# The source tree is the package directory "crypto" of the Go distribution.
+measure_tools() {
+  local scratch
+  scratch=$(mktemp -d)
+  cp -r --no-preserve=mode "$(go env GOROOT)/src/crypto" "$scratch/source"
+  tar -C "$scratch" -cf "$scratch/source.tar" source
+  echo "entry_count=$(tar -tf "$scratch/source.tar" | wc -l)"
+  cd "$directory/mount/0"
+  time_command untar tar -xf "$scratch/source.tar"
+  time_command rm rm -rf source
+  # These options are the defaults of every user but root.
+  time_command user_untar tar --no-same-owner --no-same-permissions -xf "$scratch/source.tar"
+  time_command cp cp -r "$scratch/source/internal" cp
+  time_command rsync rsync -a "$scratch/source/tls/" rsync
+  time_command sqlite sqlite3 database "create table t(a); $(printf 'insert into t values(%d);' {1..50})"
+  printf 'all: %s\n%%.o:\n\techo $@ >$@.tmp && mv $@.tmp $@\n' "$(echo {1..100}.o)" >Makefile
+  time_command make make --silent
+  diff -rq "$scratch/source" "$directory/mount/1/source" || echo "diff: exit status $?"
+  rm -r "$scratch"
+}
+
+# These writes must reach the data servers in order.
+measure_ordered_writes() {
+  local scratch
+  scratch=$(mktemp -p /dev/shm)
+  head -c 256M /dev/urandom >"$scratch"
+  cd "$directory/mount/0"
+  time_command write dd if="$scratch" of=written bs=128K conv=fsync status=none
+  time_command append dd if="$scratch" of=appended bs=128K conv=fsync,notrunc oflag=append status=none
+  time_command overwrite python3 -c '
+import os, random
+descriptor = os.open("written", os.O_WRONLY)
+for index in random.Random(1).sample(range(250000), 2000):
+    os.pwrite(descriptor, os.urandom(1000), index * 1000)
+os.fsync(descriptor)'
+  cmp "$scratch" "$directory/mount/1/appended" || echo "cmp: exit status $?"
+  rm "$scratch"
 }
 
 for workload in "${workloads[@]}"; do

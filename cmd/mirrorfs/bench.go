@@ -32,7 +32,7 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 		Short:   "Run a benchmark and check its results",
 		Example: "  mirrorfs bench nightly",
 	}
-	command.AddCommand(newPopulateCommand(global), newMetadataCommand(global), newReferenceCommand(global))
+	command.AddCommand(newPopulateCommand(global), newMetadataCommand(global), newReferenceCommand(global), newTasksCommand(global))
 	command.AddCommand(newNightlyCommand(global), newMergeCommand(global), newCheckRepairsCommand(global), &cobra.Command{
 		Use:     "worker",
 		Short:   "Run some of the clients of bench nightly, which starts this command",
