@@ -105,7 +105,6 @@ func (f *File) resolvePendingAppend(client clientstate.Key) bool {
 func (f *File) RecordRefusal(client clientstate.Key) {
 	if f.InterruptedWriter == client {
 		f.reservation.willRepeat = false
-		f.reservation.wasRefused = true
 		f.notBefore = time.Time{}
 	}
 }

@@ -80,3 +80,17 @@ func TestRemovalOfUnmirroredTailKeepsAcknowledgedWrite(t *testing.T) {
 	require.GreaterOrEqual(t, f.Length, uint64(2))
 	require.GreaterOrEqual(t, f.TakeEffects().MinimumSize, uint64(2))
 }
+
+func TestSizeCoversDiscardedWritesAfterRestart(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.size = 1
+	f.ReturnUnfinished(writer)
+	f.RecordRefusal(writer)
+	f.restartMetadataServer()
+
+	f.requireNoGrant(writer)
+	f.resumeWriter()
+	require.EqualValues(t, 2, f.TakeEffects().MinimumSize)
+}

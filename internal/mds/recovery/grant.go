@@ -65,7 +65,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		}
 	case f.findMirror(func(mirror *Mirror) bool { return mirror.hasTruncate() || mirror.IsSuspect }) != nil:
 		return Grant{}, ErrMustWait
-	case f.reservation.wasRefused && f.IsUnverified && !isHolder:
+	case f.InterruptedWriter != 0 && !f.reservation.willRepeat && f.IsUnverified && !isHolder:
 		// The client may have discarded its unfinished writes, so the size must first cover those that landed.
 		return Grant{}, ErrMustWait
 	default:

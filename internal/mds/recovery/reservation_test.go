@@ -87,7 +87,8 @@ func TestUnfinishedReturnHoldsBackWritersAndTruncatesWithoutEvidence(t *testing.
 	require.Zero(t, f.Evidence)
 	require.False(t, f.CanSetAttributes())
 	f.requireNoGrant(otherWriter)
-	f.writeAndReturn()
+	f.resumeWriter()
+	f.ReturnIntent(writer)
 	require.True(t, f.CanSetAttributes())
 }
 

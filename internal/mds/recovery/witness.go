@@ -25,7 +25,7 @@ func (f *File) RecordWritesWithoutReceipts() {
 // source since, so that no mirror is known to have the writes.
 func (f *File) RecordUnconfirmedReceipt(store object.StoreID) bool {
 	if store == f.UncomparedStore {
-		// The client discards its writes, so a fence must recover the size before the next grant.
+		// The client may discard its writes, so a fence must recover the size before the next grant.
 		f.AbandonIntent(f.Intent.Client)
 		return false
 	}
