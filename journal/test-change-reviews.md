@@ -78,5 +78,7 @@ Renames, moved tests and added assertions are not listed.
 | The two tests of a restarted source; `TestNothingIsCopiedOrDroppedWithoutSource` | The writes lack receipts; surviving ranges are readable. | Superseded. | Yes. The waits are still required where they apply. | None. |
 | The simulation's `checkFence` | A cut at a pending append is allowed. | Superseded. | Weaker: it trusts the server's own record, for the rest of the schedule. The data checks are unchanged. | Added `TestRemovalOfUnmirroredTailKeepsAcknowledgedWrite` for a wrong cut that the default schedules missed. |
 | The simulation's `checkReclaimVerdict` | A closed file needs no evidence. | Yes. It had no open to reclaim. | Yes. The oracle must have seen the close. | None. |
+| The simulation's host oracle | Three kinds of unsaved data [may vanish after a read](write-back-simulation.md). | Yes for the first two: nothing promises that unsaved data stays. No for the third, which can tear an append. | Yes for saved data. The third also skips the check against later truncates. | None. The third is a listed limit: hiding that tail could lose an acknowledged write. |
+| `TestRevokedWritersKeepInvariants` | It gained an ordered fault. | Yes. It reached its required state by chance. | Stricter. | None. |
 | The benchmark's repair check | A report or an interrupted create excuses no repair. | Yes. | Stricter. | None. |
 | `writelog`, `contention_test.go`, `fusefs/file_test.go` | Removed with their code. | No. | Yes. The convergence test moved with all its seeds. | None. |

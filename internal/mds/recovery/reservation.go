@@ -21,8 +21,6 @@ type reservation struct {
 	// willRepeat means that the writer has said that it still has its unfinished writes,
 	// and that a pending append is one of them.
 	willRepeat bool
-	// wasRefused means that a grant was refused since, so that it may have discarded them.
-	wasRefused bool
 }
 
 // ReturnUnfinished is ReturnIntent for a client that still has unsaved writes, and asks
@@ -72,7 +70,6 @@ func (f *File) reserveNextGrant(client clientstate.Key) {
 func (f *File) cancelReservation() {
 	f.InterruptedWriter = 0
 	f.reservation.willRepeat = false
-	f.reservation.wasRefused = false
 	f.reservation.deadline = time.Time{}
 	f.markChanged()
 }
