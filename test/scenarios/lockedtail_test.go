@@ -13,15 +13,16 @@ import (
 func TestAbandonedAppendDoesNotAppearUnderALock(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	target := c.attachFaultyDisk("ds1")
+	disks := []*faultyDisk{c.attachFaultyDisk("ds0"), c.attachFaultyDisk("ds1")}
 	file := c.NewScriptedClient("lost").CreateFile("log", []byte("saved"))
 	holder := c.NewScriptedClient("holder").OpenFile("log")
-	for _, mirror := range file.Mirrors {
-		for index := uint64(0); index < 16 && mirror.Address == c.getNode("ds0").NFSAddress; index++ {
-			c.WriteMirrors([]harness.Mirror{mirror}, 5+index*mebibyte, generateData(index, mebibyte))
-		}
+	// The first mirror is the preferred source.
+	for index := range uint64(16) {
+		c.WriteMirrors(file.Mirrors[:1], 5+index*mebibyte, generateData(index, mebibyte))
 	}
-	target.limitWriteRate(6 * mebibyte)
+	for _, disk := range disks {
+		disk.limitWriteRate(6 * mebibyte)
+	}
 	_, err := c.RunCommand("evict", "lost")
 	require.NoError(t, err)
 
