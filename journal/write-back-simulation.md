@@ -39,9 +39,8 @@ overwrites nothing, data that was saved or read stays, and a connected host lose
 | A copy skipped a damaged block of a pending append but extended its target | 1 in 150,000 | Remove the append |
 | A mirror made by a copy has no write count, so a rolled-back one outranked it, and a write saved without a receipt was lost | 1 in 200,000 | That is no comparison; wait for the third mirror |
 
-The mark of a refused grant is not stored, because the safe default would delay every reserved grant after a restart. A
-restart between the refusal and the next fence therefore still has the fourth fault. The fifth remains if the copy's
-reply is lost. No schedule has reached either.
+A restart between the refusal and the next fence had the fourth fault too, until [a review](correctness-review.md) fixed it.
+The fifth remains if the copy's reply is lost. No schedule has reached either.
 
 ## Wrong guesses
 
