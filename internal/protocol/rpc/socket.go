@@ -3,6 +3,8 @@ package rpc
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // The descriptors of package net never block, so these calls do not tell the Go
@@ -20,10 +22,12 @@ func readSocket(descriptor uintptr, destination []byte) (int, syscall.Errno) {
 	}
 }
 
-// writeSocket writes vectors, which must not be empty.
+// writeSocket writes vectors, which must not be empty. Unlike writev, sendmsg bypasses the file layer.
 func writeSocket(descriptor uintptr, vectors []syscall.Iovec) (int, syscall.Errno) {
+	header := unix.Msghdr{Iov: (*unix.Iovec)(&vectors[0])}
+	header.SetIovlen(len(vectors))
 	for {
-		count, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+		count, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&header)), syscall.MSG_NOSIGNAL)
 		if errno != syscall.EINTR {
 			return int(count), errno
 		}
