@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -39,6 +40,8 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 	if intercept := s.config.InterceptConnection; intercept != nil && intercept(ctx, transport, permit) {
 		return
 	}
+	transport = eventloop.Adopt(transport)
+	permit.ReplaceConnection(transport)
 	connection := &nfsConnection{server: s, transport: transport, serial: serial}
 	err := rpc.NewConn(transport, rpc.Config{
 		Programs: []rpc.Program{{

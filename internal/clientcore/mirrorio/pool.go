@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -80,10 +81,10 @@ type connection struct {
 	slowTickCount atomic.Int32
 }
 
-// NewPool returns an empty pool. A nil dial uses net.Dialer.
+// NewPool returns an empty pool. A nil dial uses eventloop.Dial.
 func NewPool(dial DialFunc) *Pool {
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = eventloop.Dial
 	}
 	p := &Pool{dial: dial, connectionByAddress: make(map[string]*connection), isSilentByAddress: make(map[string]bool)}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())

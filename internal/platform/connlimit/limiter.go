@@ -87,7 +87,8 @@ func GetHost(connection net.Conn) netip.Addr {
 // Admit counts connection until Permit.Release, or closes it and returns the
 // limit that it exceeds. It waits while too many connections are unauthenticated.
 func (l *Limiter) Admit(connection net.Conn) (*Permit, error) {
-	p := &Permit{limiter: l, connection: connection, host: GetHost(connection)}
+	p := &Permit{limiter: l, host: GetHost(connection)}
+	p.connection.Store(&connection)
 	if err := l.addConnection(p.host); err != nil {
 		connection.Close()
 		return nil, err

@@ -10,7 +10,7 @@ import (
 // Permit stands for one admitted connection. It implements rpc.Limiter.
 type Permit struct {
 	limiter    *Limiter
-	connection net.Conn
+	connection atomic.Pointer[net.Conn]
 	host       netip.Addr
 	timer      *time.Timer
 	// isSettled is set by authentication, eviction or release, whichever is first.
@@ -27,6 +27,14 @@ func (p *Permit) MarkAuthenticated() {
 	p.releaseSlots()
 }
 
+// ReplaceConnection names the connection that an eviction closes. It must precede MarkAuthenticated.
+func (p *Permit) ReplaceConnection(connection net.Conn) {
+	p.connection.Store(&connection)
+	if p.isSettled.Load() {
+		connection.Close()
+	}
+}
+
 // Release must be called once, when the connection has ended.
 func (p *Permit) Release() {
 	p.MarkAuthenticated()
@@ -36,7 +44,7 @@ func (p *Permit) Release() {
 // evict closes the connection unless it has authenticated.
 func (p *Permit) evict() {
 	if p.releaseSlots() {
-		p.connection.Close()
+		(*p.connection.Load()).Close()
 	}
 }
 

@@ -73,14 +73,20 @@ func (c *Conn) waitForBacklog() {
 // reserveCall counts request as in flight if the limits permit it. The caller holds c.mutex.
 func (c *Conn) reserveCall(request *Request) bool {
 	a := &c.admission
-	maxCalls, maxBytes := c.getInFlightLimits()
-	if a.callCount >= maxCalls || (a.callCount > 0 && a.argumentBytes+len(request.record) > maxBytes) {
+	if !c.hasRoomForCall(len(request.record)) {
 		return false
 	}
 	a.callCount++
 	a.argumentBytes += len(request.record)
 	request.inFlightCount = a.callCount
 	return true
+}
+
+// hasRoomForCall requires c.mutex.
+func (c *Conn) hasRoomForCall(length int) bool {
+	a := &c.admission
+	maxCalls, maxBytes := c.getInFlightLimits()
+	return a.callCount < maxCalls && (a.callCount == 0 || a.argumentBytes+length <= maxBytes)
 }
 
 // reservePayload waits until length more payload bytes fit in the limit.

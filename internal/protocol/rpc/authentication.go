@@ -69,6 +69,9 @@ func (c *Conn) admitLargeMessage(awaitInput func() error) error {
 		return err
 	}
 	c.config.Limiter.ReserveLargeMessage()
-	// Unlike Read, this reports a closed transport even if input is buffered.
+	// Unlike Read, these report a closed transport even if input is buffered.
+	if c.reader.socket != nil {
+		return c.reader.socket.Control(func(uintptr) {})
+	}
 	return c.transport.SetReadDeadline(time.Time{})
 }

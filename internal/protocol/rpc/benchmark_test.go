@@ -20,7 +20,11 @@ func getCPUTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkCall reports wall time and the CPU time of both ends, per call.
-func BenchmarkCall(b *testing.B) {
+func BenchmarkCall(b *testing.B) { benchmarkCalls(b, newSocketPair) }
+
+func BenchmarkCallInLoop(b *testing.B) { benchmarkCalls(b, newLoopPair) }
+
+func benchmarkCalls(b *testing.B, newPair transportFactory) {
 	for _, workload := range []struct{ connections, callers, argumentSize, resultSize int }{
 		{1, 1, 128, 128},
 		{1, 64, 128, 128},
@@ -39,7 +43,7 @@ func BenchmarkCall(b *testing.B) {
 			})
 			clients := make([]*Conn, workload.connections)
 			for index := range clients {
-				clients[index], _ = startPair(b, newSocketPair, Config{}, config)
+				clients[index], _ = startPair(b, newPair, Config{}, config)
 			}
 			args := &payload{data: generateBytes(1, workload.argumentSize)}
 			var startedCount atomic.Int64

@@ -5,6 +5,7 @@
 // *net.TCPConn or *net.UnixConn the sender writes without a goroutine switch,
 // and payloads (xdr.Payload) move between the socket and the memory of the
 // application without a copy. Any other net.Conn works, with copies.
+// An *eventloop.Conn is a socket too, and its loop receives the small messages.
 package rpc
 
 import (
@@ -18,6 +19,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 )
 
 // Defaults of Config.
@@ -133,7 +136,7 @@ func NewConn(transport net.Conn, config Config) *Conn {
 // wrapper whose Read and Write must not be bypassed.
 func getSocket(transport net.Conn) syscall.RawConn {
 	switch transport.(type) {
-	case *net.TCPConn, *net.UnixConn:
+	case *net.TCPConn, *net.UnixConn, *eventloop.Conn:
 		if socket, err := transport.(syscall.Conn).SyscallConn(); err == nil {
 			return socket
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -61,6 +62,11 @@ func newSocketPair(t testing.TB) (net.Conn, net.Conn) {
 	return closeOnCleanup(t, dialed), closeOnCleanup(t, accepted)
 }
 
+func newLoopPair(t testing.TB) (net.Conn, net.Conn) {
+	first, second := newSocketPair(t)
+	return closeOnCleanup(t, eventloop.Adopt(first).(*eventloop.Conn)), closeOnCleanup(t, eventloop.Adopt(second).(*eventloop.Conn))
+}
+
 func newPipePair(t testing.TB) (net.Conn, net.Conn) {
 	first, second := net.Pipe()
 	return closeOnCleanup(t, first), closeOnCleanup(t, second)
@@ -73,6 +79,7 @@ func closeOnCleanup(t testing.TB, transport net.Conn) net.Conn {
 
 func runOnEachTransport(t *testing.T, test func(*testing.T, transportFactory)) {
 	t.Run("socket", func(t *testing.T) { test(t, newSocketPair) })
+	t.Run("event loop", func(t *testing.T) { test(t, newLoopPair) })
 	t.Run("pipe", func(t *testing.T) { test(t, newPipePair) })
 }
 
@@ -111,13 +118,13 @@ func encodeEchoReply(xid uint32, data []byte) []byte {
 }
 
 func writeBytes(t testing.TB, transport net.Conn, data []byte) {
-	require.NoError(t, transport.SetWriteDeadline(time.Now().Add(testTimeout)))
+	defer time.AfterFunc(testTimeout, func() { transport.Close() }).Stop()
 	_, err := transport.Write(data)
 	require.NoError(t, err)
 }
 
 func readBytes(t testing.TB, transport net.Conn, length int) []byte {
-	require.NoError(t, transport.SetReadDeadline(time.Now().Add(testTimeout)))
+	defer time.AfterFunc(testTimeout, func() { transport.Close() }).Stop()
 	data := make([]byte, length)
 	_, err := io.ReadFull(transport, data)
 	require.NoError(t, err)

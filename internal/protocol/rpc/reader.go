@@ -69,14 +69,20 @@ func (r *reader) fillFromSocket(descriptor uintptr) bool {
 	retained := copy(r.burst.data, r.unread)
 	count, errno := readSocket(descriptor, r.burst.data[retained:])
 	if errno == syscall.EAGAIN {
-		r.unread = r.idle[:copy(r.idle[:], r.burst.data[:retained])]
-		r.burst.release()
-		r.burst = nil
+		r.unread = r.burst.data[:retained]
+		r.releaseBurst()
 		return false
 	}
 	count, r.socketErr = convertReadResult(count, errno)
 	r.unread = r.burst.data[:retained+count]
 	return true
+}
+
+// releaseBurst moves the unread input, which must fit, to the idle buffer.
+func (r *reader) releaseBurst() {
+	r.unread = r.idle[:copy(r.idle[:], r.unread)]
+	r.burst.release()
+	r.burst = nil
 }
 
 func convertReadResult(count int, errno syscall.Errno) (int, error) {

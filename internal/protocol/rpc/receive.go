@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 )
 
 // replyPrefixSize is the part of a reply that is decoded before its payload is
@@ -17,18 +19,30 @@ const emptyReplySize = messagePrefixSize + 4*4
 
 // receiveMessages runs until the connection has ended.
 func (c *Conn) receiveMessages() {
-	for {
+	socket, hasLoop := c.transport.(*eventloop.Conn)
+	var err error
+	for err == nil {
+		if hasLoop {
+			err = c.awaitBufferedInput(socket)
+		}
+		if err == nil {
+			err = c.receiveNextMessage()
+		}
+	}
+	c.fail(err)
+}
+
+// receiveNextMessage is receiveMessage with the accounting of a message boundary.
+func (c *Conn) receiveNextMessage() error {
+	err := c.receiveMessage()
+	if errors.Is(err, io.EOF) && (c.reader.inMessage || len(c.reader.unread) > 0) {
+		return io.ErrUnexpectedEOF
+	}
+	if err == nil {
 		c.reader.inMessage = false
-		err := c.receiveMessage()
-		if errors.Is(err, io.EOF) && (c.reader.inMessage || len(c.reader.unread) > 0) {
-			err = io.ErrUnexpectedEOF
-		}
-		if err != nil {
-			c.fail(err)
-			return
-		}
 		c.receivedCount.Add(1)
 	}
+	return err
 }
 
 func (c *Conn) receiveMessage() error {
@@ -77,7 +91,7 @@ func (c *Conn) receiveMessage() error {
 func (c *Conn) acceptCall(request *Request) (err error) {
 	if len(request.record) > largeMessageSize {
 		c.memory.input.endTransfer()
-	} else if request.recordMemory, err = c.reserveMemory(smallCalls, callOverheadBytes+cap(request.record), nil); err != nil {
+	} else if request.recordMemory, err = c.reserveSmallCall(cap(request.record)); err != nil {
 		return err
 	}
 	return c.admitRequest(request)

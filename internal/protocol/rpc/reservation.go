@@ -29,8 +29,9 @@ type memoryAccount struct {
 	waiterCount       atomic.Int32
 	latestXID         atomic.Uint32
 	input, output     stallCounter
-	// isBufferFixed belongs to the reading goroutine.
+	// These belong to the reading goroutine.
 	isBufferFixed bool
+	nextSmallCall reservation
 }
 
 // stallCounter counts the sweeps during which a transfer has waited for the peer.
@@ -62,6 +63,31 @@ func (c *Conn) reserveLargeCall(length, missingLength int) (reservation, error) 
 	// After a wait the receive buffer is full, so it can shrink.
 	defer c.adjustReceiveBuffer()
 	return c.reserveMemory(largeCalls, callOverheadBytes+getBufferCapacity(length), awaitInput)
+}
+
+// reserveNextSmallCall reports whether the next reserveSmallCall, for a buffer of
+// capacity bytes, is certain not to wait. The caller holds c.mutex.
+func (c *Conn) reserveNextSmallCall(capacity int) bool {
+	pool := c.config.MemoryPool
+	if pool == nil {
+		return true
+	}
+	byteCount := callOverheadBytes + capacity
+	if !pool.budgetByClass[smallCalls].TryAcquire(byteCount, pool.budgetBytes/2) {
+		return false
+	}
+	c.memory.bytesByClass[smallCalls] += byteCount
+	c.memory.nextSmallCall = reservation{class: smallCalls, byteCount: byteCount}
+	return true
+}
+
+// reserveSmallCall waits for the memory of a call in a buffer of capacity bytes.
+func (c *Conn) reserveSmallCall(capacity int) (reservation, error) {
+	if reserved := c.memory.nextSmallCall; reserved.byteCount > 0 {
+		c.memory.nextSmallCall = reservation{}
+		return reserved, nil
+	}
+	return c.reserveMemory(smallCalls, callOverheadBytes+capacity, nil)
 }
 
 // awaitOutputSpace returns once no reply of the connection waits for its peer.
