@@ -93,6 +93,10 @@ read zeros after a DS failure (9 of 11) or beside a second writer (8 of 8). Thre
   On 6.1 a whole-file flush leaves `writeback_index` at its last page (`mm/page-writeback.c:2433`), so the next periodic pass writes
   at most that page, as a trace confirmed. `redirty_tail_locked` then restarts the inode's 30 s if another inode is newer. Tests with one
   dirty file missed that. The truncate test now has a second one, and a mark lasts 80 s.
+- **One thread writes back a whole mount.** In seed 9207 it waited for a shared file behind another host's mark, and its own file's
+  mark expired meanwhile. A delayed flush now prolongs all marks of its host.
+- **A restarted DS shows no interruption.** In seed 9210 all servers restarted during a `close`, and the new runs reported no flush.
+  A mirror whose server has restarted since the grant now counts as unreachable.
 - **All queries at once.** With 25,000 files of 250 scripted Linux clients, asking every mirror 2 s after the reclaim delayed
   a GETATTR by 0.06, 0.18 and 1.38 s in three restarts, at a load average above 60. The queries are now spread over 10 s.
   The reclaims took 0.32, 0.34 and 0.52 s, against 0.48, 0.56 and 0.63 s for other clients, so the noise exceeds any cost.

@@ -102,6 +102,23 @@ func TestRestartDelaysOnlyFilesWithInterruptedLinuxFlush(t *testing.T) {
 	require.Equal(t, 2, c.GetStatus().InterruptedFlushCount)
 }
 
+func TestRestartOfAllServersDoesNotHideLinuxFlush(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{DataServerCount: 2})
+	otherHost := c.NewScriptedClient("other")
+	_, other := openBesideLinuxWriter(c, c.NewScriptedLinuxClient("writer"), otherHost, "output")
+	for _, node := range c.Nodes() {
+		require.NoError(t, c.KillNode(node.Name))
+	}
+	for _, node := range c.Nodes() {
+		require.NoError(t, c.StartNode(node.Name))
+	}
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	otherHost.Connect()
+	otherHost.CompleteReclaim()
+	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay)
+}
+
 func TestLostLinuxFlushIsListedUntilTheFileIsRewritten(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, clustertest.Options{LeasePeriod: 4 * time.Second})

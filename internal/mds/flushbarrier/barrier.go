@@ -23,6 +23,9 @@ const (
 	requestTimeout = 5 * time.Second
 	// maxWriteBackDuration ends the mark of a writer that never pauses, this long after its deadline.
 	maxWriteBackDuration = time.Minute
+	// maxBlockedDuration ends a mark, this long after its deadline, although its host's write-back
+	// is blocked on another file. Two hosts can otherwise wait for each other's marks forever.
+	maxBlockedDuration = 10 * time.Minute
 	// quotaAllowanceBytes is the growth beyond its quota that a marked file is allowed.
 	quotaAllowanceBytes = 1 << 30
 )
@@ -53,7 +56,13 @@ func (m *Mark) IsDue(now time.Time) bool { return !now.Before(m.deadline) }
 
 // IsExpired reports whether a running host has finished its write-back. mirrors
 // describes its current grant, and is empty if it has none.
-func (m *Mark) IsExpired(now time.Time, mirrors Mirrors) bool {
+//
+// delayTime is when a flush of the host was last told to retry, for any file. One thread writes back
+// all files of a mount, so after that retry this file can still need a whole write-back period.
+func (m *Mark) IsExpired(now, delayTime time.Time, mirrors Mirrors) bool {
+	if now.Sub(delayTime) < retryTimeout+writeBackTimeout/2 && now.Sub(m.deadline) < maxBlockedDuration {
+		return false
+	}
 	isIdle := mirrors.isIdle() && now.Sub(m.requestTime) >= requestTimeout
 	return m.IsDue(now) && !mirrors.hasFailure() && (isIdle || now.Sub(m.deadline) >= maxWriteBackDuration)
 }

@@ -26,17 +26,27 @@ func TestMarkExpiresOnlyAfterTheWriteBack(t *testing.T) {
 	var barrier Barrier
 	mark, _, _ := barrier.AddMark(startTime, writer, nil)
 	deadline := startTime.Add(writeBackTimeout)
-	require.False(t, mark.IsExpired(deadline.Add(-1), nil))
-	require.True(t, mark.IsExpired(deadline, Mirrors{idleMirror}))
-	require.False(t, mark.IsExpired(deadline, Mirrors{flushingMirror}))
-	require.True(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), Mirrors{flushingMirror}))
-	require.False(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), Mirrors{{IsUnreachable: true}}))
+	require.False(t, mark.IsExpired(deadline.Add(-1), time.Time{}, nil))
+	require.True(t, mark.IsExpired(deadline, time.Time{}, Mirrors{idleMirror}))
+	require.False(t, mark.IsExpired(deadline, time.Time{}, Mirrors{flushingMirror}))
+	require.True(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), time.Time{}, Mirrors{flushingMirror}))
+	require.False(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), time.Time{}, Mirrors{{IsUnreachable: true}}))
 
 	barrier.RecordWriteRequest(deadline, writer)
-	require.False(t, mark.IsExpired(deadline, nil))
+	require.False(t, mark.IsExpired(deadline, time.Time{}, nil))
 	barrier.PostponeMark(deadline, writer)
-	require.False(t, mark.IsExpired(deadline.Add(retryTimeout-1), nil))
-	require.True(t, mark.IsExpired(deadline.Add(retryTimeout), nil))
+	require.False(t, mark.IsExpired(deadline.Add(retryTimeout-1), time.Time{}, nil))
+	require.True(t, mark.IsExpired(deadline.Add(retryTimeout), time.Time{}, nil))
+}
+
+func TestMarkOutlastsAWriteBackThatIsBlockedOnAnotherFile(t *testing.T) {
+	var barrier Barrier
+	mark, _, _ := barrier.AddMark(startTime, writer, nil)
+	deadline := startTime.Add(writeBackTimeout)
+	require.False(t, mark.IsExpired(deadline.Add(writeBackTimeout/2), deadline, nil))
+	require.True(t, mark.IsExpired(deadline.Add(writeBackTimeout), deadline, nil))
+	limit := deadline.Add(maxBlockedDuration)
+	require.True(t, mark.IsExpired(limit, limit, nil))
 }
 
 func TestSuspicionNeverReplacesAConfirmedMark(t *testing.T) {

@@ -28,6 +28,8 @@ type clientState struct {
 	storedIntents []object.FileID
 	isUndecided   atomic.Bool
 	fileByLayout  map[uint64]object.FileID
+	// flushDelayTime is when a flush of a Linux host was last told to retry.
+	flushDelayTime time.Time
 	// faultTimes holds the latest failure of each mirror, and avoidTimes that of
 	// each server on which one mirror failed twice.
 	faultTimes map[mirrorKey]time.Time
@@ -80,6 +82,18 @@ func (c *clientState) listAvoidedServers() []object.StoreID {
 	}
 	maps.DeleteFunc(c.avoidTimes, func(_ object.StoreID, faultTime time.Time) bool { return time.Since(faultTime) >= faultMemory })
 	return slices.Collect(maps.Keys(c.avoidTimes))
+}
+
+func (c *clientState) recordFlushDelay() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flushDelayTime = time.Now()
+}
+
+func (c *clientState) getFlushDelayTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.flushDelayTime
 }
 
 func (c *clientState) hasReachedLayoutLimit() bool {

@@ -168,7 +168,7 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	case isDue && !isRunning:
 		// A host that resumes needs time to start its write-back.
 		entry.Barrier.PostponeMark(time.Now(), client)
-	case isRunning && mark.IsExpired(time.Now(), mirrors):
+	case isRunning && mark.IsExpired(time.Now(), m.getClient(client).getFlushDelayTime(), mirrors):
 		m.removeMark(entry, client)
 	}
 }

@@ -56,7 +56,12 @@ func findLinuxGrant(entry *filestate.Entry, client clientstate.Key) *flushbarrie
 	grant := &flushbarrier.Grant{Epoch: file.GrantEpoch}
 	for index := range file.Mirrors {
 		if mirror := &file.Mirrors[index]; mirror.ReceivesWrites() {
-			grant.Locations = append(grant.Locations, file.Locate(mirror))
+			location := file.Locate(mirror)
+			if mirror.IsSuspect {
+				// The run that knew the flush has ended. The current one would show no interruption.
+				location.Boot = 0
+			}
+			grant.Locations = append(grant.Locations, location)
 		}
 	}
 	return grant

@@ -26,9 +26,12 @@ func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key
 	return quotaErr
 }
 
-// recordRefusal calls recordDiscardedPages if err, the result of a request with pages to write, is final.
+// recordRefusal records the consequences of err, the result of a request with pages to write.
 func (m *Manager) recordRefusal(entry *filestate.Entry, client clientstate.Key, err error) {
-	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {
+	switch {
+	case errors.Is(err, recovery.ErrMustWait):
+		m.getClient(client).recordFlushDelay()
+	case errors.Is(err, recovery.ErrNoSpace), errors.Is(err, syscall.EDQUOT):
 		m.recordDiscardedPages(entry, client)
 	}
 }
