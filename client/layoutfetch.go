@@ -104,7 +104,7 @@ func (s *fileState) needsLayout(mode nfs4.IOMode) bool {
 	isWrite := mode == nfs4.IOModeReadWrite
 	hasDemand := l.getFetch(mode).waiterCount > 0
 	if isWrite {
-		hasDemand = hasDemand && s.writes.truncateCount == 0 || s.writes.log.GetRecordCount() > 0
+		hasDemand = hasDemand && s.writes.attributeChangeCount == 0 || s.writes.log.GetRecordCount() > 0
 	}
 	if !hasDemand || l.isReleasing || l.getUsable(mode) != nil || l.isUnavailable(mode) {
 		return false

@@ -131,41 +131,6 @@ func (c *Client) mergeValidLog(ctx context.Context, attributes *Attributes) erro
 	return err
 }
 
-// SetAttributes saves this client's unsaved writes to a node, changes its
-// attributes and returns the new ones.
-func (c *Client) SetAttributes(ctx context.Context, handle Handle, update AttributeUpdate) (Attributes, error) {
-	return c.setAttributes(ctx, handle, nil, update)
-}
-
-// setAttributes uses the rights of file if it is not nil.
-func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, update AttributeUpdate) (Attributes, error) {
-	if state := c.files.find(handle); state != nil {
-		if update.Size != nil || update.ModifyTime != nil || update.ModifyTimeNow {
-			// A write that began now could be left unsaved behind the truncate, which would discard it.
-			state.adjustTruncateCount(1)
-			defer state.adjustTruncateCount(-1)
-		}
-		if err := state.awaitSaved(ctx); err != nil {
-			return Attributes{}, err
-		}
-	}
-	args := &nfs4.SetAttrArgs{Attributes: update.toWire()}
-	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
-		if file != nil && update.Size != nil {
-			args.StateID = file.getStateID()
-		}
-		location{base: handle}.appendTo(compound)
-		compound.Add(args, &nfs4.SetAttrResult{})
-	})
-}
-
-// adjustTruncateCount must be called without the mutex.
-func (s *fileState) adjustTruncateCount(delta int) {
-	s.mutex.Lock()
-	defer s.advanceAndUnlock()
-	s.writes.truncateCount += delta
-}
-
 // CheckAccess returns EACCES unless the caller has all rights in mask, a
 // combination of R_OK (4), W_OK (2) and X_OK (1).
 func (c *Client) CheckAccess(ctx context.Context, handle Handle, mask uint32) error {

@@ -21,6 +21,8 @@ type fileUpdate struct {
 	isActive bool
 	// isUnprivileged means that the update is not sent as root.
 	isUnprivileged bool
+	// change, if not nil, waits to be sent with the update that commits the last write.
+	change *attachedChange
 
 	// receipts outlive their layout, because a refused commit is repeated under the
 	// next one without its writes. sentReceipts are those in the latest commit.
@@ -37,14 +39,19 @@ type fileUpdate struct {
 }
 
 func (s *fileState) startUpdate() {
-	if s.update.isActive {
+	if s.update.isActive || s.startAttachedChange() {
 		return
 	}
 	_, isAnnouncementDue := s.writes.log.GetAnnouncement()
 	if !isAnnouncementDue && !s.isReportDue() && !s.writes.log.IsCommitDue() && !s.isReturnDue() && !slices.ContainsFunc(s.opens, s.isCloseDue) {
 		return
 	}
-	s.update.isActive, s.update.isUnprivileged = true, s.needsUnprivilegedCommit()
+	s.submitUpdate()
+}
+
+func (s *fileState) submitUpdate() {
+	s.update.isActive = true
+	s.update.isUnprivileged = s.needsUnprivilegedCommit()
 	if s.update.isUnprivileged {
 		s.client.session.SubmitUnprivileged(&s.update)
 	} else {

@@ -37,13 +37,13 @@ type writeState struct {
 	isInDoubt bool
 	// isAppending serializes the appends of this client.
 	isAppending bool
-	// truncateCount counts this client's truncates and explicit mtimes in progress, for which writes wait.
-	truncateCount   int
-	saveTimer       *time.Timer
-	isSaveScheduled bool
+	// attributeChangeCount counts this client's changes of attributes in progress, for which writes wait.
+	attributeChangeCount int
+	saveTimer            *time.Timer
+	isSaveScheduled      bool
 }
 
-func (w *writeState) canAccept() bool { return w.truncateCount == 0 && w.log.CanAccept() }
+func (w *writeState) canAccept() bool { return w.attributeChangeCount == 0 && w.log.CanAccept() }
 
 func (w *writeState) stopTimer() {
 	if w.isSaveScheduled {
@@ -256,13 +256,6 @@ func (s *fileState) saveAndWait(ctx context.Context) error {
 	s.writes.log.RequestSave(last)
 	s.advance()
 	return s.waitUntil(ctx, func() bool { return s.writes.log.GetRemoved() >= last })
-}
-
-// awaitSaved is saveAndWait for a caller without the mutex.
-func (s *fileState) awaitSaved(ctx context.Context) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.saveAndWait(ctx)
 }
 
 // startWrites fills the write pipeline.

@@ -50,6 +50,14 @@ func (c *Compound) HasSucceeded(opcode nfs4.Opcode) bool {
 	return slices.ContainsFunc(c.Operations[:c.SuccessCount], func(o nfs4.Operation) bool { return o.Args.Opcode() == opcode })
 }
 
+// SelectResults returns the outcome of Operations[start:end]. All operations before start must have succeeded.
+func (c *Compound) SelectResults(start, end int) Results {
+	if c.SuccessCount < end {
+		return Results{c.Operations[start:end], c.SuccessCount - start, c.Status}
+	}
+	return Results{c.Operations[start:end], end - start, nfs4.OK}
+}
+
 // isUnrepeatable reports whether a second execution of operation could differ from one.
 func isUnrepeatable(operation nfs4.Operation) bool {
 	switch operation.Args.Opcode() {

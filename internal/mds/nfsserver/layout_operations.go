@@ -75,6 +75,10 @@ func (c *compound) authorizeLayout(inode *namespace.Inode, args *nfs4.LayoutGetA
 }
 
 func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+	if c.replayed != nil {
+		c.current.isWritten = true
+		return &nfs4.LayoutCommitResult{}, nil
+	}
 	inode, err := c.getLayoutFile(args.LayoutType)
 	if err != nil {
 		return nil, err
@@ -92,6 +96,9 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 }
 
 func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
+	if c.replayed != nil {
+		return &nfs4.LayoutReturnResult{}, nil
+	}
 	var inode namespace.Inode
 	var err error
 	switch {

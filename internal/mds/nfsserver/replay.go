@@ -49,15 +49,15 @@ func makeReplayKey(sequence *nfs4.SequenceArgs) []byte {
 }
 
 // isReplayable reports whether the compound has one namespace change, and
-// otherwise only operations that need no session and change nothing.
+// otherwise only operations that need no session and change nothing, or that a replay skips.
 func (c *compound) isReplayable() bool {
 	changeCount := 0
 	for _, op := range c.operations[1:] {
 		switch op.opcode {
 		case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
 			changeCount++
-		case nfs4.OpVerify, nfs4.OpNVerify:
-			// The record proves only that the comparisons before the change succeeded.
+		case nfs4.OpVerify, nfs4.OpNVerify, nfs4.OpLayoutCommit, nfs4.OpLayoutReturn:
+			// The record proves only that the operations before the change succeeded.
 			if changeCount > 0 {
 				return false
 			}

@@ -2,7 +2,9 @@ package nfsserver
 
 import (
 	"cmp"
+	"context"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -115,7 +117,14 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	if err := c.credentials.CheckAttributes(&inode, changes); err != nil {
 		return err
 	}
-	_, err = c.layouts.SetAttributes(c.ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	if slices.ContainsFunc(c.operations[:c.nextIndex], func(op operation) bool { return op.opcode == nfs4.OpLayoutReturn }) {
+		// The client returns no newer layout before it has this reply, so a wait for that
+		// return would end in a recall timeout. It gets NFS4ERR_DELAY instead.
+		cancel()
+	}
+	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		return c.namespace.ApplyAttributes(c.credentials, inode, changes)
 	})
 	return err
