@@ -70,7 +70,7 @@ measure_tools() {
   time_command rsync rsync -a "$scratch/source/tls/" rsync
   time_command sqlite sqlite3 database "create table t(a); $(printf 'insert into t values(%d);' {1..50})"
   printf 'all: %s\n%%.o:\n\techo $@ >$@.tmp && mv $@.tmp $@\n' "$(echo {1..100}.o)" >Makefile
-  time_command make make --silent
+  time_command make make --silent --no-builtin-rules
   diff -rq "$scratch/source" "$directory/mount/1/source" || echo "diff: exit status $?"
   rm -r "$scratch"
 }
