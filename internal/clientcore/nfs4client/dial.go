@@ -22,6 +22,9 @@ const (
 	maxReconnectDelay = 250 * time.Millisecond
 	// hedgeDelay is how long a member may be silent before the next one is tried as well.
 	hedgeDelay = 150 * time.Millisecond
+	// failoverHedgeDelay replaces it for a forwarder that has just closed the old connection. That one
+	// runs, and waits for the new leader. More attempts would only multiply the connections which that must accept.
+	failoverHedgeDelay = time.Second
 )
 
 // admissionProbe is answered by a member that admits the connection, and denied by any
@@ -60,12 +63,13 @@ func (c *connector) connect(ctx context.Context, old *connection) *connection {
 	for remaining := c.listEndpoints(); ; {
 		var hedge <-chan time.Time
 		if len(remaining) > 0 {
-			delay := c.getFirstDelay(remaining[0], old)
-			go c.dialUntilAnswered(ctx, remaining[0], delay, results)
+			target := remaining[0]
+			delay := c.getFirstDelay(target, old)
+			go c.dialUntilAnswered(ctx, target, delay, results)
 			if remaining = remaining[1:]; delay > hedgeDelay {
 				continue
 			}
-			hedge = time.After(hedgeDelay)
+			hedge = time.After(getHedgeDelay(target, old))
 		}
 		select {
 		case <-hedge:
@@ -88,6 +92,13 @@ func (r dialResult) closeConnection() {
 	if r.err == nil {
 		r.connection.Close()
 	}
+}
+
+func getHedgeDelay(target endpoint, old *connection) time.Duration {
+	if target.isForwarder && old != nil && old.endpoint == target && old.Err() != nil {
+		return failoverHedgeDelay
+	}
+	return hedgeDelay
 }
 
 // getFirstDelay returns the limit of the delay before the first attempt on a member.
