@@ -35,6 +35,9 @@ func (h stateHolder) EndRecovery() {
 // Reclaim follows the order of RFC 9737: opens, locks, then error reports.
 func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery) error {
 	h.client.cache.discardOpens()
+	if len(h.collectTasks(collectLockReclaims)) == 0 && len(h.collectTasks(collectErrorReports)) == 0 {
+		return recovery.RunLastReclaims(ctx, h.collectTasks(collectOpenReclaims))
+	}
 	for _, collect := range []func(*fileState, *taskList){collectOpenReclaims, collectLockReclaims, collectErrorReports} {
 		if err := h.runTasks(ctx, recovery, collect); err != nil {
 			return err
@@ -68,13 +71,17 @@ func (h stateHolder) reopenFiles(ctx context.Context, recovery *nfs4client.Recov
 }
 
 func (h stateHolder) runTasks(ctx context.Context, recovery *nfs4client.Recovery, collect func(*fileState, *taskList)) error {
+	return recovery.RunTasks(ctx, h.collectTasks(collect))
+}
+
+func (h stateHolder) collectTasks(collect func(*fileState, *taskList)) taskList {
 	var tasks taskList
 	for _, s := range h.client.files.list() {
 		s.mutex.Lock()
 		collect(s, &tasks)
 		s.advanceAndUnlock()
 	}
-	return recovery.RunTasks(ctx, tasks)
+	return tasks
 }
 
 // taskList groups tasks by credential, because a compound has only one.

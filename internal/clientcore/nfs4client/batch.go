@@ -1,13 +1,10 @@
 package nfs4client
 
 import (
-	"context"
 	"iter"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -187,45 +184,4 @@ func (b *batcher) dequeue(current *batch, limit int) bool {
 		b.workerCount--
 	}
 	return len(current.tasks) > 0
-}
-
-// Recovery sends requests on a session that is not yet open to others.
-type Recovery struct {
-	session *Session
-	table   *slotTable
-}
-
-// TaskGroup is a list of tasks with one credential.
-type TaskGroup struct {
-	Credential *rpc.Credential
-	Tasks      []Task
-}
-
-// RunTasks returns once all tasks are done, in any order, or the session is lost.
-func (r *Recovery) RunTasks(ctx context.Context, groups []TaskGroup) error {
-	var workers errgroup.Group
-	workers.SetLimit(maxRecoveryBatchesInFlight)
-	for _, group := range groups {
-		for tasks := range slices.Chunk(group.Tasks, r.table.tasksPerBatch) {
-			workers.Go(func() error { return r.runBatch(ctx, group.Credential, tasks) })
-		}
-	}
-	return workers.Wait()
-}
-
-func (r *Recovery) runBatch(ctx context.Context, credential *rpc.Credential, tasks []Task) error {
-	for len(tasks) > 0 {
-		current := &batch{tasks: tasks}
-		_, err := r.session.sendOn(ctx, r.table, &Request{Credential: credential, Build: current.build, Apply: current.apply})
-		if IsAbandoned(err) || current.reachedCount == 0 {
-			return err
-		}
-		tasks = slices.Concat(tasks[current.reachedCount:], current.delayed)
-		if len(current.delayed) > 0 {
-			if err := sleepWithJitter(ctx, taskRetryDelay); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -3,10 +3,8 @@ package nfs4client
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -95,16 +93,10 @@ func (s *Session) restoreState(ctx context.Context, table *slotTable, needsRecla
 			return fmt.Errorf("reclaim: %w", err)
 		}
 	}
-	var root nfs4.GetAttrResult
-	_, err := s.sendOn(ctx, table, &Request{Build: func(compound *Compound) {
-		compound.Add(&nfs4.PutRootFHArgs{}, nil)
-		compound.Add(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrLeaseTime, nfs4.AttrFileHandle)}, &root)
-		compound.Add(&nfs4.ReclaimCompleteArgs{}, nil)
-	}})
-	if err != nil && !errors.Is(err, nfs4.ErrCompleteAlready) {
-		return fmt.Errorf("RECLAIM_COMPLETE: %w", err)
+	if !recovery.isComplete {
+		if err := recovery.completeReclaim(ctx, nil, new(batch)); err != nil {
+			return fmt.Errorf("RECLAIM_COMPLETE: %w", err)
+		}
 	}
-	s.identity.reclaimedClientID, table.root = table.clientID, root.Attributes.FileHandle
-	s.leasePeriod.Store(int64(time.Duration(max(root.Attributes.LeaseTime, 1)) * time.Second))
 	return s.config.State.Reopen(ctx, recovery)
 }
