@@ -54,6 +54,7 @@ type nightlyFlags struct {
 	// clusterFlags has the flags that describe the temporary cluster.
 	clusterFlags     *pflag.FlagSet
 	isClusterKept    bool
+	usesFUSE         bool
 	mountDirectories []string
 }
 
@@ -70,6 +71,7 @@ func (n *nightlyFlags) register(flags *pflag.FlagSet) {
 	flags.Var((*byteSize)(&load.LiveBytes), "live-data", "approximate limit of the total size of all files, without mirrors")
 	flags.StringVar(&load.Prefix, "name-prefix", "", "name of the top-level directory to create, and prefix of the client names (default unique)")
 	flags.StringArrayVar(&n.mountDirectories, "through-mount", nil, "with --faults external: a FUSE or NFS mount of the cluster's root that some clients use; can be repeated")
+	flags.BoolVar(&n.usesFUSE, "fuse", false, "run each client through its own FUSE mount; excludes --faults and --history-file")
 	flags.TimeVar(&n.config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 time (default when all files are open)")
 	flags.StringVar(&n.config.HistoryPath, "history-file", "", "write what the clients observed to `FILE`, for bench check-repairs")
 	flags.DurationVar(&load.Timeout, "timeout", 5*time.Minute, "how long setup, each wait after the load, and the check may take")
@@ -91,14 +93,14 @@ func (n *nightlyFlags) applyDefaults(flags *pflag.FlagSet, isTemporary bool) {
 		load.Prefix = fmt.Sprintf("nightly-%x", time.Now().UnixNano())
 	}
 	if !flags.Changed("faults") {
-		if n.config.Faults = crash.NameNone; isTemporary {
+		if n.config.Faults = crash.NameNone; isTemporary && !n.usesFUSE {
 			n.config.Faults = crash.NameMDSRestart
 		}
 	}
 	if !slices.ContainsFunc([]string{"clients", "open-files", "data-servers", "grace-period", "lease-period"}, flags.Changed) {
 		n.cluster.GracePeriod = demonstrationGracePeriod
 	}
-	n.config.IsExclusive = isTemporary || n.config.Faults != crash.NameNone
+	n.config.IsExclusive = (isTemporary && !n.usesFUSE) || n.config.Faults != crash.NameNone
 }
 
 func newNightlyCommand(global *globalFlags) *cobra.Command {
@@ -121,7 +123,7 @@ It exits non-zero on any error, wrong byte, repair-order violation or needless r
 			if len(flags.mountDirectories) > 0 && flags.config.Faults != faultsExternal {
 				return fmt.Errorf("--through-mount needs --faults %s", faultsExternal)
 			}
-			if slices.Contains(checkerFaultNames, flags.config.Faults) {
+			if slices.Contains(checkerFaultNames, flags.config.Faults) && !flags.usesFUSE {
 				return flags.runChecker(command, global)
 			}
 			report, err := flags.runBenchmark(command, global)
@@ -139,6 +141,9 @@ func (n *nightlyFlags) runBenchmark(command *cobra.Command, global *globalFlags)
 	isTemporary := global.clusterDirectory == "" && len(global.mdsAddresses)+len(global.adminAddresses) == 0
 	n.applyDefaults(command.Flags(), isTemporary)
 	executable, err := os.Executable()
+	if n.usesFUSE {
+		n.config.Load.MountExecutable = executable
+	}
 	if err = errors.Join(err, n.config.CheckParameters()); err != nil {
 		return nil, err
 	}

@@ -51,6 +51,8 @@ func (c Config) CheckParameters() error {
 		return fmt.Errorf("rate %v, expected a positive number, or 0 for the maximum", load.Rate)
 	case load.Duration < time.Second || load.Duration%time.Second != 0:
 		return fmt.Errorf("duration %v, expected a positive whole number of seconds", load.Duration)
+	case load.MountExecutable != "" && (c.IsExclusive || c.HistoryPath != ""):
+		return errors.New("FUSE mounts record no history, so they permit neither injected faults nor a history file")
 	case load.Timeout <= 0:
 		return fmt.Errorf("timeout %v, expected a positive duration", load.Timeout)
 	case load.Prefix == "" || strings.Contains(load.Prefix, "/") || strings.Trim(load.Prefix, ".") == "":

@@ -22,6 +22,8 @@ type Target struct {
 	Seed   uint64
 	// IsRecorded gives each client a history.Recorder.
 	IsRecorded bool
+	// MountExecutable, if not empty, is the mirrorfs program that serves a FUSE mount for each client of the load.
+	MountExecutable string
 }
 
 // NewAdminClient returns an operator client that retries for timeout.
@@ -41,20 +43,22 @@ type Client struct {
 
 	seed          uint64
 	directoryPath string
-	directory     client.Handle
+	options       client.Options
+	files         fileSystem
+	// mount is nil unless the load uses one.
+	mount *mount
 }
 
 // Connect starts a client and creates its directory, which must not exist. dial may be nil.
 func (t Target) Connect(ctx context.Context, name string, dial mirrorio.DialFunc) (*Client, error) {
 	c := &Client{seed: t.Seed, directoryPath: path.Join("/", t.Prefix, name)}
-	options := client.Options{Name: t.Prefix + "-" + name, DialContext: dial}
+	c.options = client.Options{Name: t.Prefix + "-" + name, DialContext: dial}
 	if t.IsRecorded {
 		c.Recorder = history.NewRecorder()
-		options.Trace = c.Recorder.GetTrace()
+		c.options.Trace = c.Recorder.GetTrace()
 	}
-	var err error
-	if c.Client, err = client.Dial(ctx, t.MDSAddresses, options); err != nil {
-		return nil, fmt.Errorf("connect client %s: %w", options.Name, err)
+	if err := t.dialClient(ctx, c); err != nil {
+		return nil, err
 	}
 	attributes, err := c.Lookup(ctx, c.Root(), t.Prefix)
 	if err == nil {
@@ -64,8 +68,17 @@ func (t Target) Connect(ctx context.Context, name string, dial mirrorio.DialFunc
 		c.Abort()
 		return nil, fmt.Errorf("create directory %s: %w", c.directoryPath, err)
 	}
-	c.directory = attributes.Handle
+	c.files = libraryFileSystem{client: c.Client, directory: attributes.Handle}
 	return c, nil
+}
+
+func (t Target) dialClient(ctx context.Context, c *Client) error {
+	dialed, err := client.Dial(ctx, t.MDSAddresses, c.options)
+	if err != nil {
+		return fmt.Errorf("connect client %s: %w", c.options.Name, err)
+	}
+	c.Client = dialed
+	return nil
 }
 
 // CreateDirectory creates the top-level directory of the run, which must not exist.

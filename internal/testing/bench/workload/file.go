@@ -22,7 +22,7 @@ type File struct {
 	ID   object.FileID
 
 	handle  client.Handle
-	open    *client.File // nil while the file is closed
+	open    openFile // nil while the file is closed
 	content content
 	// versions holds the saved version of each block: the writeCount of its last write.
 	versions   []uint32
@@ -37,14 +37,12 @@ type File struct {
 // CreateFile creates a file in the directory of c.
 func (c *Client) CreateFile(ctx context.Context, name string, blockSize int) (*File, error) {
 	start := time.Now()
-	open, err := c.OpenAt(ctx, c.directory, name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := c.files.createFile(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	file := &File{
-		Name: name, ID: object.FileID(open.FileID()), handle: open.Handle(), open: open,
-		content: newContent(c.seed, c.GetPath(name), blockSize),
-	}
+	file.Name = name
+	file.content = newContent(c.seed, c.GetPath(name), blockSize)
 	if c.Recorder != nil {
 		creation := history.Interval{Start: start.UnixNano(), End: time.Now().UnixNano()}
 		c.Recorder.VisitFile(file.ID, func(observed *history.File) { observed.Creation = creation })
@@ -100,8 +98,11 @@ func (f *File) Close(ctx context.Context) error {
 }
 
 // Reopen opens the file through successor, after the client that had it open has died.
-func (f *File) Reopen(ctx context.Context, successor *Client) (err error) {
-	f.open, err = successor.OpenHandle(ctx, f.handle, os.O_WRONLY)
+func (f *File) Reopen(ctx context.Context, successor *Client) error {
+	open, err := successor.OpenHandle(ctx, f.handle, os.O_WRONLY)
+	if err == nil {
+		f.open = open
+	}
 	return err
 }
 

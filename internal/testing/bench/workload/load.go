@@ -171,6 +171,9 @@ func (l *Load) Prepare(ctx context.Context) error {
 
 func (l *Load) prepareClient(ctx context.Context, clientIndex int) error {
 	m, err := l.connectMember(ctx, fmt.Sprintf("client-%d", clientIndex))
+	if err == nil && l.config.MountExecutable != "" {
+		err = l.config.moveToMount(ctx, m.Client)
+	}
 	if err != nil {
 		return err
 	}
@@ -294,6 +297,9 @@ func (l *Load) GetProgress() (progress Progress) {
 func (l *Load) Finish(ctx context.Context) Result {
 	files := history.Files{}
 	l.visitMembers(func(m *member) {
+		if err := l.config.leaveMount(ctx, m.Client); err != nil {
+			l.addError("unmount "+m.directoryPath, err)
+		}
 		l.addFindings(l.checker.CheckDirectory(ctx, m.Client, m.Client, m.listFiles()))
 		if err := m.Shutdown(ctx); err != nil {
 			l.addError("shut down the client of "+m.directoryPath, err)
@@ -309,6 +315,9 @@ func (l *Load) Finish(ctx context.Context) Result {
 func (l *Load) Close() {
 	for _, m := range l.members {
 		m.Abort()
+		if m.mount != nil {
+			_ = m.mount.stopProcess() // Finish reports this error, unless an earlier one has ended the run.
+		}
 	}
 	l.checker.Close()
 	l.operator.Close()

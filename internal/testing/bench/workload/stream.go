@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/bufferpool"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/bench/history"
 )
@@ -115,7 +114,7 @@ func (o *output) replaceFile(ctx context.Context) error {
 		return fmt.Errorf("close: %w", err)
 	}
 	finalName := strings.TrimSuffix(file.Name, temporarySuffix)
-	if err := o.client.RenameAt(ctx, o.client.directory, file.Name, o.client.directory, finalName); err != nil {
+	if err := o.client.files.renameFile(ctx, file.Name, finalName); err != nil {
 		return fmt.Errorf("rename: %w", err)
 	}
 	file.Name, o.current = finalName, nil
@@ -148,7 +147,7 @@ func (l *Load) saveBlock(ctx context.Context, writer *Client, file *File, index 
 }
 
 func (l *Load) deleteFile(ctx context.Context, owner *Client, file *File) error {
-	if err := owner.RemoveAt(ctx, owner.directory, file.Name); err != nil {
+	if err := owner.files.removeFile(ctx, file.Name); err != nil {
 		return err
 	}
 	l.update(func() {
@@ -166,12 +165,12 @@ func getReferenceName(index int) string { return fmt.Sprintf("genome-%d", index)
 type referenceReader struct {
 	load   *Load
 	random *rand.Rand
-	files  [referenceFileCount]*client.File
+	files  [referenceFileCount]openFile
 }
 
 func (r *referenceReader) openFiles(ctx context.Context, reader *Client) (err error) {
 	for index := 0; index < referenceFileCount && err == nil; index++ {
-		r.files[index], err = reader.Open(ctx, r.load.getReferencePath(index))
+		r.files[index], err = reader.files.openForReading(ctx, r.load.getReferencePath(index))
 	}
 	return err
 }
