@@ -101,6 +101,8 @@ func listDirectoryChanges(operations []nfs4.Operation) (changes []directoryChang
 	return changes
 }
 
+func isSetAttr(operation nfs4.Operation) bool { return operation.Args.Opcode() == nfs4.OpSetAttr }
+
 func (r *cacheRequest) buildCompound(compound *nfs4client.Compound) {
 	r.firstIndex = len(compound.Operations)
 	r.inner.Build(compound)
@@ -112,6 +114,9 @@ func (r *cacheRequest) buildCompound(compound *nfs4client.Compound) {
 	r.args.Applied = r.renewal.Applied
 	if lastIndex := len(compound.Operations) - 1; len(r.changes) > 0 {
 		r.firstIndex = lastIndex + 1
+	} else if index := slices.IndexFunc(compound.Operations, isSetAttr); index >= 0 {
+		// A watch from before the SETATTR would be invalidated by it, and the new attributes not be cached.
+		r.firstIndex = index + 1
 	} else if compound.Operations[lastIndex].Args.Opcode() == nfs4.OpReadDir {
 		// A page is part of the record of its directory's attributes.
 		compound.Operations = slices.Insert(compound.Operations, lastIndex, nfs4.Operation{Args: getAttributesArgs, Result: new(nfs4.GetAttrResult)})

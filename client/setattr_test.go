@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -103,4 +104,22 @@ func TestAttributeChangesBesideOtherWritersLoseNoWrite(t *testing.T) {
 	status, err := f.cluster.Admin().GetStatus(ctx)
 	require.NoError(t, err)
 	require.Zero(t, status.CompletedRepairCount)
+}
+
+func TestAttributeChangeCachesItsResultUntilTheNextChange(t *testing.T) {
+	h, ctx := startCachingHost(t), t.Context()
+	directory, err := h.MkdirAt(ctx, h.Root(), "directory", 0o755)
+	require.NoError(t, err)
+	setMode := func(files *client.Client, mode uint32) {
+		_, err := files.SetAttributes(ctx, directory.Handle, client.AttributeUpdate{Mode: &mode})
+		require.NoError(t, err)
+	}
+	requireMode := func(ctx context.Context, expectedMode uint32) {
+		attributes, err := h.GetAttributes(ctx, directory.Handle)
+		require.NoError(t, err)
+		require.Equal(t, syscall.S_IFDIR|expectedMode, attributes.Mode)
+	}
+	h.repeatUntilCached(func() { setMode(h.Client, 0o700) }, func(ctx context.Context) { requireMode(ctx, 0o700) })
+	setMode(h.other, 0o750)
+	requireMode(ctx, 0o750)
 }
