@@ -40,6 +40,8 @@ type File struct {
 	// writes were discarded. Neither is ever cleared.
 	err, writeErr  error
 	hasReportedEOF bool
+	// attributesAtLock came with the latest lock. It is nil if they were delayed or have been used.
+	attributesAtLock *Attributes
 	// A closing File sends CLOSE once the writes through closeAfter are written.
 	isClosing, wasCloseSent, isClosed bool
 	closeAfter                        writeback.Sequence

@@ -264,7 +264,9 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 		return err
 	}
 	var result nfs4.LockResult
-	return s.client.session.Send(s.client.lifetime, nfs4client.Request{
+	var attributes nfs4.GetAttrResult
+	var isLocked bool
+	err := s.client.session.Send(s.client.lifetime, nfs4client.Request{
 		Credential: f.credential,
 		Build: func(compound *nfs4client.Compound) {
 			s.mutex.Lock()
@@ -275,6 +277,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 				args.Type = lock.Type.toBlockingWire()
 			}
 			compound.Add(args, &result)
+			compound.Add(getAttributesArgs, &attributes)
 			if owner := s.locks.ownerByID[lock.Owner]; owner != nil && lock.Type == ReadLock {
 				s.locks.weaken = func() { owner.ranges = owner.ranges.downgrade(locked) }
 			}
@@ -282,7 +285,8 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 		Apply: func(compound *nfs4client.Compound) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if s.locks.weaken = nil; compound.Status != nfs4.OK || f.isClosed {
+			s.locks.weaken = nil
+			if isLocked = compound.HasSucceeded(nfs4.OpLock); !isLocked || f.isClosed {
 				return
 			}
 			owner := &lockOwner{file: f, stateID: nfs4.StateID{Other: result.StateID.Other}}
@@ -295,8 +299,30 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			}
 			s.locks.ownerByID[lock.Owner] = owner
 			s.invalidate()
+			f.attributesAtLock = nil
+			if compound.Status == nfs4.OK {
+				f.attributesAtLock = new(decodeAttributes(&attributes.Attributes))
+			}
 		},
 	})
+	if !nfs4client.IsAbandoned(err) && isLocked {
+		return nil
+	}
+	return err
+}
+
+// GetAttributesAtLock returns attributes that are at least as new as the latest lock
+// that was taken through f. The first call after a lock usually needs no request.
+func (f *File) GetAttributesAtLock(ctx context.Context) (Attributes, error) {
+	f.state.mutex.Lock()
+	received := f.attributesAtLock
+	f.attributesAtLock = nil
+	f.state.mutex.Unlock()
+	if received == nil {
+		return f.GetAttributes(ctx)
+	}
+	err := f.state.client.mergeValidLog(ctx, received)
+	return *received, f.wrapError("stat", err)
 }
 
 func (f *File) requestUnlock(lock Lock) error {

@@ -129,3 +129,15 @@ func TestWaiterPrecedesAHolderThatLocksAgain(t *testing.T) {
 	requireContents(t, f.peer, "file", []byte{1})
 	require.NoError(t, waiting.Wait())
 }
+
+func TestLockReturnsTheAttributesOfEarlierSaves(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	file := createFile(t, f.files, "file")
+	require.NoError(t, f.peer.WriteFile(ctx, "file", []byte("saved"), 0o644))
+	require.NoError(t, file.TryLock(ctx, client.Lock{}))
+	recorder := &waitRecorder{Context: ctx}
+	attributes, err := file.GetAttributesAtLock(recorder)
+	require.NoError(t, err)
+	require.EqualValues(t, len("saved"), attributes.Size)
+	require.False(t, recorder.hasWaited.Load())
+}

@@ -151,7 +151,7 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 		return err
 	}
 	open.node.locks.add(open, lock)
-	attributes, err := open.file.GetAttributes(ctx)
+	attributes, err := open.file.GetAttributesAtLock(ctx)
 	if err != nil {
 		return err
 	}
