@@ -90,3 +90,9 @@ ctime stays the time of the commit, because an incremental backup on another hos
   out that the client has all acknowledgments, so a loss of the source on top of that can still tear it.
 - After an MDS restart, the client waited for its writes in flight without a timeout. One that hung outlasted the
   reservation, and the checker saw a connected client get `ErrDataLost`. They are now canceled after 1.6 s.
+- Checker seed 9374 gave `ErrAppendInterrupted` to a client that hung on one mirror and could reach the MDS. The logs fit
+  this order: its drain had grown to 1.6 s, its follower lost the leader, and the recall timeout of 2 s then revoked it
+  without a reservation. A scenario with a drain above the timeout gave the same error. Two rules close that kind:
+  a writer that has answered the recall keeps the next grant when it is revoked, which delays the others by 3 s more if it
+  dies after its answer; and a pause of the MDS extends the recall and reservation timeouts, as it already did leases.
+  A third, a heartbeat during a hung write, proved redundant: the periodic route query already detects a paused forwarder.

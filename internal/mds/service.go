@@ -67,6 +67,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	}
 	timing := recovery.DefaultTiming
 	timing.RecallTimeout = config.RecallTimeout
+	timing.GetPausedDuration = func() time.Duration { return s.sessions.GetPausedDuration(time.Now()) }
 	files, intents, err := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	if err != nil {
 		return nil, err

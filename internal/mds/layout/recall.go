@@ -105,6 +105,15 @@ func isRecallStalled(layout *filestate.Layout) bool {
 	return layout != nil && layout.Returned != nil && time.Since(layout.RecallTime) >= holdTimeout
 }
 
+func (m *Manager) recordRecallAnswer(client clientstate.Key, file object.FileID, layout *filestate.Layout) {
+	if entry := m.Files.LockIfActive(file); entry != nil {
+		if entry.Layouts[client] == layout {
+			entry.File.RecordRecallAnswer(client)
+		}
+		m.Files.Unlock(entry)
+	}
+}
+
 func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
 	markAnswered := sync.OnceFunc(func() { close(layout.RecallAnswered) })
 	defer markAnswered()
@@ -123,6 +132,9 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 		} else if err == nil {
 			markAnswered()
 			delay = max(delay, acceptedRecallDelay)
+		}
+		if err == nil || errors.Is(err, nfs4.ErrDelay) {
+			m.recordRecallAnswer(client, file, layout)
 		}
 		select {
 		case <-layout.Returned:

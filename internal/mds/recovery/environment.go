@@ -83,6 +83,8 @@ type Timing struct {
 	ReservationTimeout time.Duration
 	// RetryDelay follows a failed fence or copy.
 	RetryDelay time.Duration
+	// GetPausedDuration returns how long the server's process has been paused in all. It must not block.
+	GetPausedDuration func() time.Duration
 }
 
 // DefaultTiming is the Timing of a production cluster.
@@ -94,4 +96,5 @@ var DefaultTiming = Timing{
 	WriteInterval:      time.Second,
 	ReservationTimeout: 3 * time.Second,
 	RetryDelay:         50 * time.Millisecond,
+	GetPausedDuration:  func() time.Duration { return 0 },
 }

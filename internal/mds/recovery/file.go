@@ -92,6 +92,12 @@ type File struct {
 	hasHolderClosed bool
 	// holderTime is the time of the grant, or the deadline of the recall.
 	holderTime time.Time
+	// answeredRecallEpoch is the epoch of the latest grant whose holder has answered a recall.
+	answeredRecallEpoch object.Epoch
+	// If hadDeadline, a client had a deadline after the latest Plan, at which
+	// Timing.GetPausedDuration returned pausedDuration.
+	hadDeadline    bool
+	pausedDuration time.Duration
 	// extendedHold is how long after the grant no waiter causes a recall, beyond Timing.MinimumHold.
 	extendedHold time.Duration
 	// hasSeenOutage means that evidence covers an outage during the current intent.

@@ -192,6 +192,13 @@ func (f *File) wasGranted(mirror *Mirror) bool {
 	return mirror.Until == 0 && mirror.Coverage != CoverageEmpty && mirror.Serial < f.GrantEpoch
 }
 
+// RecordRecallAnswer records that client has accepted or postponed a recall of its layout.
+func (f *File) RecordRecallAnswer(client clientstate.Key) {
+	if f.IsHeldBy(client) {
+		f.answeredRecallEpoch = f.GrantEpoch
+	}
+}
+
 // planRecall takes the intent from its holder if a waiter or a repair needs the
 // file. Its result applies unless it leaves the holder revoked.
 func (f *File) planRecall() Action {
@@ -223,6 +230,11 @@ func (f *File) planRecall() Action {
 	case holderRecalled:
 		if !now.Before(f.holderTime) {
 			f.revokeIntent(EvidenceRecallTimeout)
+			// A holder that answers is connected. A failover may have delayed the recall or
+			// the return, or a write hangs. Linux does not depend on consecutive grants.
+			if f.answeredRecallEpoch == f.GrantEpoch && !f.Intent.SavesWithoutCommit {
+				f.reserveNextGrant(f.Intent.Client)
+			}
 		}
 	}
 	return Action{Kind: ActionWait, Until: f.holderTime, Blocker: Blocker{Cause: BlockedByRecall, Client: f.Intent.Client}}

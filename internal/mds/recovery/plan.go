@@ -5,11 +5,30 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // Plan advances the file as far as it can without I/O and returns the next
 // step. The caller performs one action of a file at a time.
 func (f *File) Plan() Action {
+	if f.hadDeadline {
+		f.extendDeadlinesByPause()
+	}
 	action := f.planMirrors()
 	if f.isReservationUnclaimed() {
-		return f.planReservationTimeout(action)
+		action = f.planReservationTimeout(action)
+	}
+	f.hadDeadline = f.holder == holderRecalled || !f.reservation.deadline.IsZero()
+	if f.hadDeadline {
+		f.pausedDuration = f.timing.GetPausedDuration()
 	}
 	return action
+}
+
+// extendDeadlinesByPause keeps a pause of the server from counting against a client, whose
+// return or request may be waiting in a socket buffer.
+func (f *File) extendDeadlinesByPause() {
+	pause := max(0, f.timing.GetPausedDuration()-f.pausedDuration)
+	if f.holder == holderRecalled {
+		f.holderTime = f.holderTime.Add(pause)
+	}
+	if !f.reservation.deadline.IsZero() {
+		f.reservation.deadline = f.reservation.deadline.Add(pause)
+	}
 }
 
 func (f *File) planMirrors() Action {

@@ -22,17 +22,33 @@ func (c *client) renewLease() {
 // RecordReclaim notes that the client is reclaiming, which extends its grace at the next Tick.
 func (r *Request) RecordReclaim() { r.session.client.isReclaiming.Store(true) }
 
+// tick is the result of one Tick.
+type tick struct {
+	time time.Time
+	// pausedDuration is how long this process did not run before time.
+	pausedDuration time.Duration
+}
+
+// GetPausedDuration returns how long this process did not run before now. That time counts against
+// no client's timeout. It includes a pause that has just ended, whose Tick is still due.
+func (m *Manager) GetPausedDuration(now time.Time) time.Duration {
+	last := m.lastTick.Load()
+	return last.pausedDuration + max(0, now.Sub(last.time)-maxTickStep)
+}
+
 // toServiceTime converts now to a clock that stops while this process is paused.
-func (m *Manager) toServiceTime(now time.Time) time.Time { return now.Add(-m.pausedTime) }
+func (m *Manager) toServiceTime(now time.Time) time.Time {
+	return now.Add(-m.lastTick.Load().pausedDuration)
+}
 
 // Tick removes the clients whose lease or grace has expired at now.
 func (m *Manager) Tick(now time.Time) {
 	m.mutex.Lock()
 	defer m.unlock()
-	elapsed := max(0, now.Sub(m.lastTickTime))
+	lastTickTime := m.lastTick.Load().time
+	elapsed := max(0, now.Sub(lastTickTime))
 	step := min(elapsed, maxTickStep)
-	m.lastTickTime = m.lastTickTime.Add(elapsed)
-	m.pausedTime += elapsed - step
+	m.lastTick.Store(&tick{time: lastTickTime.Add(elapsed), pausedDuration: m.GetPausedDuration(now)})
 
 	for _, c := range m.clientByID {
 		if c.isReclaiming.Swap(false) {

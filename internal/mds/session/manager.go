@@ -89,6 +89,7 @@ type Manager struct {
 	clientByKey   sync.Map // clientstate.Key to each *client of confirmedByOwner
 	isGraceActive atomic.Bool
 	graceEnded    chan struct{}
+	lastTick      atomic.Pointer[tick]
 
 	mutex sync.Mutex
 	// confirmedByOwner holds the confirmed clients, and the recorded ones that
@@ -99,10 +100,6 @@ type Manager struct {
 	clientCountByHost  map[netip.Addr]int
 	grace              *clientstate.Grace
 	graceClientCount   int
-	lastTickTime       time.Time
-	// pausedTime is how long this process did not run. It counts against no
-	// lease and no grace period.
-	pausedTime time.Duration
 	// afterUnlock holds the actions that may call the StateKeeper.
 	afterUnlock []func()
 }
@@ -132,8 +129,9 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 		keys = append(keys, c.key)
 		gracePeriod = max(gracePeriod, c.recordedLease)
 	}
-	m.lastTickTime = time.Now()
-	m.grace = clientstate.NewGrace(m.lastTickTime, gracePeriod, keys)
+	now := time.Now()
+	m.lastTick.Store(&tick{time: now})
+	m.grace = clientstate.NewGrace(now, gracePeriod, keys)
 	for _, c := range m.confirmedByOwner {
 		m.grace.ShortenPeriod(c.key, c.absentTime)
 	}

@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (f *fixture) pauseServer(duration time.Duration) {
+	timing := *f.timing
+	total := timing.GetPausedDuration() + duration
+	timing.GetPausedDuration = func() time.Duration { return total }
+	f.timing = &timing
+	f.now = f.now.Add(duration)
+}
+
+// newFileWithRecalledWriter also returns the deadline of the recall.
+func newFileWithRecalledWriter(t *testing.T) (*fixture, time.Time) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.AddWaiter(otherWriter)
+	f.now = f.now.Add(DefaultTiming.MinimumHold)
+	action := f.Plan()
+	require.Equal(t, BlockedByRecall, action.Blocker.Cause)
+	return f, action.Until
+}
+
+func TestRecallTimeoutReservesNextGrantOnlyAfterAnswer(t *testing.T) {
+	for _, isAnswered := range []bool{false, true} {
+		f, deadline := newFileWithRecalledWriter(t)
+		if isAnswered {
+			f.RecordRecallAnswer(writer)
+		}
+		f.now = deadline
+		f.Plan()
+		require.Equal(t, EvidenceRecallTimeout, f.Evidence)
+		require.Equal(t, isAnswered, f.InterruptedWriter == writer)
+	}
+}
+
+func TestServerPauseExtendsRecallTimeout(t *testing.T) {
+	f, deadline := newFileWithRecalledWriter(t)
+	f.pauseServer(time.Minute)
+	for range 2 {
+		require.Equal(t, deadline.Add(time.Minute), f.Plan().Until)
+	}
+	require.Zero(t, f.Evidence)
+}
+
+func TestServerPauseExtendsReservationTimeout(t *testing.T) {
+	f := newFileRestartedInReservedGrant(t)
+	deadline := f.Plan().Until
+	f.pauseServer(time.Minute)
+	require.Equal(t, deadline.Add(time.Minute), f.Plan().Until)
+	f.requireNoGrant(otherWriter)
+	f.requireGrant(writer)
+}
