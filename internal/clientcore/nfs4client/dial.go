@@ -49,7 +49,7 @@ type dialResult struct {
 }
 
 // connect returns a connection that a member has admitted. It returns nil if ctx
-// ends, or if old, which may be nil, answers first.
+// ends, or if old, which may be nil, answers first or is closed by its forwarder.
 //
 // It adds the endpoints in the order of preference, each after a failure or hedgeDelay.
 func (c *connector) connect(ctx context.Context, old *connection) *connection {
@@ -58,6 +58,11 @@ func (c *connector) connect(ctx context.Context, old *connection) *connection {
 	var oldReplyCount uint64
 	if old != nil {
 		oldReplyCount = old.replyCount.Load()
+	}
+	// A forwarder that closes its silent connection has learned of a new leader, so it is not at fault.
+	var forwarderClosed <-chan struct{}
+	if old != nil && old.isForwarder && old.Err() == nil {
+		forwarderClosed = old.Done()
 	}
 	results := make(chan dialResult)
 	for remaining := c.listEndpoints(); ; {
@@ -73,6 +78,8 @@ func (c *connector) connect(ctx context.Context, old *connection) *connection {
 		}
 		select {
 		case <-hedge:
+		case <-forwarderClosed:
+			return nil
 		case <-ctx.Done():
 			return nil
 		case result := <-results:
