@@ -84,7 +84,7 @@ func (d *Dialer) connectLink(ctx context.Context, address string, shared *shared
 		d.forgetLink(address, shared)
 		return
 	}
-	shared.link = startLink(connection)
+	shared.link = startLink(connection, requestFlushDelay)
 	go func() {
 		err := shared.link.receiveFrames(nil)
 		d.forgetLink(address, shared)

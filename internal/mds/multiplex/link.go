@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 // A frame is a kind (1 byte), a stream ID (8 bytes) and a length (4 bytes). Only
@@ -52,8 +53,8 @@ type link struct {
 	err          error
 }
 
-func startLink(connection net.Conn) *link {
-	l := &link{connection: connection, sendQueue: newSendQueue(), streamsByID: map[uint64]*stream{}}
+func startLink(connection net.Conn, flushDelay time.Duration) *link {
+	l := &link{connection: connection, sendQueue: newSendQueue(flushDelay), streamsByID: map[uint64]*stream{}}
 	go func() { l.fail(l.sendQueue.flushUntilFailure(connection)) }()
 	return l
 }
@@ -61,7 +62,7 @@ func startLink(connection net.Conn) *link {
 // Serve calls handle in a new goroutine for each stream of connection, and closes the
 // stream afterwards. It returns when ctx or connection has ended and all calls have returned.
 func Serve(ctx context.Context, connection net.Conn, handle func(net.Conn)) {
-	l := startLink(connection)
+	l := startLink(connection, replyFlushDelay)
 	defer context.AfterFunc(ctx, func() { l.fail(net.ErrClosed) })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()

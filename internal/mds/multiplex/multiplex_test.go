@@ -172,7 +172,7 @@ func TestInvalidFrameEndsTheConnection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			local, remote := net.Pipe()
-			receiver := startLink(local)
+			receiver := startLink(local, replyFlushDelay)
 			defer receiver.fail(net.ErrClosed)
 			go func() { _, _ = remote.Write(slices.Concat(open, frames)) }()
 			assert.ErrorIs(t, receiver.receiveFrames(func(*stream) {}), errProtocol)
@@ -182,7 +182,7 @@ func TestInvalidFrameEndsTheConnection(t *testing.T) {
 
 func TestQueuedFramesShareOneWrite(t *testing.T) {
 	const frameCount = 100
-	queue := newSendQueue()
+	queue := newSendQueue(replyFlushDelay)
 	for id := range uint64(frameCount) {
 		require.NoError(t, queue.sendData(&stream{id: id}, []byte{1}))
 	}
@@ -193,7 +193,7 @@ func TestQueuedFramesShareOneWrite(t *testing.T) {
 
 func TestOnlyManyActiveStreamsDelayAFlush(t *testing.T) {
 	now := time.Unix(1, 0)
-	var measured activity
+	measured := activity{flushDelay: requestFlushDelay}
 	measured.getFlushDelay(now)
 	getDelayAfter := func(streamCount, sendCount int, elapsed time.Duration) time.Duration {
 		for range streamCount {
@@ -206,6 +206,6 @@ func TestOnlyManyActiveStreamsDelayAFlush(t *testing.T) {
 		return measured.getFlushDelay(now)
 	}
 	assert.Zero(t, getDelayAfter(minBusyStreamCount-1, 1000, activityPeriod))
-	assert.Equal(t, flushDelay, getDelayAfter(minBusyStreamCount, 1, activityPeriod))
+	assert.Equal(t, requestFlushDelay, getDelayAfter(minBusyStreamCount, 1, activityPeriod))
 	assert.Zero(t, getDelayAfter(6000, 1, 2*activityPeriod), "the streams have been idle for a period")
 }

@@ -14,12 +14,15 @@ const (
 	maxPendingSize = 1 << 20
 
 	// A stream is active if it has sent data in the previous activityPeriod. With at least
-	// minBusyStreamCount of them, a flush of under fullBatchSize bytes waits for flushDelay.
+	// minBusyStreamCount of them, a flush of under fullBatchSize bytes is delayed.
 	// A few busy clients are therefore never delayed.
 	activityPeriod     = 50 * time.Millisecond
-	minBusyStreamCount = 32
-	flushDelay         = 500 * time.Microsecond
+	minBusyStreamCount = 16
 	fullBatchSize      = 16 << 10
+	// Requests arrive one by one. Their delay keeps the 25 forwarders of 1,200 clients
+	// below 10,000 packets/s at the leader. Replies arrive in the bursts of a group commit.
+	requestFlushDelay = 2 * time.Millisecond
+	replyFlushDelay   = 500 * time.Microsecond
 )
 
 // sendQueue joins the frames of all streams into few writes.
@@ -33,6 +36,7 @@ type sendQueue struct {
 
 // activity counts the distinct streams that send in each period.
 type activity struct {
+	flushDelay                  time.Duration
 	period                      uint64
 	periodStart                 time.Time
 	currentCount, previousCount int
@@ -55,11 +59,11 @@ func (a *activity) getFlushDelay(now time.Time) time.Duration {
 	if a.previousCount < minBusyStreamCount {
 		return 0
 	}
-	return flushDelay
+	return a.flushDelay
 }
 
-func newSendQueue() *sendQueue {
-	q := &sendQueue{}
+func newSendQueue(flushDelay time.Duration) *sendQueue {
+	q := &sendQueue{activity: activity{flushDelay: flushDelay}}
 	q.nonempty.L, q.hasCapacity.L = &q.mutex, &q.mutex
 	return q
 }

@@ -62,7 +62,7 @@ func TestCloseEndsAWriteThatWaitsForAPausedPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local, remote := net.Pipe()
 		defer remote.Close()
-		paused := startLink(local)
+		paused := startLink(local, replyFlushDelay)
 		defer paused.fail(net.ErrClosed)
 		var writers sync.WaitGroup
 		var streams []*stream
@@ -87,7 +87,7 @@ func TestTryWriteStopsAtTheWindowAndAtTheQueueLimit(t *testing.T) {
 	local, remote := net.Pipe()
 	defer remote.Close()
 	// The link has no flushing goroutine, so its queue only grows.
-	paused := &link{connection: local, sendQueue: newSendQueue(), streamsByID: map[uint64]*stream{}}
+	paused := &link{connection: local, sendQueue: newSendQueue(replyFlushDelay), streamsByID: map[uint64]*stream{}}
 	defer paused.fail(net.ErrClosed)
 	fillStream := func() (byteCount int) {
 		opened, err := paused.openStream()
