@@ -32,7 +32,7 @@ func (t *Table) load(entry *Entry) (err error) {
 	stored := storedRecord{record: &recovery.Record{}}
 	found := false
 	if !t.namespace.ClaimNewInode(entry.id) {
-		if found, err = records.GetValue(t.leader, makeFileKey(entry.id), &stored); err != nil {
+		if found, err = t.readRecord(entry.id, &stored); err != nil {
 			return err
 		}
 	}
@@ -47,6 +47,13 @@ func (t *Table) load(entry *Entry) (err error) {
 		stored.record.MirrorCount = inode.MirrorCount
 	}
 	return t.initializeEntry(entry, stored)
+}
+
+func (t *Table) readRecord(id object.FileID, stored *storedRecord) (found bool, err error) {
+	if encoded := t.recentRecords.findRecord(id); encoded != nil {
+		return true, records.DecodeValue(makeFileKey(id), encoded, stored)
+	}
+	return records.GetValue(t.leader, makeFileKey(id), stored)
 }
 
 func (t *Table) initializeEntry(entry *Entry, stored storedRecord) (err error) {
@@ -178,11 +185,14 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 		}
 	}
 	t.updateIndexes(batch, entry, size)
+	var encoded []byte
 	if entry.isDeleted {
 		batch.Delete(makeFileKey(file.ID))
 	} else {
-		records.SetValue(batch, makeFileKey(file.ID), &storedRecord{priority: entry.stored.priority, record: &file.Record})
+		encoded = records.EncodeValue(&storedRecord{priority: entry.stored.priority, record: &file.Record})
+		batch.Set(makeFileKey(file.ID), encoded)
 	}
+	t.recentRecords.setRecord(file.ID, encoded)
 }
 
 // finishEffects performs the effects that follow the submission.

@@ -96,10 +96,11 @@ type Table struct {
 	registry  *serverregistry.Registry
 	timing    recovery.Timing
 	// observe receives the effects of each change, under the entry's lock.
-	observe  func(*Entry, recovery.Effects)
-	fail     func(error)
-	counts   counts
-	censuses censusCache
+	observe       func(*Entry, recovery.Effects)
+	fail          func(error)
+	counts        counts
+	censuses      censusCache
+	recentRecords recordCache
 
 	shards [shardCount]struct {
 		mutex   sync.Mutex

@@ -65,7 +65,14 @@ func withVersion(value xdr.Value) xdr.Value {
 
 // SetValue adds a versioned record to batch.
 func SetValue(batch *metastore.Batch, key []byte, value xdr.Value) {
-	batch.Set(key, xdr.Append(make([]byte, 0, 256), withVersion(value)))
+	batch.Set(key, EncodeValue(value))
+}
+
+// EncodeValue returns what SetValue stores.
+func EncodeValue(value xdr.Value) []byte {
+	// This holds the record of a file with two mirrors.
+	const initialCapacity = 320
+	return xdr.Append(make([]byte, 0, initialCapacity), withVersion(value))
 }
 
 // GetValue decodes the record that SetValue stored under key.
