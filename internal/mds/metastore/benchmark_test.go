@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
@@ -96,6 +98,10 @@ func runClients(leader *Leader, clientCount, operationCount int, build func(*ben
 }
 
 func openBenchmarkCluster(b *testing.B, memberCount int) []*Store {
+	return openBenchmarkClusterOn(b, memberCount, func(uint64) vfs.FS { return vfs.Default })
+}
+
+func openBenchmarkClusterOn(b *testing.B, memberCount int, getFileSystem func(memberID uint64) vfs.FS) []*Store {
 	key := clusterkey.Generate()
 	peers, listeners := map[uint64]string{}, map[uint64]net.Listener{}
 	for _, id := range testMemberIDs[:memberCount] {
@@ -106,7 +112,7 @@ func openBenchmarkCluster(b *testing.B, memberCount int) []*Store {
 	var stores []*Store
 	for id, listener := range listeners {
 		store, err := Open(Config{
-			Directory: b.TempDir(), MemberID: id, Peers: peers, Listener: listener,
+			Directory: b.TempDir(), MemberID: id, Peers: peers, Listener: listener, FileSystem: getFileSystem(id),
 			ServerTLS: key.ServerTLSConfig(), ClientTLS: key.ClientTLSConfig(),
 		})
 		require.NoError(b, err)
@@ -128,6 +134,18 @@ func awaitAnyLeader(b *testing.B, stores []*Store) (store *Store, leader *Leader
 	return store, leader
 }
 
+func measureCommits(b *testing.B, leader *Leader, clientCount int, build func(*benchmarkClient, *Leader)) {
+	b.ReportAllocs()
+	b.ResetTimer()
+	latencies, err := runClients(leader, clientCount, b.N, build)
+	b.StopTimer()
+	require.NoError(b, err)
+	slices.Sort(latencies)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "batches/s")
+	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")
+	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
+}
+
 func BenchmarkCommit(b *testing.B) {
 	for _, memberCount := range []int{1, replicatedMemberCount} {
 		for _, load := range []struct {
@@ -142,15 +160,31 @@ func BenchmarkCommit(b *testing.B) {
 		} {
 			b.Run(fmt.Sprintf("members=%d/%s", memberCount, load.name), func(b *testing.B) {
 				_, leader := awaitAnyLeader(b, openBenchmarkCluster(b, memberCount))
-				b.ReportAllocs()
-				b.ResetTimer()
-				latencies, err := runClients(leader, load.clientCount, b.N, load.build)
-				b.StopTimer()
-				require.NoError(b, err)
-				slices.Sort(latencies)
-				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "batches/s")
-				b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")
-				b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
+				measureCommits(b, leader, load.clientCount, load.build)
+			})
+		}
+	}
+}
+
+// BenchmarkSlowMember delays each log sync of one member.
+func BenchmarkSlowMember(b *testing.B) {
+	const clientCount = 64
+	for _, role := range []Role{RoleFollower, RoleLeader} {
+		for _, delay := range []time.Duration{0, 10 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond} {
+			b.Run(fmt.Sprintf("%s/delay=%v", role, delay), func(b *testing.B) {
+				var slowID atomic.Uint64
+				store, leader := awaitAnyLeader(b, openBenchmarkClusterOn(b, replicatedMemberCount, func(id uint64) vfs.FS {
+					return interceptLog(vfs.Default, errorfs.OpFileSyncData, func() error {
+						if id == slowID.Load() {
+							time.Sleep(delay)
+						}
+						return nil
+					})
+				}))
+				if slowID.Store(store.config.MemberID); role == RoleFollower {
+					slowID.Store(store.config.MemberID%replicatedMemberCount + 1)
+				}
+				measureCommits(b, leader, clientCount, buildUpdate)
 			})
 		}
 	}
