@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// applyInterval is the pause between two rounds. It spreads the fixed cost of a round over many entries.
-	applyInterval = 4 * time.Millisecond
+	// applyInterval is the pause between two rounds. The sorted keys of a larger round are closer
+	// together in the memtable, and more of them are duplicates (journal/metadata-commit-path.md).
+	applyInterval = 16 * time.Millisecond
 	// entryOverheadCost charges an entry for its log frame, so that small entries also lead to
 	// checkpoints and the log tail stays short.
 	entryOverheadCost = 2048

@@ -95,7 +95,8 @@ func (d *database) writePosition(position databasePosition) error {
 // applyEntries advances the database from entry previous to the last of entries, and returns their
 // number of writes. It partitions the writes by key and inserts the partitions in parallel.
 func (d *database) applyEntries(previous entryID, entries []*raftpb.Entry) (int64, error) {
-	const minPartitionBytes, maxPartitionCount = 64 << 10, 8
+	// Parallel inserts take over twice the CPU time, so they serve only an applier that is behind.
+	const minPartitionBytes, maxPartitionCount = 512 << 10, 8
 	last := getEntryID(entries[len(entries)-1])
 	if err := d.writePosition(databasePosition{previous, last.Index}); err != nil {
 		return 0, err
