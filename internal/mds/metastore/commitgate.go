@@ -3,15 +3,20 @@ package metastore
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
 // A member's lateTickCount rises in each tick in which it lacks an entry that the other two held
 // one tick earlier, and otherwise falls. It is excluded from exclusionTickCount until the count is 0.
+//
+// A paused member thus delays commits by about 50 ms. The tick must be shorter than the sync of a
+// slow leader, which proposes only between its syncs and so never falls further behind than one.
 const (
+	gateTickInterval   = 10 * time.Millisecond
 	exclusionTickCount = 4
-	maxLateTickCount   = 2 * exclusionTickCount
+	maxLateTickCount   = 20
 )
 
 type memberProgress struct {

@@ -20,8 +20,9 @@ const (
 // leadership is the node's state for one term in which raft is the leader.
 type leadership struct {
 	term uint64
-	// gate and witnesses are nil with one member. isRecording is set during a write of the gate's exclusion.
+	// gate, gateTicks and witnesses are nil with one member. isRecording is set during a write of the gate's exclusion.
 	gate        *commitGate
+	gateTicks   <-chan time.Time
 	witnesses   *witnessWriter
 	isRecording bool
 	// proposedIndex is the last entry of the term; initially the empty entry that raft appends.
@@ -59,6 +60,7 @@ func (n *node) updateLeadership(readStates []raft.ReadState) {
 		n.leadership = &leadership{term: n.state.Term, proposedIndex: n.lastID.Index, finishedIndex: n.lastID.Index}
 		if n.config.isReplicated() {
 			n.leadership.gate = newCommitGate(n.config.getMemberIDs(), n.lastID, n.state.Commit)
+			n.leadership.gateTicks = time.Tick(gateTickInterval)
 			n.leadership.witnesses = n.campaign.witnesses
 		}
 	}

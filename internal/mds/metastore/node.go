@@ -123,17 +123,27 @@ func (n *node) run(ctx context.Context) error {
 		if !n.config.isReplicated() && n.pendingRequestCount > 0 {
 			n.writeLogInline(ctx)
 		}
-		isTickDue := false
+		current := n.leadership
+		var gateTicks <-chan time.Time
+		if current != nil {
+			gateTicks = current.gateTicks
+		}
+		var isTickDue, isGateTickDue bool
 		select {
 		case event := <-n.events:
 			event()
 		case <-n.wakeup:
 		case <-ticker.C:
 			isTickDue = true
+		case <-gateTicks:
+			isGateTickDue = true
 		case <-ctx.Done():
 		}
 		for range len(n.events) {
 			(<-n.events)()
+		}
+		if isGateTickDue {
+			current.gate.handleTick()
 		}
 		if isTickDue && n.raft != nil {
 			n.handleTick()
@@ -190,9 +200,6 @@ func (n *node) updateCaughtUp() {
 func (n *node) handleTick() {
 	if !n.isRecordingTerm() {
 		n.raft.Tick()
-	}
-	if n.leadership != nil && n.leadership.gate != nil {
-		n.leadership.gate.handleTick()
 	}
 	n.tickEarlyElection()
 	n.tickLeaderProbe()
