@@ -178,6 +178,8 @@ func (q *commitQueue) getOpenGroupLocked() *group {
 	open := q.open.Load()
 	if open == nil {
 		open = &group{completion: newCompletion(), batches: make([][]byte, 0, q.lastBatchCount), openTime: time.Now()}
+		// The group may stay empty, and its commit must not lower the overlay's durableSequence.
+		open.lastBatchSequence = q.overlay.visibleSequence.Load()
 		open.callbackLatency = &q.latencies.reply
 		q.newest.Store(open)
 		q.open.Store(open)

@@ -57,3 +57,18 @@ func TestDeposedLeaderConfirmsNoRead(t *testing.T) {
 	require.ErrorIs(t, <-result, ErrNotLeader)
 	require.ErrorIs(t, <-startConfirmation(oldLeader), ErrNotLeader)
 }
+
+// The barrier entry of an exclusion can be an empty group.
+func TestEmptyGroupLeavesEarlierBatchesDurable(t *testing.T) {
+	leader := &Leader{queue: newCommitQueue(true, make(chan struct{}, 1), new(stageLatencies))}
+	submitValue(leader, "a", "committed")
+	for index := range uint64(2) {
+		leader.queue.openGroup()
+		leader.queue.sealGroup(index + 1)
+		leader.queue.finishOldest()
+	}
+	require.False(t, leader.HasPendingWrite([]byte("a")))
+	value, _, err := leader.GetDurable([]byte("a"))
+	require.NoError(t, err)
+	require.Equal(t, "committed", string(value))
+}
