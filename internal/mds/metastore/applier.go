@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// applyInterval is the pause between two rounds. The sorted keys of a larger round are closer
-	// together in the memtable, and more of them are duplicates (journal/metadata-commit-path.md).
+	// applyInterval is the least time between the starts of two rounds. The sorted keys of a larger
+	// round are closer in the memtable, and more of them are duplicates (journal/metadata-commit-path.md).
 	applyInterval = 16 * time.Millisecond
 	// entryOverheadCost charges an entry for its log frame, so that small entries also lead to
 	// checkpoints and the log tail stays short.
@@ -85,11 +85,12 @@ func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
 		select {
 		case <-a.requests.ready:
 			previousCost := a.unflushedCost
+			startTime := time.Now()
 			if err := a.handleRequests(a.requests.takeItems()); err != nil {
 				return err
 			}
 			onApplied(a.applied.getValue().id.Index)
-			waitForDuration(ctx, a.computePause(a.unflushedCost-previousCost))
+			waitForDuration(ctx, a.computePause(a.unflushedCost-previousCost, time.Since(startTime)))
 		case <-a.checkpointDone:
 			a.finishCheckpoint()
 		case <-ctx.Done():
@@ -99,13 +100,13 @@ func (a *applier) run(ctx context.Context, onApplied func(index uint64)) error {
 }
 
 // computePause returns the pause after a round that applied entries of roundCost.
-func (a *applier) computePause(roundCost int64) time.Duration {
+func (a *applier) computePause(roundCost int64, roundDuration time.Duration) time.Duration {
 	pause := throttleInterval * time.Duration(max(0, a.sublevelCount-throttleSublevelCount)*max(0, roundCost)) / maxBacklogCost
 	if pause > 0 {
 		a.latencies.compactionWait.Record(pause)
 	}
 	if a.queuedBytes.Load() < maxBacklogCost/16 {
-		return max(pause, applyInterval)
+		return max(pause, applyInterval-roundDuration)
 	}
 	return pause
 }
