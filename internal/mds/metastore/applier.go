@@ -21,7 +21,7 @@ const (
 	// For each level-0 sublevel above throttleSublevelCount, applying a full backlog adds a pause
 	// of throttleInterval, which lets compactions catch up.
 	throttleSublevelCount = 32
-	throttleInterval      = 4 * time.Millisecond
+	throttleInterval      = 8 * time.Millisecond
 	// maxQueuedBytes is the applier backlog at which a follower stops accepting entries.
 	maxQueuedBytes = 16 << 20
 )

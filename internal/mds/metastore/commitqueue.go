@@ -10,8 +10,9 @@ import (
 
 const (
 	// maxBacklogCost bounds the submitted writes that the database does not hold yet. It limits
-	// the overlay's memory and is part of the log tail that a restart replays.
-	maxBacklogCost = 4 << 20
+	// the overlay's memory and is part of the log tail that a restart replays. It holds 120 ms of
+	// the nightly load at 120,000 saved writes/s, twice the time until a busy leader applies a batch.
+	maxBacklogCost = 8 << 20
 	// writeOverheadCost is what a write costs in a memtable or the overlay beyond its bytes.
 	writeOverheadCost = 64
 )
