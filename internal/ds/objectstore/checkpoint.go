@@ -133,12 +133,13 @@ func (s *Store) measureDisk() (vfs.DiskUsage, error) {
 }
 
 func (s *Store) refreshDiskUsage() error {
+	allocatedBytes := s.space.getAllocatedBytes()
 	// The file system does not yet know of the queued data.
 	queuedBytes := uint64(s.log.queue.GetUsedBytes())
 	disk, err := s.measureDisk()
 	if err == nil {
 		disk.AvailBytes = subtractSaturating(disk.AvailBytes, queuedBytes)
-		s.space.setMeasurement(disk)
+		s.space.setMeasurement(disk, allocatedBytes)
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func TestCleaningOfFullStoreEndsDespiteHeaders(t *testing.T) {
 	require.Equal(t, expected, store.GetSequence())
 }
 
-func TestStoreStartsAndFreesSpaceOnFullDisk(t *testing.T) {
+func mountSmallDisk(t *testing.T) string {
 	disk := t.TempDir()
 	if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=192m"); errors.Is(err, os.ErrPermission) {
 		t.Skip("mounting a small file system requires root")
@@ -65,6 +65,11 @@ func TestStoreStartsAndFreesSpaceOnFullDisk(t *testing.T) {
 		require.NoError(t, err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, 0)) })
+	return disk
+}
+
+func TestStoreStartsAndFreesSpaceOnFullDisk(t *testing.T) {
+	disk := mountSmallDisk(t)
 	data := generateData(1, 256<<10)
 	fillDisk := func() {
 		file, err := os.CreateTemp(disk, "other")
@@ -94,4 +99,40 @@ func TestStoreStartsAndFreesSpaceOnFullDisk(t *testing.T) {
 	fillDisk()
 	_, err := Open(config)
 	require.ErrorContains(t, err, "free bytes to start")
+}
+
+// The disk is measured only at intervals, and a fast writer can fill it within one.
+func TestStoreRefusesWritesBeforeDiskIsFullWithoutMeasurement(t *testing.T) {
+	for _, writeBytes := range []int{256 << 10, 700 << 10} {
+		store := openStore(t, Config{Directory: mountSmallDisk(t)})
+		stopBackgroundTasks(store)
+		fillStore(t, store, 1, generateData(1, writeBytes))
+		require.NoError(t, store.Sync())
+		disk, err := store.measureDisk()
+		require.NoError(t, err)
+		require.Greater(t, disk.AvailBytes, disk.TotalBytes/16, "writes of %d bytes", writeBytes)
+	}
+}
+
+// slowMeasurementFS calls onMeasurement between a measurement of the disk and its return.
+type slowMeasurementFS struct {
+	vfs.FS
+	onMeasurement func()
+}
+
+func (f *slowMeasurementFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if f.onMeasurement != nil {
+		f.onMeasurement()
+	}
+	return vfs.DiskUsage{TotalBytes: testCapacityBytes, AvailBytes: testCapacityBytes}, nil
+}
+
+func TestWriteDuringMeasurementReducesFreeSpace(t *testing.T) {
+	fileSystem := &slowMeasurementFS{FS: vfs.NewMem()}
+	store := openStore(t, makeConfig(fileSystem))
+	stopBackgroundTasks(store)
+	fileSystem.onMeasurement = func() { writeStable(t, store, objectA, 0, generateData(1, pageBytes)) }
+	require.NoError(t, store.refreshDiskUsage())
+	fileSystem.onMeasurement = nil
+	require.LessOrEqual(t, store.space.getTotals().diskFreeBytes, uint64(testCapacityBytes-pageBytes))
 }

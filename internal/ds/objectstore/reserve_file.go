@@ -48,6 +48,10 @@ func (s *Store) growReserve() error {
 	if !hasRoom || totals.diskFreeBytes > maxAvailableBytesForReserve || sizeBytes < s.reserveBytes+startupBytes {
 		return nil
 	}
+	// A checkpoint's measurement between the next two calls would drop the allocation.
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	s.space.addAllocation(sizeBytes - s.reserveBytes)
 	err := s.allocateReserve(sizeBytes)
 	if errors.Is(err, syscall.ENOSPC) {
 		return nil

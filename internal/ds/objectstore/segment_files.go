@@ -105,14 +105,15 @@ func (f *segmentFiles) syncFile(segment segmentID) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// trimFile returns the preallocated space after end to the file system.
+// trimFile returns the preallocated space after end to the file system. The space map does not
+// count that space, so only a small share of a file may remain, which keeps the file whole for recycling.
 func (f *segmentFiles) trimFile(end location) error {
 	file, err := f.openForWrite(end.getSegment())
 	if err != nil {
 		return err
 	}
 	info, err := file.Stat()
-	if err == nil && file.Fd() != vfs.InvalidFd && info.Size() > end.getFileOffset()+maxFrameBytes {
+	if err == nil && file.Fd() != vfs.InvalidFd && info.Size() > end.getFileOffset()+min(maxFrameBytes, info.Size()/64) {
 		err = unix.Ftruncate(int(file.Fd()), end.getFileOffset())
 	}
 	return errors.Join(err, file.Close())

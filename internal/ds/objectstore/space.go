@@ -48,8 +48,8 @@ type spaceMap struct {
 	freedSegmentCount     uint64
 	indexBytes            uint64
 	disk                  vfs.DiskUsage
-	// bytesSinceMeasurement were appended after disk was measured.
-	bytesSinceMeasurement uint64
+	// allocatedBytes counts the disk space taken since Open. disk reflects the first measuredBytes of it.
+	allocatedBytes, measuredBytes uint64
 }
 
 // newSpaceMap selects a segment size of about 1/64 of the capacity, from 2 to 64
@@ -93,7 +93,7 @@ func (m *spaceMap) extendSegment(end location) {
 	segment := end.getSegment()
 	previous := m.usageBySegment[segment]
 	m.headerCountBySegment[segment] += uint32(end.getBlock()) - previous.blockCount
-	m.bytesSinceMeasurement += (end.getBlock() - uint64(previous.blockCount)) * blockSize
+	m.allocatedBytes += (end.getBlock() - uint64(previous.blockCount)) * blockSize
 	m.setUsage(segment, previous, segmentUsage{blockCount: uint32(end.getBlock()), liveCount: previous.liveCount})
 	m.changed[segment] = struct{}{}
 }
@@ -183,10 +183,26 @@ func (m *spaceMap) listSparseSegments(end segmentID, threshold, maxDeadFraction 
 	return sparse
 }
 
-func (m *spaceMap) setMeasurement(disk vfs.DiskUsage) {
+// addAllocation accounts for disk space that is taken outside of the log.
+func (m *spaceMap) addAllocation(byteCount uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.disk, m.bytesSinceMeasurement = disk, 0
+	m.allocatedBytes += byteCount
+}
+
+func (m *spaceMap) getAllocatedBytes() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.allocatedBytes
+}
+
+// setMeasurement takes the result that getAllocatedBytes gave before disk was measured,
+// because the measurement may miss whatever was appended after that call.
+func (m *spaceMap) setMeasurement(disk vfs.DiskUsage, measuredBytes uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.disk = disk
+	m.measuredBytes = measuredBytes
 }
 
 func (m *spaceMap) setIndexBytes(indexBytes uint64) {
@@ -231,7 +247,7 @@ func (m *spaceMap) getTotals() spaceTotals {
 		capacityBytes:     m.capacityBytes,
 		usedBytes:         uint64(m.blockCount)*blockSize + m.indexBytes,
 		liveBytes:         uint64(m.liveCount) * blockSize,
-		diskFreeBytes:     subtractSaturating(m.disk.AvailBytes, m.bytesSinceMeasurement),
+		diskFreeBytes:     subtractSaturating(m.disk.AvailBytes, m.allocatedBytes-m.measuredBytes),
 		diskUsedBytes:     m.disk.UsedBytes,
 		freedSegmentCount: m.freedSegmentCount,
 	}
