@@ -124,6 +124,10 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 			current = current.clone()
 		}
 
+		// The data blocks of a record are in one segment.
+		if first := getPointer(block); first.isStored() && !current.hasBlockInSegment(first.location.getSegment()) {
+			s.addSegmentPage(first.location.getSegment(), pageReference{id, number})
+		}
 		*total = total.subtract(current.summary)
 		var releasedSegment segmentID
 		releasedCount := 0

@@ -69,7 +69,9 @@ func (s *Store) stageCheckpoint(head location, sequence uint64) []segmentID {
 	}
 	for _, segment := range deadSegments {
 		s.index.setValue(makeUsageKey(segment), nil)
+		s.index.setValue(makePageListKey(segment), nil)
 	}
+	s.closePageLists(head.getSegment())
 	s.index.setValue(indexKey{table: checkpointTable}, checkpointState{
 		store: s.superblock.id, head: head, sequence: sequence, objectCount: uint64(s.objectCount.Load()),
 		watermark: s.getWatermark(), serviceState: *s.serviceState.Load(),

@@ -105,7 +105,7 @@ func TestCleanerMarksDamageInsteadOfMovingIt(t *testing.T) {
 	requireContent(t, store, objectA, 2*blockSize, getBlockAt(data, 2))
 }
 
-func TestCleanerKeepsSegmentWithDamagedHeader(t *testing.T) {
+func TestCleanerKeepsBlocksOfDamagedHeader(t *testing.T) {
 	store, fileSystem, data := openWithThreeWrites(t)
 	require.NoError(t, store.log.startSegment())
 	require.NoError(t, store.writeCheckpoint())

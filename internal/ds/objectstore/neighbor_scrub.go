@@ -2,7 +2,6 @@ package objectstore
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
@@ -28,24 +27,18 @@ func (s *Store) runNeighborScrubs(ctx context.Context) {
 // scrubSegment finds the segment's pages from its frame headers. If those are
 // damaged too, it searches the whole index.
 func (s *Store) scrubSegment(ctx context.Context, segment segmentID) error {
-	candidates := newLiveCandidates(s, segment)
 	// An unreadable frame shows as live blocks that were not found.
-	_ = scanFrames(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader, _ []byte) error {
-		for index := range header.records {
-			if _, err := candidates.checkRecord(&header.records[index], header.location); err != nil {
-				return err
-			}
-		}
-		return ctx.Err()
-	})
-	foundCount := len(slices.DeleteFunc(candidates.isReferenced, func(isReferenced bool) bool { return !isReferenced }))
-	if usage, _ := s.space.getUsage(segment); foundCount < int(usage.liveCount) {
-		return s.scrubSegmentByIndex(ctx, segment)
-	}
-	for key := range candidates.loadedPages {
-		if _, err := s.scrubPage(key.getObject(), key.getPosition()); err != nil || ctx.Err() != nil {
+	pages, _ := s.scanPageList(segment, ctx.Err)
+	foundCount := 0
+	for _, reference := range pages.sortUnique() {
+		blockCount, err := s.scrubPageOfSegment(reference, segment)
+		if err != nil || ctx.Err() != nil {
 			return err
 		}
+		foundCount += blockCount
+	}
+	if usage, _ := s.space.getUsage(segment); foundCount < int(usage.liveCount) {
+		return s.scrubSegmentByIndex(ctx, segment)
 	}
 	return nil
 }
@@ -57,23 +50,22 @@ func (s *Store) scrubSegmentByIndex(ctx context.Context, segment segmentID) erro
 		if cursor, found, err = s.findNextPage(cursor); !found {
 			return err
 		}
-		if found, err = s.hasBlockInSegment(cursor, segment); found {
-			_, err = s.scrubPage(cursor.Object, cursor.Offset/pageBytes)
-		}
-		if err != nil {
+		if _, err := s.scrubPageOfSegment(pageReference{cursor.Object, cursor.Offset / pageBytes}, segment); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) hasBlockInSegment(cursor ScrubCursor, segment segmentID) (bool, error) {
-	o, err := s.lockObject(cursor.Object, lockShared)
-	if err != nil {
-		return false, err
+// scrubPageOfSegment scrubs a page if it has blocks in segment, and returns how many of those remain live.
+func (s *Store) scrubPageOfSegment(reference pageReference, segment segmentID) (blockCount int, err error) {
+	blocks, err := s.listStoredBlocks(reference, segment.containsBlock)
+	if len(blocks) == 0 {
+		return 0, err
 	}
-	defer o.unlock()
-	current, err := s.getPage(cursor.Object, cursor.Offset/pageBytes)
-	isInSegment := func(pointer blockPointer) bool { return pointer.location.getSegment() == segment }
-	return current != nil && slices.ContainsFunc(current.pointers, isInSegment), err
+	if _, err := s.scrubPage(reference.object, reference.page); err != nil {
+		return 0, err
+	}
+	blocks, err = s.listStoredBlocks(reference, segment.containsBlock)
+	return len(blocks), err
 }

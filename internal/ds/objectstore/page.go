@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -88,6 +89,16 @@ func (p *page) getPointer(block uint64) blockPointer {
 		return blockPointer{}
 	}
 	return p.pointers[block%pageBlocks]
+}
+
+// hasBlockInSegment searches from the end, where an append finds its predecessor at once.
+func (p *page) hasBlockInSegment(segment segmentID) bool {
+	for _, pointer := range slices.Backward(p.pointers) {
+		if pointer.location.getSegment() == segment {
+			return true
+		}
+	}
+	return false
 }
 
 // setPointer takes a block number of the object, and returns the previous pointer.

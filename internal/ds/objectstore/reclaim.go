@@ -2,8 +2,7 @@ package objectstore
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"errors"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -218,89 +217,30 @@ func selectCleaningPause(totals spaceTotals, isIdle bool, workDuration time.Dura
 
 func (c *cleaner) cleanSegment(ctx context.Context, segment segmentID) error {
 	s := c.store
-	workStart := time.Now()
-	candidates := newLiveCandidates(s, segment)
-	scanError := scanFrames(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader, data []byte) error {
-		if workDuration := time.Since(workStart); workDuration >= minCleaningStep {
-			select {
-			case <-ctx.Done():
-			case <-time.After(selectCleaningPause(s.space.getTotals(), s.isIdle(), workDuration)):
-			}
-			workStart = time.Now()
-		}
-		dataStart := header.location + 1
-		for i := range header.records {
-			r := &header.records[i]
-			mayBeLive, err := candidates.checkRecord(r, dataStart)
-			if mayBeLive {
-				err = s.moveLiveBlocks(r, dataStart, data)
-			}
-			if err != nil {
-				return err
-			}
-			dataStart, data = dataStart+location(len(r.checksums)), data[len(r.checksums)*blockSize:]
-		}
-		return nil
-	})
-	if err := s.Err(); err != nil {
+	moveError := s.emptySegment(ctx, segment)
+	if err := s.Err(); err != nil || ctx.Err() != nil {
 		return err
 	}
 	if usage, _ := s.space.getUsage(segment); usage.liveCount > 0 {
-		s.config.Logger.Warn("segment cannot be cleaned", "segment", segment, "live_block_count", usage.liveCount, "error", scanError)
+		s.config.Logger.Warn("segment cannot be cleaned", "segment", segment, "live_block_count", usage.liveCount, "error", moveError)
 		c.skipped[segment] = struct{}{}
 	}
 	return s.writeCheckpointIf(s.space.getTotals().isFull)
 }
 
-// moveLiveBlocks rewrites those blocks of r that the index still maps to dataStart onward.
-func (s *Store) moveLiveBlocks(r *record, dataStart location, data []byte) error {
-	o, err := s.lockObject(r.object, lockExclusive)
+// emptySegment moves the live blocks of segment. It reads nothing else of it, unless its page list is incomplete.
+func (s *Store) emptySegment(ctx context.Context, segment segmentID) error {
+	mover := newBlockMover(s)
+	pages, err := s.readPageList(segment)
 	if err != nil {
 		return err
 	}
-	defer o.unlock()
-	blocks := span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}
-	pages := []uint64{blocks.start / pageBlocks}
-	if lastPage := (blocks.end - 1) / pageBlocks; lastPage != pages[0] {
-		pages = append(pages, lastPage)
-	}
-	pointerByIndex := map[int]blockPointer{}
-	err = o.visitPointers(pages, blocks, func(block uint64, pointer blockPointer) bool {
-		if index := int(block - blocks.start); pointer.location == dataStart+location(index) {
-			pointerByIndex[index] = pointer
-		}
-		return true
-	})
-	if err != nil {
+	if err := mover.movePages(ctx, pages, segment.containsBlock); err != nil {
 		return err
 	}
-	// A damaged block must not move: recovery would take its frame for a torn write.
-	var live []int
-	var failures []blockFailure
-	for _, index := range slices.Sorted(maps.Keys(pointerByIndex)) {
-		pointer, content := pointerByIndex[index], getBlockAt(data, index)
-		isIntact := computeChecksum(content) == pointer.checksum
-		if !isIntact {
-			if isIntact, err = s.rereadBlock(pointer, content); err != nil {
-				return err
-			}
-		}
-		if isIntact {
-			live = append(live, index)
-		} else {
-			failures = append(failures, blockFailure{blocks.start + uint64(index), pointer.location})
-		}
+	if usage, _ := s.space.getUsage(segment); usage.liveCount == 0 {
+		return nil
 	}
-	for len(live) > 0 {
-		start, count := live[0], 1
-		for count < len(live) && live[count] == start+count {
-			count++
-		}
-		move := record{header: o.entry.header, firstBlock: r.firstBlock + uint64(start), checksums: r.checksums[start : start+count]}
-		if _, err := o.commitRecord(move, data[start*blockSize:(start+count)*blockSize]); err != nil {
-			return err
-		}
-		live = live[count:]
-	}
-	return o.markDamaged(failures)
+	pages, err = s.scanPageList(segment, func() error { return mover.yieldDisk(ctx) })
+	return errors.Join(err, mover.movePages(ctx, pages, segment.containsBlock))
 }

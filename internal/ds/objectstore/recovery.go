@@ -215,6 +215,9 @@ func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]ta
 }
 
 func (s *Store) replayFrame(header *frameHeader) error {
+	if err := s.resumePageList(header.location.getSegment()); err != nil {
+		return err
+	}
 	s.space.extendSegment(header.location + location(header.countBlocks()))
 	dataStart := header.location + 1
 	for i := range header.records {

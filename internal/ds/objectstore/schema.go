@@ -18,6 +18,8 @@ const (
 	damagedTable table = 'd'
 	// garbageTable: object -> marker, for deleted objects that still have pages.
 	garbageTable table = 'g'
+	// pageListTable: segment -> pageList.
+	pageListTable table = 'l'
 	// objectTable: object -> objectEntry.
 	objectTable table = 'o'
 	// pageTable: object, page number -> page.
@@ -47,6 +49,10 @@ func makeKey(t table, id object.ID, position uint64) indexKey {
 
 func makeUsageKey(segment segmentID) indexKey {
 	return indexKey{usageTable, [3]uint64{uint64(segment)}}
+}
+
+func makePageListKey(segment segmentID) indexKey {
+	return indexKey{pageListTable, [3]uint64{uint64(segment)}}
 }
 
 // getTableEnd returns a key above all keys of t.

@@ -77,10 +77,11 @@ type Store struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 
-	files *segmentFiles
-	space *spaceMap
-	log   *writeLog
-	index *index
+	files     *segmentFiles
+	space     *spaceMap
+	log       *writeLog
+	index     *index
+	pageLists openPageLists
 	// backup receives each checkpoint of index, and is read only by a rebuild.
 	backup *index
 	// isRolledBack is true while the file rollbackMarkerName exists.

@@ -1,0 +1,220 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A batch of moves ends once it has maxMoveBlocks blocks, which bounds its memory.
+	maxMoveBlocks = 64 << 20 / blockSize
+	// One step reads up to maxStepReadCount extents in parallel, and ends once it has maxStepBlocks blocks.
+	maxStepReadCount = 16
+	maxStepBlocks    = 4 << 20 / blockSize
+)
+
+// blockMove is a block that was live at pointer. content is unverified.
+type blockMove struct {
+	block   uint64
+	pointer blockPointer
+	content []byte
+}
+
+// pageMove holds the blocks to move of one page, in order.
+type pageMove struct {
+	pageReference
+	blocks []blockMove
+}
+
+// blockMover copies live blocks to the head of the log. It reads them in log order, and
+// writes them in object order, so that consecutive blocks of an object become one extent.
+//
+// It reads without a lock. Locations are never reused, so a block that still has the same
+// pointer under the object's lock was live, in a file that existed, during the whole read.
+type blockMover struct {
+	store *Store
+	// workStart is the end of the last pause.
+	workStart time.Time
+}
+
+func newBlockMover(s *Store) *blockMover { return &blockMover{store: s, workStart: time.Now()} }
+
+// yieldDisk pauses in proportion to the work since the last pause.
+func (m *blockMover) yieldDisk(ctx context.Context) error {
+	if workDuration := time.Since(m.workStart); workDuration >= minCleaningStep {
+		select {
+		case <-ctx.Done():
+		case <-time.After(selectCleaningPause(m.store.space.getTotals(), m.store.isIdle(), workDuration)):
+		}
+		m.workStart = time.Now()
+	}
+	return ctx.Err()
+}
+
+// movePages moves the stored blocks of pages whose location isSelected accepts. It reorders pages.
+func (m *blockMover) movePages(ctx context.Context, pages pageList, isSelected func(location) bool) error {
+	for pages = pages.sortUnique(); len(pages) > 0; {
+		var batch []pageMove
+		for blockCount := 0; len(pages) > 0 && blockCount < maxMoveBlocks; pages = pages[1:] {
+			blocks, err := m.store.listStoredBlocks(pages[0], isSelected)
+			if err != nil {
+				return err
+			}
+			if len(blocks) > 0 {
+				batch = append(batch, pageMove{pages[0], blocks})
+				blockCount += len(blocks)
+			}
+			if err := m.yieldDisk(ctx); err != nil {
+				return err
+			}
+		}
+		if err := m.readBatch(ctx, batch); err != nil {
+			return err
+		}
+		if err := m.writeBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) listStoredBlocks(reference pageReference, isSelected func(location) bool) (blocks []blockMove, err error) {
+	lock := s.getObjectLock(reference.object)
+	lock.RLock()
+	defer lock.RUnlock()
+	current, err := s.getPage(reference.object, reference.page)
+	if current == nil {
+		return nil, err
+	}
+	for slot, pointer := range current.pointers {
+		if pointer.isStored() && isSelected(pointer.location) {
+			blocks = append(blocks, blockMove{block: reference.page*pageBlocks + uint64(slot), pointer: pointer})
+		}
+	}
+	return blocks, err
+}
+
+// readBatch sets the content of each block.
+func (m *blockMover) readBatch(ctx context.Context, batch []pageMove) error {
+	var blocks []*blockMove
+	for _, move := range batch {
+		for index := range move.blocks {
+			blocks = append(blocks, &move.blocks[index])
+		}
+	}
+	slices.SortFunc(blocks, func(a, b *blockMove) int { return cmp.Compare(a.pointer.location, b.pointer.location) })
+	for len(blocks) > 0 {
+		segment := blocks[0].pointer.location.getSegment()
+		count := 1
+		for count < len(blocks) && blocks[count].pointer.location.getSegment() == segment {
+			count++
+		}
+		if err := m.readBlocks(ctx, segment, blocks[:count]); err != nil {
+			return err
+		}
+		blocks = blocks[count:]
+	}
+	return nil
+}
+
+// readBlocks reads blocks of one segment, which are in log order. It ignores the
+// errors of the file: commitMove reads each wrong block again, and classifies the error.
+func (m *blockMover) readBlocks(ctx context.Context, segment segmentID, blocks []*blockMove) error {
+	buffer := allocateAligned(len(blocks) * blockSize)
+	for index, block := range blocks {
+		block.content = getBlockAt(buffer, index)
+	}
+	file, err := m.store.files.openDirect(segment)
+	if err != nil {
+		return ctx.Err()
+	}
+	defer file.Close()
+	for len(blocks) > 0 {
+		var reads sync.WaitGroup
+		stepBlockCount := 0
+		for readCount := 0; len(blocks) > 0 && readCount < maxStepReadCount && stepBlockCount < maxStepBlocks; readCount++ {
+			start := blocks[0].pointer.location
+			count := 1
+			for count < min(len(blocks), maxRecordBlocks) && blocks[count].pointer.location == start+location(count) {
+				count++
+			}
+			extent := buffer[:count*blockSize]
+			reads.Go(func() { _ = readPadded(file, extent, start) })
+			buffer = buffer[len(extent):]
+			blocks = blocks[count:]
+			stepBlockCount += count
+		}
+		reads.Wait()
+		if err := m.yieldDisk(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *blockMover) writeBatch(ctx context.Context, batch []pageMove) error {
+	unsyncedCount := 0
+	for _, move := range batch {
+		if err := m.store.commitMove(move); err != nil {
+			return err
+		}
+		// The log is durable in order, so a client's sync waits for every queued move.
+		if unsyncedCount += len(move.blocks); unsyncedCount >= maxRecordBlocks && !m.store.space.getTotals().isLow() {
+			unsyncedCount = 0
+			if err := m.store.Sync(); err != nil {
+				return err
+			}
+		}
+		if err := m.yieldDisk(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitMove rewrites those blocks of move whose pointers are unchanged.
+func (s *Store) commitMove(move pageMove) error {
+	o, err := s.lockObject(move.object, lockExclusive)
+	if err != nil {
+		return err
+	}
+	defer o.unlock()
+	current, err := o.getPage(move.page)
+	if err != nil {
+		return err
+	}
+	// A damaged block must not move: recovery would take its frame for a torn write.
+	var live []blockMove
+	var failures []blockFailure
+	for _, candidate := range move.blocks {
+		if current.getPointer(candidate.block) != candidate.pointer {
+			continue
+		}
+		isIntact := computeChecksum(candidate.content) == candidate.pointer.checksum
+		if !isIntact {
+			if isIntact, err = s.rereadBlock(candidate.pointer, candidate.content); err != nil {
+				return err
+			}
+		}
+		if isIntact {
+			live = append(live, candidate)
+		} else {
+			failures = append(failures, blockFailure{candidate.block, candidate.pointer.location})
+		}
+	}
+	for len(live) > 0 {
+		r := record{header: o.entry.header, firstBlock: live[0].block}
+		var parts [][]byte
+		for ; len(live) > 0 && live[0].block == r.firstBlock+uint64(len(parts)); live = live[1:] {
+			r.checksums = append(r.checksums, live[0].pointer.checksum)
+			parts = append(parts, live[0].content)
+		}
+		if _, err := o.commitRecord(r, parts...); err != nil {
+			return err
+		}
+	}
+	return o.markDamaged(failures)
+}
