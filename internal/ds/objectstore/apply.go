@@ -128,6 +128,7 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 		if first := getPointer(block); first.isStored() && !current.hasBlockInSegment(first.location.getSegment()) {
 			s.addSegmentPage(first.location.getSegment(), pageReference{id, number})
 		}
+		wasFragmented := current.isFragmented()
 		*total = total.subtract(current.summary)
 		var releasedSegment segmentID
 		releasedCount := 0
@@ -144,6 +145,12 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 		}
 		s.space.addLiveBlocks(releasedSegment, -releasedCount)
 		*total = total.add(current.summary)
+		switch isFragmented := current.isFragmented(); {
+		case isFragmented && !wasFragmented:
+			s.index.setValue(makeKey(fragmentedTable, id, number), marker{})
+		case wasFragmented && !isFragmented:
+			s.index.setValue(makeKey(fragmentedTable, id, number), nil)
+		}
 
 		if len(current.pointers) == 0 {
 			s.index.setValue(pageKey, nil)

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -81,6 +82,7 @@ func reclaimAll(t testing.TB, store *Store) {
 	store.idleTickCount.Store(idleTickThreshold)
 	for range 3 {
 		require.NoError(t, store.Sync())
+		require.NoError(t, newDefragmenter(store).rewritePages(t.Context(), time.Now().Add(defragmentationDelay)))
 		_, err := store.reclaimSpace(t.Context(), newCleaner(store))
 		require.NoError(t, err)
 		require.NoError(t, store.writeCheckpoint())

@@ -14,6 +14,10 @@ const (
 	pageBlocks = 256
 	pageBytes  = pageBlocks * blockSize
 
+	// A fragmented page has at least minFragmentedExtentCount extents, of at most about fragmentedExtentBlocks on average.
+	minFragmentedExtentCount = 4
+	fragmentedExtentBlocks   = 32
+
 	// These locations are in segment 0, which does not exist.
 	holeLocation    location = 0
 	damagedLocation location = 1
@@ -99,6 +103,20 @@ func (p *page) hasBlockInSegment(segment segmentID) bool {
 		}
 	}
 	return false
+}
+
+// isFragmented reports whether the page is worth rewriting. It counts only the
+// boundaries between stored blocks, because a rewrite removes all of those and no others.
+func (p *page) isFragmented() bool {
+	extentLimit := max(minFragmentedExtentCount, len(p.pointers)/fragmentedExtentBlocks)
+	extentCount := 1
+	for slot := 1; slot < len(p.pointers) && extentCount < extentLimit; slot++ {
+		previous := p.pointers[slot-1]
+		if next := p.pointers[slot]; next.location != previous.location+1 && previous.isStored() && next.isStored() {
+			extentCount++
+		}
+	}
+	return extentCount == extentLimit
 }
 
 // setPointer takes a block number of the object, and returns the previous pointer.

@@ -26,6 +26,7 @@ func newDamagedError(id object.ID, failures []blockFailure) error {
 // Read fills buffer from offset, up to the object's length, which it also
 // returns. It verifies every block, and durably marks those that fail.
 func (s *Store) Read(id object.ID, access fencing.Access, offset uint64, buffer []byte) (count int, length uint64, err error) {
+	s.readCount.Add(1)
 	o, err := s.admitAccess(id, access, lockShared)
 	if err != nil {
 		return 0, 0, err

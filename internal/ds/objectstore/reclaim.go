@@ -32,10 +32,12 @@ const (
 	maxCleaningPause    = 200 * time.Millisecond
 )
 
-// runReclamation returns the space of deleted objects, tombstones and sparse segments, until ctx ends.
+// runReclamation returns the space of deleted objects, tombstones and sparse segments,
+// and defragments a quiet store, until ctx ends.
 func (s *Store) runReclamation(ctx context.Context) error {
 	defer s.backpressure.wakeWriters(true)
 	cleaner := newCleaner(s)
+	defragmenter := newDefragmenter(s)
 	for {
 		hasMoreWork, err := s.reclaimForWriters(ctx, cleaner)
 		if ctx.Err() != nil {
@@ -43,12 +45,21 @@ func (s *Store) runReclamation(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if !hasMoreWork {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-s.backpressure.requests:
-			case <-time.After(maintenanceInterval):
+		if hasMoreWork {
+			continue
+		}
+		// This goroutine is waiting, so the operations of the interval are those of requests.
+		operationCount := s.countOperations()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.backpressure.requests:
+		case <-time.After(maintenanceInterval):
+			if s.countOperations()-operationCount > maxQuietOperationCount {
+				continue
+			}
+			if err := defragmenter.rewritePages(ctx, time.Now()); err != nil {
+				return err
 			}
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	checkpointTable table = 'c'
 	// damagedTable: object -> marker, for present objects with damaged blocks.
 	damagedTable table = 'd'
+	// fragmentedTable: object, page number -> marker, for the pages that became fragmented.
+	fragmentedTable table = 'f'
 	// garbageTable: object -> marker, for deleted objects that still have pages.
 	garbageTable table = 'g'
 	// pageListTable: segment -> pageList.

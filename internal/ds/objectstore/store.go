@@ -106,6 +106,8 @@ type Store struct {
 	damagedSegments sync.Map
 	// idleTickCount is the number of maintenance intervals since the last Write.
 	idleTickCount atomic.Int64
+	// readCount counts the calls of Read.
+	readCount atomic.Uint64
 
 	backpressure *backpressure
 
