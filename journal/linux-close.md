@@ -115,3 +115,18 @@ Line numbers are those of Debian's 6.12.124.
   each handover of a shared file, and each repair of an open one, by 80 s.
 - **Order appends across hosts.** `nfs_file_write` (`file.c:647`) takes the offset from the cached size, and a WRITE has no append flag.
 - **Tell `rmdir` from `unlink`.** `nfs4_proc_remove` and `nfs4_proc_rmdir` (`nfs4proc.c:4914`, `:4942`) send the same REMOVE.
+
+### The checker on default mounts
+
+`TestCheckerPassesThroughMounts` with 120 s of faults, up to 12 runs at once at a load average of 40 to 170.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| c62984d | 9101 to 9110 | 9103 and 9104: a Go client's write got `NFS4ERR_IO` just after a DS disk was replaced. |
+| 2dbac13 | 9103, 9104 | 9104: the stale read after 40 s. |
+| bcb5076 | 9201 to 9210 | 9207 and 9210: the short files. |
+| 585af9a | 9207, 9210, 9301 to 9310 | No wrong result. 9301 and 9307: a step exceeded the checker's 3 minutes. |
+
+The last failures are open. The longest call of each run took 106 to 177 s. By the code, each MDS restart gives a stored mark
+another 80 s, and a blocked write-back adds 60 s. Storing the deadline would remove the first part, but would trust the clock across
+a restart. A reliable sign that a host with an open file has repeated its flush would remove most of the wait.
