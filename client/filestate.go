@@ -13,7 +13,7 @@ import (
 //
 // It is a state machine. Whoever changes it calls advanceAndUnlock, which starts
 // whatever request has become possible; each reply is another change. No
-// goroutine exists for an idle file, and no request is made under the mutex.
+// goroutine exists for an idle file, and no reply is awaited under the mutex.
 // Unless they say otherwise, its methods require the mutex.
 type fileState struct {
 	client *Client

@@ -28,7 +28,7 @@ const (
 
 // layout is one whole-file grant. Its mirrors do not change once it is resolved.
 type layout struct {
-	// ctx is canceled to end all I/O under the layout.
+	// ctx is canceled to end all I/O under the layout. Writes in flight need fileState.cancelWrites.
 	ctx    context.Context
 	cancel context.CancelFunc
 
@@ -214,7 +214,12 @@ func (s *fileState) releaseAfterDrain(timeout time.Duration) {
 	s.dropReadLayout()
 	if l.write != nil && !s.writes.log.IsDrained() && !l.write.hasDrainTimer {
 		l.write.hasDrainTimer = true
-		time.AfterFunc(timeout, l.write.cancel)
+		held := l.write
+		time.AfterFunc(timeout, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.cancelWrites(held)
+		})
 	}
 }
 
@@ -243,7 +248,7 @@ func (s *fileState) pollForRevocation(held *layout) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.writes.isInDoubt {
-			held.cancel()
+			s.cancelWrites(held)
 		} else {
 			s.pollForRevocation(held)
 		}

@@ -2,21 +2,16 @@ package client
 
 import (
 	"context"
-	"errors"
 	"os"
 	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
-	// maxWritesInFlight is the depth of one file's write pipeline.
-	maxWritesInFlight = 16
 	// One file retains at most this much, so that a blocked file leaves memory to others.
 	maxUnsavedBytesPerFile   = 48 << 20
 	maxUnsavedRecordsPerFile = 1024
@@ -30,6 +25,8 @@ const (
 // FILE_SYNC; see journal/client-write-path.md.
 type writeState struct {
 	log writeback.State
+	// inFlight has the writes that have started and not finished. They all belong to layouts.write.
+	inFlight []*inFlightWrite
 	// chargedBytes is the memory of log that the client's budget counts.
 	chargedBytes int64
 	// isInDoubt means that the file has changed since the log's last grant. Only the next
@@ -256,53 +253,4 @@ func (s *fileState) saveAndWait(ctx context.Context) error {
 	s.writes.log.RequestSave(last)
 	s.advance()
 	return s.waitUntil(ctx, func() bool { return s.writes.log.GetRemoved() >= last })
-}
-
-// startWrites fills the write pipeline.
-func (s *fileState) startWrites() {
-	current := s.layouts.write
-	for current != nil && current.isResolved && s.writes.log.GetInFlightCount() < maxWritesInFlight {
-		started, found := s.writes.log.StartWrite()
-		if !found {
-			return
-		}
-		go s.writeToMirrors(current, started)
-	}
-}
-
-// writeToMirrors runs without the mutex.
-func (s *fileState) writeToMirrors(current *layout, started writeback.Write) {
-	goroutine.GrowStack()
-	sequences := make([]object.SignedSequence, len(current.mirrors))
-	err := s.client.dataServers.WriteWithSequences(current.ctx, current.mirrors, started.Offset, started.Data, sequences)
-	s.mutex.Lock()
-	defer s.advanceAndUnlock()
-	s.writes.log.FinishWrite(started.Sequence, classifyWrite(err, len(current.mirrors)))
-	if err == nil {
-		s.update.receipts.AddWrite(current.devices, sequences)
-		return
-	}
-	s.reportFailures(current, getFailures(err))
-	if !s.layouts.isReleasing {
-		s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
-	}
-	s.beginRelease(drainTimeout)
-}
-
-// classifyWrite interprets the error of a write to mirrorCount mirrors. A data server checks
-// the fence and the filehandle before it writes; any other failure can follow the write.
-func classifyWrite(err error, mirrorCount int) writeback.Result {
-	if err == nil {
-		return writeback.Written
-	}
-	refusalCount := 0
-	for _, failure := range getFailures(err) {
-		if errors.Is(failure.Err, nfs3.ErrAccess) || errors.Is(failure.Err, nfs3.ErrStale) {
-			refusalCount++
-		}
-	}
-	if refusalCount == mirrorCount {
-		return writeback.Refused
-	}
-	return writeback.Unknown
 }

@@ -254,10 +254,20 @@ func (p *Pool) call(ctx context.Context, address string, procedure uint32, args,
 			return c.dialErr
 		}
 	}
-	err = c.rpc.Load().Call(ctx, rpc.Call{
+	call := newCall(procedure, args, result)
+	call.PayloadBuffer = payload
+	return c.recordOutcome(c.rpc.Load().Call(ctx, call))
+}
+
+func newCall(procedure uint32, args, result xdr.Value) rpc.Call {
+	return rpc.Call{
 		Program: nfs3.Program, Version: nfs3.Version, Procedure: procedure,
-		Credential: rpc.Credential{Flavor: rpc.AuthSys}, Args: args, Result: result, PayloadBuffer: payload,
-	})
+		Credential: rpc.Credential{Flavor: rpc.AuthSys}, Args: args, Result: result,
+	}
+}
+
+// recordOutcome informs the watchdog of the end of a call. It returns err, or the timeout that caused it.
+func (c *connection) recordOutcome(err error) error {
 	switch {
 	case err == nil:
 		c.recordProgress()

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// maxWritesInFlight is the depth of one file's write pipeline.
+const maxWritesInFlight = 16
+
+// inFlightWrite is one record that is being written to all mirrors of a layout.
+type inFlightWrite struct {
+	state    *fileState
+	layout   *layout
+	sequence writeback.Sequence
+	pending  mirrorio.PendingWrite
+}
+
+var inFlightWritePool = sync.Pool{New: func() any { return new(inFlightWrite) }}
+
+// startWrites fills the write pipeline.
+func (s *fileState) startWrites() {
+	current := s.layouts.write
+	for current != nil && current.isResolved && s.writes.log.GetInFlightCount() < maxWritesInFlight {
+		started, found := s.writes.log.StartWrite()
+		if !found {
+			return
+		}
+		write := inFlightWritePool.Get().(*inFlightWrite)
+		write.state = s
+		write.layout = current
+		write.sequence = started.Sequence
+		s.writes.inFlight = append(s.writes.inFlight, write)
+		s.client.dataServers.StartWrite(current.ctx, &write.pending, current.mirrors, started.Offset, started.Data, write)
+	}
+}
+
+// CompleteWrite implements mirrorio.WriteCompletion.
+func (w *inFlightWrite) CompleteWrite(err error) {
+	s := w.state
+	s.mutex.Lock()
+	s.finishWrite(w.layout, w.sequence, w.pending.Sequences, err)
+	s.writes.inFlight = slices.DeleteFunc(s.writes.inFlight, func(other *inFlightWrite) bool { return other == w })
+	inFlightWritePool.Put(w)
+	s.advanceAndUnlock()
+}
+
+// finishWrite records the outcome of writing the record with the given sequence under current.
+func (s *fileState) finishWrite(current *layout, sequence writeback.Sequence, mirrorSequences []object.SignedSequence, err error) {
+	s.writes.log.FinishWrite(sequence, classifyWrite(err, len(current.mirrors)))
+	if err == nil {
+		s.update.receipts.AddWrite(current.devices, mirrorSequences)
+		return
+	}
+	s.reportFailures(current, getFailures(err))
+	if !s.layouts.isReleasing {
+		s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
+	}
+	s.beginRelease(drainTimeout)
+}
+
+// cancelWrites ends all I/O under held, which may have ended already.
+func (s *fileState) cancelWrites(held *layout) {
+	held.cancel()
+	for _, write := range s.writes.inFlight {
+		if write.layout == held {
+			write.pending.Cancel()
+		}
+	}
+}
+
+// classifyWrite interprets the error of a write to mirrorCount mirrors. A data server checks
+// the fence and the filehandle before it writes; any other failure can follow the write.
+func classifyWrite(err error, mirrorCount int) writeback.Result {
+	if err == nil {
+		return writeback.Written
+	}
+	refusalCount := 0
+	for _, failure := range getFailures(err) {
+		if errors.Is(failure.Err, nfs3.ErrAccess) || errors.Is(failure.Err, nfs3.ErrStale) {
+			refusalCount++
+		}
+	}
+	if refusalCount == mirrorCount {
+		return writeback.Refused
+	}
+	return writeback.Unknown
+}
