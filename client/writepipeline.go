@@ -49,7 +49,10 @@ func (w *inFlightWrite) CompleteWrite(err error) {
 	s.finishWrite(w.layout, w.sequence, w.pending.Sequences, err)
 	s.writes.inFlight = slices.DeleteFunc(s.writes.inFlight, func(other *inFlightWrite) bool { return other == w })
 	inFlightWritePool.Put(w)
+	// A layout commit is usually due now.
+	s.client.session.DeferTasks()
 	s.advanceAndUnlock()
+	s.client.session.SendDeferredTasks()
 }
 
 // finishWrite records the outcome of writing the record with the given sequence under current.

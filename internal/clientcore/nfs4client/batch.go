@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -76,11 +75,7 @@ func (b *batch) build(compound *Compound) {
 func (b *batch) apply(compound *Compound) {
 	start := 1
 	for index, end := range b.ends {
-		results := Results{Operations: compound.Operations[start:end], SuccessCount: end - start}
-		if compound.SuccessCount < end {
-			results.SuccessCount, results.Status = compound.SuccessCount-start, compound.Status
-		}
-		if b.reachedCount++; !b.tasks[index].ApplyResults(results) {
+		if b.reachedCount++; !b.tasks[index].ApplyResults(compound.SelectResults(start, end)) {
 			b.delayed = append(b.delayed, b.tasks[index])
 		}
 		if start = end; compound.SuccessCount < end {
@@ -95,12 +90,15 @@ type batcher struct {
 	// credential is nil for that of the session.
 	credential *rpc.Credential
 
-	mutex       sync.Mutex
-	queue       []Task
-	workerCount int
-	pacing      pacing
-	// holdEnded is not nil while the only worker waits for recurring tasks.
-	holdEnded chan struct{}
+	mutex sync.Mutex
+	queue []Task
+	// activeSenderCount counts the senders that are not in idleSenders.
+	activeSenderCount int
+	idleSenders       []*batchSender
+	pacing            pacing
+	// heldSender, if not nil, is the only active sender. It waits for recurring tasks until holdTimer fires.
+	heldSender *batchSender
+	holdTimer  *time.Timer
 }
 
 // Submit sends task in the background until it is done. It never blocks.
@@ -109,79 +107,103 @@ func (s *Session) Submit(task Task) { s.batcher.enqueue(task) }
 // SubmitUnprivileged is Submit with the credential of the user nobody.
 func (s *Session) SubmitUnprivileged(task Task) { s.unprivilegedBatcher.enqueue(task) }
 
+// DeferTasks makes Submit only queue its task, until SendDeferredTasks. The caller must not
+// block between the two. That saves the goroutine which Submit needs otherwise, because its
+// caller may hold a lock that the task takes.
+func (s *Session) DeferTasks() { s.deferralCount.Add(1) }
+
+// SendDeferredTasks ends a DeferTasks, and sends the queued tasks on the caller's goroutine.
+// The caller must hold no lock that a task takes. It waits for no I/O.
+func (s *Session) SendDeferredTasks() {
+	s.deferralCount.Add(-1)
+	for _, b := range [...]*batcher{&s.batcher, &s.unprivilegedBatcher} {
+		b.mutex.Lock()
+		sender := b.activateSender()
+		b.mutex.Unlock()
+		if sender != nil {
+			sender.sendNextBatch()
+		}
+	}
+}
+
 func (b *batcher) enqueue(tasks ...Task) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queue = append(b.queue, tasks...)
-	if b.holdEnded != nil {
-		if b.pacing.getHoldTimeout(b.queue) == 0 {
-			close(b.holdEnded)
-			b.holdEnded = nil
-		}
-	} else if b.workerCount < b.pacing.getWindow(b.queue) {
-		b.workerCount++
-		go b.sendQueued()
-	}
-}
-
-func (b *batcher) sendQueued() {
-	goroutine.GrowStack()
-	s := b.session
-	var current batch
-	request := Request{Credential: b.credential, Build: current.build, Apply: current.apply, isUrgent: true}
-	for {
-		table, err := s.awaitTable(s.lifetime)
-		if err != nil || !b.dequeue(&current, table.tasksPerBatch) {
-			return
-		}
-		sentAt := time.Now()
-		if err = s.Send(s.lifetime, request); IsAbandoned(err) {
-			return
-		}
-		if current.reachedCount == 0 {
-			s.config.Logger.Warn("the metadata server refused a compound", "error", err)
-			current.delayed, current.reachedCount = slices.Clone(current.tasks), len(current.tasks)
-		}
-		if delayed := current.delayed; len(delayed) > 0 {
-			time.AfterFunc(taskRetryDelay, func() { b.enqueue(delayed...) })
-		}
-		b.paceNextBatch(&current, time.Since(sentAt))
-	}
-}
-
-// paceNextBatch records the reply to finished, and waits if pacing expects more tasks.
-func (b *batcher) paceNextBatch(finished *batch, latency time.Duration) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.pacing.recordReply(finished.tasks[:finished.reachedCount], latency)
-	timeout := b.pacing.getHoldTimeout(b.queue)
-	if timeout == 0 || b.workerCount > 1 {
+	if b.session.deferralCount.Load() > 0 {
 		return
 	}
-	ended := make(chan struct{})
-	b.holdEnded = ended
-	b.mutex.Unlock()
-	select {
-	case <-ended:
-	case <-time.After(timeout):
+	if sender := b.activateSender(); sender != nil {
+		go sender.sendNextBatch()
 	}
-	b.mutex.Lock()
-	b.holdEnded = nil
 }
 
-// dequeue refills current, keeping its unreached tasks. If there are none, the worker ends.
-func (b *batcher) dequeue(current *batch, limit int) bool {
+// activateSender returns a sender whose sendNextBatch the caller must run, or nil if the
+// queue must wait for a reply or for more tasks. It requires the mutex.
+func (b *batcher) activateSender() (sender *batchSender) {
+	switch {
+	case len(b.queue) == 0:
+	case b.heldSender != nil:
+		if b.pacing.getHoldTimeout(b.queue) == 0 {
+			b.holdTimer.Stop()
+			sender = b.heldSender
+			b.heldSender = nil
+		}
+	case b.activeSenderCount < b.pacing.getWindow(b.queue):
+		b.activeSenderCount++
+		if len(b.idleSenders) == 0 {
+			return newBatchSender(b)
+		}
+		sender = b.idleSenders[len(b.idleSenders)-1]
+		b.idleSenders = b.idleSenders[:len(b.idleSenders)-1]
+	}
+	return sender
+}
+
+// recordReply records the reply to the batch of sender. If pacing expects more tasks, it
+// takes the sender over and returns true.
+func (b *batcher) recordReply(sender *batchSender, latency time.Duration) (isHeld bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.pacing.recordReply(sender.batch.tasks[:sender.batch.reachedCount], latency)
+	timeout := b.pacing.getHoldTimeout(b.queue)
+	if timeout == 0 || b.activeSenderCount > 1 {
+		return false
+	}
+	b.heldSender = sender
+	if b.holdTimer == nil {
+		b.holdTimer = time.AfterFunc(timeout, b.endHold)
+	} else {
+		b.holdTimer.Reset(timeout)
+	}
+	return true
+}
+
+func (b *batcher) endHold() {
+	b.mutex.Lock()
+	sender := b.heldSender
+	b.heldSender = nil
+	b.mutex.Unlock()
+	if sender != nil {
+		sender.sendNextBatch()
+	}
+}
+
+// dequeue refills the batch of sender, keeping its unreached tasks. If there are none, sender becomes idle.
+func (b *batcher) dequeue(sender *batchSender, limit int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	current := &sender.batch
 	tasks := slices.Delete(current.tasks, 0, current.reachedCount)
 	count := min(len(b.queue), max(limit-len(tasks), 0))
-	if len(tasks) == 0 && b.workerCount > b.pacing.getWindow(b.queue) {
-		count = 0 // Another worker sends the queue.
+	if len(tasks) == 0 && b.activeSenderCount > b.pacing.getWindow(b.queue) {
+		count = 0 // Another sender takes the queue.
 	}
 	*current = batch{tasks: append(tasks, b.queue[:count]...), ends: current.ends}
 	b.queue = slices.Delete(b.queue, 0, count)
 	if len(current.tasks) == 0 {
-		b.workerCount--
+		b.activeSenderCount--
+		b.idleSenders = append(b.idleSenders, sender)
 	}
 	return len(current.tasks) > 0
 }

@@ -38,12 +38,26 @@ type connection struct {
 
 func (c *connection) call(ctx context.Context, call rpc.Call) error {
 	c.pendingCount.Add(1)
-	defer c.pendingCount.Add(-1)
 	err := c.Call(ctx, call)
+	c.finishCall(err)
+	return err
+}
+
+// startCall is rpc.Conn.StartCall. completion must call finishCall.
+func (c *connection) startCall(pending *rpc.PendingCall, call rpc.Call, completion rpc.Completion) error {
+	c.pendingCount.Add(1)
+	err := c.StartCall(pending, call, completion)
+	if err != nil {
+		c.finishCall(err)
+	}
+	return err
+}
+
+func (c *connection) finishCall(err error) {
+	c.pendingCount.Add(-1)
 	if err == nil {
 		c.replyCount.Add(1)
 	}
-	return err
 }
 
 // connector keeps one working connection to any of the members, or to a forwarder that they advise.
@@ -68,9 +82,17 @@ type connector struct {
 	connected chan struct{}
 }
 
+// findConnection returns the current connection, or nil if that has ended.
+func (c *connector) findConnection() *connection {
+	if current := c.current.Load(); current != nil && current.Err() == nil {
+		return current
+	}
+	return nil
+}
+
 // await returns a connection that has not ended.
 func (c *connector) await(ctx context.Context) (*connection, error) {
-	if current := c.current.Load(); current != nil && current.Err() == nil {
+	if current := c.findConnection(); current != nil {
 		return current, ctx.Err()
 	}
 	for {

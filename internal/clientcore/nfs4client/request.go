@@ -153,6 +153,8 @@ type exchange struct {
 	slot     *slot
 	request  Request
 	compound Compound
+	// sentAt is the time since Session.startedAt at which the compound was first sent.
+	sentAt time.Duration
 }
 
 func (e *exchange) build() {
@@ -164,28 +166,31 @@ func (e *exchange) build() {
 		SessionID: e.table.sessionID, SequenceID: e.slot.sequenceID, SlotID: e.slot.id,
 		HighestSlotID: e.table.slotCount - 1, CacheThis: slices.ContainsFunc(c.Operations, isUnrepeatable),
 	}
+	e.sentAt = time.Since(e.session.startedAt)
 }
 
 // complete sends the compound, unchanged and on its own session, until a server
 // answers. A restarted server thereby replays a change that it had recorded, or
 // proves with BADSESSION that there was none.
 func (e *exchange) complete(ctx context.Context) error {
-	s, c := e.session, &e.compound
-	sentAt := time.Since(s.startedAt)
+	return e.completeAfter(ctx, e.transmit(ctx))
+}
+
+// completeAfter is complete for a compound whose latest transmission ended with transmitErr.
+func (e *exchange) completeAfter(ctx context.Context, transmitErr error) error {
+	c := &e.compound
 	for attempt := 0; ; attempt++ {
-		err := s.transmit(ctx, cmp.Or(e.request.Credential, s.config.Credential), &c.Compound)
 		switch {
-		case errors.Is(err, rpc.ErrMalformed):
+		case errors.Is(transmitErr, rpc.ErrClosed):
+		case errors.Is(transmitErr, rpc.ErrMalformed):
 			e.table.markLost() // Whether the slot has advanced is unknown.
-			return err
-		case err != nil:
-			return err
+			return transmitErr
+		case transmitErr != nil:
+			return transmitErr
 		case c.Status == nfs4.ErrRetryUncachedRep && !c.sequenceArgs.CacheThis:
 			e.slot.sequenceID++
 			return errReplyNotCached
 		case c.SuccessCount > 0:
-			e.slot.sequenceID++
-			s.renewedAt.Store(int64(sentAt))
 			e.apply()
 			return c.Err()
 		case isSessionLost(c.Status):
@@ -193,15 +198,27 @@ func (e *exchange) complete(ctx context.Context) error {
 			return errSessionLost
 		case c.Status != nfs4.ErrDelay:
 			return c.Err()
+		default:
+			// The server is still executing an earlier transmission.
+			if err := WaitBeforeRetry(ctx, attempt); err != nil {
+				return err
+			}
 		}
-		// The server is still executing an earlier transmission.
-		if err := WaitBeforeRetry(ctx, attempt); err != nil {
-			return err
-		}
+		transmitErr = e.transmit(ctx)
 	}
 }
 
+func (e *exchange) getCredential() *rpc.Credential {
+	return cmp.Or(e.request.Credential, e.session.config.Credential)
+}
+
+func (e *exchange) transmit(ctx context.Context) error {
+	return e.session.transmit(ctx, e.getCredential(), &e.compound.Compound)
+}
+
 func (e *exchange) apply() {
+	e.slot.sequenceID++
+	e.session.renewedAt.Store(int64(e.sentAt))
 	const backchannelFlags = nfs4.SequenceCallbackPathDown | nfs4.SequenceCallbackPathDownSession
 	if e.compound.sequenceResult.StatusFlags&backchannelFlags != 0 {
 		e.session.requestBinding()
@@ -222,6 +239,13 @@ func (e *exchange) completeInBackground() {
 	}
 }
 
+func newCompoundCall(credential *rpc.Credential, compound *nfs4.Compound) rpc.Call {
+	return rpc.Call{
+		Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound,
+		Credential: *credential, Args: compound.Request(), Result: compound.Reply(),
+	}
+}
+
 // transmit sends compound on one connection after another until a reply arrives.
 func (s *Session) transmit(ctx context.Context, credential *rpc.Credential, compound *nfs4.Compound) error {
 	for {
@@ -229,10 +253,7 @@ func (s *Session) transmit(ctx context.Context, credential *rpc.Credential, comp
 		if err != nil {
 			return err
 		}
-		err = current.call(ctx, rpc.Call{
-			Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound,
-			Credential: *credential, Args: compound.Request(), Result: compound.Reply(),
-		})
+		err = current.call(ctx, newCompoundCall(credential, compound))
 		switch {
 		case errors.Is(err, rpc.ErrClosed):
 		case errors.Is(err, xdr.ErrLimitExceeded) && !errors.Is(err, rpc.ErrMalformed):

@@ -60,6 +60,8 @@ type Session struct {
 	cancel                       context.CancelFunc
 	connector                    connector
 	batcher, unprivilegedBatcher batcher
+	// deferralCount counts the callers between DeferTasks and SendDeferredTasks.
+	deferralCount atomic.Int32
 	// identity belongs to the goroutine that runs maintain.
 	identity identity
 	// needsBinding requests BIND_CONN_TO_SESSION, for the backchannel.
@@ -156,9 +158,17 @@ func (s *Session) requestBinding() {
 	}
 }
 
+// findTable returns nil if awaitTable would wait.
+func (s *Session) findTable() *slotTable {
+	if table := s.current.Load(); table != nil && !table.isLost() {
+		return table
+	}
+	return nil
+}
+
 // awaitTable returns the slot table of an established session.
 func (s *Session) awaitTable(ctx context.Context) (*slotTable, error) {
-	if table := s.current.Load(); table != nil && !table.isLost() {
+	if table := s.findTable(); table != nil {
 		return table, nil
 	}
 	for {

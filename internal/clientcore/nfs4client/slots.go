@@ -83,6 +83,22 @@ func (t *slotTable) acquire(ctx context.Context, isUrgent bool) (*slot, error) {
 			return nil, ctx.Err()
 		}
 	}
+	return t.takeSlot(tokens)
+}
+
+// tryAcquireUrgent returns nil if acquire would wait or fail.
+func (t *slotTable) tryAcquireUrgent() *slot {
+	select {
+	case t.urgentTokens <- struct{}{}:
+		acquired, _ := t.takeSlot(t.urgentTokens)
+		return acquired
+	default:
+		return nil
+	}
+}
+
+// takeSlot returns a slot to a caller that has put a token into tokens.
+func (t *slotTable) takeSlot(tokens chan struct{}) (*slot, error) {
 	if t.isLost() {
 		<-tokens
 		return nil, errSessionLost
