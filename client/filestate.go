@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +21,8 @@ type fileState struct {
 	handle Handle
 	putFH  nfs4.PutFHArgs
 
-	mutex sync.Mutex
-	// changed, if not nil, is closed at the next change.
-	changed   chan struct{}
+	mutex     sync.Mutex
+	waiters   waiterList
 	id        uint64
 	opens     []*File
 	isRemoved bool
@@ -68,7 +68,8 @@ func (s *fileState) advanceAndUnlock() {
 
 // advance starts every request that is due, and wakes the waiters.
 func (s *fileState) advance() {
-	if s.client.lifetime.Err() == nil && !s.isRemoved {
+	isClosed := s.client.lifetime.Err() != nil
+	if !isClosed && !s.isRemoved {
 		s.closeLostOpens()
 		s.advanceRelease()
 		s.startLayoutFetches()
@@ -76,9 +77,10 @@ func (s *fileState) advance() {
 		s.startUpdate()
 		s.removeIfUnused()
 	}
-	if s.changed != nil {
-		close(s.changed)
-		s.changed = nil
+	if isClosed {
+		s.waiters.wakeThrough(math.MaxUint64)
+	} else {
+		s.waiters.wakeThrough(s.writes.log.GetRemoved())
 	}
 }
 
@@ -94,28 +96,6 @@ func (s *fileState) removeIfUnused() {
 	s.writes.stopTimer()
 	s.isRemoved = true
 	s.client.files.remove(s.handle)
-}
-
-// waitUntil releases the mutex until isDone returns true or ctx ends.
-func (s *fileState) waitUntil(ctx context.Context, isDone func() bool) error {
-	for !isDone() {
-		if s.client.lifetime.Err() != nil {
-			return ErrClientClosed
-		}
-		if s.changed == nil {
-			s.changed = make(chan struct{})
-		}
-		changed := s.changed
-		s.mutex.Unlock()
-		select {
-		case <-changed:
-			s.mutex.Lock()
-		case <-ctx.Done():
-			s.mutex.Lock()
-			return ctx.Err()
-		}
-	}
-	return nil
 }
 
 // findOpen returns an open whose stateid permits access, or nil.

@@ -135,8 +135,7 @@ func (s *fileState) awaitMemory(ctx context.Context) error {
 			// Half of the log keeps the pipeline full while the other half is committed.
 			log.RequestSave(log.GetRemoved() + writeback.Sequence(log.GetRecordCount()+1)/2)
 			s.advance()
-			removed := log.GetRemoved()
-			if err := s.waitUntil(ctx, func() bool { return log.GetRemoved() > removed }); err != nil {
+			if err := s.awaitRemoval(ctx, log.GetRemoved()+1); err != nil {
 				return err
 			}
 			continue
@@ -252,5 +251,5 @@ func (s *fileState) saveAndWait(ctx context.Context) error {
 	last := s.writes.log.GetLast()
 	s.writes.log.RequestSave(last)
 	s.advance()
-	return s.waitUntil(ctx, func() bool { return s.writes.log.GetRemoved() >= last })
+	return s.awaitRemoval(ctx, last)
 }
