@@ -21,6 +21,8 @@ type fakeServer struct {
 	status   nfs3.Status
 	delay    time.Duration
 	isSilent bool
+	// maxWriteSize, unless it is zero, makes longer writes short.
+	maxWriteSize int
 
 	mutex      sync.Mutex
 	data       []byte
@@ -40,6 +42,9 @@ func (s *fakeServer) serveCall(ctx context.Context, request *rpc.Request) {
 	case nfs3.ProcedureWrite:
 		var args nfs3.WriteArgs
 		if request.Decode(&args) {
+			if s.maxWriteSize > 0 {
+				args.Data = args.Data[:min(len(args.Data), s.maxWriteSize)]
+			}
 			s.data, s.writeCount = append(s.data[:args.Offset], args.Data...), s.writeCount+1
 			request.Reply(&nfs3.WriteResult{Status: s.status, Count: uint32(len(args.Data)), Stability: args.Stability})
 		}
@@ -104,6 +109,37 @@ func TestCanceledWriteReportsOnlyTheMirrorThatFailed(t *testing.T) {
 		defer cancel()
 		requireOnlyFailure(t, pool.WriteStable(ctx, mirrors, 0, []byte("data")), 1, nfs3.ErrAccess)
 		require.Equal(t, 1, second.writeCount)
+	})
+}
+
+// The second write finds the connections established, and so starts without a goroutine.
+func TestShortWritesAreContinued(t *testing.T) {
+	first := &fakeServer{maxWriteSize: 3}
+	runWithMirrors(t, first, new(fakeServer), func(t *testing.T, pool *Pool, mirrors []Mirror) {
+		require.NoError(t, pool.WriteStable(t.Context(), mirrors, 0, []byte("first ")))
+		require.NoError(t, pool.WriteStable(t.Context(), mirrors, 6, []byte("and second")))
+		require.Equal(t, "first and second", string(first.data))
+	})
+}
+
+func TestPendingWriteCanBeCanceledAndReused(t *testing.T) {
+	runWithMirrors(t, &fakeServer{delay: time.Second}, new(fakeServer), func(t *testing.T, pool *Pool, mirrors []Mirror) {
+		var write PendingWrite
+		// Without a buffer, a completion on the stack of StartWrite or Cancel would deadlock.
+		outcome := make(blockingWrite)
+		for _, expectedErr := range []error{nil, context.Canceled, nil} {
+			ctx, cancel := context.WithCancel(t.Context())
+			pool.StartWrite(ctx, &write, mirrors, 0, []byte("data"), outcome)
+			if expectedErr != nil {
+				synctest.Wait()
+				cancel()
+				write.Cancel()
+			}
+			require.Equal(t, expectedErr, <-outcome)
+			cancel()
+			write.Cancel()
+			require.Zero(t, pool.findConnection("first").pendingCount.Load())
+		}
 	})
 }
 
