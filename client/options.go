@@ -35,7 +35,7 @@ type Options struct {
 	// CachesDirectories lets Lookup, GetAttributes, ReadDirPage and a read-only OpenHandle
 	// answer without a request, from a cache of at most 128 MiB that the server keeps exact. It
 	// suits an adapter that walks paths one name at a time. If this client is then
-	// cut off, other clients' changes of what it has cached wait for up to 150 ms.
+	// cut off, other clients' changes of what it has cached wait for up to 100 ms.
 	CachesDirectories bool
 	// Trace observes layouts and recovery.
 	Trace Trace

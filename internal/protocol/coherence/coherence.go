@@ -18,7 +18,7 @@ import (
 const (
 	// LeaseDuration is the longest time for which a silent client delays a change. A new leader
 	// knows no earlier lease and waits this long, so all releases must use the same value.
-	LeaseDuration = 150 * time.Millisecond
+	LeaseDuration = 100 * time.Millisecond
 	// MaxInvalidationCount bounds the invalidations that the server retains for one client.
 	MaxInvalidationCount = 4096
 	// SubjectSize is the encoded size of a Subject, in bytes.
