@@ -57,6 +57,7 @@ func (r *eventRecorder) recordFences(fences []object.Fence, infos []objectstore.
 func (r *eventRecorder) completeEvent(event eventlog.Event, info objectstore.Info) eventlog.Event {
 	event.Boot, event.MinimumEpoch = r.boot, info.MinimumEpoch
 	event.WriteEpoch, event.WriteCount = info.Status.WriteEpoch, info.Status.WriteCount
+	event.Length = info.Status.Length
 	event.IsDeleted = info.Presence == fencing.Deleted
 	return event
 }

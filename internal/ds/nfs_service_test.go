@@ -158,7 +158,7 @@ func TestFenceRefusesWritersButNotReaders(t *testing.T) {
 		require.Len(t, events, 1)
 		require.Equal(t, eventlog.Event{
 			Version: 1, TimeNanoseconds: events[0].TimeNanoseconds, Kind: kind, Boot: s.identity.Boot,
-			Object: testObject, Epoch: expectedEpoch, MinimumEpoch: 2, WriteEpoch: 1, WriteCount: 1,
+			Object: testObject, Epoch: expectedEpoch, MinimumEpoch: 2, WriteEpoch: 1, WriteCount: 1, Length: 4,
 		}, events[0])
 	}
 }

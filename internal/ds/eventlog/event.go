@@ -41,10 +41,11 @@ type Event struct {
 	// Epoch is the epoch of the fence, of the copy or of the refused write.
 	Epoch object.Epoch `json:"epoch"`
 
-	// MinimumEpoch, WriteEpoch and WriteCount are the state of Object at the time of the event.
+	// MinimumEpoch, WriteEpoch, WriteCount and Length are the state of Object at the time of the event.
 	MinimumEpoch object.Epoch `json:"minimum_epoch"`
 	WriteEpoch   object.Epoch `json:"write_epoch"`
 	WriteCount   uint64       `json:"write_count"`
+	Length       uint64       `json:"length"`
 	// IsDeleted means that Object is deleted, which resets WriteEpoch and WriteCount to 0.
 	IsDeleted bool `json:"is_deleted,omitempty"`
 

@@ -193,11 +193,12 @@ func (f *mdsRestart) moveMirror(ctx context.Context, path, serverName string) er
 // expectRepairs records that the files of writers must be repaired, and returns their number.
 func (f *mdsRestart) expectRepairs(cause history.Cause, evidenceAt, revocableAt time.Time, writers ...*faultyWriter) (fileCount int) {
 	for _, writer := range writers {
-		for _, file := range writer.files {
+		for index, file := range writer.files {
 			f.faults.Injections[file.ID] = history.Injection{
 				Cause: cause, EvidenceAt: evidenceAt.UnixNano(), RevocableAt: revocableAt.UnixNano(),
 				// A move has already made the mirrors of a stale report identical.
 				IsDiverged: cause != history.CauseStaleReport,
+				IsAppend:   divergesByAppend(index),
 			}
 		}
 		fileCount += len(writer.files)

@@ -51,9 +51,11 @@ func connectWriter(ctx context.Context, target workload.Target, name string, fil
 	return w, nil
 }
 
+// divergesByAppend reports whether the failed write to a file is an append, and not an overwrite.
+func divergesByAppend(fileIndex int) bool { return fileIndex%2 == 0 }
+
 // divergeMirrors disconnects the client from the MDS, and starts one write to
-// each file that fails on one mirror: an append for an even index, and otherwise
-// an overwrite. It returns once the client holds a report for each file.
+// each file that fails on one mirror. It returns once the client holds a report for each file.
 func (w *faultyWriter) divergeMirrors(ctx context.Context) error {
 	// Any request renews the lease, which must outlast the partition.
 	if _, err := w.GetAttributes(ctx, w.Root()); err != nil {
@@ -68,7 +70,11 @@ func (w *faultyWriter) divergeMirrors(ctx context.Context) error {
 		})
 		w.failedAddresses = append(w.failedAddresses, address)
 		w.network.block(address)
-		w.writes.Go(func() error { return file.SaveBlock(ctx, faultyBlockCount-index%2) })
+		blockIndex := faultyBlockCount - 1
+		if divergesByAppend(index) {
+			blockIndex++
+		}
+		w.writes.Go(func() error { return file.SaveBlock(ctx, blockIndex) })
 		err := waitUntil(ctx, func() (hasReport bool, _ error) {
 			w.Recorder.VisitFile(file.ID, func(observed *history.File) { hasReport = len(observed.Reports) > 0 })
 			return hasReport, nil

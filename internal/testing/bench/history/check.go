@@ -34,6 +34,8 @@ type Injection struct {
 	RevocableAt int64
 	// IsDiverged means that the mirrors differ at EvidenceAt, so that a copy must follow.
 	IsDiverged bool
+	// IsAppend means that they differ only by an unsaved append, so that its removal can replace the copy.
+	IsAppend bool
 }
 
 // Faults describes everything that was injected.
@@ -154,10 +156,11 @@ func checkRequiredRepair(id object.FileID, file *File, input *Input, repair *fil
 	}
 	injection, isInjected := input.Injections[id]
 	latestFenceAt := repair.lastFenceAt + input.ClockTolerance.Nanoseconds()
+	isAppendRemoved := injection.IsAppend && repair.lastTruncationAt >= injection.EvidenceAt
 	switch {
 	case isInjected && repair.lastFenceAt < injection.EvidenceAt:
 		result.addViolation(id, "no repair fence followed its %s", injection.Cause)
-	case isInjected && injection.IsDiverged && repair.lastFinishedCopyAt < injection.EvidenceAt:
+	case isInjected && injection.IsDiverged && repair.lastFinishedCopyAt < injection.EvidenceAt && !isAppendRemoved:
 		result.addViolation(id, "its mirrors differed, but no finished copy followed its %s", injection.Cause)
 	case slices.ContainsFunc(file.Reports, func(report Report) bool { return latestFenceAt < report.CreatedAt }):
 		result.addViolation(id, "no repair fence followed its error report")

@@ -98,6 +98,26 @@ func TestCorrectRestartPasses(t *testing.T) {
 	}, Check(*newCorrectRestart()))
 }
 
+func TestOnlyTheRemovalOfAnAppendReplacesTheCopy(t *testing.T) {
+	listProblems := func(isAppend bool, finalLength uint64) []string {
+		input := newCorrectRestart()
+		injection := input.Injections[reportedFile]
+		injection.IsAppend = isAppend
+		input.Injections[reportedFile] = injection
+		removeRepairs(input, reportedFile, eventlog.KindCopyStart, eventlog.KindCopyEnd)
+		first := findEvent(input, "source", eventlog.KindRepairFence)
+		first.Length = 8192
+		second := *first
+		second.Epoch++
+		second.Length = finalLength
+		input.EventsByServer["source"] = append(input.EventsByServer["source"], second)
+		return Check(*input).Problems
+	}
+	require.Empty(t, listProblems(true, 4096))
+	require.Len(t, listProblems(true, 8192), 1)
+	require.Len(t, listProblems(false, 4096), 1)
+}
+
 func TestWritesMayFollowTheFenceThatStoppedACopy(t *testing.T) {
 	input := newCorrectRestart()
 	stopped := *findEvent(input, "source", eventlog.KindCopyEnd)

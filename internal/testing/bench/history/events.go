@@ -8,6 +8,8 @@ import (
 // fileRepair is what all data servers logged of the repairs of one file.
 type fileRepair struct {
 	firstFenceAt, lastFenceAt, lastFinishedCopyAt int64
+	// lastTruncationAt is the time of the latest repair fence that shortened a mirror.
+	lastTruncationAt int64
 	// copies has one interval for each side of each copy. A copy that failed or
 	// has no end may outlive the fence that stopped it, so only its start counts.
 	copies      []Interval
@@ -78,6 +80,9 @@ func (l *serverLog) applyEvent(event eventlog.Event, repair *fileRepair) {
 	now, isTarget := event.TimeNanoseconds, event.Role == eventlog.RoleTarget
 	switch event.Kind {
 	case eventlog.KindRepairFence:
+		if previous := l.fences[objectEpoch{event.Object, l.highestFences[event.Object]}]; event.Length < previous.Length {
+			repair.lastTruncationAt = max(repair.lastTruncationAt, now)
+		}
 		if _, isRepeated := l.fences[objectEpoch{event.Object, event.Epoch}]; !isRepeated {
 			l.fences[objectEpoch{event.Object, event.Epoch}] = event
 		}
