@@ -34,6 +34,7 @@ type fileUpdate struct {
 	// Storage for the operations of the common case.
 	commitArgs      nfs4.LayoutCommitArgs
 	commitResult    nfs4.LayoutCommitResult
+	versionResult   nfs4.GetAttrResult
 	lastWriteOffset uint64
 	modifyTime      nfs4.Time
 }
@@ -171,7 +172,8 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	}
 	if u.committed.Count > 0 && len(u.closed) < len(s.opens) {
 		// With this version, a reply from before the commit cannot lower the size.
-		compound.Add(getVersionArgs, &nfs4.GetAttrResult{})
+		u.versionResult = nfs4.GetAttrResult{}
+		compound.Add(getVersionArgs, &u.versionResult)
 	}
 	for _, file := range u.closed {
 		file.wasCloseSent = true

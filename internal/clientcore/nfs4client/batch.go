@@ -24,11 +24,12 @@ const (
 
 // Task is a sequence of operations that can share a compound with other tasks.
 // It must be comparable. Its methods have the guarantees of Request.Build and Request.Apply.
+// They usually run on a goroutine that reads connections, so they must not block.
 type Task interface {
 	// AppendOperations appends from 1 to MaxTaskOperations operations.
 	AppendOperations(*Compound)
 	// ApplyResults runs if the server reached them. If it returns false, the task
-	// is sent again after a delay.
+	// is sent again after a delay. Byte slices in the results are valid only until it returns.
 	ApplyResults(Results) (isDone bool)
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
@@ -50,7 +49,9 @@ func (s *batchSender) sendNextBatch() {
 	e := &s.exchange
 	*e = exchange{session: session, table: table, slot: acquired, request: s.request}
 	e.build()
-	if err := s.connection.startCall(&s.pending, newCompoundCall(e.getCredential(), &e.compound.Compound), s); err != nil {
+	call := newCompoundCall(e.getCredential(), &e.compound.Compound)
+	call.BorrowsReply = true
+	if err := s.connection.startCall(&s.pending, call, s); err != nil {
 		go s.retryBatch(err)
 	}
 }
@@ -71,7 +72,7 @@ func (s *batchSender) sendAfterOutage() {
 func (s *batchSender) CompleteCall(err error) {
 	s.connection.finishCall(err)
 	e := &s.exchange
-	if err != nil || e.compound.SuccessCount == 0 || e.compound.Status == nfs4.ErrRetryUncachedRep {
+	if err != nil || e.compound.SuccessCount == 0 || e.isReplyUncached() {
 		go s.retryBatch(err)
 		return
 	}

@@ -187,7 +187,7 @@ func (e *exchange) completeAfter(ctx context.Context, transmitErr error) error {
 			return transmitErr
 		case transmitErr != nil:
 			return transmitErr
-		case c.Status == nfs4.ErrRetryUncachedRep && !c.sequenceArgs.CacheThis:
+		case e.isReplyUncached():
 			e.slot.sequenceID++
 			return errReplyNotCached
 		case c.SuccessCount > 0:
@@ -206,6 +206,10 @@ func (e *exchange) completeAfter(ctx context.Context, transmitErr error) error {
 		}
 		transmitErr = e.transmit(ctx)
 	}
+}
+
+func (e *exchange) isReplyUncached() bool {
+	return e.compound.Status == nfs4.ErrRetryUncachedRep && !e.compound.sequenceArgs.CacheThis
 }
 
 func (e *exchange) getCredential() *rpc.Credential {
