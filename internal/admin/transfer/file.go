@@ -99,14 +99,21 @@ func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, targe
 	}
 	defer output.removeUnpublished(ctx)
 	byteCount, err := c.copyChunks(ctx, input, output.file, output.mode)
+	needsAttributes := output.mode != writeStream && source.info.Mode().IsRegular()
+	var attributeErr error
+	// The attributes of an open file share the request that commits its data. Only a temporary
+	// file can use that: if the close fails, the target must not look up to date.
+	if opened, isRemote := output.file.(remoteFile); isRemote && err == nil && needsAttributes && output.Path != output.targetPath {
+		attributeErr = c.copyAttributes(ctx, source, opened.getLocation())
+		needsAttributes = false
+	}
 	if err := cmp.Or(err, output.file.Close()); err != nil {
 		return 0, err
 	}
-	// The mtime is set after the close, so that no write changes it and no layout is recalled.
-	if output.mode != writeStream && source.info.Mode().IsRegular() {
-		err = c.copyAttributes(ctx, source, output.Location)
+	if needsAttributes {
+		attributeErr = c.copyAttributes(ctx, source, output.Location)
 	}
-	return byteCount, errors.Join(err, output.publish(ctx))
+	return byteCount, errors.Join(attributeErr, output.publish(ctx))
 }
 
 func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, mode writeMode) (size int64, err error) {

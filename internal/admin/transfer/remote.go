@@ -16,10 +16,14 @@ import (
 )
 
 // remote adapts a client to FileSystem. It inherits the methods whose signatures match.
-type remote struct{ *client.Client }
+type remote struct {
+	*client.Client
+	// openFile, if not nil, saves the lookups of its own name for changes of attributes.
+	openFile *client.File
+}
 
 // NewRemote returns the file system of the cluster to which files is connected.
-func NewRemote(files *client.Client) FileSystem { return remote{files} }
+func NewRemote(files *client.Client) FileSystem { return remote{Client: files} }
 
 func (r remote) ListDirectory(ctx context.Context, name string) iter.Seq2[fs.FileInfo, error] {
 	return func(yield func(fs.FileInfo, error) bool) {
@@ -36,7 +40,7 @@ func (r remote) Open(ctx context.Context, name string, flag int, mode fs.FileMod
 	if err != nil {
 		return nil, err
 	}
-	return remoteFile{File: file, ctx: ctx}, nil
+	return remoteFile{File: file, client: r.Client, ctx: ctx}, nil
 }
 
 func (r remote) Mkfifo(ctx context.Context, name string, mode fs.FileMode) error {
@@ -63,6 +67,10 @@ func (r remote) SetOwner(ctx context.Context, name string, uid, gid uint32, isLi
 }
 
 func (r remote) applyUpdate(ctx context.Context, operation, name string, update client.AttributeUpdate, isLink bool) error {
+	if r.openFile != nil && r.openFile.Name() == name {
+		_, err := r.Client.SetAttributes(ctx, r.openFile.Handle(), update)
+		return wrapPathError(operation, name, err)
+	}
 	getInfo := r.Stat
 	if isLink {
 		getInfo = r.Lstat
@@ -130,7 +138,12 @@ func (r remote) GetIdentity(info fs.FileInfo) Identity {
 // remoteFile binds the blocking calls of a file to one context.
 type remoteFile struct {
 	*client.File
-	ctx context.Context
+	client *client.Client
+	ctx    context.Context
+}
+
+func (f remoteFile) getLocation() Location {
+	return Location{FileSystem: remote{Client: f.client, openFile: f.File}, Path: f.Name()}
 }
 
 func (f remoteFile) Read(buffer []byte) (int, error) { return f.ReadContext(f.ctx, buffer) }
@@ -140,7 +153,7 @@ func (f remoteFile) Close() error                    { return f.CloseContext(f.c
 
 // StreamFile writes the content of a file in the cluster to output.
 func StreamFile(ctx context.Context, files *client.Client, name string, output io.Writer) error {
-	file, err := remote{files}.Open(ctx, name, os.O_RDONLY, 0)
+	file, err := NewRemote(files).Open(ctx, name, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
