@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first run")
-	seedCount = flag.Uint64("seed-count", 150, "number of runs")
+	seedCount = flag.Uint64("seed-count", 250, "number of runs")
 )
 
 const (
@@ -139,7 +139,8 @@ func runSeed(t *testing.T, seed uint64, reached *coverage) {
 		s.hosts = append(s.hosts, h)
 		s.repeatEvent(10*time.Millisecond, h.startCall)
 	}
-	s.repeatEvent(600*time.Millisecond, s.injectFault)
+	// Frequent faults give short terms, whose streams have similar sequence numbers.
+	s.repeatEvent(time.Duration(1+s.random.IntN(5))*coherence.LeaseDuration, s.injectFault)
 	s.repeatEvent(100*time.Millisecond, func() { s.leader.removeExpired() })
 	for s.elapsed < runDuration {
 		next, _ := s.events.PopMin()
