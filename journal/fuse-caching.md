@@ -1,5 +1,7 @@
 # What the FUSE mount lets the kernel cache
 
+The delegations and `--name-cache` below were replaced by the [exact client cache](client-cache.md).
+
 ## Problem
 
 An open must see every write closed before it on any host, and a name created elsewhere must be
