@@ -61,6 +61,8 @@ func (c *nfsConnection) dispatchCall(ctx context.Context, request *rpc.Request) 
 		c.serveRead(request)
 	case nfs3.ProcedureWrite:
 		c.serveWrite(ctx, request)
+	case nfs3.ProcedureWriteVector:
+		c.serveWriteVector(ctx, request)
 	case nfs3.ProcedureCommit:
 		c.serveCommit(request)
 	default:
@@ -131,12 +133,24 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
 		return
 	}
-	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
+	c.writeAndReply(ctx, request, args.FileHandle, []nfs3.Extent{{Offset: args.Offset, Data: args.Data}}, args.Stability)
+}
+
+func (c *nfsConnection) serveWriteVector(ctx context.Context, request *rpc.Request) {
+	var args nfs3.WriteVectorArgs
+	decoder := xdr.NewDecoder(request.Args)
+	if args.CodeXDR(decoder); !rejectMalformed(request, decoder) {
+		c.writeAndReply(ctx, request, args.FileHandle, args.Extents, nfs3.FileSync)
+	}
+}
+
+func (c *nfsConnection) writeAndReply(ctx context.Context, request *rpc.Request, encodedHandle nfs3.FileHandle, extents []nfs3.Extent, stability nfs3.Stability) {
+	handle, err := c.verifyHandle(request, encodedHandle, filehandle.AccessRead)
 	if err == nil {
 		if err = c.flushes.beginWrite(request, handle); err == nil {
-			err = c.writeObject(ctx, request, handle, &args)
+			err = c.writeObject(ctx, request, handle, extents, stability)
 		}
-		err = c.flushes.endWrite(request, handle, args.Stability == nfs3.Unstable, err)
+		err = c.flushes.endWrite(request, handle, stability == nfs3.Unstable, err)
 	}
 	if errors.Is(err, errConnectionAbandoned) {
 		request.Drop()
@@ -147,7 +161,7 @@ func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {
 			c.events.recordRefusedWrite(handle.Object, handle.Epoch, info)
 		}
 	}
-	c.sendWriteReply(request, len(args.Data), args.Stability, err)
+	c.sendWriteReply(request, nfs3.CountBytes(extents), stability, err)
 }
 
 func (s *server) sendWriteReply(request *rpc.Request, byteCount int, stability nfs3.Stability, err error) {
@@ -164,20 +178,26 @@ func (s *server) sendWriteReply(request *rpc.Request, byteCount int, stability n
 	request.SendReply()
 }
 
-func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, handle filehandle.Handle, args *nfs3.WriteArgs) (err error) {
+func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, handle filehandle.Handle, extents []nfs3.Extent, stability nfs3.Stability) (err error) {
 	defer c.endClientIO(&c.latencies.write, c.throttle.BeginClientIO())
 	access, isDuplicate := convertToAccess(handle), false
-	if len(args.Data) > 0 {
+	byteCount := nfs3.CountBytes(extents)
+	if byteCount > 0 {
 		isDuplicate, err = c.writes.filterWrite(ctx, c.newWriteCall(request, handle), func() error {
-			return c.store.Write(handle.Object, access, args.Offset, args.Data, handle.Access == filehandle.AccessPartial)
+			for _, extent := range extents {
+				if err := c.store.Write(handle.Object, access, extent.Offset, extent.Data, handle.Access == filehandle.AccessPartial); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
-	if isDuplicate || len(args.Data) == 0 {
+	if isDuplicate || byteCount == 0 {
 		_, err = c.store.CheckAccess(handle.Object, access)
 	} else if err == nil {
-		c.bytesWritten.Add(uint64(len(args.Data)))
+		c.bytesWritten.Add(uint64(byteCount))
 	}
-	if err != nil || args.Stability == nfs3.Unstable {
+	if err != nil || stability == nfs3.Unstable {
 		return err
 	}
 	return c.store.Sync()
