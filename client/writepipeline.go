@@ -1,13 +1,11 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -33,6 +31,10 @@ func (s *fileState) startWrites() {
 		if !found {
 			return
 		}
+		if chain, found := s.writes.log.StartChain(started); found {
+			go s.writeChain(current, chain)
+			continue
+		}
 		write := inFlightWritePool.Get().(*inFlightWrite)
 		write.state = s
 		write.layout = current
@@ -46,7 +48,8 @@ func (s *fileState) startWrites() {
 func (w *inFlightWrite) CompleteWrite(err error) {
 	s := w.state
 	s.mutex.Lock()
-	s.finishWrite(w.layout, w.sequence, w.pending.Sequences, err)
+	s.writes.log.FinishWrite(w.sequence, classifyWrite(err, len(w.layout.mirrors)))
+	s.recordWriteOutcome(w.layout, w.pending.Sequences, err)
 	s.writes.inFlight = slices.DeleteFunc(s.writes.inFlight, func(other *inFlightWrite) bool { return other == w })
 	inFlightWritePool.Put(w)
 	// A layout commit is usually due now.
@@ -55,9 +58,8 @@ func (w *inFlightWrite) CompleteWrite(err error) {
 	s.client.session.SendDeferredTasks()
 }
 
-// finishWrite records the outcome of writing the record with the given sequence under current.
-func (s *fileState) finishWrite(current *layout, sequence writeback.Sequence, mirrorSequences []object.SignedSequence, err error) {
-	s.writes.log.FinishWrite(sequence, classifyWrite(err, len(current.mirrors)))
+// recordWriteOutcome keeps the receipts of a write under current, or reports its error and ends the layout.
+func (s *fileState) recordWriteOutcome(current *layout, mirrorSequences []object.SignedSequence, err error) {
 	if err == nil {
 		s.update.receipts.AddWrite(current.devices, mirrorSequences)
 		return
@@ -79,15 +81,14 @@ func (s *fileState) cancelWrites(held *layout) {
 	}
 }
 
-// classifyWrite interprets the error of a write to mirrorCount mirrors. A data server checks
-// the fence and the filehandle before it writes; any other failure can follow the write.
+// classifyWrite interprets the error of a write to mirrorCount mirrors.
 func classifyWrite(err error, mirrorCount int) writeback.Result {
 	if err == nil {
 		return writeback.Written
 	}
 	refusalCount := 0
 	for _, failure := range getFailures(err) {
-		if errors.Is(failure.Err, nfs3.ErrAccess) || errors.Is(failure.Err, nfs3.ErrStale) {
+		if mirrorio.IsRefusal(failure.Err) {
 			refusalCount++
 		}
 	}

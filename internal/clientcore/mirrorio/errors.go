@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 )
 
 // Operation is the kind of I/O that failed.
@@ -48,6 +50,12 @@ func (e *Error) Unwrap() []error {
 		causes[index] = failure.Err
 	}
 	return causes
+}
+
+// IsRefusal reports whether the error of a WRITE to one mirror proves that it had no effect. A data
+// server checks the fence and the filehandle before it writes; any other failure can follow the write.
+func IsRefusal(err error) bool {
+	return errors.Is(err, nfs3.ErrAccess) || errors.Is(err, nfs3.ErrStale)
 }
 
 func isCanceled(ctx context.Context, err error) bool {

@@ -9,6 +9,7 @@
 //	BeginGrant                          LAYOUTGET has succeeded
 //	Write, Append                       only while CanAccept
 //	StartWrite, FinishWrite             around each WRITE to all mirrors
+//	StartChain                          optionally after each StartWrite
 //	GetAnnouncement, ApplyAnnouncement  before an append of several records
 //	GetCommittable, ApplyCommit         around each LAYOUTCOMMIT
 //	Drain or Stop                       at a recall, or when the layout is lost

@@ -56,16 +56,29 @@ func (s *State) StartWrite() (started Write, found bool) {
 	if needsWrites, needsCommit := s.getBarrierWait(); needsWrites || needsCommit {
 		return Write{}, false
 	}
+	if s.isOverlapBlocked() {
+		return Write{}, false
+	}
+	return s.startNextRecord(), true
+}
+
+// isOverlapBlocked reports whether the next pending record overlaps one after the written prefix.
+func (s *State) isOverlapBlocked() bool {
 	next := &s.records[s.startedCount]
 	for index := s.writtenCount; index < s.startedCount; index++ {
 		if s.records[index].overlaps(next.offset, next.getEnd()) {
-			return Write{}, false
+			return true
 		}
 	}
+	return false
+}
+
+func (s *State) startNextRecord() Write {
+	next := &s.records[s.startedCount]
 	next.wasStarted = true
 	s.startedCount++
 	s.inFlightCount++
-	return Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}, true
+	return Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}
 }
 
 // FinishWrite records the result of a Write. A failure stops the grant: the first attempt
