@@ -62,6 +62,7 @@ On a busy machine, three runs each:
 | All | `bench tasks`, 8 mounts, tasks/s | 46 to 58 | 98 to 114 |
 | All, 150 ms lease | Restart stall of the default `bench nightly`, ms | 177, 181, 289 | 238, 241, 320 |
 | All, 100 ms lease | The same | 199, 235, 330 | 185, 194, 195 |
+| All, 100 ms lease | MDS CPU seconds for 10 s of 5,000 saved writes/s | 12.4, 12.2, 13.3 | 12.5, 12.5, 13.2 |
 
 `BenchmarkChangeOfSharedDirectory`, idle machine, 150 ms lease: a mkdir in a directory that 1,200 clients cache takes 24 to
 30 ms (at most 52), and 155 ms (at most 176) with a dead one.
@@ -84,4 +85,5 @@ On a busy machine, three runs each:
 2. Each mkdir in a shared directory invalidates attributes that a walk needs only for the mode. With 1,200 mounts, callbacks
    were 10% of the leader's time. Refusing to watch a directory that has just changed would remove those.
 3. A cold `git status` makes a request for each file. Several misses in one directory could fetch its listing.
-4. Only the clients limit the idle opens at the MDS, to 2,048 each. Cold caches of 1,200 mounts after a restart are unmeasured.
+4. Only the clients limit the idle opens at the MDS, to 2,048 each. Cold caches of 1,200 mounts after a restart are unmeasured,
+   as is the stall at 60,000 writes/s.
