@@ -54,5 +54,5 @@ func (v *Credential) codeParameters(c *xdr.Codec, maxGroupCount int) {
 	xdr.String(c, &v.MachineName, MaxMachineNameLength)
 	xdr.Uint32(c, &v.UID)
 	xdr.Uint32(c, &v.GID)
-	xdr.SliceFunc(c, &v.Groups, maxGroupCount, xdr.Uint32)
+	xdr.Uint32Slice(c, &v.Groups, maxGroupCount)
 }

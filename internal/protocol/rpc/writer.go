@@ -176,7 +176,7 @@ func (w *writer) writeSocket(descriptor uintptr) bool {
 		w.conn.memory.output.beginTransfer()
 		return !w.mayWait
 	default:
-		w.socketErr = os.NewSyscallError("writev", errno)
+		w.socketErr = os.NewSyscallError("sendmsg", errno)
 	}
 	return true
 }

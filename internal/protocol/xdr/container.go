@@ -23,6 +23,14 @@ func SliceFunc[T any](c *Codec, elements *[]T, limit int, codeElement func(*Code
 	}
 }
 
+// Uint32Slice is SliceFunc with Uint32. It makes no indirect call, so c can stay on the stack.
+func Uint32Slice(c *Codec, elements *[]uint32, limit int) {
+	codeElementCount(c, elements, limit)
+	for index := range *elements {
+		Uint32(c, &(*elements)[index])
+	}
+}
+
 // codeElementCount codes the length of an array. A decoder allocates the
 // elements only if the remaining input can hold them.
 func codeElementCount[T any](c *Codec, elements *[]T, limit int) {
