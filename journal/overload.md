@@ -63,5 +63,19 @@ server's buffers were nearly empty. The last row was not examined in that way.
 - The last two timeouts. The kernel still dropped a few packets; the likely cause is their sender's backoff.
 - A buffer that had grown before the overload shrinks only once it is full.
 - Under overload a small buffer cannot hold a whole call, so a peer that stalls then holds 1 MiB for 10 s.
-- The Go client abandons a read after 1 s and repeats it. In a queue of 24 s that probably causes the read timeouts.
-- The buffers of a copy's source are limited for each target, not in total.
+- The Go client abandons a read after 1 s, and the server still serves it. In the simulated queue below, 288 reads cost
+  718. Renewing a mirror's mark at each late reply gave 505 to 515 and was not kept; the first read should stay pending.
+
+## Keepalives, readers and copy sources
+
+**Linux discards a keepalive.** `TestKeepalivesOfAnOverloadedServerDisturbNoIO` exhausts the reply memory of two real
+servers while a mount reads and writes. Linux 6.1 traced 9 replies with an unknown XID and 6.12 traced 11, with no
+disconnection, error or repair. Not tested: a wait beyond Linux's own timeout, which a keepalive is not expected to extend.
+
+**Read timeouts.** A read is abandoned on each mirror before it waits, and the replies to abandoned reads did not count
+as progress. With one reply for each connection in a round of 24 s, three of them exceed the 60 s after which a disk
+counts as hung. `TestLongQueueOfReadsCausesNoTimeout` reproduces that error on a simulated clock. Any reply with a
+result now counts. The run with 1,200 readers was not repeated.
+
+**A copy's source** takes its buffers from one pool of 64 MiB, after the throttle's delay. Before that delay, throttled
+copies would hold the memory of urgent ones for up to a minute. A target that reads nothing for 10 s loses its connection.

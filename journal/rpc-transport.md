@@ -53,3 +53,5 @@ With the pool, 8 threads and 4 connections, a call with 1 MiB of arguments takes
 ## Remaining headroom
 
 With one call in flight per connection, 200,000 calls per second need about 10 cores for both ends together. Each message costs a write, a read, and a read that returns EAGAIN before the goroutine parks. The last cannot simply be skipped after a short read, because an edge-triggered poller reports data and a following FIN as one event.
+
+[run-to-completion.md](run-to-completion.md) removes that read.

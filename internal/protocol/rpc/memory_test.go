@@ -85,14 +85,14 @@ func TestStalledRecordsDelayNoOtherClient(t *testing.T) {
 			pool := NewMemoryPool(testPoolBytes)
 			var holders []*Conn
 			for range stalledCount {
-				transport, server := servePooled(t, newSocketPair, pool, newConfig(handleEcho))
+				transport, server := servePooled(t, newLoopPair, pool, newConfig(handleEcho))
 				writeBytes(t, transport, record[:sentLength])
 				waitUntil(t, func() bool { return server.memory.input.isActive() || server.memory.waiterCount.Load() > 0 })
 				if server.memory.input.isActive() {
 					holders = append(holders, server)
 				}
 			}
-			transport, _ := servePooled(t, newSocketPair, pool, newConfig(handleEcho))
+			transport, _ := servePooled(t, newLoopPair, pool, newConfig(handleEcho))
 			requireEcho(t, transport)
 
 			for range maxStalledSweepCount + 1 {
@@ -127,12 +127,12 @@ func TestPeersThatReadNoRepliesDelayNoOtherClient(t *testing.T) {
 	})
 	var servers []*Conn
 	for range 8 {
-		transport, server := servePooled(t, newSocketPair, pool, config)
+		transport, server := servePooled(t, newLoopPair, pool, config)
 		writeBytes(t, transport, bytes.Repeat(frameRecord(encodeEchoCall(1, nil)), 64))
 		waitUntil(t, server.memory.output.isActive)
 		servers = append(servers, server)
 	}
-	transport, _ := servePooled(t, newSocketPair, pool, newConfig(handleEcho))
+	transport, _ := servePooled(t, newLoopPair, pool, newConfig(handleEcho))
 	requireEcho(t, transport)
 
 	waitUntil(t, func() bool {
