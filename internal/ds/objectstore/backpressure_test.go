@@ -36,7 +36,7 @@ func TestWritesWaitForCleaningUntilLiveDataFillsTheStore(t *testing.T) {
 
 func TestBusyStoreCleansDenseSegmentsOnlyWhenAlmostFull(t *testing.T) {
 	const usedBytes = 100 << 30
-	for freeBytes, expected := range map[uint64]float64{usedBytes: 0.1, usedBytes / 2: 0.25, usedBytes/4 - 1: 0.4, usedBytes / 8: 0.65, 0: 0.9} {
+	for freeBytes, expected := range map[uint64]float64{usedBytes: 0.1, usedBytes / 2: 0.25, usedBytes/4 - 1: 0.4, usedBytes / 64: 0.4, usedBytes / 128: 0.65, 0: 0.9} {
 		actual := selectCleaningThreshold(spaceTotals{usedBytes: usedBytes, freeBytes: freeBytes, diskFreeBytes: freeBytes}, false)
 		require.InDelta(t, expected, actual, 0.001, "%d free bytes", freeBytes)
 	}

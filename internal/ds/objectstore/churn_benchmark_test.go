@@ -75,12 +75,14 @@ func measureChurn(b *testing.B, fillPercent int, segmentCount uint64, objectByte
 	for index := range ids {
 		createObject(index)
 	}
-	replaceObjects(capacityBytes)
+	replaceObjects(2 * capacityBytes)
 	readBefore, writtenBefore := getTransferredBytes(b)
+	logBefore := store.space.getAllocatedBytes()
 	for b.Loop() {
 		replaceObjects(capacityBytes)
 	}
 	readAfter, writtenAfter := getTransferredBytes(b)
+	b.ReportMetric(float64(store.space.getAllocatedBytes()-logBefore)/float64(b.N*capacityBytes), "logged/byte")
 	b.ReportMetric((readAfter-readBefore)/float64(b.N*capacityBytes), "read/byte")
 	b.ReportMetric((writtenAfter-writtenBefore)/float64(b.N*capacityBytes), "written/byte")
 }

@@ -11,6 +11,8 @@ import (
 const (
 	maxObjectsPerRound  = 4096
 	maxSegmentsPerRound = 16
+	// A round in a busy, almost full store cleans at most one in lowSpaceRoundDivisor segments.
+	lowSpaceRoundDivisor = 64
 
 	// A segment is cleaned when its live fraction is below the threshold for
 	// the store's condition. Cleaning at fraction u rewrites u/(1-u) bytes for
@@ -146,7 +148,7 @@ func selectCleaningThreshold(totals spaceTotals, isIdle bool) float64 {
 	case totals.isFull() || (totals.isLow() && isIdle):
 		return lowSpaceCleaningThreshold
 	case totals.isLow():
-		return lowSpaceCleaningThreshold - totals.getHeadroom()*(lowSpaceCleaningThreshold-busyCleaningThreshold)
+		return lowSpaceCleaningThreshold - totals.getBusyHeadroom()*(lowSpaceCleaningThreshold-busyCleaningThreshold)
 	case isIdle:
 		return idleCleaningThreshold
 	}
@@ -156,14 +158,27 @@ func selectCleaningThreshold(totals spaceTotals, isIdle bool) float64 {
 // selectMaxDeadFraction returns the share of dead blocks above which a segment is cleaned
 // whatever its utilization. It rises with the free space, until the cleaning threshold takes over.
 func selectMaxDeadFraction(totals spaceTotals, isIdle bool) float64 {
-	headroom := totals.getHeadroom()
 	if totals.isFull() {
-		headroom = 0
+		totals.freeBytes = 0
 	}
 	if isIdle {
-		return fullIdleDeadFraction + headroom*(1-idleCleaningThreshold)
+		return fullIdleDeadFraction + totals.getHeadroom()*(1-idleCleaningThreshold)
 	}
-	return fullBusyDeadFraction + headroom
+	return fullBusyDeadFraction + totals.getBusyHeadroom()
+}
+
+// selectSegments returns the candidates of one round in order, and how many of them to clean.
+func (s *Store) selectSegments(threshold float64) (candidates []sparseSegment, maxCleanedCount int) {
+	totals := s.space.getTotals()
+	end := location(s.log.writtenEnd.Load()).getSegment()
+	candidates = s.space.listSparseSegments(end, threshold, selectMaxDeadFraction(totals, s.isIdle()))
+	if len(candidates) == 0 || s.isIdle() || totals.getBusyHeadroom() == 1 {
+		return candidates, maxSegmentsPerRound
+	}
+	// The space is running out, and the best segment may be an old one that is denser than threshold.
+	// A long round fills segments with old blocks alone, but must not free much more than writes need.
+	maxCleanedCount = int(totals.logBytes / lowSpaceRoundDivisor / (s.space.segmentBlocks * blockSize))
+	return s.space.listSparseSegments(end, threshold, fullBusyDeadFraction), min(max(1, maxCleanedCount), maxSegmentsPerRound)
 }
 
 func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, err error) {
@@ -178,12 +193,12 @@ func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, er
 	if searchStart.Before(c.nextSearch) && !s.isDelayingWrites() {
 		return 0, nil
 	}
-	maxDeadFraction := selectMaxDeadFraction(s.space.getTotals(), s.isIdle())
-	sparse := s.space.listSparseSegments(location(s.log.writtenEnd.Load()).getSegment(), threshold, maxDeadFraction)
+	sparse, maxCleanedCount := s.selectSegments(threshold)
 	c.nextSearch = searchStart.Add(100 * time.Since(searchStart))
 
-	for _, segment := range sparse {
-		if cleanedCount == maxSegmentsPerRound || ctx.Err() != nil {
+	for _, candidate := range sparse {
+		segment := candidate.id
+		if cleanedCount == maxCleanedCount || ctx.Err() != nil {
 			break
 		}
 		usage, _ := s.space.getUsage(segment)

@@ -119,3 +119,28 @@ func TestMoveKeepsChangesMadeAfterItsRead(t *testing.T) {
 	require.NoError(t, changeError)
 	requireContent(t, store, objectA, 0, expected)
 }
+
+func TestAlmostFullStoreCleansOldSegmentBeforeSparserYoungOne(t *testing.T) {
+	const oldSegment, youngSegment, headSegment = 1, 99, 100
+	store := &Store{space: newSpaceMap(0, vfs.DiskUsage{TotalBytes: testCapacityBytes}), log: &writeLog{}}
+	store.log.writtenEnd.Store(uint64(makeLocation(headSegment, 0)))
+	store.space.loadSegment(oldSegment, segmentUsage{blockCount: 100, liveCount: 85})
+	store.space.loadSegment(youngSegment, segmentUsage{blockCount: 100, liveCount: 60})
+	candidates, maxCleanedCount := store.selectSegments(0.7)
+	require.EqualValues(t, oldSegment, candidates[0].id)
+	require.Equal(t, 1, maxCleanedCount)
+}
+
+func TestReportedFreeSpaceIncludesDeadBlocksAndCanBeWritten(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, Config{Directory: testDirectory, CapacityBytes: 32 << 20, FileSystem: vfs.NewMem()})
+	data := generateData(1, 64<<10)
+	ids := fillStore(t, store, 1, data)
+	for index := 0; index < len(ids); index += 3 {
+		require.NoError(t, store.SetLength(ids[index], 1, 0))
+	}
+	waitUntilWritable(t, store)
+	reportedCount := int(store.GetStatistics().FreeBytes) / len(data)
+	require.Greater(t, reportedCount, len(ids)/4)
+	require.GreaterOrEqual(t, len(fillStore(t, store, 2, data)), reportedCount)
+}

@@ -166,20 +166,27 @@ func (m *spaceMap) getDeadFraction(segment segmentID, usage segmentUsage) float6
 	return 1 - float64(usage.liveCount+m.headerCountBySegment[segment])/float64(usage.blockCount)
 }
 
+type sparseSegment struct {
+	id      segmentID
+	benefit float64
+}
+
 // listSparseSegments returns the segments before end that have live blocks, and a
-// utilization below threshold or a dead fraction above maxDeadFraction, the sparsest first.
-func (m *spaceMap) listSparseSegments(end segmentID, threshold, maxDeadFraction float64) []segmentID {
+// utilization below threshold or a dead fraction above maxDeadFraction.
+//
+// They are in descending order of the bytes freed for each byte moved, times their age (Rosenblum and Ousterhout,
+// 1992). A young segment is likely to lose more blocks by itself, whereas an old one holds its dead blocks for long.
+func (m *spaceMap) listSparseSegments(end segmentID, threshold, maxDeadFraction float64) []sparseSegment {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	var sparse []segmentID
+	var sparse []sparseSegment
 	for segment, usage := range m.usageBySegment {
 		if segment < end && usage.liveCount > 0 && (usage.getUtilization() < threshold || m.getDeadFraction(segment, usage) > maxDeadFraction) {
-			sparse = append(sparse, segment)
+			sparse = append(sparse, sparseSegment{segment, (1/usage.getUtilization() - 1) * float64(end-segment)})
 		}
 	}
-	slices.SortFunc(sparse, func(a, b segmentID) int {
-		return cmp.Compare(m.usageBySegment[a].getUtilization(), m.usageBySegment[b].getUtilization())
-	})
+	// Every write takes the mutex, so the sort must not hold it.
+	m.mutex.Unlock()
+	slices.SortFunc(sparse, func(a, b sparseSegment) int { return cmp.Compare(b.benefit, a.benefit) })
 	return sparse
 }
 
@@ -213,6 +220,8 @@ func (m *spaceMap) setIndexBytes(indexBytes uint64) {
 
 type spaceTotals struct {
 	capacityBytes, usedBytes, liveBytes uint64
+	// logBytes is usedBytes without the index.
+	logBytes uint64
 	// freeBytes excludes the reserves, and diskFreeBytes includes them.
 	freeBytes, diskFreeBytes uint64
 	// diskUsedBytes includes the files of other stores and programs.
@@ -233,6 +242,15 @@ func (t spaceTotals) getHeadroom() float64 {
 	return min(1, 4*float64(t.freeBytes)/float64(max(1, t.usedBytes)))
 }
 
+// getBusyHeadroom is getHeadroom from one free byte for 64 used ones. Free space holds no dead
+// blocks, so each byte that a busy store keeps free makes the segments that it cleans denser.
+func (t spaceTotals) getBusyHeadroom() float64 { return min(1, 16*t.getHeadroom()) }
+
+// getWritableBytes adds the space that the cleaner is certain to free when writes need it.
+func (t spaceTotals) getWritableBytes() uint64 {
+	return t.freeBytes + subtractSaturating(t.logBytes, uint64(float64(t.liveBytes)/lowSpaceCleaningThreshold))
+}
+
 // getSurplus rises from 0, where getHeadroom reaches 1, to 1 at three free bytes for
 // four used ones. It also counts the use of a disk that several stores share.
 func (t spaceTotals) getSurplus() float64 {
@@ -246,6 +264,7 @@ func (m *spaceMap) getTotals() spaceTotals {
 	totals := spaceTotals{
 		capacityBytes:     m.capacityBytes,
 		usedBytes:         uint64(m.blockCount)*blockSize + m.indexBytes,
+		logBytes:          uint64(m.blockCount) * blockSize,
 		liveBytes:         uint64(m.liveCount) * blockSize,
 		diskFreeBytes:     subtractSaturating(m.disk.AvailBytes, m.allocatedBytes-m.measuredBytes),
 		diskUsedBytes:     m.disk.UsedBytes,

@@ -254,7 +254,7 @@ type Statistics struct {
 	// Sequence is the durable sequence number.
 	Sequence      uint64
 	CapacityBytes uint64
-	// FreeBytes is the space that writes may use without waiting for reclamation.
+	// FreeBytes is the space that writes may use, including dead blocks that the cleaner will reclaim for them.
 	FreeBytes uint64
 	// UsedBytes includes the index and dead blocks that are not yet reclaimed.
 	UsedBytes uint64
@@ -272,14 +272,19 @@ type Statistics struct {
 // GetStatistics never waits for the disk.
 func (s *Store) GetStatistics() Statistics {
 	totals := s.space.getTotals()
+	isFull := totals.isFull() && s.backpressure.isExhausted.Load()
+	freeBytes := totals.freeBytes
+	if !isFull {
+		freeBytes = totals.getWritableBytes()
+	}
 	return Statistics{
 		Sequence:      s.GetSequence(),
 		CapacityBytes: totals.capacityBytes,
-		FreeBytes:     totals.freeBytes,
+		FreeBytes:     freeBytes,
 		UsedBytes:     totals.usedBytes,
 		LiveBytes:     totals.liveBytes,
 		ObjectCount:   uint64(s.objectCount.Load()),
-		IsFull:        totals.isFull() && s.backpressure.isExhausted.Load(),
+		IsFull:        isFull,
 		SyncLatency:   s.log.getSyncLatency(),
 		Damaged:       slices.Clone(*s.damagedObjects.Load()),
 	}
