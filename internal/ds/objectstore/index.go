@@ -21,6 +21,9 @@ import (
 const (
 	indexCacheBytes   = 64 << 20
 	maxOpenIndexFiles = 128
+	// Pebble compacts after indexCompactionThreshold/2 checkpoints. Each checkpoint has keys
+	// of all tables, so a compaction rewrites the whole next level, however little has changed.
+	indexCompactionThreshold = 16
 	// changeOverheadBytes approximates the memory of one change, without a page's pointers.
 	changeOverheadBytes = 160
 )
@@ -75,12 +78,14 @@ func openIndex(s *Store, name string, mode openMode) (*index, error) {
 	x := newIndex(s)
 	x.mode = mode
 	options := &pebble.Options{
-		FS:                 s.config.FileSystem,
-		ErrorIfNotExists:   mode != openEmpty,
-		ReadOnly:           mode == openForSalvage,
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          indexCacheBytes,
-		MaxOpenFiles:       maxOpenIndexFiles,
+		FS:                    s.config.FileSystem,
+		ErrorIfNotExists:      mode != openEmpty,
+		ReadOnly:              mode == openForSalvage,
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		CacheSize:             indexCacheBytes,
+		MaxOpenFiles:          maxOpenIndexFiles,
+		L0CompactionThreshold: indexCompactionThreshold,
+		L0StopWritesThreshold: 2 * indexCompactionThreshold,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Checksums make up most of the index, and do not compress.
