@@ -134,8 +134,9 @@ func TestPowerLossAtEverySyncKeepsConfirmedWrites(t *testing.T) {
 			})
 		}
 		tasks.Go(func() (err error) {
-			for range 6 {
-				err = errors.Join(err, store.Write(objectA, makeWriteAccess(1), 0, contents[0], false), store.log.startSegment())
+			// A segment that the writers share may stay live, so recycling can take until they have finished.
+			for round := 0; err == nil && round < 100 && (round < 6 || store.files.lastReusedSegment.Load() == 0); round++ {
+				err = errors.Join(store.Write(objectA, makeWriteAccess(1), 0, contents[0], false), store.log.startSegment())
 				_, reclaimError := store.reclaimSpace(t.Context(), newCleaner(store))
 				err = errors.Join(err, reclaimError, store.writeCheckpoint())
 			}

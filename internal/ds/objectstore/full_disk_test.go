@@ -36,14 +36,16 @@ func TestScatteredDeletionsFreeSpaceInFullStore(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	data := generateData(1, 32<<10)
 	ids := fillStore(t, store, 1, data)
-	deletedCount := 0
+	// A segment that is cleaned between two of its deletions may keep the later one, as less than 5% of it is then dead.
+	var deletions []Fence
 	for index := 0; index < len(ids); index += 14 {
-		deleteObject(t, store, ids[index])
-		deletedCount++
+		deletions = append(deletions, Fence{Object: ids[index], Epoch: 2, IsDelete: true})
 	}
+	_, err := store.Fence(deletions)
+	require.NoError(t, err)
 	waitUntilWritable(t, store)
 	writtenCount := len(fillStore(t, store, 2, data))
-	require.Greater(t, writtenCount, deletedCount*3/4, "space %+v", store.space.getTotals())
+	require.Greater(t, writtenCount, len(deletions)*3/4, "space %+v", store.space.getTotals())
 	requireConsistentSpaceMap(t, store)
 }
 
