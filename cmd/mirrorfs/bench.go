@@ -56,6 +56,7 @@ type nightlyFlags struct {
 	isClusterKept    bool
 	usesFUSE         bool
 	mountDirectories []string
+	auditDelay       time.Duration
 }
 
 func (n *nightlyFlags) register(flags *pflag.FlagSet) {
@@ -71,6 +72,7 @@ func (n *nightlyFlags) register(flags *pflag.FlagSet) {
 	flags.Var((*byteSize)(&load.LiveBytes), "live-data", "approximate limit of the total size of all files, without mirrors")
 	flags.StringVar(&load.Prefix, "name-prefix", "", "name of the top-level directory to create, and prefix of the client names (default unique)")
 	flags.StringArrayVar(&n.mountDirectories, "through-mount", nil, "with --faults external: a FUSE or NFS mount of the cluster's root that some clients use; can be repeated")
+	flags.DurationVar(&n.auditDelay, "audit-delay", 0, "with --faults all or external: idle time before the final read, in which the data servers defragment")
 	flags.BoolVar(&n.usesFUSE, "fuse", false, "run each client through its own FUSE mount; excludes --faults and --history-file")
 	flags.TimeVar(&n.config.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "start the load at this RFC 3339 time (default when all files are open)")
 	flags.StringVar(&n.config.HistoryPath, "history-file", "", "write what the clients observed to `FILE`, for bench check-repairs")

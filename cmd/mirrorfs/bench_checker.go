@@ -33,6 +33,7 @@ func (n *nightlyFlags) runChecker(command *cobra.Command, global *globalFlags) (
 	load := n.config.Load
 	config := checker.Config{
 		Prefix: load.Prefix, ClientCount: load.ClientCount, Seed: load.Seed, Duration: load.Duration, Timeout: load.Timeout, Progress: command.ErrOrStderr(),
+		AuditDelay: n.auditDelay,
 	}
 	if !flags.Changed("duration") {
 		config.Duration = defaultCheckerDuration

@@ -21,6 +21,7 @@ func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config
 	flags.IntVar(&config.MountCount, "mounts", 0, "number of FUSE mounts, at DIRECTORY/mount/0, ...")
 	flags.IntVar(&config.FailureDomainCount, "failure-domains", 0, "number of failure domains (default one for each data server)")
 	flags.Var((*byteSize)(&config.DataServerCapacityBytes), "capacity", "capacity of each data server (default that of the disk)")
+	flags.BoolVar(&config.HasSeparateHosts, "separate-hosts", false, "give each data server its own loopback IP address, so that a cluster with many clients uses forwarders")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve Go profiles from every server, on loopback")
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
 }

@@ -50,7 +50,9 @@ type Config struct {
 	Seed              uint64
 	// Duration is the time in which test cases and faults start.
 	Duration time.Duration
-	Timeout  time.Duration
+	// AuditDelay is an idle time before the final audit, in which the data servers defragment.
+	AuditDelay time.Duration
+	Timeout    time.Duration
 	// Progress receives the faults, totals and violations as they occur.
 	Progress io.Writer
 	// ClientLog, if not nil, receives the log of the clients.
@@ -126,6 +128,10 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	group.Wait()
 	elapsed := time.Since(start)
 
+	select {
+	case <-runCtx.Done():
+	case <-time.After(config.AuditDelay):
+	}
 	if runCtx.Err() == nil {
 		progress.Print("read every retained file from every mirror")
 		if config.HasExternalFaults || clients.WaitUntilVerified(runCtx) {

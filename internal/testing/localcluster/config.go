@@ -31,6 +31,9 @@ type Config struct {
 	FailureDomainCount int `json:"failure_domain_count"`
 	// DataServerCapacityBytes defaults to the capacity of the disk.
 	DataServerCapacityBytes uint64 `json:"data_server_capacity_bytes"`
+	// HasSeparateHosts gives the NFS port of each data server its own loopback IP address, which forwarders need.
+	// It is for tests of forwarders, which on one machine only add a hop. See journal/final-check.md.
+	HasSeparateHosts bool `json:"has_separate_hosts,omitempty"`
 
 	// The metadata server defines the defaults of these durations.
 	LeasePeriod        time.Duration `json:"lease_period_ns"`

@@ -76,6 +76,9 @@ func (d description) listNodes(directory string) []Node {
 				node.RaftAddress, node.PprofAddress = takeAddress(), takeAddress()
 			case KindDS:
 				node.NFSAddress, node.ControlAddress, node.PprofAddress = takeAddress(), takeAddress(), takeAddress()
+				if d.Config.HasSeparateHosts {
+					node.NFSAddress = moveToHost(node.NFSAddress, index)
+				}
 			case KindMount:
 				node.Directory = filepath.Join(directory, mountDirectoryName, strconv.Itoa(index))
 			}

@@ -41,6 +41,12 @@ func formatAddress(port int) string {
 	return netip.AddrPortFrom(netip.AddrFrom4(loopbackAddress), uint16(port)).String()
 }
 
+// moveToHost returns the port of address on the loopback IP address that belongs to hostIndex.
+func moveToHost(address string, hostIndex int) string {
+	host := netip.AddrFrom4([4]byte{127, 1, byte(hostIndex >> 8), byte(hostIndex)})
+	return netip.AddrPortFrom(host, netip.MustParseAddrPort(address).Port()).String()
+}
+
 func countPortBlocks(config Config) int {
 	portCount := config.MDSMemberCount*mdsPortCount + config.DataServerCount*dataServerPortCount
 	return (portCount + portBlockSize - 2) / (portBlockSize - 1)

@@ -11,6 +11,7 @@ import (
 type Client interface {
 	OpenAt(ctx context.Context, parent client.Handle, name string, flag int, mode uint32) (File, error)
 	Lookup(ctx context.Context, parent client.Handle, name string) (client.Attributes, error)
+	ReadDirPage(ctx context.Context, directory client.Handle, cookie uint64) (entries []client.DirectoryEntry, isEnd bool, err error)
 	MkdirAt(ctx context.Context, parent client.Handle, name string, mode uint32) (client.Attributes, error)
 	LinkAt(ctx context.Context, file, parent client.Handle, name string) (client.Attributes, error)
 	RemoveAt(ctx context.Context, parent client.Handle, name string) error

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
 )
 
@@ -20,6 +21,8 @@ const (
 	reportMargin = 2 * time.Second
 	// replyHeaderSize covers an accepted RPC reply with an empty verifier (RFC 5531) and the NFS status.
 	replyHeaderSize = 28
+	// programOffset is the position of the program number in an RPC call with its record marker.
+	programOffset = 16
 	// successHeader follows the XID in the reply to a call that succeeded.
 	successHeader = "\x00\x00\x00\x01" + "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 )
@@ -46,7 +49,7 @@ func (a *actor) getCallMonitor(address string) *callMonitor {
 
 // dialDataServer returns a connection whose calls are monitored. The dial itself counts as a call.
 func (a *actor) dialDataServer(ctx context.Context, protocol, address string) (net.Conn, error) {
-	c := &monitoredConnection{monitor: a.getCallMonitor(address)}
+	c := &monitoredConnection{monitor: a.getCallMonitor(address), recorder: a.load.config.Recorder}
 	c.monitor.startCall(callID{connection: c})
 	var err error
 	c.Conn, err = a.network.dialContext(ctx, protocol, address)
@@ -108,10 +111,30 @@ func (m *callMonitor) endConnection(connection *monitoredConnection, err error) 
 type monitoredConnection struct {
 	net.Conn
 	monitor        *callMonitor
+	recorder       *Recorder
 	calls, replies recordScanner
+	hasWritten     bool
+}
+
+// isForwarded reports whether the connection carries calls to the MDS, which are no evidence against a mirror.
+func (c *monitoredConnection) isForwarded() bool { return c.Conn.(*connection).isForwarded.Load() }
+
+// detectForwarding examines the first call, whose RPC program decides whether the data server forwards the connection.
+func (c *monitoredConnection) detectForwarding(record []byte) {
+	if len(record) >= programOffset+4 && binary.BigEndian.Uint32(record[programOffset:]) == route.Program {
+		c.Conn.(*connection).isForwarded.Store(true)
+		c.recorder.updateTotals(func(totals *Totals) { totals.ForwardedConnectionCount++ })
+	}
 }
 
 func (c *monitoredConnection) Write(buffer []byte) (int, error) {
+	if !c.hasWritten {
+		c.hasWritten = true
+		c.detectForwarding(buffer)
+	}
+	if c.isForwarded() {
+		return c.Conn.Write(buffer)
+	}
 	c.calls.scanBytes(buffer, func(header []byte) { c.monitor.startCall(callID{c, binary.BigEndian.Uint32(header)}) })
 	count, err := c.Conn.Write(buffer)
 	if err != nil {
@@ -122,6 +145,9 @@ func (c *monitoredConnection) Write(buffer []byte) (int, error) {
 
 func (c *monitoredConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	if c.isForwarded() {
+		return count, err
+	}
 	c.replies.scanBytes(buffer[:count], func(header []byte) {
 		c.monitor.endCall(callID{c, binary.BigEndian.Uint32(header)}, string(header[4:]) == successHeader)
 	})

@@ -59,6 +59,7 @@ func runSharedTestCase(ctx context.Context, e *testCase) {
 	e.runActors(func(_ int, a *actor) {
 		for range e.kind.getSessionCount() {
 			e.useFile(ctx, a, tracked, os.O_RDWR, func(ctx context.Context, s *session) error { return makeRandomCalls(ctx, s, smallFileSize) })
+			e.lookUpSize(ctx, a, tracked)
 			e.useFile(ctx, a, tracked, os.O_RDONLY, readWholeFile)
 		}
 	})
@@ -106,6 +107,7 @@ func runLargeTestCase(ctx context.Context, e *testCase) {
 	e.files = append(e.files, tracked)
 	for range sessionsPerActor {
 		for _, a := range e.actors {
+			e.lookUpSize(ctx, a, tracked)
 			e.useFile(ctx, a, tracked, os.O_RDWR, func(ctx context.Context, s *session) error { return makeRandomCalls(ctx, s, size) })
 			e.runChecks(tracked)
 		}

@@ -113,7 +113,7 @@ func (l *Load) newWorker(name string, kind testCaseKind) *worker {
 	w := &worker{load: l, kind: kind, name: name, random: newRandom(name), mdsAddresses: l.config.MDSAddresses, pathsByDirectory: map[client.Handle]string{}}
 	for index := range actorsPerWorker {
 		name := fmt.Sprintf("%s.%d", w.name, index)
-		w.actors = append(w.actors, &actor{load: l, worker: w, name: name, random: newRandom(name)})
+		w.actors = append(w.actors, &actor{load: l, worker: w, name: name, random: newRandom(name), network: network{mdsAddresses: w.mdsAddresses}})
 	}
 	return w
 }

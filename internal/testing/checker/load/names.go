@@ -53,7 +53,7 @@ func runNamesTestCase(ctx context.Context, e *testCase) {
 // recordNameCall makes call and records its result. It returns only errors that the model does not cover.
 func (e *testCase) recordNameCall(ctx context.Context, a *actor, call model.NameCall, linkSource client.Attributes) (client.Attributes, error) {
 	call.Client, call.Start = a.name, model.Now()
-	found, file, err := e.makeNameCall(ctx, a.client, call, linkSource.Handle)
+	found, file, err := e.makeNameCall(ctx, a, call, linkSource.Handle)
 	call.End, call.Errno, call.FileID = model.Now(), client.ToErrno(err), found.FileID
 	a.recordCall(string(call.Kind), call.Start)
 	if call.Kind == model.Link {
@@ -75,8 +75,11 @@ func (e *testCase) recordNameCall(ctx context.Context, a *actor, call model.Name
 	return found, err
 }
 
-func (e *testCase) makeNameCall(ctx context.Context, files Client, call model.NameCall, linkSource client.Handle) (found client.Attributes, created File, err error) {
+func (e *testCase) makeNameCall(ctx context.Context, a *actor, call model.NameCall, linkSource client.Handle) (found client.Attributes, created File, err error) {
+	files := a.client
 	switch name := strconv.Itoa(call.Name); {
+	case call.Kind == model.Lookup && a.mount == nil && a.random.IntN(3) == 0:
+		found, err = findInListing(ctx, files, e.directory, name)
 	case call.Kind == model.Lookup:
 		found, err = files.Lookup(ctx, e.directory, name)
 	case call.Kind == model.Remove:
@@ -93,6 +96,23 @@ func (e *testCase) makeNameCall(ctx context.Context, files Client, call model.Na
 		}
 	}
 	return found, created, err
+}
+
+// findInListing answers a lookup from a listing of directory, unless that has several pages and so is not atomic.
+func findInListing(ctx context.Context, files Client, directory client.Handle, name string) (client.Attributes, error) {
+	entries, isEnd, err := files.ReadDirPage(ctx, directory, 0)
+	if err != nil {
+		return client.Attributes{}, err
+	}
+	if !isEnd {
+		return files.Lookup(ctx, directory, name)
+	}
+	for _, entry := range entries {
+		if entry.Name == name {
+			return entry.Attributes, nil
+		}
+	}
+	return client.Attributes{}, syscall.ENOENT
 }
 
 func (e *testCase) auditNames(ctx context.Context, a *actor) {

@@ -27,6 +27,8 @@ type Partition struct {
 
 // network is the path from one client to the servers. It is safe for concurrent use.
 type network struct {
+	mdsAddresses []string
+
 	mutex     sync.Mutex
 	partition Partition
 	// healed is closed when partition ends.
@@ -47,20 +49,21 @@ func (n *network) startPartition(partition Partition) (heal func()) {
 
 // checkPath returns an error if a request or a reply is lost. If it is held back,
 // healed is not nil, and is closed when it may pass.
-func (n *network) checkPath(address string, isRequest bool) (healed <-chan struct{}, err error) {
+func (n *network) checkPath(path []string, isRequest bool) (healed <-chan struct{}, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	isUnreachable := func(address string) bool { return slices.Contains(n.partition.Addresses, address) }
 	switch {
-	case !slices.Contains(n.partition.Addresses, address) || (isRequest && n.partition.IsOneWay):
+	case !slices.ContainsFunc(path, isUnreachable) || (isRequest && n.partition.IsOneWay):
 		return nil, nil
 	case n.partition.IsReset:
-		return nil, fmt.Errorf("injected partition from %s: %w", address, syscall.ECONNRESET)
+		return nil, fmt.Errorf("injected partition from %s: %w", path[0], syscall.ECONNRESET)
 	}
 	return n.healed, nil
 }
 
-func (n *network) waitUntilPassable(address string, isRequest bool, canceled <-chan struct{}) error {
-	healed, err := n.checkPath(address, isRequest)
+func (n *network) waitUntilPassable(path []string, isRequest bool, canceled <-chan struct{}) error {
+	healed, err := n.checkPath(path, isRequest)
 	if healed == nil {
 		return err
 	}
@@ -73,7 +76,7 @@ func (n *network) waitUntilPassable(address string, isRequest bool, canceled <-c
 }
 
 func (n *network) dialContext(ctx context.Context, protocol, address string) (net.Conn, error) {
-	if err := n.waitUntilPassable(address, true, ctx.Done()); err != nil {
+	if err := n.waitUntilPassable([]string{address}, true, ctx.Done()); err != nil {
 		return nil, err
 	}
 	socket, err := new(net.Dialer).DialContext(ctx, protocol, address)
@@ -93,6 +96,8 @@ type connection struct {
 	address    string
 	lifetime   context.Context
 	markClosed func()
+	// isForwarded means that the data server at address relays this connection to the MDS.
+	isForwarded atomic.Bool
 
 	// writeMutex orders the writes to Conn, and guards held and delivered.
 	writeMutex sync.Mutex
@@ -102,9 +107,17 @@ type connection struct {
 	isHolding atomic.Bool
 }
 
+// getPath returns the servers that the connection needs, so that a partition from the MDS also cuts its forwarders.
+func (c *connection) getPath() []string {
+	if c.isForwarded.Load() {
+		return append([]string{c.address}, c.network.mdsAddresses...)
+	}
+	return []string{c.address}
+}
+
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if partitionErr := c.network.waitUntilPassable(c.address, false, c.lifetime.Done()); partitionErr != nil {
+	if partitionErr := c.network.waitUntilPassable(c.getPath(), false, c.lifetime.Done()); partitionErr != nil {
 		c.Close()
 		return 0, partitionErr
 	}
@@ -123,7 +136,7 @@ func (c *connection) Write(buffer []byte) (int, error) {
 		}
 		c.writeMutex.Lock()
 	}
-	healed, err := c.network.checkPath(c.address, true)
+	healed, err := c.network.checkPath(c.getPath(), true)
 	switch {
 	case c.lifetime.Err() != nil:
 		return 0, net.ErrClosed

@@ -25,6 +25,8 @@ type Totals struct {
 	CheckedByteCount   int64 `json:"checked_byte_count"`
 	MirrorCheckCount   int64 `json:"mirror_check_count"`
 	ClientCrashCount   int64 `json:"client_crash_count"`
+	// ForwardedConnectionCount counts the connections of Go clients to the MDS through a data server.
+	ForwardedConnectionCount int64 `json:"forwarded_connection_count"`
 	// LeaseErrorCount counts the documented errors of clients that may have lost their lease.
 	LeaseErrorCount int64 `json:"lease_error_count"`
 	// CutoffErrorCount counts them instead for the clients that cut themselves off.

@@ -80,6 +80,22 @@ func (e *testCase) useFile(ctx context.Context, a *actor, tracked *trackedFile, 
 	})
 }
 
+// lookUpSize records the size that a lookup returns, which can come from the client's cache.
+func (e *testCase) lookUpSize(ctx context.Context, a *actor, tracked *trackedFile) {
+	a.runStep(ctx, path.Join(e.path, tracked.name), func(ctx context.Context) error {
+		start := model.Now()
+		attributes, err := a.client.Lookup(ctx, e.directory, tracked.name)
+		a.recordCall(string(model.Lookup), start)
+		if err == nil {
+			view := model.View{Session: a.name + "/lookup", RevalidatedAt: start, Start: start, End: model.Now()}
+			tracked.addCheck(func(history model.FileHistory) []model.Violation {
+				return history.CheckSize(view, int64(attributes.Size))
+			})
+		}
+		return err
+	})
+}
+
 // runChecks checks the recorded reads of a file that has no open session, and frees their data.
 func (e *testCase) runChecks(tracked *trackedFile) {
 	for _, check := range tracked.checks {
