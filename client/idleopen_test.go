@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
 
 const reusedContent = "content"
@@ -106,4 +107,19 @@ func TestCloseOfReusedOpenReleasesItsLocks(t *testing.T) {
 	_, hasConflict, err := openFile(t, h.other, "file", os.O_RDONLY).TestLock(t.Context(), client.Lock{Type: client.WriteLock})
 	require.NoError(t, err)
 	require.False(t, hasConflict)
+}
+
+func TestRemovalOfClosedFileFreesItsQuotaAtOnce(t *testing.T) {
+	h := startCachingHost(t)
+	ctx := t.Context()
+	require.NoError(t, h.other.Mkdir(ctx, "limited", 0o755))
+	require.NoError(t, h.cluster.Admin().SetQuota(ctx, "/limited", &admin.QuotaUpdate{FileCount: new(uint64(2))}))
+	require.NoError(t, h.other.WriteFile(ctx, "limited/old", nil, 0o644))
+	old, err := h.Lookup(ctx, warmCache(t, h.Client, "limited").Handle, "old")
+	require.NoError(t, err)
+	require.NoError(t, h.openForReading(ctx, old.Handle).Close())
+
+	h.setCutOff(true)
+	require.NoError(t, h.other.Remove(ctx, "limited/old"))
+	require.NoError(t, h.other.WriteFile(ctx, "limited/new", nil, 0o644))
 }

@@ -143,6 +143,10 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 	s := o.client.files.lockState(o.client, Handle(o.handle.FileHandle))
 	defer s.advanceAndUnlock()
 	o.file.state, o.file.stateID = s, o.result.StateID
+	if o.result.Flags&nfs4.OpenResultInQuota != 0 {
+		// After a removal, an idle open would keep the file charged and cause EDQUOT.
+		o.file.origin = openOrigin{}
+	}
 	if o.result.Flags&nfs4.OpenResultUpdatedRemotely != 0 {
 		o.file.disableReadCaching()
 	}

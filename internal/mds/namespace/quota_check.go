@@ -35,6 +35,12 @@ func (t *transaction) admitFile(q *quota, addition QuotaAmount) error {
 
 func (q *quota) isScanning() bool { return q != nil && q.record.Load().isScanning }
 
+// IsInQuota reports whether inode id exists and counts in a quota.
+func (n *Namespace) IsInQuota(id object.FileID) bool {
+	inode, err := n.GetInode(id)
+	return err == nil && n.quotas.find(inode.quota.id) != nil
+}
+
 // CheckQuotaGrowth returns EDQUOT if the quota of inode does not let it grow to size. The change
 // function of Update may call it.
 func (n *Namespace) CheckQuotaGrowth(inode *Inode, size uint64) error {

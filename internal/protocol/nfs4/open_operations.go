@@ -80,6 +80,8 @@ const (
 	OpenResultMayNotifyLock    = 0x20
 	// OpenResultUpdatedRemotely is private to mirrorfs. Another client has the file open for reading and writing.
 	OpenResultUpdatedRemotely = 0x4000_0000
+	// OpenResultInQuota is private too, and follows only RENEW_CACHE. The file counts in a directory quota.
+	OpenResultInQuota = 0x1000_0000
 )
 
 // OpenArgs holds the arguments of OPEN.
