@@ -29,8 +29,25 @@ mount or a caller that stops just then extends it past any lease, and a stopped 
 `FUSE_NOTIFY_INVAL_ENTRY` also needs the parent's lock, which the host's own create holds while it waits for the MDS.
 Checking the ancestors at the last component misses `stat` and `chdir` of a directory. This is reasoning, not an experiment.
 
-The kernel's attributes keep their timeout of 1 s, which matters only without a lookup: `fstat`, and `stat` of `.`,
-`..` or the mount point. A timeout of 0 would add a GETATTR to each component, for the permission check.
+The kernel's attributes first kept their timeout of 1 s, so calls without a lookup were stale: `fstat`, and `stat` of `.`,
+`..` or the mount point (`TestStatWithoutLookupSeesChangeOfAnotherHost`). A timeout of 0 everywhere would add a GETATTR to
+each component, for the permission check. Now:
+
+- An open file has a timeout of 0, and its OPEN drops the attributes of the lookup.
+- Any other node has the least positive timeout, of one or two kernel ticks.
+- A directory's attributes are also dropped before the mount acknowledges their invalidation.
+
+Those two ticks remain inexact after a create, for an `O_PATH` descriptor of a file, and for a directory whose reply overlaps
+a pause of the mount or whose uncached lookup overlaps the change. Writes to the FUSE device and the sockets for each call, 6 directories deep:
+
+| Call | 1 s timeout | Now |
+|---|---|---|
+| `stat` | 7.0 | 7.0 |
+| `open` and `close` | 10.3 | 11.4 |
+| Python's `open().read()` of a small file | 11.5 | 16.6 |
+| Python's create and write | 14.3 | 16.3 |
+
+The create's addition is an `fstat` that reaches the MDS. The times below precede this change.
 
 ## Measurements
 
@@ -74,6 +91,8 @@ On a busy machine, three runs each:
 - Every layout commit took that lock. A counting filter now skips it for files without a watch.
 - A short read checks the size to tell a hole from a truncate. That check must bypass the cache, because a mirror can be
   truncated before the invalidation arrives.
+- An idle open kept a removed file charged to its quota, so the next create got `EDQUOT` for up to 1 s
+  (`TestRemovalOfClosedFileFreesItsQuotaAtOnce`). Opens of files in a quota are now not reused.
 - Three of the 14 protocol mutations survived the simulation at some point. It needed a lost backchannel, a real change
   before an overflow, and short terms.
 

@@ -5,8 +5,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
@@ -38,5 +40,25 @@ func TestResumedMountSeesChangesMadeDuringItsPause(t *testing.T) {
 			return runProgram(t, "ls", "-li", "--full-time", cluster.getPath(mountIndex, "current"))
 		}
 		require.Equal(t, listDirectory(0), listDirectory(1))
+	}
+}
+
+// These calls reach their node without a lookup, so only the kernel's own attributes can be stale.
+func TestStatWithoutLookupSeesChangeOfAnotherHost(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	writeFile(t, cluster.getPath(0, "file"), "")
+	require.NoError(t, os.Mkdir(cluster.getPath(0, "directory"), 0o755))
+	for name, relativePath := range map[string]string{"file": "", "directory": ".", ".": "directory/.."} {
+		opened, err := os.Open(cluster.getPath(1, name))
+		require.NoError(t, err)
+		defer opened.Close()
+		for seconds := range int64(50) {
+			require.NoError(t, os.Chtimes(cluster.getPath(0, name), time.Time{}, time.Unix(seconds, 0)))
+			var status unix.Stat_t
+			require.NoError(t, unix.Fstatat(int(opened.Fd()), relativePath, &status, unix.AT_EMPTY_PATH))
+			require.Equal(t, seconds, status.Mtim.Sec, "mtime of %q", name)
+			// A lookup gives the kernel new attributes just before the next change.
+			require.NoError(t, unix.Stat(cluster.getPath(1, name), &status))
+		}
 	}
 }

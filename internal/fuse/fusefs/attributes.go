@@ -12,15 +12,32 @@ import (
 )
 
 const (
-	// attributeTimeout bounds the age of what fstat returns. A lookup refreshes
-	// the attributes, and an open or a lock revalidates them.
-	attributeTimeout = time.Second
+	// walkAttributeTimeout lets the permission check or stat that follows a lookup use its
+	// attributes, which halves the requests of a path walk. The kernel rounds it up to one or two ticks.
+	walkAttributeTimeout = time.Nanosecond
 	// preferredBlockSize is st_blksize. It is the largest read buffer that htslib
 	// uses; more would only make stdio's random reads dearer.
 	preferredBlockSize = 128 << 10
 	statBlockSize      = 512
 	statFSBlockSize    = 4096
 )
+
+// getAttributeTimeout is 0 for an open file, because no lookup precedes fstat or a read at its end.
+func (n *node) getAttributeTimeout() time.Duration {
+	if n.readerCount.Load() > 0 || n.writerCount.Load() > 0 {
+		return 0
+	}
+	return walkAttributeTimeout
+}
+
+// dropDirectoryAttributes passes an invalidation of the client's cache on to the kernel, because
+// no lookup precedes a stat of ".", ".." or the mount point.
+func (fs *fileSystem) dropDirectoryAttributes(fileID uint64) {
+	// For a regular file that the kernel is evicting, the notification could wait for a READ.
+	if n := fs.nodes.get(fileID); n != nil && new(n.getAttributes()).IsDir() {
+		_ = fs.connection.InvalidateAttributes(fileID) // It fails only if the inode or the mount is gone.
+	}
+}
 
 func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	n.observeChange(attributes.Change)
@@ -43,7 +60,7 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
 	if err == nil {
 		fillAttributes(&out.Attr, n, attributes)
-		out.SetTimeout(attributeTimeout)
+		out.SetTimeout(n.getAttributeTimeout())
 	}
 	return fs.toNodeStatus(header, err)
 }
