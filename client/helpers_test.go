@@ -3,8 +3,10 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -205,9 +207,11 @@ type faultyConnection struct {
 	requestCount int
 	trigger      []byte
 	onLostReply  func()
+	// lostReplyHeader is set by the request that contains trigger.
+	lostReplyHeader []byte
 }
 
-// loseReplyTo ends the connection when the first reply arrives after a request
+// loseReplyTo ends the connection at the reply to the next request
 // that contains trigger. It calls onLostReply first.
 func (c *faultyConnection) loseReplyTo(trigger string, onLostReply func()) {
 	c.mutex.Lock()
@@ -216,14 +220,20 @@ func (c *faultyConnection) loseReplyTo(trigger string, onLostReply func()) {
 }
 
 func (c *faultyConnection) Write(data []byte) (int, error) {
-	// A NULL call or a lease renewal depends on timing, and is shorter than this.
+	// A NULL call, a route query or a lease renewal depends on timing, and is shorter than this.
 	const minRequestSize = 140
 	c.mutex.Lock()
 	if len(data) >= minRequestSize {
 		c.requestCount++
 	}
-	if c.trigger != nil && bytes.Contains(data, c.trigger) {
-		c.trigger = nil
+	for rest := data; c.trigger != nil && len(rest) >= minRequestSize; {
+		record := rest[:min(len(rest), 4+int(binary.BigEndian.Uint32(rest)&math.MaxInt32))]
+		rest = rest[len(record):]
+		if len(record) >= minRequestSize && bytes.Contains(record, c.trigger) {
+			c.trigger = nil
+			// The XID, the type REPLY, and the four zero words of a success.
+			c.lostReplyHeader = slices.Concat(record[4:8], []byte{0, 0, 0, 1}, make([]byte, 16))
+		}
 	}
 	c.mutex.Unlock()
 	return c.Conn.Write(data)
@@ -232,9 +242,10 @@ func (c *faultyConnection) Write(data []byte) (int, error) {
 func (c *faultyConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.mutex.Lock()
-	onLostReply, isTriggered := c.onLostReply, c.trigger == nil
+	onLostReply := c.onLostReply
+	isTriggered := c.lostReplyHeader != nil && bytes.Contains(buffer[:count], c.lostReplyHeader)
 	c.mutex.Unlock()
-	if onLostReply != nil && isTriggered {
+	if isTriggered {
 		onLostReply()
 		return 0, io.ErrUnexpectedEOF
 	}
