@@ -34,20 +34,39 @@ func (c *cluster) requireDamagedBlock(name, path string, offset uint64) {
 // zeroSegmentRange zeroes a segment of the named server from firstBlock to lastBlock, frame headers included.
 func (c *cluster) zeroSegmentRange(name string, firstBlock, lastBlock []byte) {
 	c.t.Helper()
+	c.patchSegment(name, func(segment []byte) (offset int, patch []byte) {
+		if start, end := bytes.Index(segment, firstBlock), bytes.Index(segment, lastBlock); start >= 0 && end > start {
+			return start, make([]byte, end+len(lastBlock)-start)
+		}
+		return -1, nil
+	})
+}
+
+// corruptBlock inverts one byte of the first stored copy of block on the named server.
+func (c *cluster) corruptBlock(name string, block []byte) {
+	c.t.Helper()
+	c.patchSegment(name, func(segment []byte) (offset int, patch []byte) {
+		return bytes.Index(segment, block), []byte{^block[0]}
+	})
+}
+
+// patchSegment changes the first segment of the named server for which findPatch returns an offset other than -1.
+func (c *cluster) patchSegment(name string, findPatch func(segment []byte) (offset int, patch []byte)) {
+	c.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(c.getNode(name).Directory, "segments", "*"))
 	require.NoError(c.t, err)
 	for _, path := range paths {
 		segment, err := os.ReadFile(path)
 		require.NoError(c.t, err)
-		if start, end := bytes.Index(segment, firstBlock), bytes.Index(segment, lastBlock); start >= 0 && end > start {
+		if offset, patch := findPatch(segment); offset >= 0 {
 			file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
 			require.NoError(c.t, err)
-			_, err = file.WriteAt(make([]byte, end+len(lastBlock)-start), int64(start))
+			_, err = file.WriteAt(patch, int64(offset))
 			require.NoError(c.t, errors.Join(err, file.Close()))
 			return
 		}
 	}
-	c.t.Fatalf("no segment of %s holds both blocks", name)
+	c.t.Fatalf("no segment of %s holds the blocks", name)
 }
 
 func TestOneDamagedBlockLeadsToRepairOfItsWholeSegment(t *testing.T) {

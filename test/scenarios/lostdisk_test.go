@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -129,25 +128,6 @@ func TestRollbackThatTheMDSCannotSeeLosesNoSavedWrite(t *testing.T) {
 			c.requireIntact(contentByPath{"file": saved})
 		})
 	}
-}
-
-// corruptBlock inverts one byte of every stored copy of block on the named server.
-func (c *cluster) corruptBlock(name string, block []byte) {
-	c.t.Helper()
-	paths, err := filepath.Glob(filepath.Join(c.getNode(name).Directory, "segments", "*"))
-	require.NoError(c.t, err)
-	for _, path := range paths {
-		segment, err := os.ReadFile(path)
-		require.NoError(c.t, err)
-		if offset := bytes.Index(segment, block); offset >= 0 {
-			file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
-			require.NoError(c.t, err)
-			_, err = file.WriteAt([]byte{^block[0]}, int64(offset))
-			require.NoError(c.t, errors.Join(err, file.Close()))
-			return
-		}
-	}
-	c.t.Fatalf("no segment of %s holds the block", name)
 }
 
 func TestSilentCorruptionIsNeverReadAndIsRepaired(t *testing.T) {

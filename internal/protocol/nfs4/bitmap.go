@@ -40,14 +40,6 @@ func (b Bitmap) Intersect(other Bitmap) Bitmap {
 	return b
 }
 
-// Union returns the numbers that are in b or other.
-func (b Bitmap) Union(other Bitmap) Bitmap {
-	for index := range b {
-		b[index] |= other[index]
-	}
-	return b
-}
-
 // Subtract returns the numbers that are in b but not in other.
 func (b Bitmap) Subtract(other Bitmap) Bitmap {
 	for index := range b {
