@@ -83,3 +83,22 @@ Renames, moved tests and added assertions are not listed.
 | The checker's `mds_restart_one_down` (`2370e29`) | It waits until the peer has caught up. | Yes. An excluded peer cannot prove that the restarted disk is current, so invariant 10 requires the wait. | No. The second kill can no longer fall into the election after the first. A peer that never catches up still fails the run. | Accepted. Why seed 9011's exclusion outlasted 3 s was not established. |
 | The benchmark's repair check | A report or an interrupted create excuses no repair. | Yes. | Stricter. | None. |
 | `writelog`, `contention_test.go`, `fusefs/file_test.go` | Removed with their code. | No. | Yes. The convergence test moved with all its seeds. | None. |
+
+## Review of the changes after `8d7caba`
+
+Renames, new parameters and added assertions are not listed.
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `TestThreeMemberClusterServesCommandsAfterLeaderIsKilled` | It waits without the `wait` command. | Yes. It required success with a member down, against invariant 13. | Yes. The condition is the same, `status` and `cat` still run, and `TestWaitFailsWhileAMemberIsDown` covers the command. | None. |
+| `TestUnfinishedReturnHoldsBackWritersAndTruncatesWithoutEvidence` | A verification precedes the reserved grant. | Yes. The immediate grant let an append overwrite discarded bytes. | Yes. The other writer and the truncate must still wait. | None. |
+| The benchmark's copy check (`6cba3f6`) | A fence that shortens a mirror can replace the copy. | Yes. An unsaved append may be removed. | Yes. It applies only to injected appends, the overwritten half of the files still needs a copy, and all mirrors must end equal. | None. |
+| `TestAbandonedChangeSuspendsCachedLookupsUntilItsReply` | Another client observes the change before the lookup. | It required more than is promised. A canceled call may take effect at any later time, so no caller can tell the difference. | Weaker by that. It gained the case that can be observed. | None. |
+| `TestRandomCallsMatchLocalFileSystem` | It runs beside no other test. | Probably. The local reference failed, and the cause is inferred. | The seeds and checks are the same, with less load. | None. |
+| The simulation's `recordRecoveredSize` (`8b539aa`) | It finds unmirrored writes in the oracle, not on the source's disk. | Yes. That disk can be wiped. | Wider for unsaved writes that another mirror received. Confirmed writes are now excluded. | None. |
+| `TestScatteredDeletionsFreeSpaceInFullStore` | It deletes in one batch. | Yes. A busy store may keep 5% dead blocks, which the threshold ignored. | No. The cleaner no longer ran between deletions. | Added `TestGradualDeletionsFreeSpaceInFullStore`, with the threshold that follows from 5%. |
+| `TestPowerLossAtEverySyncKeepsConfirmedWrites` | It continues until a segment is recycled. | Yes. It reached that state by chance. | Stricter. | None. |
+| `TestBusyStoreCleansDenseSegmentsOnlyWhenAlmostFull` | It has the thresholds of the new policy. | Superseded. | Yes. | None. |
+| The checker's pause of the MDS; the listing test | No lease may expire; no sleep precedes the `stat`. | No. | Stricter. | None. |
+| The checker's write mutants | They run longer. | They were detected by chance. | Yes for the product. The default run of 20 s can miss those faults. | None. |
+| The client's `loseReplyTo` | It matches the XID of the triggering request. | Yes. `TestInterruptedTruncateSparesLaterWrites` failed once on a busy machine. In 4 of 150 repetitions the reply to a route query was lost instead, which lets the truncate follow the other write. None of those failed. | Stricter: the request has now always been answered. | The reviewer wrote it, so it still needs a review. |

@@ -59,6 +59,20 @@ func TestCleaningOfFullStoreEndsDespiteHeaders(t *testing.T) {
 	require.Equal(t, expected, store.GetSequence())
 }
 
+// The cleaner runs between these deletions. They make 7.1% of the blocks dead, and it may leave 5%.
+func TestGradualDeletionsFreeSpaceInFullStore(t *testing.T) {
+	t.Parallel()
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	data := generateData(1, 32<<10)
+	ids := fillStore(t, store, 1, data)
+	for index := 0; index < len(ids); index += 14 {
+		deleteObject(t, store, ids[index])
+	}
+	waitUntilWritable(t, store)
+	require.Greater(t, len(fillStore(t, store, 2, data)), len(ids)/14/4, "space %+v", store.space.getTotals())
+	requireConsistentSpaceMap(t, store)
+}
+
 func mountSmallDisk(t *testing.T) string {
 	disk := t.TempDir()
 	if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=192m"); errors.Is(err, os.ErrPermission) {
