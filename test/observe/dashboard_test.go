@@ -144,3 +144,25 @@ func TestDashboardListensOnlyOnLoopback(t *testing.T) {
 	_, err := cluster.RunCommand("dashboard", "--listen", "localhost:0")
 	require.ErrorContains(t, err, "expected a loopback IP:PORT")
 }
+
+func TestDashboardNamesInterruptedAndLostFlush(t *testing.T) {
+	t.Parallel()
+	executable := findTool(t, "chromium")
+	cluster := harness.Start(t, clustertest.Options{LeasePeriod: 4 * time.Second})
+	var started struct{ URL string }
+	require.NoError(t, startCommand(t, cluster, "dashboard").Decode(&started))
+	page := startBrowser(t, executable)
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Navigate(started.URL)))
+
+	linuxHost := cluster.NewScriptedLinuxClient("writer")
+	file := linuxHost.OpenFile("output.bam")
+	file.GetLayout()
+	file.ReturnLayoutWithStatistics(4096, 0)
+	page.waitForText("flushes", "awaiting flush")
+	linuxHost.Disconnect()
+	page.waitForText("flushes", "may be incomplete")
+	page.waitForText("flushes", "/output.bam")
+	page.waitForText("health", "At risk")
+	page.waitForText("health-detail", "1 file with a lost flush")
+	page.waitForScript(`document.getElementById("flushes").checkVisibility()`)
+}

@@ -17,6 +17,7 @@ export function setHealth(text, tone, detail) {
 function renderHealth(status, servers) {
   const countServers = (isMatch) => servers.filter((server) => server.state !== "dead" && isMatch(server)).length;
   const problems = [
+    [status.lost_flush_count, "file", "with a lost flush"],
     [status.repair.at_risk_file_count, "file", "at risk"],
     [status.repair.offline_mirror_file_count, "file", "with an offline mirror"],
     [countServers((server) => !server.online), "data server", "offline"],
@@ -24,11 +25,12 @@ function renderHealth(status, servers) {
     [countServers((server) => server.slow), "disk", "slow"],
     [(status.members ?? []).filter((member) => !isMemberHealthy(member)).length, "metadata member", "not in sync"],
     [status.grace.missing_clients?.length ?? 0, "client", "missing"],
+    [status.interrupted_flush_count, "file", "awaiting a flush"],
     [status.pending_repair_count, "repair", "pending"],
   ].filter(([count]) => count > 0);
   const detail = problems.map(([count, noun, condition]) => `${formatCount(count, noun)} ${condition}`).join(" · ");
   if (servers.filter((server) => server.online).length < 2) setHealth("Cannot write", "critical", "Fewer than 2 data servers are online");
-  else if (status.repair.at_risk_file_count > 0) setHealth("At risk", "critical", detail);
+  else if (status.repair.at_risk_file_count > 0 || status.lost_flush_count > 0) setHealth("At risk", "critical", detail);
   else if (problems.length > 0) setHealth("Degraded", "warning", detail);
   else setHealth("Healthy", "good", "");
   setContent("identity", `${status.mds_address} · member ${status.leader_id} · term ${status.term}`);
@@ -98,6 +100,16 @@ function createFileButton(repair) {
   return button;
 }
 
+function renderFlushes(status) {
+  const flushes = status.interrupted_flushes ?? [];
+  const omittedCount = status.interrupted_flush_count + status.lost_flush_count - flushes.length;
+  document.getElementById("flush-card").hidden = flushes.length === 0;
+  setContent("flushes", createTable(["File", "State"], flushes.map((flush) => [
+    escapeName(flush.path) || "unlinked file",
+    flush.lost ? createBadge("may be incomplete", "critical") : createBadge("awaiting flush", "warning"),
+  ])), ...(omittedCount > 0 ? [createNote(`${formatNumber(omittedCount)} more`)] : []));
+}
+
 function createServerBadge(server) {
   if (server.state !== "active") return createBadge(server.online || server.state === "dead" ? server.state : `${server.state}, offline`, server.state === "dead" ? "critical" : "blue");
   if (!server.online) return createBadge("offline", "critical");
@@ -124,6 +136,7 @@ export function renderStatus(status, repairQueue) {
   const servers = status.data_servers ?? [];
   renderHealth(status, servers);
   renderSummary(status, servers);
+  renderFlushes(status);
   renderGrace(status);
   renderRepairs(status, repairQueue ?? []);
   renderServers(status, servers);
