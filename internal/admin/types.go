@@ -53,7 +53,7 @@ type Status struct {
 type InterruptedFlush struct {
 	File object.FileID `json:"file"`
 	Path string        `json:"path"`
-	// IsLost means that the host has lost its lease, or that its write-back found no space.
+	// IsLost means that the host has lost its lease, or that its write-back found no space or stayed blocked.
 	IsLost bool `json:"lost"`
 }
 

@@ -14,55 +14,29 @@ import (
 )
 
 const (
-	// writeBackTimeout exceeds two write-back periods, each the sum of Linux's default dirty_expire_centisecs
-	// and dirty_writeback_centisecs. On 6.1 the first pass starts at the last page of the interrupted flush.
-	writeBackTimeout = 80 * time.Second
-	// retryTimeout exceeds the longest interval at which Linux repeats a delayed request.
-	retryTimeout = 20 * time.Second
-	// requestTimeout exceeds the time from a request for a layout to its refusal or its first write.
-	requestTimeout = 5 * time.Second
 	// maxWriteBackDuration ends the mark of a writer that never pauses, this long after its deadline.
 	maxWriteBackDuration = time.Minute
-	// maxBlockedDuration ends a mark, this long after its deadline, although its host's write-back
-	// is blocked on another file. Two hosts can otherwise wait for each other's marks forever.
-	maxBlockedDuration = 10 * time.Minute
 	// quotaAllowanceBytes is the growth beyond its quota that a marked file is allowed.
 	quotaAllowanceBytes = 1 << 30
 )
 
 // Mark says that a Linux host may hold pages of an interrupted flush.
 type Mark struct {
+	timer
 	// Suspect is the grant that ended without a report from its holder, until its mirrors have been
 	// asked about an interruption. A mark is durable exactly if Suspect is nil.
 	Suspect *Grant
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
-	// deadline is the time by which the host has started its write-back.
-	deadline time.Time
 	// requestTime is the start of the latest write request, whose data the mirrors may not have seen yet.
 	requestTime time.Time
 	// sizeLimit is the file size at which the quota applies again, or zero before the quota is reached.
 	sizeLimit uint64
 }
 
-func (m *Mark) extendDeadline(deadline time.Time) {
-	if deadline.After(m.deadline) {
-		m.deadline = deadline
-	}
-}
-
-// IsDue reports whether a running host has started its write-back.
-func (m *Mark) IsDue(now time.Time) bool { return !now.Before(m.deadline) }
-
 // IsExpired reports whether a running host has finished its write-back. mirrors
 // describes its current grant, and is empty if it has none.
-//
-// delayTime is when a flush of the host was last told to retry, for any file. One thread writes back
-// all files of a mount, so after that retry this file can still need a whole write-back period.
-func (m *Mark) IsExpired(now, delayTime time.Time, mirrors Mirrors) bool {
-	if now.Sub(delayTime) < retryTimeout+writeBackTimeout/2 && now.Sub(m.deadline) < maxBlockedDuration {
-		return false
-	}
+func (m *Mark) IsExpired(now time.Time, mirrors Mirrors) bool {
 	isIdle := mirrors.isIdle() && now.Sub(m.requestTime) >= requestTimeout
 	return m.IsDue(now) && !mirrors.hasFailure() && (isIdle || now.Sub(m.deadline) >= maxWriteBackDuration)
 }
@@ -79,45 +53,50 @@ func (m *Mark) IsExemptFromQuota(size uint64) bool {
 // Barrier holds the marks of one file. Its zero value has none.
 type Barrier struct {
 	Marks map[clientstate.Key]*Mark
-	// hasRefusedChange means that a current mark has delayed a write or a truncate.
-	hasRefusedChange bool
-	// hasStarvedChange means that an earlier mark did, and that no queued change has succeeded since.
-	hasStarvedChange bool
 }
 
 // AddMark records that a flush of client was interrupted or, if suspect is not nil, that it may have been.
-// isNew reports whether client had no mark, and isConfirmed whether the mark must now become durable.
-func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant) (mark *Mark, isNew, isConfirmed bool) {
+// isNew reports whether client had no mark.
+func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant) (mark *Mark, isNew bool) {
 	mark = b.Marks[client]
 	if isNew = mark == nil; isNew {
-		mark = &Mark{}
-		if b.Marks == nil {
-			b.Marks = map[clientstate.Key]*Mark{}
-		}
-		b.Marks[client] = mark
+		mark = b.createMark(client)
 	}
 	if mark.Suspect != nil && suspect != nil && mark.Suspect.Epoch != suspect.Epoch {
 		suspect = nil // The earlier grant would never be examined.
 	}
 	if isNew || mark.Suspect != nil {
 		mark.Suspect = suspect
-		isConfirmed = suspect == nil
 	}
-	mark.extendDeadline(now.Add(writeBackTimeout))
-	return mark, isNew, isConfirmed
+	mark.resetTimer(now)
+	return mark, isNew
 }
 
-// RemoveMark ends the mark of client.
-func (b *Barrier) RemoveMark(client clientstate.Key) {
-	delete(b.Marks, client)
-	b.hasStarvedChange = b.hasStarvedChange || b.hasRefusedChange
-	b.hasRefusedChange = false
+// RecordReclaim is AddMark for a grant that client has discarded in a reclaim. The file's record can hold
+// that grant through further restarts, which interrupt no flush under it and so do not reset the timer.
+func (b *Barrier) RecordReclaim(now time.Time, client clientstate.Key, grant *Grant) (mark *Mark, isNew bool) {
+	if mark = b.Marks[client]; mark == nil || mark.discardedEpoch != grant.Epoch {
+		mark, isNew = b.AddMark(now, client, grant)
+		mark.discardedEpoch = grant.Epoch
+	}
+	return mark, isNew
 }
 
-// RecordClose records that a marked writer has closed the file, so it starves nobody.
-func (b *Barrier) RecordClose() {
-	b.hasRefusedChange = false
-	b.hasStarvedChange = false
+// RestoreMark adds the mark of client that an earlier term stored with checkpoint.
+func (b *Barrier) RestoreMark(now time.Time, client clientstate.Key, checkpoint Checkpoint) *Mark {
+	mark := b.createMark(client)
+	mark.timer = timer{deadline: now.Add(checkpoint.Remaining), updateTime: now, isPaused: true, discardedEpoch: checkpoint.DiscardedEpoch, checkpoint: checkpoint}
+	// The restart may have delayed a write-back that had started.
+	b.PostponeMark(now, client)
+	return mark
+}
+
+func (b *Barrier) createMark(client clientstate.Key) *Mark {
+	if b.Marks == nil {
+		b.Marks = map[clientstate.Key]*Mark{}
+	}
+	b.Marks[client] = &Mark{}
+	return b.Marks[client]
 }
 
 // RecordWriteRequest records that client asks for a layout, or writes through the metadata server.
@@ -140,22 +119,13 @@ func (b *Barrier) IsBlocking(client clientstate.Key) bool {
 	return len(b.Marks) > 0 && b.Marks[client] == nil
 }
 
-// AdmitQueuedChange reports whether a write or a truncate of client that was queued before
-// the current marks may proceed. Its own recall has usually caused them.
-//
-// A writer that never pauses is interrupted by every recall, so a change waits for one
-// mark only. It began before the interrupted call returned, so either order is valid.
-func (b *Barrier) AdmitQueuedChange(client clientstate.Key) bool {
-	if b.IsBlocking(client) && !b.hasStarvedChange {
-		b.hasRefusedChange = true
-		return false
+// IsEndingBeforeRetry reports whether all marks are expected to end before Linux would
+// repeat a request that is refused at refusalTime.
+func (b *Barrier) IsEndingBeforeRetry(now, refusalTime time.Time) bool {
+	for _, mark := range b.Marks {
+		if mark.isPaused || mark.deadline.Sub(refusalTime) > retryTimeout || now.Sub(mark.deadline) > requestTimeout {
+			return false
+		}
 	}
 	return true
-}
-
-// RecordChange records that a write grant or a truncate of client has succeeded.
-func (b *Barrier) RecordChange(client clientstate.Key) {
-	if b.Marks[client] == nil {
-		b.hasStarvedChange = false
-	}
 }

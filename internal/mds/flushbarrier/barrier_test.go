@@ -24,54 +24,40 @@ var (
 
 func TestMarkExpiresOnlyAfterTheWriteBack(t *testing.T) {
 	var barrier Barrier
-	mark, _, _ := barrier.AddMark(startTime, writer, nil)
+	mark, _ := barrier.AddMark(startTime, writer, nil)
 	deadline := startTime.Add(writeBackTimeout)
-	require.False(t, mark.IsExpired(deadline.Add(-1), time.Time{}, nil))
-	require.True(t, mark.IsExpired(deadline, time.Time{}, Mirrors{idleMirror}))
-	require.False(t, mark.IsExpired(deadline, time.Time{}, Mirrors{flushingMirror}))
-	require.True(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), time.Time{}, Mirrors{flushingMirror}))
-	require.False(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), time.Time{}, Mirrors{{IsUnreachable: true}}))
+	require.False(t, mark.IsExpired(deadline.Add(-1), nil))
+	require.True(t, mark.IsExpired(deadline, Mirrors{idleMirror}))
+	require.False(t, mark.IsExpired(deadline, Mirrors{flushingMirror}))
+	require.True(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), Mirrors{flushingMirror}))
+	require.False(t, mark.IsExpired(deadline.Add(maxWriteBackDuration), Mirrors{{IsUnreachable: true}}))
 
 	barrier.RecordWriteRequest(deadline, writer)
-	require.False(t, mark.IsExpired(deadline, time.Time{}, nil))
+	require.False(t, mark.IsExpired(deadline, nil))
 	barrier.PostponeMark(deadline, writer)
-	require.False(t, mark.IsExpired(deadline.Add(retryTimeout-1), time.Time{}, nil))
-	require.True(t, mark.IsExpired(deadline.Add(retryTimeout), time.Time{}, nil))
-}
-
-func TestMarkOutlastsAWriteBackThatIsBlockedOnAnotherFile(t *testing.T) {
-	var barrier Barrier
-	mark, _, _ := barrier.AddMark(startTime, writer, nil)
-	deadline := startTime.Add(writeBackTimeout)
-	require.False(t, mark.IsExpired(deadline.Add(writeBackTimeout/2), deadline, nil))
-	require.True(t, mark.IsExpired(deadline.Add(writeBackTimeout), deadline, nil))
-	limit := deadline.Add(maxBlockedDuration)
-	require.True(t, mark.IsExpired(limit, limit, nil))
+	require.False(t, mark.IsExpired(deadline.Add(retryTimeout-1), nil))
+	require.True(t, mark.IsExpired(deadline.Add(retryTimeout), nil))
 }
 
 func TestSuspicionNeverReplacesAConfirmedMark(t *testing.T) {
 	var barrier Barrier
-	mark, _, isConfirmed := barrier.AddMark(startTime, writer, &Grant{Epoch: 1})
-	require.False(t, isConfirmed)
-	_, _, isConfirmed = barrier.AddMark(startTime, writer, nil)
-	require.True(t, isConfirmed)
+	mark, _ := barrier.AddMark(startTime, writer, &Grant{Epoch: 1})
+	require.NotNil(t, mark.Suspect)
+	barrier.AddMark(startTime, writer, nil)
+	require.Nil(t, mark.Suspect)
 	barrier.AddMark(startTime, writer, &Grant{Epoch: 2})
 	require.Nil(t, mark.Suspect)
 }
 
-func TestQueuedChangeWaitsForOneMarkOnly(t *testing.T) {
+func TestRequestIsHeldOnlyShortlyBeforeTheDeadline(t *testing.T) {
 	var barrier Barrier
-	for range 2 {
-		barrier.AddMark(startTime, writer, nil)
-		require.False(t, barrier.AdmitQueuedChange(other))
-		barrier.RemoveMark(writer)
-
-		barrier.AddMark(startTime, writer, nil)
-		require.True(t, barrier.IsBlocking(other))
-		require.True(t, barrier.AdmitQueuedChange(other))
-		barrier.RecordChange(other)
-		barrier.RemoveMark(writer)
-	}
+	mark, _ := barrier.AddMark(startTime, writer, nil)
+	require.False(t, barrier.IsEndingBeforeRetry(getTimeAt(50), getTimeAt(50)))
+	require.True(t, barrier.IsEndingBeforeRetry(getTimeAt(70), getTimeAt(65)))
+	require.False(t, barrier.IsEndingBeforeRetry(getTimeAt(90), getTimeAt(65)))
+	mark.AdvanceTimer(getTimeAt(70), false)
+	mark.AdvanceTimer(getTimeAt(71), true)
+	require.False(t, barrier.IsEndingBeforeRetry(getTimeAt(71), getTimeAt(65)))
 }
 
 func TestQuotaExemptionIsLimited(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -25,11 +26,12 @@ const maxLayoutCount = 1 << 18
 type clientState struct {
 	mutex sync.Mutex
 	// storedIntents lists the files on which the client had an intent at the restart.
-	storedIntents []object.FileID
-	isUndecided   atomic.Bool
-	fileByLayout  map[uint64]object.FileID
-	// flushDelayTime is when a flush of a Linux host was last told to retry.
-	flushDelayTime time.Time
+	storedIntents  []object.FileID
+	isUndecided    atomic.Bool
+	fileByLayout   map[uint64]object.FileID
+	delayedFlushes flushbarrier.DelayedFlushes
+	// heldRequestCount is the number of requests that wait for a mark beyond holdTimeout.
+	heldRequestCount atomic.Int32
 	// faultTimes holds the latest failure of each mirror, and avoidTimes that of
 	// each server on which one mirror failed twice.
 	faultTimes map[mirrorKey]time.Time
@@ -84,16 +86,16 @@ func (c *clientState) listAvoidedServers() []object.StoreID {
 	return slices.Collect(maps.Keys(c.avoidTimes))
 }
 
-func (c *clientState) recordFlushDelay() {
+func (c *clientState) recordFlushDelay(file object.FileID, isDelayed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.flushDelayTime = time.Now()
+	c.delayedFlushes.RecordResult(time.Now(), file, isDelayed)
 }
 
-func (c *clientState) getFlushDelayTime() time.Time {
+func (c *clientState) hasDelayedFlush() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.flushDelayTime
+	return c.delayedFlushes.IsBlocking(time.Now())
 }
 
 func (c *clientState) hasReachedLayoutLimit() bool {

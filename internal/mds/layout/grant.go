@@ -105,7 +105,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			return err
 		})
 		if isFlushing {
-			m.recordRefusal(entry, client, err)
+			m.recordFlushResult(entry, client, err)
 		}
 	} else {
 		err = m.retryUntilAvailable(ctx, entry, func() error {

@@ -89,7 +89,7 @@ func (m *Manager) Write(ctx context.Context, client clientstate.Key, file object
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
 			err := m.writeOnce(ctx, entry, client, offset, data)
-			m.recordRefusal(entry, client, err)
+			m.recordFlushResult(entry, client, err)
 			return err
 		})
 		if !errors.Is(err, recovery.ErrMustWait) || time.Now().After(deadline) || ctx.Err() != nil {

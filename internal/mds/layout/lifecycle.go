@@ -47,8 +47,7 @@ func (m *Manager) CompleteReclaim(client clientstate.Key) {
 			if !entry.File.IsHeldBy(client) {
 				return
 			}
-			// Linux discards its layouts in the reclaim, in the middle of a flush too.
-			m.suspectWriter(entry, client)
+			m.suspectReclaimer(entry, client)
 			if entry.File.CompleteReclaim(client) {
 				m.reclaimedIntentCount.Add(1)
 			} else {

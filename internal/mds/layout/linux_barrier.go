@@ -23,6 +23,8 @@ const (
 	// The queries about a suspect grant follow after one to two times suspectDelay, unless they are needed
 	// sooner. After a restart, those about all open files would otherwise delay the clients.
 	suspectDelay = 10 * time.Second
+	// maxHeldRequestCount limits clientState.heldRequestCount, because each request occupies a session slot.
+	maxHeldRequestCount = 8
 )
 
 // Opens is what the Manager needs to know about open files. No entry may be locked during a call.
@@ -44,6 +46,14 @@ func (m *Manager) suspectWriter(entry *filestate.Entry, client clientstate.Key) 
 	}
 }
 
+// suspectReclaimer is suspectWriter for a reclaim, in which Linux discards its layouts, in the middle of a flush too.
+func (m *Manager) suspectReclaimer(entry *filestate.Entry, client clientstate.Key) {
+	if grant := findLinuxGrant(entry, client); grant != nil {
+		mark, isNew := entry.Barrier.RecordReclaim(time.Now(), client, grant)
+		m.applyMark(entry, client, mark, isNew)
+	}
+}
+
 // examineReturn marks client if args, which returns its layout, shows an interrupted flush.
 func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutReturnArgs) {
 	layout := entry.Layouts[client]
@@ -60,15 +70,21 @@ func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, 
 }
 
 func (m *Manager) addMark(entry *filestate.Entry, client clientstate.Key, suspect *flushbarrier.Grant) {
-	mark, isNew, isConfirmed := entry.Barrier.AddMark(time.Now(), client, suspect)
-	if isConfirmed {
-		m.storeMark(entry.File.ID, client)
+	mark, isNew := entry.Barrier.AddMark(time.Now(), client, suspect)
+	m.applyMark(entry, client, mark, isNew)
+}
+
+func (m *Manager) applyMark(entry *filestate.Entry, client clientstate.Key, mark *flushbarrier.Mark, isNew bool) {
+	m.storeMark(time.Now(), entry.File.ID, client, mark)
+	if isNew {
+		m.watchMark(entry, client, mark)
 	}
-	if !isNew {
-		return
-	}
+}
+
+// watchMark reviews mark in the background until it ends.
+func (m *Manager) watchMark(entry *filestate.Entry, client clientstate.Key, mark *flushbarrier.Mark) {
 	delay := suspectDelay + rand.N(suspectDelay)
-	if isConfirmed {
+	if mark.Suspect == nil {
 		delay = 0
 	}
 	// The pin keeps the mark in memory.
@@ -91,7 +107,7 @@ func (m *Manager) removeMark(entry *filestate.Entry, client clientstate.Key) {
 	if entry.Barrier.Marks[client].Suspect == nil {
 		m.deleteStoredMark(entry.File.ID, client)
 	}
-	entry.Barrier.RemoveMark(client)
+	delete(entry.Barrier.Marks, client)
 	entry.WakeWaiters()
 }
 
@@ -101,7 +117,6 @@ func (m *Manager) removeMark(entry *filestate.Entry, client clientstate.Key) {
 func (m *Manager) closeMark(entry *filestate.Entry, client clientstate.Key) {
 	if mark := entry.Barrier.Marks[client]; mark != nil && !mark.IsWriterLost && m.Sessions.HasClient(client) {
 		m.removeMark(entry, client)
-		entry.Barrier.RecordClose()
 	}
 }
 
@@ -146,13 +161,16 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	if !m.examineSuspect(entry, client, mark) {
 		return
 	}
-	if m.Sessions.IsInGrace(client) {
-		// The host has neither reclaimed its opens nor been able to write.
-		entry.Barrier.PostponeMark(time.Now(), client)
+	file := entry.File.ID
+	now := time.Now()
+	isInGrace := m.Sessions.IsInGrace(client)
+	mark.AdvanceTimer(now, isInGrace || m.getClient(client).hasDelayedFlush())
+	m.storeMark(now, file, client, mark)
+	if isInGrace {
+		// The host has not reclaimed its opens.
 		return
 	}
-	file := entry.File.ID
-	isDue := mark.IsDue(time.Now())
+	isDue := mark.IsDue(now)
 	m.Files.Suspend(entry)
 	isClosed := !m.opens.HasWriteOpen(client, file)
 	isRunning := isDue && !isClosed && m.probeClient(client, file)
@@ -165,10 +183,19 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	case entry.Barrier.Marks[client] != mark:
 	case isClosed:
 		m.closeMark(entry, client)
+	case mark.HasExceededPauseLimit():
+		m.recordLostFlush(file)
+		m.removeMark(entry, client)
 	case isDue && !isRunning:
 		// A host that resumes needs time to start its write-back.
 		entry.Barrier.PostponeMark(time.Now(), client)
-	case isRunning && mark.IsExpired(time.Now(), m.getClient(client).getFlushDelayTime(), mirrors):
+	case isRunning && mark.IsExpired(time.Now(), mirrors):
+		// The host has no write to finish, so a grant reserved for it would only delay the waiters.
+		if layout := entry.Layouts[client]; layout == nil || !layout.HasWrite {
+			entry.File.AbandonIntent(client)
+		}
+		entry.File.ReleaseReservation(client)
+		m.Scheduler.Schedule(entry)
 		m.removeMark(entry, client)
 	}
 }
@@ -184,15 +211,16 @@ func (m *Manager) probeClient(client clientstate.Key, file object.FileID) bool {
 	return err == nil || isStatus
 }
 
-// awaitMarks returns recovery.ErrMustWait if isBlocked stays true for holdTimeout.
-func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, isBlocked func() bool) error {
+// awaitMarks returns recovery.ErrMustWait if isBlocked stays true for holdTimeout. A request of Linux,
+// which would sleep up to 15 s before its retry, is held longer if the marks are about to end.
+func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, client clientstate.Key, isBlocked func() bool) error {
 	if !isBlocked() {
 		return nil
 	}
-	for client, mark := range maps.Clone(entry.Barrier.Marks) {
-		m.examineSuspect(entry, client, mark)
+	for writer, mark := range maps.Clone(entry.Barrier.Marks) {
+		m.examineSuspect(entry, writer, mark)
 	}
-	return m.retryUntilAvailable(ctx, entry, func() error {
+	checkMarks := func() error {
 		switch {
 		case entry.IsDeleted():
 			return syscall.ESTALE
@@ -200,7 +228,21 @@ func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, isBloc
 			return recovery.ErrMustWait
 		}
 		return nil
-	}, nil)
+	}
+	err := m.retryUntilAvailable(ctx, entry, checkMarks, nil)
+	if !errors.Is(err, recovery.ErrMustWait) || !m.Sessions.IsLinuxClient(client) {
+		return err
+	}
+	heldRequestCount := &m.getClient(client).heldRequestCount
+	defer heldRequestCount.Add(-1)
+	if heldRequestCount.Add(1) > maxHeldRequestCount {
+		return err
+	}
+	refusalTime := time.Now()
+	for errors.Is(err, recovery.ErrMustWait) && ctx.Err() == nil && m.ctx.Err() == nil && entry.Barrier.IsEndingBeforeRetry(time.Now(), refusalTime) {
+		err = m.retryUntilAvailable(ctx, entry, checkMarks, nil)
+	}
+	return err
 }
 
 // awaitFlushes delays a request of client for the size and the change attribute, which
@@ -212,7 +254,7 @@ func (m *Manager) awaitFlushes(ctx context.Context, entry *filestate.Entry, clie
 			return recovery.ErrMustWait
 		}
 	}
-	return m.awaitMarks(ctx, entry, func() bool { return entry.Barrier.IsBlocking(client) })
+	return m.awaitMarks(ctx, entry, client, func() bool { return entry.Barrier.IsBlocking(client) })
 }
 
 // isReportExpected reports whether a request of client may have overtaken another host's report of

@@ -102,9 +102,7 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 		entry.Barrier.RecordWriteRequest(time.Now(), client)
 	}
 	err := m.queueChange(ctx, entry, client, waiter, attempt)
-	if err == nil {
-		entry.Barrier.RecordChange(client)
-	} else if isWrite {
+	if err != nil && isWrite {
 		entry.Barrier.PostponeMark(time.Now(), client)
 	}
 	return err
@@ -119,12 +117,12 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
 	}
 	isBlocked := func() bool { return barrier.IsBlocking(client) && !isContinuing() || isBehindOwnMark() }
-	if err := m.awaitMarks(ctx, entry, isBlocked); err != nil {
+	if err := m.awaitMarks(ctx, entry, client, isBlocked); err != nil {
 		return err
 	}
 	entry.ChangeCount++
 	err := m.awaitGrant(ctx, entry, waiter, func() error {
-		if isBehindOwnMark() || !isContinuing() && !barrier.AdmitQueuedChange(client) {
+		if isBlocked() {
 			return errFlushInterrupted
 		}
 		if intent := entry.File.Intent; intent.SavesWithoutCommit && intent.Client != client {

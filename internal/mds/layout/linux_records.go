@@ -2,11 +2,14 @@ package layout
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -19,10 +22,34 @@ func makeMarkKey(file object.FileID, client clientstate.Key) []byte {
 	return records.MakeKey(records.PrefixInterruptedFlush, uint64(file), uint64(client))
 }
 
-func (m *Manager) storeMark(file object.FileID, client clientstate.Key) {
-	m.Logger.Info("a flush of a Linux host was interrupted", "file", file, "client", client)
-	records.Set(m.Leader, makeMarkKey(file, client), emptyValue)
-	m.storedMarks.Store(layoutKey{client, file}, nil)
+// storeMark brings the record of a confirmed mark up to date.
+func (m *Manager) storeMark(now time.Time, file object.FileID, client clientstate.Key, mark *flushbarrier.Mark) {
+	if mark.Suspect != nil {
+		return
+	}
+	checkpoint, isChanged := mark.UpdateCheckpoint(now, m.getClient(client).hasDelayedFlush())
+	if !isChanged {
+		return
+	}
+	records.Set(m.Leader, makeMarkKey(file, client), &checkpoint)
+	if _, isKnown := m.storedMarks.Swap(layoutKey{client, file}, nil); !isKnown {
+		m.Logger.Info("a flush of a Linux host was interrupted", "file", file, "client", client)
+	}
+}
+
+// restoreMark continues the mark of client whose record has the value encoded.
+func (m *Manager) restoreMark(entry *filestate.Entry, client clientstate.Key, encoded []byte) error {
+	var checkpoint flushbarrier.Checkpoint
+	if err := xdr.Unmarshal(encoded, &checkpoint); err != nil {
+		return fmt.Errorf("mark of client %x on file %d: %w", client, entry.File.ID, err)
+	}
+	if checkpoint.HasDelayedFlush {
+		const unknownFile object.FileID = 0
+		m.getClient(client).recordFlushDelay(unknownFile, true)
+	}
+	m.storedMarks.Store(layoutKey{client, entry.File.ID}, nil)
+	m.watchMark(entry, client, entry.Barrier.RestoreMark(time.Now(), client, checkpoint))
+	return nil
 }
 
 func (m *Manager) deleteStoredMark(file object.FileID, client clientstate.Key) {
@@ -63,14 +90,15 @@ func (m *Manager) deleteFlushRecords(entry *filestate.Entry) {
 // can leave the record of a deleted file, which is removed here.
 func (m *Manager) loadFlushRecords() error {
 	for _, prefix := range []records.Prefix{records.PrefixLostFlush, records.PrefixInterruptedFlush} {
-		var keys [][]byte
-		if err := records.ScanKeys(m.Leader, records.MakeKey(prefix), nil, func(key, _ []byte) bool {
+		var keys, values [][]byte
+		if err := records.ScanKeys(m.Leader, records.MakeKey(prefix), nil, func(key, value []byte) bool {
 			keys = append(keys, slices.Clone(key))
+			values = append(values, slices.Clone(value))
 			return true
 		}); err != nil {
 			return err
 		}
-		for _, key := range keys {
+		for index, key := range keys {
 			entry, err := m.Files.Lock(object.FileID(records.GetKeyField(key, 0)))
 			switch {
 			case errors.Is(err, syscall.ESTALE):
@@ -81,9 +109,12 @@ func (m *Manager) loadFlushRecords() error {
 			case prefix == records.PrefixLostFlush:
 				m.lostFlushes.Store(entry.File.ID, nil)
 			default:
-				m.addMark(entry, clientstate.Key(records.GetKeyField(key, 1)), nil)
+				err = m.restoreMark(entry, clientstate.Key(records.GetKeyField(key, 1)), values[index])
 			}
 			m.Files.Unlock(entry)
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

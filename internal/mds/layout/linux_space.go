@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -26,12 +27,10 @@ func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key
 	return quotaErr
 }
 
-// recordRefusal records the consequences of err, the result of a request with pages to write.
-func (m *Manager) recordRefusal(entry *filestate.Entry, client clientstate.Key, err error) {
-	switch {
-	case errors.Is(err, recovery.ErrMustWait):
-		m.getClient(client).recordFlushDelay()
-	case errors.Is(err, recovery.ErrNoSpace), errors.Is(err, syscall.EDQUOT):
+// recordFlushResult records the consequences of err, the result of a request with pages to write.
+func (m *Manager) recordFlushResult(entry *filestate.Entry, client clientstate.Key, err error) {
+	m.getClient(client).recordFlushDelay(entry.File.ID, errors.Is(err, recovery.ErrMustWait) || errors.Is(err, nfs4.ErrRecallConflict))
+	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {
 		m.recordDiscardedPages(entry, client)
 	}
 }
