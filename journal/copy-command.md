@@ -27,4 +27,5 @@ Memory is the peak resident size. The first default was 32; it is now 128, becau
 small. One 2 GiB file of random bytes took 7.7 s and 79 MiB to the cluster, and 2.0 s and 50 MiB back.
 
 The mode and mtime are set after the close. An explicit mtime recalls the writer's layout, so setting
-it on the open file would add a callback to every file.
+it on the open file would add a callback to every file. That callback is [gone](small-files.md), so a temporary file in the
+cluster now gets them before its close.

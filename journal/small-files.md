@@ -18,3 +18,120 @@ The deliberate differences: the two temporary SAM files are omitted, because the
 engine's own start (1,700 opens) happens once for a run, and is omitted. The trace shows no page faults, so a library is read
 as 16 KiB. The executor writes the result record, as on a cluster, so that the engine has something to poll.
 The skew of the inputs and the 256 work directories (Nextflow's layout) are assumptions, not measurements.
+
+## Sequential steps for each file
+
+A client that printed every compound, beside `mount --log-requests`, gave these counts. A step is one round trip that the
+caller waits for, to the MDS or to the mirrors. The number in parentheses is those that also wait for a sync. "Before" already
+has the metadata cache.
+
+| Tool | Before | After | What remains |
+|---|---|---|---|
+| `tar -x` as root | 8 (7) and a recall | 5 (5) | Create, data, commit with mtime, chown, chmod |
+| `tar -x` as another user | 6 (5) and a recall | 3 (3) | Create, data, commit with mtime |
+| `cp -a` | 7 (6) and a recall | 4 (4) | The same, and chmod |
+| `cp -r` | 3 (3) | 3 (3) | Create, data, commit |
+| `rsync -a` | 15 (8) and a recall | 13 (7) | 5 lookups and an OPEN of the released file, which is still open for writing at the MDS |
+| `make`: write, then `mv` | 7 (4) | 7 (4) | 3 such lookups |
+| SQLite, one transaction | 28 | 23 | 8 lock changes, 3 saves, the journal's create, chown and removal, 6 lookups or `fstat` calls |
+| `rm -rf` | 1 (1) | 1 (1) | |
+| `mirrorfs cp`, counted in the source | 7 (5) | 6 (4) | Lookup, create, data, commit with attributes, close, rename |
+
+Commit 25c4cba then made `fstat` exact, which gave about 4 requests back to each SQLite transaction. All times below precede it.
+
+## The changes
+
+- **SETATTR shares the compound of the commit and the layout return** (1d8e1f5). An explicit mtime made the MDS recall the
+  caller's own layout. Admitting it under the intent was rejected, because a later revocation takes the mtime from the
+  mirrors. Returning the layout first changes no rule of the MDS. Two traps appeared. A compound with layout operations
+  was not replayable, so a truncate could run twice across a restart. And a SETATTR that waits for a recall blocks the
+  update that would return that layout, so it now gets `NFS4ERR_DELAY` and is sent again alone.
+- **A SETATTR's result is cached.** The watch began before the change and was invalidated by it. That saves one lookup for each
+  change by path: tar needs 3 steps to finish a directory instead of 5 or 6.
+- **LOCK carries a GETATTR**, which the mount needs to revalidate its pages: 5 steps of each SQLite transaction.
+- **`mirrorfs cp` sets the attributes before the close** (9af9f7c), which pays for the rename from the temporary name.
+- **Chains** (651ac52). Appends and unaligned overwrites must not overtake each other, and each waited for the previous one's
+  sync. The order is needed only for visibility and for the log, so up to 16 now share a sync. Overwrites travel in one call.
+  Appends are one UNSTABLE WRITE after another, because each can fill a message and because a refusal must prove that the append
+  is absent. So an append stream still pays one network round trip for each MiB. Announcing a run of appends as one would
+  let them travel in parallel, but an MDS restart would then fence every streaming file. `test/simulation` sends no chains.
+
+The first four were counted one by one, but timed only together. Chains were timed alone, on a busy machine, in 3 alternating
+runs of `bench/posix.sh mirrorfs DIRECTORY ordered_writes`:
+
+| Seconds | 035220a | Before chains | With chains |
+|---|---|---|---|
+| Append 256 MiB | 0.36, 0.47, 0.38 | 0.98, 0.85, 0.98 | 0.41, 0.45, 0.45 |
+| 2,000 random overwrites of 1,000 bytes | 0.88, 0.84, 0.75 | 3.02, 2.95, 2.93 | 0.72, 0.80, 1.03 |
+
+That `Write` waits for a grant adds no step: a create brings its grant, and otherwise the LAYOUTGET only moves before the write.
+
+## One machine
+
+32 cores, nothing else running, `bench/posix.sh`, 3 alternating runs. The host took much CPU time in the first runs: the cores
+waited 212, 107 and 20 s beside 035220a and GlusterFS, and 166, 33 and 11 s beside 651ac52 and CephFS. The third values are
+the best comparison.
+
+| Workload | 035220a | 651ac52 | Peer |
+|---|---|---|---|
+| Untar of 1,278 entries as root, s | 7.61, 8.48, 7.16 | 8.86, 5.88, 5.40 | CephFS 5.67, 5.08, 4.97 |
+| With another user's defaults | 5.94, 7.15, 5.33 | 4.24, 3.88, 3.51 | 3.87, 3.46, 3.80 |
+| `rm -rf` | 2.09, 2.39, 1.77 | 1.33, 1.31, 1.20 | 3.16, 2.82, 3.01 |
+| `cp -r` | 1.24, 1.14, 1.02 | 1.35, 1.14, 1.03 | 1.15, 0.96, 1.04 |
+| `rsync -a` | 1.75, 1.88, 1.70 | 1.89, 1.55, 1.37 | 1.07, 0.87, 0.92 |
+| SQLite, 50 transactions | 1.04, 1.01, 1.00 | 1.13, 0.93, 0.83 | 1.31, 1.37, 1.40 |
+| `make`, 100 targets | 1.10, 1.11, 0.93 | 1.24, 0.97, 0.93 | 1.68, 1.63, 1.72 |
+| Append 256 MiB | 1.06, 0.42, 0.37 | 0.55, 0.42, 0.45 | |
+| Unaligned overwrites | 1.33, 0.77, 0.72 | 0.72, 0.65, 0.69 | |
+| `mirrorfs cp`, 2,000 files | 0.56, 0.37, 0.33 | 0.54, 0.36, 0.35 | |
+| Create + 16 KiB + fsync + close, files/s | 3,860, 4,279, 6,538 | 2,647, 6,183, 6,758 | GlusterFS 1,051, 2,028, 2,018 |
+| 4 KiB append + fsync, writes/s | 11,713, 22,958, 33,017 | 16,311, 32,885, 36,354 | |
+| `bench tasks`, 4 mounts, tasks/s | 37, 64, 113 | 61, 103, 144 | |
+
+**The roofline.** A durable step takes about 0.9 ms here (`rm -rf`), of which a bare `fdatasync` is 0.15 to 0.3 ms. Untar takes the
+number of its steps times that. Twice the speed of CephFS means 1.9 ms for each entry, or 0.4 ms for each of root's five steps.
+With 64 threads a step takes 3 ms, and the CPU profiles of the MDS and the mount are flat; the likely cause is that seven logs
+sync on one disk.
+
+## Separate machines
+
+One run each, shortly before 9af9f7c, with 3 members of 8 cores and 8 data servers of 2. The software network had a round trip of
+3.4 to 4.5 ms by TCP connect, not the 2 ms of the targets. Processors differ by up to 2x. Files are 6 directories deep.
+
+| ms for each file, idle | 035220a, a follower | Now, the same follower | The other follower | The leader |
+|---|---|---|---|---|
+| `rename` after a write | 71 | 23 | 26 | 17 |
+| Untar as root | 85 | 57 | 71 | 51 |
+| Untar with another user's defaults | 66 | 34 | 46 | 32 |
+| `cp -r` | 41 | 38 | 44 | 31 |
+| `rm -rf` | 23 | 14 | 19 | 10 |
+
+A step at the MDS is 2 round trips through the leader and 3 through a follower. At 2 ms, the floor is thus 8 or 12 ms for a
+`rename` with its lookup, 18 or 26 ms for root's untar, and 10 or 14 ms for another user's.
+
+`bench tasks` ran on 1,200 mounts, 75 on each of 16 hosts with 8 cores, in a closed loop. It created 1,493 files/s with cold caches
+and **2,185 files/s** in the next 15 s, with no error, wrong byte or stale lookup. By host, `open` had a p50 of 0.5 to 0.8 ms and
+a p99 of 115 to 152 ms, and a create a p50 of 62 to 97 ms. The target is 20,000/s. There are two limits:
+
+- One host alone saturates at 275 files/s, or about 70 ms of CPU time for each task, two thirds of it in the kernel. A task
+  walks about 115 paths, and each component is a FUSE request, because the kernel caches no names.
+- The leader used 3.5 cores, or 1.6 ms for each file, with a flat profile: 10% for callbacks and 7% for watches. Each `mkdir`
+  in a shared directory invalidates that directory's attributes on every host that walks through it.
+
+## Tried or rejected
+
+| Idea | Result |
+|---|---|
+| Pass LOOKUPs to other goroutines while the FUSE device has a backlog | 116, 135, 173 tasks/s against 130, 148, 157 on a busy machine: no gain |
+| No pause between a data server's syncs | 6,069, 6,531, 7,239 creates/s against 5,407, 7,521, 5,935 there: within the noise |
+| Delay chown and chmod until the close | Not built. It saves 2 of root's 5 steps, but a change that has returned would be invisible to other hosts. |
+| LAYOUTCOMMIT beside the WRITE | Not built. It saves 1 step, but the commit could carry no receipt, by which the MDS detects an old disk. |
+| Answer a create before its sync | Not built. The reply would reveal metadata that is not durable. |
+
+## Next steps
+
+1. Let the kernel cache the names of directories under the lease. That is most of a task's CPU time.
+2. Give a file's only writer a lease on its attributes. It would remove the lookups in the rows for rsync, `make` and SQLite and
+   the one before a `rename`. With a recall at another host's lookup, it would also make the delayed chown and chmod exact.
+3. Send the truncate and the LAYOUTGET of an `O_TRUNC` open with its OPEN. That saves 2 of 6 steps, and needs a replay record.
+4. Model chains in the simulation.
