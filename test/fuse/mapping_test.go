@@ -185,3 +185,16 @@ func TestTruncatingOpenDiscardsDirtyPages(t *testing.T) {
 	writeFile(t, cluster.getPath(0, "file"), "new")
 	require.Equal(t, "new", readFile(t, cluster.getPath(1, "file")))
 }
+
+// The mount stores the last byte of an append in the kernel's page. If that is the page's only byte, no READ follows.
+// Linux 6.1 keeps that page after the write, whereas newer kernels drop it themselves.
+func TestStoreToAppendedFirstByteOfPageIsSaved(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	path := cluster.getPath(0, "file")
+	file := openFile(t, path, os.O_RDWR|os.O_CREATE)
+	_, err := openFile(t, path, os.O_WRONLY|os.O_APPEND).WriteString("a")
+	require.NoError(t, err)
+	mapFile(t, file, 1, readWriteProtection)[0] = 'b'
+	require.NoError(t, file.Sync())
+	require.Equal(t, "b", readFile(t, cluster.getPath(1, "file")))
+}

@@ -96,6 +96,8 @@ func (fs *fileSystem) publishExtension(n *node, written byteRange, data []byte) 
 	defer n.pages.setExtension(byteRange{})
 	count := written.end - written.start
 	n.raiseSize(written.end)
+	// A page whose only byte is stored needs no READ, so it would stay outdated unless it is dropped.
+	n.wasCached.Store(true)
 	return translateNotificationError(n, fs.connection.StoreData(n.id, written.end-1, data[count-1:count]))
 }
 
