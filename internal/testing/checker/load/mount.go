@@ -100,7 +100,11 @@ func (c mountClient) OpenAt(ctx context.Context, parent client.Handle, name stri
 	})
 }
 
+// Lookup uses the embedded client beside an NFS mount, whose lstat can answer from attributes that are 60 s old.
 func (c mountClient) Lookup(ctx context.Context, parent client.Handle, name string) (client.Attributes, error) {
+	if c.mount.IsNFS {
+		return c.Client.Lookup(ctx, parent, name)
+	}
 	path := c.getPath(parent, name)
 	return runSystemCall(ctx, func() (client.Attributes, error) {
 		var status unix.Stat_t
