@@ -41,7 +41,7 @@ func (n *node) makeAnnouncement() proxy.Announcement {
 }
 
 // serveForwarder serves the clients of a forwarder as if they had connected to the NFS port.
-func (n *node) serveForwarder(s *service, forwarder net.Conn, offersAdvice bool) {
+func (n *node) serveForwarder(s *service, forwarder *tls.Conn, offersAdvice bool) {
 	proxy.ServeStreams(s.ctx, forwarder, func(connection net.Conn) {
 		permit := n.nfsPort.admitConnection(connection)
 		if permit == nil {

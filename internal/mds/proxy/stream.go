@@ -75,7 +75,11 @@ func NewStreamDialer(key clusterkey.Key, protocol string) DialFunc {
 			return nil, err
 		}
 		upstream, err := dialer.OpenStream(ctx, leaderAddress, func(ctx context.Context) (net.Conn, error) {
-			return dialOperatorPort(ctx, key, leaderAddress, protocol)
+			connection, err := dialOperatorPort(ctx, key, leaderAddress, protocol)
+			if err != nil {
+				return nil, err
+			}
+			return addCompression(connection), nil
 		})
 		if err != nil {
 			return nil, err
@@ -91,8 +95,8 @@ func NewStreamDialer(key clusterkey.Key, protocol string) DialFunc {
 }
 
 // ServeStreams calls serve for each client that a forwarder sends over connection, until that or ctx ends.
-func ServeStreams(ctx context.Context, connection net.Conn, serve func(client net.Conn)) {
-	multiplex.Serve(ctx, connection, func(stream net.Conn) {
+func ServeStreams(ctx context.Context, connection *tls.Conn, serve func(client net.Conn)) {
+	multiplex.Serve(ctx, addCompression(connection), func(stream net.Conn) {
 		var header streamHeader
 		if binary.Read(stream, binary.BigEndian, &header) != nil {
 			return
