@@ -30,7 +30,7 @@ func (s *site) startForwarders() (serverByAddress map[string]*server) {
 		serverByAddress[address] = s.startDataServer(host, "--directory", filepath.Join(s.directory, host), "--nfs-listen", address)
 	}
 	s.waitForOnlineCount(len(serverByAddress))
-	for range proxy.MinForwarderCount * proxy.ClientsPerForwarder {
+	for range proxy.MinClientCount {
 		s.connectAsRoot(squashedHost, s.nfsAddresses...)
 	}
 	return serverByAddress

@@ -18,11 +18,10 @@ const (
 	// A few busy clients are therefore never delayed.
 	activityPeriod     = 50 * time.Millisecond
 	minBusyStreamCount = 16
-	fullBatchSize      = 16 << 10
-	// Requests arrive one by one. Their delay keeps the 25 forwarders of 1,200 clients
-	// below 10,000 packets/s at the leader. Replies arrive in the bursts of a group commit.
+	fullBatchSize      = 32 << 10
+	// Requests arrive one by one, and replies in the bursts of a group commit.
 	requestFlushDelay = 2 * time.Millisecond
-	replyFlushDelay   = 500 * time.Microsecond
+	replyFlushDelay   = time.Millisecond
 )
 
 // sendQueue joins the frames of all streams into few writes.

@@ -15,9 +15,12 @@ import (
 
 // See journal/forwarders.md for these values.
 const (
-	// ClientsPerForwarder is enough for requests to share packets, and leaves a data server most of its CPU.
-	// The leader serves about as many active clients itself.
-	ClientsPerForwarder = 48
+	// MinClientCount is the number of clients from which a cluster uses forwarders.
+	MinClientCount = 144
+	// clientsPerForwarder is enough for requests to share packets, and leaves a data server most of its CPU.
+	clientsPerForwarder = 96
+	// maxDirectClientCount is about the number of active clients that the leader serves directly.
+	maxDirectClientCount = 48
 	// MinForwarderCount keeps the forwarders from being fewer than the members that they relieve.
 	MinForwarderCount = 3
 	// busyPeriod spans several queries of each active client, so that none returns to a busy leader.
@@ -43,7 +46,7 @@ type AdvisorConfig struct {
 // active. The idle clients of a large cluster wait at the forwarders, because they may all start at once.
 type Advisor struct {
 	config AdvisorConfig
-	// activeQueries has a token for each query of ClientsPerForwarder active clients. It
+	// activeQueries has a token for each query of maxDirectClientCount active clients. It
 	// thus detects a busy cluster without any cost on the path of an NFS request.
 	activeQueries *rate.Limiter
 
@@ -56,8 +59,8 @@ type Advisor struct {
 // NewAdvisor returns an Advisor that regards the cluster as idle.
 func NewAdvisor(config AdvisorConfig) *Advisor {
 	// The interval of a client is random, with a mean of three quarters of its limit.
-	queryRate := rate.Every(route.QueryInterval * 3 / 4 / ClientsPerForwarder)
-	return &Advisor{config: config, activeQueries: rate.NewLimiter(queryRate, ClientsPerForwarder)}
+	queryRate := rate.Every(route.QueryInterval * 3 / 4 / maxDirectClientCount)
+	return &Advisor{config: config, activeQueries: rate.NewLimiter(queryRate, maxDirectClientCount)}
 }
 
 // NewProgram returns the RPC program for a connection from host.
@@ -96,7 +99,11 @@ func (a *Advisor) getAdvice(now time.Time, host netip.Addr, query route.Query) *
 
 // selectForwarders returns at most one data server of each host, or nil for a small cluster.
 func (a *Advisor) selectForwarders() (addresses []string) {
-	limit := min(a.config.CountClients()/ClientsPerForwarder, route.MaxForwarderCount)
+	clientCount := a.config.CountClients()
+	if clientCount < MinClientCount {
+		return nil
+	}
+	limit := min(max(clientCount/clientsPerForwarder, MinForwarderCount), route.MaxForwarderCount)
 	isSelectedByHost := map[netip.Addr]bool{}
 	for _, address := range a.config.ListDataServers() {
 		endpoint, err := netip.ParseAddrPort(address)

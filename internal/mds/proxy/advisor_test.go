@@ -28,9 +28,9 @@ func newTestAdvisor(clientCount int, dataServers ...string) *Advisor {
 func TestForwardersGrowWithTheClientsAndShareNoHost(t *testing.T) {
 	dataServers := []string{"192.0.2.11:2050", "192.0.2.11:2051", "192.0.2.12:2050", "192.0.2.13:2050", "192.0.2.14:2050"}
 	for clientCount, expected := range map[int][]string{
-		3*ClientsPerForwarder - 1: nil,
-		3 * ClientsPerForwarder:   {dataServers[0], dataServers[2], dataServers[3]},
-		9 * ClientsPerForwarder:   {dataServers[0], dataServers[2], dataServers[3], dataServers[4]},
+		MinClientCount - 1:      nil,
+		MinClientCount:          {dataServers[0], dataServers[2], dataServers[3]},
+		9 * clientsPerForwarder: {dataServers[0], dataServers[2], dataServers[3], dataServers[4]},
 	} {
 		advice := newTestAdvisor(clientCount, dataServers...).getAdvice(time.Now(), clientHost, route.Query{})
 		require.Equal(t, expected, advice.Forwarders, "%d clients", clientCount)
@@ -52,7 +52,7 @@ func TestLeaderIsAdvisedOnlyWhileFewClientsAreActive(t *testing.T) {
 		return directCount
 	}
 	require.Equal(t, 40, countDirectClients(40))
-	require.Less(t, countDirectClients(1200), 2*ClientsPerForwarder)
+	require.Less(t, countDirectClients(1200), 2*maxDirectClientCount)
 	require.Zero(t, countDirectClients(1200))
 	now = now.Add(busyPeriod)
 	require.Equal(t, 1, countDirectClients(1))
