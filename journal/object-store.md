@@ -153,6 +153,8 @@ The comparison led to these changes:
 
 ## Limits
 
+[store-cleaning.md](store-cleaning.md) has the later changes to cleaning and defragmentation.
+
 - Nothing defragments an object. The cleaner moves blocks in log order.
 - A write to a full store waits for the cleaning of at least one segment and a checkpoint. That took up
   to 69 ms with segments of 16 MiB, and is unmeasured with 64 or 256 MiB. Segments that are 90% live

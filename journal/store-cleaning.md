@@ -1,0 +1,105 @@
+# Cleaning and defragmenting the store
+
+## The cleaner read the whole log
+
+A long nightly run read about as much as it wrote. A thirtieth of the run has the same load for each server:
+`bench nightly --clients 40 --open-files 833 --data-servers 3 --live-data 273MiB --faults none --duration 200s`.
+Its data servers' `/proc/PID/io` showed reads of 6% until the first segment was cleaned, and then steps of whole
+segments. The cleaner read a segment to learn who owns its blocks. Reading only the frame headers is no fix: about one
+block in five is a header.
+
+The index now has a list of pages for each segment. A write adds its page unless the page already points into that
+segment. The list is only a hint, so the format version is unchanged: if live blocks remain, the cleaner scans the
+segment as before. A rebuild makes the lists again, and the backup omits them.
+
+| A thirtieth of the run, one run each | Read, MiB | Written, MiB | Share |
+|---|---|---|---|
+| 035220a | 3,967 | 4,637 | 86% |
+| Before the change | 4,519 | 5,007 | 90% |
+| Page lists (63647f3) | 599 | 4,843 | 12% |
+| All changes of this entry | 516 | 4,556 | 11% |
+
+The full run on an idle 32-core machine, 60,000/s for 180 s, with and without this entry's four speed changes. There
+was time for **one run each**, not three.
+
+| | Without | With |
+|---|---|---|
+| Read and written in the first 180 s | 65.4 and 84.2 GiB (78%) | 11.7 and 100.0 GiB (12%) |
+| Read requests in that time | 0.95 million | 2.54 million |
+| Saved writes/s | About 51,000, from the progress lines | 59,943 |
+| Latency | Stopped after 235 s, without a report | p50 52 ms, p99 8.3 s, longest 11.1 s |
+
+The final check is not included; 20 s later the share was 17%. The backlog does not grow: 10,221 operations were queued
+at the end. But the rate alternates between about 45,000 and 80,000/s. The run wrote 569 MiB/s, and fio sustained 556
+on such a disk, with the same slow periods (nightly-speed.md), so the disk is the likely limit. The cost of the change
+is 2.7 times as many read requests. A synced 4 KiB append takes 7.0 to 8.1 µs of CPU on tmpfs, and took 7.2 to 7.9.
+
+## Write amplification
+
+`TMPDIR=/dev/shm go test -run '^$' -bench Churn -benchtime 1x ./internal/ds/objectstore` replaces random objects in a
+store of 1 GiB. Skewed means that a tenth of the objects get nine tenths of the replacements. Bytes written for each
+new byte, with the index, at 80% full and 64 segments, one run each:
+
+| Each row adds to the previous one | 1 MiB objects | Skewed | 64 KiB objects | Skewed |
+|---|---|---|---|---|
+| Before | 4.09 | 4.26 | 6.15 | 6.25 |
+| Page lists | 4.11 | 4.33 | 6.13 | 6.12 |
+| Keep about 1% free instead of 7%; short rounds | 3.02 | 3.92 | 4.77 | 5.69 |
+| Order by benefit times the square root of age | 3.06 | 3.52 | 4.76 | 4.31 |
+| Times age instead; twice the warm-up from here on | 3.16 | 3.46 | 5.16 | 4.86 |
+| Compact the index after 8 checkpoints instead of 2 | 2.98; 3.09 again | 3.45 | 4.16 | 4.01 |
+
+With 1 MiB objects, 50% full went from 1.68 to 1.63, and 90% from 7.51 to 6.39. The index was a surprise: with 256
+segments and 64 KiB objects it was 1.74 of 5.07 bytes, and is now 0.41 of 3.72. More sublevels make a lookup that misses
+the cache slower, which is unmeasured.
+
+**The target of 2.5 is missed.** If deletions are uniformly random, no order or separation predicts them. A cleaned
+segment then has a utilization u with (u - 1) / ln u = 0.8, which gives 1 / (1 - u) = 2.69 for small objects, with no
+reserve at all. With 256 segments of 4 MiB the benchmark gives 1.94, but only because a segment then holds four
+objects. Real disks have segments of 64 MiB, so the segment size stays.
+
+A model of 2,048 segments with 64 objects each, without an index, chose the design:
+
+| Free space | Order | Uniform | Skewed |
+|---|---|---|---|
+| 7.5% | Sparsest first | 3.72 | 3.95 |
+| 0.8% | Sparsest first | 2.70 | 2.98 |
+| 0.8% | Square root of age | 2.71 | 2.06 |
+| 0.8% | The same, with 4 segments in a round instead of 16 | 2.70 | 2.18 |
+| 0.8% | The same, with 16 and a second log head for moved blocks | 2.70 | 2.05 |
+| 0.8% | **Age** | 2.72 | 1.92 |
+| 0.05% | Sparsest first, second head | 2.62 | 2.98 |
+
+A second head was therefore not built: a round of 16 segments already fills segments with moved blocks alone. The model
+and the benchmark both clean between writes, so they overstate that separation under concurrent writes. Age beat its
+square root in the model, and lost in the small store with small objects.
+
+Late cleaning would have shown a busy store as 1% free, and placement would have refused it large repairs. The reported
+free space now includes the dead blocks beyond a tenth of the log.
+
+## Defragmentation
+
+A write marks its page in the index when it reaches 4 extents, or up to 8 for a full page. A marked page whose object
+has had no write for a minute is rewritten as one extent. `TestQuietStoreDefragmentsInactiveObjects` counts 256 reads
+for each MiB before, and 1 after. A round moves about 4 MiB, and starts only after 200 ms with at most 10 reads and log
+frames. That is at most about 20 MiB/s. A store that is always busy, or has under a fifth free, is not defragmented,
+apart from the cleaner's writing in object order. Pages that the first release fragmented have no marker.
+
+## The backup's flush
+
+In the small run above, 58 checkpoints spent a mean of 22 ms on the backup and 31 ms on the index, on a busy machine.
+Writes do not wait for either, unless the store is full or a checkpoint is overdue. The backup wrote 1.0% as much as
+the log, and the index 1.3%, before the change to compaction. It stays as it is.
+
+## ENOSPC instead of "store is full"
+
+Between two measurements of the disk the store subtracts what it allocates. It missed three things: the reserve file,
+appends made during a measurement, and the preallocated end of a segment, which was up to half of a 2 MiB segment. The
+first took 12 of the 17 MiB of margin on the test's disk, and a measurement that was descheduled could take the rest.
+
+## Next steps
+
+- Run 10 minutes at 90% of the disk's rate, three times. Try merging nearby reads if requests are the limit.
+- Below 2.69 needs reuse without copying: punch holes for long dead extents after a checkpoint. Frame headers must stay
+  for a rebuild, and later segments would have more extents, which makes their syncs slower.
+- Let the scrub mark old fragmented pages, and give a busy store a small share of time for them.
