@@ -2,21 +2,27 @@ package crash
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 )
 
 // network disconnects one client from chosen addresses. It is safe for concurrent use.
 type network struct {
+	mdsAddresses []string
+
 	mutex                sync.Mutex
 	isBlocked            map[string]bool
 	connectionsByAddress map[string][]net.Conn
 }
 
-func newNetwork() *network {
-	return &network{isBlocked: map[string]bool{}, connectionsByAddress: map[string][]net.Conn{}}
+func newNetwork(mdsAddresses []string) *network {
+	return &network{mdsAddresses: mdsAddresses, isBlocked: map[string]bool{}, connectionsByAddress: map[string][]net.Conn{}}
 }
 
 // dialContext holds the mutex while it connects, so that no connection escapes
@@ -28,10 +34,30 @@ func (n *network) dialContext(ctx context.Context, protocol, address string) (ne
 		return nil, fmt.Errorf("injected partition from %s: %w", address, syscall.EHOSTUNREACH)
 	}
 	connection, err := new(net.Dialer).DialContext(ctx, protocol, address)
-	if err == nil {
-		n.connectionsByAddress[address] = append(n.connectionsByAddress[address], connection)
+	if err != nil {
+		return nil, err
 	}
-	return connection, err
+	n.connectionsByAddress[address] = append(n.connectionsByAddress[address], connection)
+	if slices.Contains(n.mdsAddresses, address) {
+		return connection, nil
+	}
+	return &dataConnection{Conn: connection}, nil
+}
+
+// dataConnection refuses to use its data server as a forwarder, which would bypass a block of the MDS addresses.
+type dataConnection struct {
+	net.Conn
+	hasWritten bool
+}
+
+func (c *dataConnection) Write(record []byte) (int, error) {
+	// The program number follows the record marker, the XID, the message type and the RPC version.
+	const programOffset = 16
+	if !c.hasWritten && len(record) >= programOffset+4 && binary.BigEndian.Uint32(record[programOffset:]) == route.Program {
+		return 0, fmt.Errorf("injected partition from the forwarder %s: %w", c.RemoteAddr(), syscall.EHOSTUNREACH)
+	}
+	c.hasWritten = true
+	return c.Conn.Write(record)
 }
 
 // block closes the connections to addresses, and refuses new ones.

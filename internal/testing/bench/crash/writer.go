@@ -31,7 +31,7 @@ type faultyWriter struct {
 
 // connectWriter starts a client that holds fileCount files open, with some saved blocks each.
 func connectWriter(ctx context.Context, target workload.Target, name string, fileCount int) (*faultyWriter, error) {
-	w := &faultyWriter{network: newNetwork(), mdsAddresses: target.MDSAddresses}
+	w := &faultyWriter{network: newNetwork(target.MDSAddresses), mdsAddresses: target.MDSAddresses}
 	var err error
 	if w.Client, err = target.Connect(ctx, name, w.network.dialContext); err != nil {
 		return nil, err
