@@ -5,7 +5,7 @@
 //
 // To write an archive with this version:
 //
-//	go test ./test/compatibility -write-fixture testdata/v1.tar.gz
+//	go test ./test/compatibility -write-fixture testdata/vN.tar.gz
 //
 // Never replace the archive of a released version. Add one for each new format.
 package compatibility
