@@ -102,3 +102,7 @@ Renames, new parameters and added assertions are not listed.
 | The checker's pause of the MDS; the listing test | No lease may expire; no sleep precedes the `stat`. | No. | Stricter. | None. |
 | The checker's write mutants | They run longer. | They were detected by chance. | Yes for the product. The default run of 20 s can miss those faults. | None. |
 | The client's `loseReplyTo` | It matches the XID of the triggering request. | Yes. `TestInterruptedTruncateSparesLaterWrites` failed once on a busy machine. In 4 of 150 repetitions the reply to a route query was lost instead, which lets the truncate follow the other write. None of those failed. | Stricter: the request has now always been answered. | The reviewer wrote it, so it still needs a review. |
+| `TestQueuedChangeWaitsForOneMarkOnly` | Removed with that bound. | Superseded. A change that passed a mark gave a wrong result. | No. Nothing bounds the wait behind a Linux writer that never pauses and never closes. | Accepted, because it costs time and no data. |
+| The checker's size lookup beside an NFS mount | It uses the Go client. | Yes. It used a guest's path on the host. | Yes for the server. Linux promises no current `lstat`. | None. |
+| The disconnected clients of `bench nightly` | They refuse forwarders. | Yes. They had stayed connected. | Yes. No check changed. | None. |
+| The RPC tests | A timeout closes the transport, and the memory tests use event loops. | No. | Yes. Data servers use that transport. | None. |
