@@ -96,3 +96,4 @@ leaves nothing for load on this network. The leader's machine is 60 to 70% busy,
 4. Keep layouts usable after a clean reclaim. It saves a round trip and 25,000 requests, but needs a new argument for the epoch rule, and was not built.
 5. Establish sessions during the preload (about 100 ms), and send EXCHANGE_ID with the retransmissions (one round trip).
 6. A paused DS process, whose kernel answers, still stalls its writers for 1.6 s.
+7. The restart stalls on one idle machine at 60,000/s, with one member and with three, were not measured with these changes.
