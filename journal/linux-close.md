@@ -81,7 +81,7 @@ read zeros after a DS failure (9 of 11) or beside a second writer (8 of 8). Thre
 | How does an OPEN avoid overtaking the report? | Its GETATTR asks every mirror, and waits after a failure, during a recall, and for a flush without progress. | A hook in OPEN: every client sends GETATTR with it, and a cached open sends only GETATTR. |
 | When does a mark end while the file stays open? | After 80 s, if the host answers a callback and its mirrors are idle. | At the next complete flush. The rest of the interrupted flush, and an `O_SYNC` write of another descriptor, look the same but leave the pages dirty. |
 | When is a writer recalled for a waiter? | During its LAYOUTCOMMIT, whose reply waits for the callback's; when idle; or by a limit. | The growing hold of [the first release](linux-client.md#the-hang-of-two-writers), which interrupted flushes by design. |
-| What bounds starvation? | A queued change waits for one mark, and passes the second. | No bound: a streaming writer is interrupted by each recall, and then has priority again. |
+| What bounds starvation? | Nothing: the waiter proceeds when the writer pauses, syncs or closes. | A queued change passes the second mark, as in 585af9a. The write-back then undoes it silently. |
 | How does a quota stop Linux? | The mirrors fail its writes, and the recall follows. A marked file may grow by 1 GiB. | A recall alone, which was the fault. A count of 0 alone: `nfs_file_write` returns only `EDQUOT`, `EFBIG` and `ENOSPC`, so a program would write until its `close`. |
 
 ### Failed attempts
@@ -127,6 +127,32 @@ Line numbers are those of Debian's 6.12.124.
 | bcb5076 | 9201 to 9210 | 9207 and 9210: the short files. |
 | 585af9a | 9207, 9210, 9301 to 9310 | No wrong result. 9301 and 9307: a step exceeded the checker's 3 minutes. |
 
-The last failures are open. The longest call of each run took 106 to 177 s. By the code, each MDS restart gives a stored mark
-another 80 s, and a blocked write-back adds 60 s. Storing the deadline would remove the first part, but would trust the clock across
-a restart. A reliable sign that a host with an open file has repeated its flush would remove most of the wait.
+The longest call of each of the last runs took 106 to 177 s.
+
+## Shortening the waits
+
+A temporary log of every mark and every flush request showed a chain. Host A has a mark on a shared file that it keeps open. Host B's
+flush of that file waits, and blocks B's write-back thread. B's truncate of another file waits for that write-back.
+
+| Wait | Observed | Change |
+|---|---|---|
+| Each restart gave a stored mark 80 s. | 12 renewals of one mark in 40 s | The record holds the remaining duration, updated every 2 s. No clock is trusted, and outages and grace do not count. |
+| Each reclaim suspected the same stored grant again. | 9 renewals of that mark | Only the first reclaim of an epoch resets the timer. |
+| Linux slept in its retry interval when the mark ended. | Up to 18 s, twice in a chain | Up to 8 requests of a host are held if the mark is due within 20 s. |
+| The next grant was reserved for A, which had nothing to write. | One more refusal, so 15 s | An expired mark releases the intent and the reservation. |
+| Any delayed flush prolonged its host's marks. | 60 s, after a delay of 0.1 s too | The last 40 s of the timer pause until 5 s after that flush is granted. |
+
+The first and the last change alone left seed 9301 failing, with a truncate of 179 s. Without the held requests, the longest calls
+of five runs took 91 to 154 s. With all changes, those of 11 runs took 84 to 124 s. The seed does not determine the timing: the old code
+passed 9301 and 9307 on a second attempt, with 149 and 136 s. A new interruption still resets the timer, so no bound exists under faults.
+
+A mark that ends after 10 minutes of pauses is now recorded as a lost flush.
+
+Line numbers below are those of Debian's 6.1.197. None of these ideas was built.
+
+| Idea | Verdict |
+|---|---|
+| Start the write-back from the server | Every caller of `nfs_wb_all`, `nfs_sync_inode` and `nfs_sync_mapping` serves a local call. A delegation's return flushes only in `nfs4_inode_return_delegation` (`delegation.c:760`), which a recall does not use. |
+| End a mark at a LOCKU | `do_unlk` waits for the pages of one lock owner only. |
+| End it at a complete flush from offset 0 | `nfs_wb_page` and an `O_SYNC` write of the first page look the same. |
+| Ask the host with CB_GETATTR | This would be exact: the change attribute is one higher while any page is unsaved (`nfs4_callback_getattr`). It needs a write delegation, which only an OPEN can grant, and under which Linux takes locks and opens locally. |
