@@ -136,8 +136,8 @@ flush of that file waits, and blocks B's write-back thread. B's truncate of anot
 
 | Wait | Observed | Change |
 |---|---|---|
-| Each restart gave a stored mark 80 s. | 12 renewals of one mark in 40 s | The record holds the remaining duration, updated every 2 s. No clock is trusted, and outages and grace do not count. |
-| Each reclaim suspected the same stored grant again. | 9 renewals of that mark | Only the first reclaim of an epoch resets the timer. |
+| Each restart gave a stored mark 80 s. | 14 renewals of one mark in 40 s | The record holds the remaining duration, updated every 2 s. No clock is trusted, and outages and grace do not count. |
+| Each reclaim suspected the same stored grant again. | 8 renewals of that mark | Only the first reclaim of an epoch resets the timer. |
 | Linux slept in its retry interval when the mark ended. | Up to 18 s, twice in a chain | Up to 8 requests of a host are held if the mark is due within 20 s. |
 | The next grant was reserved for A, which had nothing to write. | One more refusal, so 15 s | An expired mark releases the intent and the reservation. |
 | Any delayed flush prolonged its host's marks. | 60 s, after a delay of 0.1 s too | The last 40 s of the timer pause until 5 s after that flush is granted. |
@@ -156,3 +156,19 @@ Line numbers below are those of Debian's 6.1.197. None of these ideas was built.
 | End a mark at a LOCKU | `do_unlk` waits for the pages of one lock owner only. |
 | End it at a complete flush from offset 0 | `nfs_wb_page` and an `O_SYNC` write of the first page look the same. |
 | Ask the host with CB_GETATTR | This would be exact: the change attribute is one higher while any page is unsaved (`nfs4_callback_getattr`). It needs a write delegation, which only an OPEN can grant, and under which Linux takes locks and opens locally. |
+
+### Results
+
+Each run has one guest of each kernel, and 120 s of faults.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| d447cc7 | Eight | All failed: the checker called `lstat` on its own machine with a guest's path. |
+| 385d4c1 | 9307, 9401 to 9410 | All passed. The longest calls took 85 to 137 s. |
+| 385d4c1 | 9301 | No wrong result, but a truncate exceeded the checker's 3 minutes. |
+| 385d4c1, with the temporary log | 9301, six times | All passed, with 93 to 144 s. |
+
+The failure of 9301 is open. Its trace fits one more reset of the timer, when the 6.1 host's blocked write-back resumed. In four of the six
+logged runs, 6.1 returned a layout with unfinished writes, although it had neither a recall nor an error to report. In the one trace
+examined, the first write-back after a reclaim sent two LAYOUTGETs for one page, canceled its own WRITEs and returned the layout.
+The pages are then dirty again, so the reset is right. Why Linux does this is unknown.
