@@ -25,18 +25,31 @@ type lostReplyFixture struct {
 	cluster     *clustertest.Cluster
 	network     *faultyNetwork
 	files, peer *client.Client
+	// restartMutex keeps a restart from outliving the test, whose last call can succeed before StartNode returns.
+	restartMutex sync.RWMutex
+	hasEnded     bool
 }
 
 func newLostReplyFixture(t *testing.T) *lostReplyFixture {
 	t.Parallel()
 	f := &lostReplyFixture{t: t, cluster: clustertest.Start(t, clustertest.Options{}), network: newFaultyNetwork()}
 	f.files, f.peer = f.cluster.NewClient(client.Options{Name: lostReplyClientName, DialContext: f.network.dial}), f.cluster.NewClient(client.Options{})
+	t.Cleanup(func() {
+		f.restartMutex.Lock()
+		defer f.restartMutex.Unlock()
+		f.hasEnded = true
+	})
 	return f
 }
 
 // loseReply runs meanwhile after the next request that contains trigger has been executed, then restarts the server.
 func (f *lostReplyFixture) loseReply(trigger string, meanwhile func() error) {
 	f.network.getConnection(f.cluster.MDSAddresses()[0]).loseReplyTo(trigger, sync.OnceFunc(func() {
+		f.restartMutex.RLock()
+		defer f.restartMutex.RUnlock()
+		if f.hasEnded {
+			return
+		}
 		// On a busy machine, the client would otherwise replace the silent connection and get the reply.
 		f.network.setBlocked(true, f.cluster.MDSAddresses()...)
 		defer f.network.setBlocked(false, f.cluster.MDSAddresses()...)
