@@ -40,7 +40,45 @@ overwrites nothing, data that was saved or read stays, and a connected host lose
 | A mirror made by a copy has no write count, so a rolled-back one outranked it, and a write saved without a receipt was lost | 1 in 200,000 | That is no comparison; wait for the third mirror |
 
 A restart between the refusal and the next fence had the fourth fault too, until [a review](correctness-review.md) fixed it.
-The fifth remains if the copy's reply is lost. No schedule has reached either.
+The fifth remained if the copy's reply was lost; see below. No schedule has reached either.
+
+## An interrupted copy of a pending append
+
+A mirror's length shows that it has a whole append only because the client orders its WRITEs. A copy keeps no such order:
+it skips damaged blocks, and has several chunks in flight. So the fifth fault also followed a lost reply, a damage report
+that reset the round before the reply, or, with no damage at all, the loss of the source during the copy. The simulation
+cannot reach that last case, because its copies write in ascending order. `TestInterruptedCopyLeavesNoTornAppend` has all three.
+
+`ApplyCopy` now removes a pending append if the copy failed, or left a different target that is as long as the append.
+That takes no saved data. After the choice of a source, an append is pending only if a fenced mirror lacks it, so no client
+has all its acknowledgments, and no grant is made before `ApplyCopy`. An open or a truncate already removed it in that state.
+
+The first attempt removed every pending append *before* the copy. It was not kept: six promise tests failed, among them
+`TestP4MirrorsAreIdenticalAfterRepair`, which expects the repaired content to be one mirror's, with its unsaved tail.
+The simulation reported "fence cuts before the truncate is durable" in 2% of its schedules, probably because it learns
+of a pending append only from a stored record.
+
+## Limits that remain
+
+**An MDS restart during such a copy.** No `ApplyCopy` runs, and the next round sees a pending append that every mirror's
+length covers. A client may have all acknowledgments in that state, so it cannot be removed. The fix is a durable flag in
+`PendingAppend`, set when the append stays pending at the choice of a source and cleared by a grant. An MDS that loads a
+record with the flag removes the append. It changes the record's format, and is not built.
+
+**An unsaved append that an unavailable mirror lacks.** The MDS sees the same state whether or not that mirror has the
+append. If it has, the append may be saved, so the size must cover it (`TestFailedCopyKeepsAppendThatUnreachableMirrorMayHave`).
+
+| Option | Verdict |
+|---|---|
+| Withhold the size until a second mirror has the tail | Saved data is invisible during the copy, and forever without a spare server. |
+| Shrink the size to the new source's length | It cuts off an extending truncate, and appends saved since on a partial mirror. |
+| Store the adopted range with each unfenced mirror. If its next fence finds it shorter, mark the range as damaged on it | Not built. Readers would get `EIO` instead of zeros or a part, and healing would restore the range while the source lives. It needs a record field, a new DS operation, and a rule for the first block, which saved data shares. |
+
+**A read in flight on a replaced mirror.** That mirror is cut off from the MDS, so it can refuse neither the revoked
+writer nor the reader. A lease on the data servers [was rejected](revoked-writes.md). The reader could confirm its layout
+with the MDS after each READ, which adds a round trip to every read, stops reads during an MDS outage, and does not cover
+Linux. Or the next grant could wait until every recalled reader has returned its layout or lost its lease, which lets one
+dead reader stall writers for 90 s. Neither was built.
 
 ## Wrong guesses
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // PendingAppend is the range of an uncommitted append that needs several WRITEs, or that
@@ -82,10 +83,25 @@ func (f *File) RemoveTornAppend() bool {
 	if f.HasIntent() || f.Evidence != 0 && !f.round.hasSource {
 		return false
 	}
+	f.truncatePendingAppend()
+	return true
+}
+
+// removePartlyCopiedAppend removes a pending append if a CopyDifferences with the given result may have
+// extended its target to End without all the data. A copy skips damaged blocks and writes chunks out of order.
+//
+// The round may have been reset meanwhile. The append is still unsaved: it stayed
+// pending at the choice of the copy's source, and no grant is made during a copy.
+func (f *File) removePartlyCopiedAppend(reply object.CopyResult, err error) {
+	if f.hasPendingAppend() && (err != nil || reply.Target.Length >= f.PendingAppend.End && !reply.Target.HasSameContent(reply.Source)) {
+		f.truncatePendingAppend()
+	}
+}
+
+func (f *File) truncatePendingAppend() {
 	f.invalidateReaders()
 	f.truncateMirrors(f.PendingAppend.Offset)
 	f.clearPendingAppend()
-	return true
 }
 
 // resolvePendingAppend reports whether client's next grant need not wait for a pending append.

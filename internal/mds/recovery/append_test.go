@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,20 +9,77 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-func TestSizeCoversAnnouncedAppendOnlyOnceEveryMirrorHasIt(t *testing.T) {
+// newFileWithAbandonedAppend returns a file of length 1 whose lost writer has announced an append
+// of length 2. Its first write has reached both mirrors, and its last one lastWriteStores.
+func newFileWithAbandonedAppend(t *testing.T, lastWriteStores ...object.StoreID) *fixture {
 	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
 	f.AnnounceAppend(1, 3, f.size)
 	f.appendTo(storeA, storeB)
-	f.appendTo(storeA)
+	f.appendTo(lastWriteStores...)
 	f.size = 1
 	f.LoseClient(writer)
+	return f
+}
+
+func TestSizeCoversAnnouncedAppendOnlyOnceEveryMirrorHasIt(t *testing.T) {
+	f := newFileWithAbandonedAppend(t, storeA)
 
 	planned := f.requireCopy(object.CopyDifferences, storeA, storeB)
 	require.Zero(t, f.TakeEffects().MinimumSize)
 	f.runCopy(planned, true)
 	f.runToEnd(true)
 	require.EqualValues(t, 3, f.TakeEffects().MinimumSize)
+}
+
+func TestInterruptedCopyLeavesNoTornAppend(t *testing.T) {
+	for name, interruptCopy := range map[string]func(*fixture) error{
+		"damaged block and lost reply": func(f *fixture) error {
+			f.statuses[storeA].DamagedBlockCount = 1
+			return context.DeadlineExceeded
+		},
+		"damage report before the reply": func(f *fixture) error {
+			f.statuses[storeA].DamagedBlockCount = 1
+			f.ReportDamage(storeA)
+			return nil
+		},
+		"source lost after the last chunk overtook another": func(f *fixture) error {
+			f.setState(storeA, ServerDead)
+			return context.DeadlineExceeded
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFileWithAbandonedAppend(t, storeA)
+			planned := f.requireCopy(object.CopyDifferences, storeA, storeB)
+			require.NoError(t, f.StartCopy(planned))
+			// The target reaches the source's length without its content.
+			f.statuses[storeB].Length = planned.Length
+			err := interruptCopy(f)
+			var reply object.CopyResult
+			if err == nil {
+				reply = object.CopyResult{IsFinished: true, Source: f.statuses[storeA], Target: f.statuses[storeB]}
+			}
+			f.ApplyCopy(planned, reply, err)
+
+			f.runToEnd(true)
+			require.True(t, f.IsVerified())
+			require.Zero(t, f.TakeEffects().MinimumSize)
+			require.EqualValues(t, 1, f.Length)
+		})
+	}
+}
+
+func TestFailedCopyKeepsAppendThatUnreachableMirrorMayHave(t *testing.T) {
+	f := newFileWithAbandonedAppend(t, storeA, storeB)
+	f.setState(storeB, ServerDead)
+	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
+	require.NoError(t, f.StartCopy(planned))
+	f.ApplyCopy(planned, object.CopyResult{}, context.DeadlineExceeded)
+
+	f.runToEnd(true)
+	require.True(t, f.IsVerified())
+	require.EqualValues(t, 3, f.TakeEffects().MinimumSize)
+	require.EqualValues(t, 3, f.Length)
 }
 
 func TestSizeNeverCoversTailThatIsLostWithTheSource(t *testing.T) {

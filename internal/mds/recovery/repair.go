@@ -145,6 +145,9 @@ func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
 // the copy may still be running, so a new round fences it before any grant.
 func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 	f.isCopying = false
+	if started.Mode == object.CopyDifferences {
+		f.removePartlyCopiedAppend(reply, err)
+	}
 	f.ObserveServers()
 	source, target := f.findMirrorBySerial(started.Source.Object.Serial), f.findMirrorBySerial(started.Target.Object.Serial)
 	if source == nil || target == nil {
@@ -158,10 +161,6 @@ func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 		return
 	}
 	if err != nil || reply.Source != source.round.status {
-		// The copy has skipped the damaged blocks, so the target's length no longer shows that it has a pending append.
-		if reply.Source.DamagedBlockCount > 0 {
-			f.RemoveTornAppend()
-		}
 		f.resetRound()
 		f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
 		return
