@@ -55,7 +55,7 @@ has all its acknowledgments, and no grant is made before `ApplyCopy`. An open or
 
 The first attempt removed every pending append *before* the copy. It was not kept: six promise tests failed, among them
 `TestP4MirrorsAreIdenticalAfterRepair`, which expects the repaired content to be one mirror's, with its unsaved tail.
-The simulation reported "fence cuts before the truncate is durable" in 2% of its schedules, probably because it learns
+The simulation reported "fence cuts before the truncate is durable" in up to 4% of its schedules, probably because it learns
 of a pending append only from a stored record.
 
 ## Limits that remain
@@ -92,3 +92,12 @@ dead reader stall writers for 90 s. Neither was built.
 `go test ./test/simulation -cpu 12 -run 'Random|Revoked|Hosts' -schedules 200000 -first-seed 1000001` runs a million
 schedules in about 25 minutes of CPU time. At b6ab03c two failed: the last fault above, and a case of the third exemption
 that the oracle missed because it looked at a disk that was already wiped. At 8b539aa none failed.
+
+The million from `-first-seed 2000001` ran at 6875785 and at e344a17. In both runs, two schedules failed with "read data
+stays": seeds 2078923 and 2156079 of workload 2. **They still fail.** No other rule was violated.
+
+Both have one cause. A read gets the size, and its READ is delayed, by 13 s and 2.5 s. Meanwhile the file is truncated,
+and another host's append reaches every mirror without a commit. The old size covers that append, so the read returns it.
+A later read gets the current size, and ends before it. Nothing is lost: at the failure, every mirror has the whole append.
+A truncate waits for no reader, so a fix needs one of the two options for a read on a replaced mirror, or a truncate's
+fence that also refuses older read handles. The oracle was left as strict as it is, and the manual lists the limit.
