@@ -33,6 +33,8 @@ type fileState struct {
 	validatedAt time.Time
 	// dataGeneration increases whenever data that was read ahead may be out of date.
 	dataGeneration uint64
+	// truncateCount increases whenever a version or a read layout reports a size below version.size.
+	truncateCount uint64
 
 	writes  writeState
 	layouts layoutState
@@ -116,6 +118,9 @@ func (s *fileState) getSize() uint64 { return max(s.version.size, s.writes.log.G
 // applyOwnVersion records the version that resulted from this client's write.
 func (s *fileState) applyOwnVersion(version fileVersion) {
 	if version.change >= s.version.change {
+		if version.size < s.version.size {
+			s.truncateCount++
+		}
 		s.version, s.validatedAt = version, time.Now()
 	}
 }

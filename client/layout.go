@@ -36,6 +36,8 @@ type layout struct {
 	stateID                nfs4.StateID
 	isWritable, isReadable bool
 	epochs                 object.GrantEpochs
+	// fileSize is the size of the file at the grant.
+	fileSize uint64
 	// devices and mirrors are parallel, most efficient first.
 	devices []nfs4.DeviceID
 	mirrors []mirrorio.Mirror
@@ -63,13 +65,14 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 		return cmp.Compare(b.DataServers[0].Efficiency, a.DataServers[0].Efficiency)
 	})
 	first := &mirrors[0].DataServers[0]
-	epoch, err := filehandle.DecodeEpoch(first.FileHandles[0])
+	epoch, fileSize, err := filehandle.DecodeGrant(first.FileHandles[0])
 	if err != nil {
 		return nil, fmt.Errorf("layout: %w: %w", err, syscall.EPROTO)
 	}
 	decoded := &layout{
 		epochs:     nfs4.DecodeGrantEpochs(epoch, first.StateID),
 		stateID:    result.StateID,
+		fileSize:   fileSize,
 		isWritable: wire.IOMode == nfs4.IOModeReadWrite,
 		isReadable: wire.IOMode == nfs4.IOModeRead || wire.FlexFiles.Flags&nfs4.FlexFilesNoReadIO == 0,
 		devices:    make([]nfs4.DeviceID, len(mirrors)),
@@ -153,6 +156,10 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 		l.write, granted.isSizeKnown = granted, isSizeKnown
 	case !granted.isWritable && l.getHeld(nfs4.IOModeRead) == nil:
 		l.read = granted
+		if granted.fileSize < s.version.size {
+			s.truncateCount++
+			s.invalidate()
+		}
 	default:
 		return nil
 	}

@@ -43,6 +43,10 @@ func (f *File) read(ctx context.Context, buffer []byte, offset uint64, minimumCo
 		if err != nil {
 			return 0, err
 		}
+		if attempt < maxReadAttemptCount && f.state.isTruncatedSince(view) {
+			// view.size can cover a later append that is not committed.
+			continue
+		}
 		if hasHole && attempt < maxReadAttemptCount {
 			// The bytes after the end of an object are zeros only if the file still extends that far.
 			// A truncate can reach the mirror before its invalidation reaches the cache.
@@ -63,7 +67,14 @@ func (f *File) read(ctx context.Context, buffer []byte, offset uint64, minimumCo
 
 // readView is the state of a file at the start of a read.
 type readView struct {
-	size, change, dataGeneration uint64
+	size, change, dataGeneration, truncateCount uint64
+}
+
+// isTruncatedSince runs without the mutex.
+func (s *fileState) isTruncatedSince(view readView) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.truncateCount != view.truncateCount
 }
 
 // beginRead fetches the size again if the read would end at it, unless the size is
@@ -79,7 +90,8 @@ func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (
 	if err := f.checkAccess(nfs4.ShareAccessRead); err != nil {
 		return readView{}, err
 	}
-	isAtEnd := minimumCount > 0 && offset+uint64(minimumCount) > s.getSize()
+	exceedsSize := func() bool { return minimumCount > 0 && offset+uint64(minimumCount) > s.getSize() }
+	isAtEnd := exceedsSize()
 	writable := s.layouts.getUsable(nfs4.IOModeReadWrite)
 	isSizeExact := writable != nil && writable.isSizeKnown
 	if s.validatedAt.IsZero() || (isAtEnd && !isSizeExact && (f.hasReportedEOF || time.Since(s.validatedAt) > sizeLifetime)) {
@@ -90,8 +102,9 @@ func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (
 	if err := s.awaitValidLog(ctx); err != nil {
 		return readView{}, err
 	}
-	f.hasReportedEOF = f.hasReportedEOF || isAtEnd
-	return readView{s.getSize(), s.version.change, s.dataGeneration}, nil
+	// The revalidation may have reduced the size.
+	f.hasReportedEOF = f.hasReportedEOF || isAtEnd || exceedsSize()
+	return readView{s.getSize(), s.version.change, s.dataGeneration, s.truncateCount}, nil
 }
 
 // readRange fills buffer from the servers and the unsaved writes. hasHole reports

@@ -94,10 +94,27 @@ schedules in about 25 minutes of CPU time. At b6ab03c two failed: the last fault
 that the oracle missed because it looked at a disk that was already wiped. At 8b539aa none failed.
 
 The million from `-first-seed 2000001` ran at 6875785 and at e344a17. In both runs, two schedules failed with "read data
-stays": seeds 2078923 and 2156079 of workload 2. **They still fail.** No other rule was violated.
+stays": seeds 2078923 and 2156079 of workload 2. No other rule was violated.
 
 Both have one cause. A read gets the size, and its READ is delayed, by 13 s and 2.5 s. Meanwhile the file is truncated,
 and another host's append reaches every mirror without a commit. The old size covers that append, so the read returns it.
 A later read gets the current size, and ends before it. Nothing is lost: at the failure, every mirror has the whole append.
-A truncate waits for no reader, so a fix needs one of the two options for a read on a replaced mirror, or a truncate's
-fence that also refuses older read handles. The oracle was left as strict as it is, and the manual lists the limit.
+
+## A size from before a truncate
+
+The real client had that fault, and needed no delayed READ: it kept its cached size across a recall and a new layout, whereas
+the model gets the size after the layout. `TestReadAfterTruncateReturnsNoUncommittedAppend` has a delivered and a lost
+recall. Both cases failed without a fix, and also with only the first of its two parts. The oracle is unchanged.
+
+- The DS answers `NFS3ERR_STALE` if a handle from before a truncating fence reads beyond that fence's length.
+  `fencing.TruncateTable`, which the simulation shares, has a fixed size and lasts for one boot, like a handle. A collision
+  costs a reader one new layout, and only if its object's minimum epoch has risen too. Writes do not use the table.
+- The client repeats a read with a new size if the size has decreased meanwhile. A read handle already carries the size at
+  its grant. A GETATTR with each read layout was rejected, because it can wait for writers and adds work to a restart.
+
+The test also showed that `beginRead` did not record an EOF that its own revalidation caused, so the next poll could use a cached size.
+
+What remains: the third attempt of a read is returned unchecked, so that truncates cannot starve it. Linux has only the first
+part (not tested). A concurrent GETATTR reply from before the truncate that arrives after the new layout validates the old size again.
+
+Both seeds pass, but that is weak evidence: a refusal changes the rest of a schedule, and 2156079 now diverges before its failure.

@@ -51,6 +51,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 	defer endChange()
 	fences := make([]objectstore.Fence, len(request.Fences))
 	for index, fence := range request.Fences {
+		s.truncates.RecordFence(fence)
 		fences[index] = objectstore.Fence{
 			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
 		}

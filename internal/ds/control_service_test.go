@@ -16,6 +16,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -120,6 +121,8 @@ func TestReplayedCutKeepsNewerData(t *testing.T) {
 	s.writeRange(s.signHandle(filehandle.AccessReadWrite, 3), 6, []byte("new"))
 	s.applyFence(cut)
 	s.requireContent([]byte("0123\x00\x00new"))
+	_, err := s.sendRead(s.signHandle(filehandle.AccessRead, 1), 6, 3)
+	require.ErrorIs(t, err, nfs3.ErrStale, "filehandle from before the truncate")
 }
 
 func TestListPagesThroughPresentObjects(t *testing.T) {

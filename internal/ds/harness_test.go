@@ -187,12 +187,12 @@ func (s *testServer) writeObject(offset uint64, data []byte) {
 	s.writeRange(s.signHandle(filehandle.AccessReadWrite, 1), offset, data)
 }
 
-// requireContent compares all of s.object with expected.
+// requireContent compares all of s.object with expected. Its filehandle is newer than every fence.
 func (s *testServer) requireContent(expected []byte) {
 	s.t.Helper()
 	var actual []byte
 	for isEOF := false; !isEOF; {
-		result, err := s.sendRead(s.signHandle(filehandle.AccessRead, 1), uint64(len(actual)), MaxTransferSize)
+		result, err := s.sendRead(s.signHandle(filehandle.AccessRead, ^object.Epoch(0)), uint64(len(actual)), MaxTransferSize)
 		require.NoError(s.t, err)
 		actual, isEOF = append(actual, result.Data...), result.EOF
 	}

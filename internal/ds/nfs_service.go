@@ -104,7 +104,8 @@ func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buff
 	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO())
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
 	needsZeros := err == nil && count < len(buffer) && offset+uint64(count) < handle.FileSize
-	if needsZeros || errors.Is(err, fencing.ErrShort) {
+	mayBeTruncated := count > 0 && c.truncates.MayBeTruncated(handle.Object, handle.Epoch, offset+uint64(count))
+	if needsZeros || mayBeTruncated || errors.Is(err, fencing.ErrShort) {
 		err = cmp.Or(c.checkUnfenced(handle), err)
 	}
 	if err != nil {
@@ -118,7 +119,8 @@ func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buff
 }
 
 // checkUnfenced returns fencing.ErrStale if a fence may have cut the object since
-// handle was signed. The bytes that it then lacks are neither a hole nor damage.
+// handle was signed. The bytes that it then lacks are neither a hole nor damage,
+// and those that were written in their range may be uncommitted.
 func (s *server) checkUnfenced(handle filehandle.Handle) error {
 	info, err := s.store.GetInfo(handle.Object)
 	if err == nil && info.MinimumEpoch > handle.Epoch {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
@@ -30,6 +31,8 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// maxCopySourceBytes limits the data that this server has read for the targets of copies and not yet sent.
 	maxCopySourceBytes = 64 << 20
+	// truncateSlotCount makes the table of truncates 1.5 MiB. It is prime, so serials with a common stride use all slots.
+	truncateSlotCount = 65521
 )
 
 // server is one run of a DS.
@@ -43,6 +46,7 @@ type server struct {
 	signer    *filehandle.Signer
 	writes    *writeFilter
 	flushes   flushTable
+	truncates fencing.TruncateTable
 	throttle  *throttle.Throttle
 	copies    *mirrorcopy.Service
 	events    *eventRecorder
@@ -105,6 +109,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 		witnesses: newWitnessStore(config),
 		signer:    filehandle.NewSigner(config.Key),
 		writes:    newWriteFilter(),
+		truncates: fencing.NewTruncateTable(truncateSlotCount),
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
 		events:    newEventRecorder(eventWriter, boot, config.Logger),
 	}

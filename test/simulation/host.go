@@ -7,6 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // These follow package client.
@@ -33,6 +34,8 @@ type hostState struct {
 	// writeLayout is not nil exactly while writes has a grant.
 	writeLayout *writeLayout
 	size        uint64
+	// readEpoch is the epoch of the filehandles of readLayout.
+	readEpoch object.Epoch
 	// hasStateID means that the current metadata server expects a layout return.
 	hasStateID bool
 	// isReleasing lasts until the writes have drained and are committed, and the layouts are returned.

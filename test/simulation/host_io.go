@@ -7,6 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 var errUnreachable = errors.New("connection refused")
@@ -109,12 +110,19 @@ func (h *host) classifyWrite(mirrors []recovery.Location, errs []error) writebac
 
 func (h *host) requestReadLayout() {
 	var locations []recovery.Location
-	h.call(func(m *metadataServer, respond func(error)) { m.getReadLayout(h.index, h.key, &locations, respond) }, func(err error) {
+	var epoch object.Epoch
+	h.call(func(m *metadataServer, respond func(error)) {
+		m.getReadLayout(h.index, h.key, &locations, func(err error) {
+			epoch = m.AllocateEpoch()
+			respond(err)
+		})
+	}, func(err error) {
 		if err == nil {
 			h.hasStateID = true
 		}
 		if err == nil && !h.isReleasing {
 			h.readLayout = locations
+			h.readEpoch = epoch
 		}
 		h.continueWork()
 	})
@@ -124,9 +132,13 @@ func (h *host) requestReadLayout() {
 func (h *host) readFile() {
 	read := fileRead{beginTime: h.now}
 	locations := h.readLayout
+	epoch := h.readEpoch
 	isCanceled := func() bool { return len(h.readLayout) == 0 || &h.readLayout[0] != &locations[0] }
 	serve := func(s *store, location recovery.Location) error {
-		stored, err := s.admitHandle(location, fencing.Read, 0)
+		stored, err := s.admitHandle(location, fencing.Read, epoch)
+		if err == nil && s.truncates.MayBeTruncated(location.Object, epoch, min(read.size, stored.Length)) && stored.MinimumEpoch > epoch {
+			return fencing.ErrStale
+		}
 		for block := uint64(0); err == nil && block < read.size; block++ {
 			_, err = s.readBlock(stored, block)
 		}
@@ -148,6 +160,10 @@ func (h *host) readFile() {
 			if errs[0] == nil && !isCanceled() {
 				h.count("checked file reads")
 				h.checkFileRead(&read)
+			}
+			if errors.Is(errs[0], fencing.ErrStale) && !isCanceled() {
+				h.count("reads refused after a truncate")
+				h.beginRelease()
 			}
 			h.advance()
 		})

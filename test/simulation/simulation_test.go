@@ -111,7 +111,8 @@ func TestContendingHostsKeepInvariants(t *testing.T) { runHostSchedules(t, Workl
 
 func TestFailingHostsKeepInvariants(t *testing.T) {
 	runHostSchedules(t, WorkloadHostFaults, "discarded writes", "interrupted appends", "moved appends",
-		"moved appends of several records", "processes killed with unsaved writes", "evidence: recall timeout", "lost writers")
+		"moved appends of several records", "processes killed with unsaved writes", "evidence: recall timeout", "lost writers",
+		"reads refused after a truncate")
 }
 
 func TestHostsKeepInvariantsUnderAllFaults(t *testing.T) {

@@ -114,6 +114,7 @@ type store struct {
 	history []disk
 	// appliedWrites stands for the server's filter of retransmitted writes.
 	appliedWrites map[writeID]bool
+	truncates     fencing.TruncateTable
 
 	isRunning, isDestroyed bool
 	isFull, isSlow         bool
@@ -137,6 +138,7 @@ func (s *store) start() {
 	}
 	s.isRunning, s.boot, s.admittedTerm = true, object.BootID(s.allocateID()), 0
 	s.current = s.getDurableDisk().clone()
+	s.truncates = fencing.NewTruncateTable(1)
 	s.bootSequence = s.current.sequence
 	s.trace("store %d: starts with boot %d, sequence %d", s.id, s.boot, s.bootSequence)
 	s.scheduleProbe()
@@ -275,6 +277,7 @@ func (s *store) applyFence(fence object.Fence) object.Status {
 	if fence.Purpose == object.FenceToDelete {
 		stored.setState(stored.ApplyDelete(fence.Epoch))
 	} else {
+		s.truncates.RecordFence(fence)
 		stored.setState(stored.ApplyFence(fence.Epoch, fence.TruncateLength))
 	}
 	s.trace("store %d: object %d after fence %d: %v, length %d, damaged %06b",

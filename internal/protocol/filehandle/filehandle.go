@@ -121,12 +121,12 @@ func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
 	}, nil
 }
 
-// DecodeEpoch returns the epoch of a filehandle without verifying it, for a client that has no key.
-func DecodeEpoch(encoded []byte) (object.Epoch, error) {
+// DecodeGrant returns the Epoch and FileSize of a filehandle without verifying it, for a client that has no key.
+func DecodeGrant(encoded []byte) (epoch object.Epoch, fileSize uint64, err error) {
 	if !hasKnownFormat(encoded) {
-		return 0, ErrMalformed
+		return 0, 0, ErrMalformed
 	}
-	return object.Epoch(binary.BigEndian.Uint64(encoded[epochOffset:])), nil
+	return object.Epoch(binary.BigEndian.Uint64(encoded[epochOffset:])), decodeLength(encoded[fileSizeOffset:]), nil
 }
 
 func hasKnownFormat(encoded []byte) bool {
