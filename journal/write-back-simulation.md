@@ -118,3 +118,5 @@ What remains: the third attempt of a read is returned unchecked, so that truncat
 part (not tested). A concurrent GETATTR reply from before the truncate that arrives after the new layout validates the old size again.
 
 Both seeds pass, but that is weak evidence: a refusal changes the rest of a schedule, and 2156079 now diverges before its failure.
+With `MayBeTruncated` disabled, both fail as before.
+At 4b8c2e5, none of the million schedules from `-first-seed 2000001` failed (98 s with `-cpu 24`).
