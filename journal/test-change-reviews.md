@@ -101,8 +101,10 @@ Renames, new parameters and added assertions are not listed.
 | `TestBusyStoreCleansDenseSegmentsOnlyWhenAlmostFull` | It has the thresholds of the new policy. | Superseded. | Yes. | None. |
 | The checker's pause of the MDS; the listing test | No lease may expire; no sleep precedes the `stat`. | No. | Stricter. | None. |
 | The checker's write mutants | They run longer. | They were detected by chance. | Yes for the product. The default run of 20 s can miss those faults. | None. |
-| The client's `loseReplyTo` | It matches the XID of the triggering request. | Yes. `TestInterruptedTruncateSparesLaterWrites` failed once on a busy machine. In 4 of 150 repetitions the reply to a route query was lost instead, which lets the truncate follow the other write. None of those failed. | Stricter: the request has now always been answered. | The reviewer wrote it, so it still needs a review. |
+| The client's `loseReplyTo` | It matches the XID of the triggering request. | Yes. `TestInterruptedTruncateSparesLaterWrites` failed once on a busy machine. In 4 of 150 repetitions the reply to a route query was lost instead, which lets the truncate follow the other write. None of those failed. | Stricter: the request has now always been answered. | None. A second review agrees. A header that is split across two reads would not match, which small replies on loopback avoid. |
 | `TestQueuedChangeWaitsForOneMarkOnly` | Removed with that bound. | Superseded. A change that passed a mark gave a wrong result. | No. Nothing bounds the wait behind a Linux writer that never pauses and never closes. | Accepted, because it costs time and no data. |
 | The checker's size lookup beside an NFS mount | It uses the Go client. | Yes. It used a guest's path on the host. | Yes for the server. Linux promises no current `lstat`. | None. |
 | The disconnected clients of `bench nightly` | They refuse forwarders. | Yes. They had stayed connected. | Yes. No check changed. | None. |
 | The RPC tests | A timeout closes the transport, and the memory tests use event loops. | No. | Yes. Data servers use that transport. | None. |
+| The data server's `requireContent` (`4b8c2e5`) | It reads with the highest epoch. | Superseded. A handle from before a truncate is now refused. | Yes for the content, and the refusal is asserted. The helper no longer shows that an old read handle passes a fence without a truncate. | None. |
+| The simulation's reader (`4b8c2e5`) | It returns its layout when a read is refused as stale. | No. It follows the product's new rule. | Yes. The oracle is unchanged, and the new case must occur. | None. |
