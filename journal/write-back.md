@@ -77,6 +77,9 @@ ctime stays the time of the commit, because an incremental backup on another hos
   that in 2 of 4,000 schedules.
 - A revocation recovers the mtime from the data server's time of the last write, which is later than the client's. The
   checker saw the mtime of a saved file move by 0.5 ms. A write from before the ctime now leaves it alone.
+  On separate machines it still moved by 26 and 45 ms, because that compares two clocks. A measured lag would not cover a
+  change of the leader, so the write must now follow the ctime by 1 s. The cost is that an unsaved write within that second
+  keeps the earlier mtime. An exact rule needs the committed write count in the file's record, and so a larger commit.
 - Two writers of disjoint ranges that each cannot reach a mirror, with no spare server, used to fail alternately.
   Now the first keeps the grant for 20 s and then loses its write with an error. Tracking ranges at the MDS would
   avoid that, at the price of a durable list for each file. It was not built: any spare server avoids it too.

@@ -88,13 +88,7 @@ func (t *Table) Flush(entry *Entry) {
 	if changesInode {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
 			inode.Size = max(inode.Size, effects.MinimumSize)
-			// A Go client's write before the ctime has been committed, with its own earlier time.
-			if effects.MinimumChangeTime != 0 || effects.MinimumModifyTime > inode.ChangeTime {
-				// A data server's clock must not move the times into the future.
-				now := t.namespace.Now()
-				inode.ModifyTime = max(inode.ModifyTime, min(effects.MinimumModifyTime, now))
-				inode.ChangeTime = max(inode.ChangeTime, min(effects.MinimumChangeTime, now))
-			}
+			recoverTimes(inode, &effects, t.namespace.Now)
 			return nil
 		})
 		if err != nil {
