@@ -48,7 +48,8 @@ encode a retry afresh.
   exclusive verifier. The independent checker showed the gap: if another client removes the file
   before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its
   retransmission turns that into a note by client, path and open-owner, and the OPEN on the new
-  session opens that file, or an unlinked replacement. The note lasts two lease periods.
+  session opens that file, or an unlinked replacement. The note lasts two lease periods for Linux, which reuses its
+  open-owners, and an hour longer for other clients.
   It names the client by owner ID and verifier. With the client key, which an expired lease changes,
   the checker saw a file created twice after a partition.
 - SETATTR had no record at first, as if it were idempotent. It is not: a repeated truncate removed

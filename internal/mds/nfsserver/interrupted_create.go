@@ -32,7 +32,8 @@ type interruptedCreate struct {
 // interruptedCreates holds the files that an OPEN created just before its session
 // was lost. An OPEN returns state, so it cannot be replayed on the lost session;
 // its repetition on the next session opens that file instead of creating another.
-// Until then the file is not destroyed, as if it were open.
+// Until then, or until the entry's expiry, the file is not destroyed, as if it were open.
+// The entry itself stays for replayRetention after its expiry.
 type interruptedCreates struct {
 	leader   *metastore.Leader
 	lifetime time.Duration
@@ -69,11 +70,13 @@ func (i *interruptedCreates) addFile(key createKey, file object.FileID) {
 	i.count.Store(int64(len(i.byKey)))
 }
 
-func (i *interruptedCreates) findFile(key createKey) (object.FileID, bool) {
+// findFile ignores an expired entry if the client reuses its open-owners, as Linux does: the
+// same key may then be a new OPEN. The Go client has one open-owner for each open.
+func (i *interruptedCreates) findFile(key createKey, reusesOwners bool) (object.FileID, bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	create, found := i.byKey[key]
-	return create.file, found && time.Now().Before(create.expiry)
+	return create.file, found && (!reusesOwners || time.Now().Before(create.expiry))
 }
 
 func (i *interruptedCreates) hasFile(file object.FileID) bool {
@@ -83,7 +86,7 @@ func (i *interruptedCreates) hasFile(file object.FileID) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, create := range i.byKey {
-		if create.file == file {
+		if create.file == file && time.Now().Before(create.expiry) {
 			return true
 		}
 	}
@@ -108,11 +111,10 @@ func (s *Server) removeExpiredCreates() {
 	now := time.Now()
 	var files []object.FileID
 	s.interruptedCreates.removeWhere(new(metastore.Batch), func(_ createKey, create interruptedCreate) bool {
-		isExpired := now.After(create.expiry)
-		if isExpired {
+		if now.After(create.expiry) {
 			files = append(files, create.file)
 		}
-		return isExpired
+		return now.After(create.expiry.Add(replayRetention))
 	})
 	for _, file := range files {
 		s.releaseUnlinkedFile(file)
@@ -142,7 +144,7 @@ func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err err
 	}
 	hash, _ := o.computeCreateHash()
 	key := createKey{o.compound.request.ComputeIdentityHash(), hash}
-	file, found := o.interruptedCreates.findFile(key)
+	file, found := o.interruptedCreates.findFile(key, o.sessions.IsLinuxClient(o.client))
 	if !found {
 		return false, nil
 	}
