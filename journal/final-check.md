@@ -39,6 +39,7 @@ modulo 4 have forwarders. Each batch has 20 Go and 10 FUSE seeds of 120 s, 5 of 
 | `84e1c75` | 9520 to 9549 | 30 passed |
 | `fab5fce` | 9550 to 9579 | 30 passed |
 | `d5fca35` | 9640 to 9669 | 29 passed. 9641 **failed** `namespace`. |
+| `d09b337` | 9700 to 9729 | 30 passed |
 
 In seed 9641 an exclusive create returned `EEXIST`, although other clients had seen, renamed and linked the file that it created.
 
@@ -50,8 +51,9 @@ In seed 9641 an exclusive create returned `EEXIST`, although other clients had s
 | 44.64 | The client is cut off for 7.9 s, before it has repeated the OPEN. |
 | 52.60 | It repeats the OPEN, which finds another client's file under that name. |
 
-The cause is inferred from these times, and has no directed test yet. `035220a` has the same lifetime, in the call of `loadInterruptedCreates`.
-With the defaults it takes a partition of 180 s that starts within that recovery. The note should last as long as a replay record.
+The cause is inferred from these times, and was not reproduced on a cluster. `035220a` has the same lifetime, in the call of `loadInterruptedCreates`.
+With the defaults it takes a partition of 180 s that starts within that recovery. `d09b337` keeps the note as long as a replay record.
+Linux keeps the short lifetime: it reuses its open-owners, so an abandoned note would capture a later create of that name.
 
 ## Runs on separate machines
 
