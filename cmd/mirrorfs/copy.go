@@ -30,6 +30,7 @@ func newCopyCommand(global *globalFlags) *cobra.Command {
 If DESTINATION is a directory, each SOURCE is copied into it; SOURCE/. copies a directory's contents.
 Modes, modification times and holes are kept, and with -r so are symbolic links and FIFOs.
 With -a, so are owners, user xattrs and hard links; an owner that root cannot keep is an error, as is an ACL.
+With -u, a copy resumes: it skips each target that has its source's size and mtime, or a later mtime.
 When the command succeeds, every file that it wrote to the cluster is saved on all its mirrors.`,
 		Example: `  mirrorfs cp --cluster demo -r results mirrorfs:/
   mirrorfs cp --cluster demo mirrorfs:/results/sample.bam .`,
@@ -51,6 +52,9 @@ When the command succeeds, every file that it wrote to the cluster is saved on a
 				if !isQuiet && isOutputTerminal && summary.ErrorCount == 0 {
 					fmt.Fprintf(output, "Copied %s (%s) in %s.\n", formatCount(summary.FileCount, "file"),
 						humanize.IBytes(summary.ByteCount), time.Since(startTime).Round(time.Millisecond))
+					if options.IsUpdate {
+						fmt.Fprintf(output, "Skipped %d up to date and %d newer.\n", summary.CurrentCount, summary.NewerCount)
+					}
 				}
 			})
 			if summary.ErrorCount > 0 {
@@ -61,6 +65,7 @@ When the command succeeds, every file that it wrote to the cluster is saved on a
 	}
 	command.Flags().BoolVarP(&options.IsRecursive, "recursive", "r", false, "copy directories and their contents")
 	command.Flags().BoolVarP(&options.IsArchive, "archive", "a", false, "as -r, and keep owners, user xattrs and hard links")
+	command.Flags().BoolVarP(&options.IsUpdate, "update", "u", false, "skip finished and newer files, to resume a copy")
 	command.Flags().IntVarP(&options.ParallelFileCount, "parallel", "j", transfer.DefaultParallelFileCount, "number of files to copy at once")
 	command.Flags().BoolVarP(&isQuiet, "quiet", "q", false, "print no progress bar and no summary")
 	return command

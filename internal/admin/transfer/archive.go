@@ -74,6 +74,10 @@ func (t *linkTable) claimCopy(source entry, targetPath string) (first *firstCopy
 
 // copyOrLinkFile is copyFile, but an archive copy writes a file with several names only once.
 func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error {
+	if c.isNewer(source, target) {
+		c.recordSkip(source, &c.summary.NewerCount)
+		return nil
+	}
 	if target.info != nil {
 		c.links.forgetCopy(target.Path)
 	}
@@ -89,6 +93,13 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 	// Removing a target that may be the source itself could destroy it.
 	if <-first.done; first.err != nil || target.info != nil && source.mayBeSameFile(target) {
 		return c.copyFile(ctx, source, target)
+	}
+	if c.isCurrent(source, target) {
+		linked, err := statEntry(ctx, Location{FileSystem: target.FileSystem, Path: first.path}, false)
+		if err == nil && linked.isSameFile(target) {
+			c.recordSkip(source, &c.summary.CurrentCount)
+			return nil
+		}
 	}
 	if target.info != nil {
 		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {

@@ -24,7 +24,9 @@ type Options struct {
 	// IsRecursive copies directories, and copies symbolic links and FIFOs instead of reading through them.
 	IsRecursive bool
 	// IsArchive also keeps owners, user xattrs and hard links. It needs IsRecursive.
-	IsArchive         bool
+	IsArchive bool
+	// IsUpdate skips the targets that are complete or newer, so that a copy can resume.
+	IsUpdate          bool
 	ParallelFileCount int
 	// ReportProgress, if not nil, is called concurrently for each chunk that was copied.
 	ReportProgress func(byteCount int)
@@ -38,6 +40,9 @@ type Summary struct {
 	DirectoryCount uint64 `json:"directory_count"`
 	ByteCount      uint64 `json:"byte_count"`
 	ErrorCount     uint64 `json:"error_count"`
+	// CurrentCount and NewerCount count the files that Options.IsUpdate skipped.
+	CurrentCount uint64 `json:"current_count"`
+	NewerCount   uint64 `json:"newer_count"`
 }
 
 // copier is the state of one Copy. One goroutine walks the sources and creates
@@ -47,6 +52,8 @@ type copier struct {
 	options Options
 	workers errgroup.Group
 	links   *linkTable
+	// argumentTemporaries is pendingDirectory.temporaries for the targets of the arguments. It is listed on first use.
+	argumentTemporaries temporaryTable
 
 	summaryMutex sync.Mutex
 	summary      Summary
@@ -62,6 +69,8 @@ type pendingDirectory struct {
 	parent *pendingDirectory
 	// isNew means that this Copy created the directory, so no target in it exists.
 	isNew bool
+	// temporaries holds the temporary files of earlier copies. Only an update lists them.
+	temporaries temporaryTable
 	// referenceCount counts the walk and the unfinished entries.
 	referenceCount atomic.Int64
 }
@@ -109,6 +118,11 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 		// An earlier or a later source may be merged into the same directory.
 		c.waitForWorkers()
 		defer c.waitForWorkers()
+	} else {
+		if c.argumentTemporaries == nil {
+			c.argumentTemporaries = c.listTemporaries(ctx, target.getParent())
+		}
+		c.argumentTemporaries.removeFiles(ctx, target)
 	}
 	c.copyEntry(ctx, source, target, nil)
 	return nil
@@ -168,6 +182,8 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 		if err := location.FileSystem.Mkdir(ctx, location.Path, ownerPermissions); err != nil {
 			return err
 		}
+	} else {
+		directory.temporaries = c.listTemporaries(ctx, location)
 	}
 	if parent != nil {
 		directory.root = parent.root
@@ -181,7 +197,9 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		c.copyEntry(ctx, entry{Location: source.join(info.Name()), info: info}, location.join(info.Name()), directory)
+		childTarget := location.join(info.Name())
+		directory.temporaries.removeFiles(ctx, childTarget)
+		c.copyEntry(ctx, entry{Location: source.join(info.Name()), info: info}, childTarget, directory)
 	}
 	return nil
 }
@@ -202,7 +220,8 @@ func (d *pendingDirectory) acquire() {
 func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 	for ; directory != nil && directory.referenceCount.Add(-1) == 0; directory = directory.parent {
 		// A destination that only receives a source's contents keeps its attributes.
-		if path.Base(directory.target.Path) != "." {
+		// An interrupted copy leaves the directory writable for its resumption.
+		if path.Base(directory.target.Path) != "." && ctx.Err() == nil {
 			c.recordError(ctx, c.copyAttributes(ctx, directory.source, directory.target))
 		}
 		c.updateSummary(func(summary *Summary) { summary.DirectoryCount++ })

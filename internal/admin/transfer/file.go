@@ -35,6 +35,9 @@ const (
 
 // copyFile copies anything but a directory.
 func (c *copier) copyFile(ctx context.Context, source, target entry) error {
+	if c.isCurrent(source, target) {
+		return c.skipCurrent(ctx, source, target)
+	}
 	var err error
 	var byteCount int64
 	switch fileType := source.info.Mode().Type(); {
@@ -56,13 +59,15 @@ func (c *copier) copyFile(ctx context.Context, source, target entry) error {
 
 // copySpecialFile recreates a symbolic link or a FIFO.
 func (c *copier) copySpecialFile(ctx context.Context, source, target entry) error {
-	create := func() error { return target.FileSystem.Mkfifo(ctx, target.Path, source.info.Mode()) }
+	// An update would skip a file that was interrupted before its attributes were set, so the name comes last.
+	output := &outputFile{Location: makeTemporaryLocation(target.Location), targetPath: target.Path}
+	create := func() error { return target.FileSystem.Mkfifo(ctx, output.Path, source.info.Mode()) }
 	if source.info.Mode().Type() == fs.ModeSymlink {
 		linkTarget, err := source.FileSystem.Readlink(ctx, source.Path)
 		if err != nil {
 			return err
 		}
-		create = func() error { return target.FileSystem.Symlink(ctx, linkTarget, target.Path) }
+		create = func() error { return target.FileSystem.Symlink(ctx, linkTarget, output.Path) }
 	}
 	if target.info != nil {
 		// Replacing a file by a link to that file would destroy it.
@@ -73,10 +78,11 @@ func (c *copier) copySpecialFile(ctx context.Context, source, target entry) erro
 			return err
 		}
 	}
+	defer output.removeUnpublished(ctx)
 	if err := create(); err != nil {
-		return err
+		return fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
 	}
-	return c.copyAttributes(ctx, source, target.Location)
+	return errors.Join(c.copyAttributes(ctx, source, output.Location), output.publish(ctx))
 }
 
 func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, error) {

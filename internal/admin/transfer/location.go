@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,12 @@ type Location struct {
 // join does not clean the path, because that would change the meaning of ".." after a symbolic link.
 func (l Location) join(name string) Location {
 	return Location{FileSystem: l.FileSystem, Path: strings.TrimSuffix(l.Path, "/") + "/" + name}
+}
+
+// getParent returns the directory that contains l.
+func (l Location) getParent() Location {
+	directory, _ := path.Split(l.Path)
+	return Location{FileSystem: l.FileSystem, Path: cmp.Or(directory, ".")}
 }
 
 // Destination is the last argument of cp or mv.

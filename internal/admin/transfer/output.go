@@ -2,20 +2,15 @@ package transfer
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
-	"path"
 	"syscall"
 	"time"
 )
 
-const (
-	temporaryPrefix = ".mirrorfs-cp-"
-	// cleanupTimeout limits the removal of a temporary file, which follows an interrupt too.
-	cleanupTimeout = 5 * time.Second
-)
+// cleanupTimeout limits the removal of a temporary file, which follows an interrupt too.
+const cleanupTimeout = 5 * time.Second
 
 // outputFile receives the content of one target. Where possible it has a temporary name until it is
 // complete, so that an interrupted copy leaves no partial file under the target's name.
@@ -34,6 +29,9 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 		return openExisting(ctx, target, 0, writeStream)
 	case source.mayBeSameFile(target):
 		return openExisting(ctx, target, 0, writeInPlace)
+	case c.options.IsUpdate:
+		// An interrupted overwrite would leave a partial file that the next update skips as newer.
+		return createTemporary(ctx, source, target)
 	case c.isReplaceable(ctx, source, target):
 		// A writable file can be in a directory that is not writable, or at its file limit.
 		if output, err := createTemporary(ctx, source, target); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EDQUOT) {
@@ -63,8 +61,7 @@ func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
 
 // mayInheritOtherGroup reports whether a new file beside target could get another group from its directory.
 func mayInheritOtherGroup(ctx context.Context, target entry) bool {
-	directoryPath, _ := path.Split(target.Path)
-	directory, err := statEntry(ctx, Location{FileSystem: target.FileSystem, Path: directoryPath + "."}, true)
+	directory, err := statEntry(ctx, target.getParent(), true)
 	return err != nil || directory.info.Mode()&fs.ModeSetgid != 0 && directory.getIdentity().GID != target.getIdentity().GID
 }
 
@@ -79,8 +76,7 @@ func createTemporary(ctx context.Context, source, target entry) (*outputFile, er
 	if !source.info.Mode().IsRegular() {
 		permissions = 0o644
 	}
-	directory, _ := path.Split(target.Path)
-	temporary := Location{FileSystem: target.FileSystem, Path: directory + temporaryPrefix + rand.Text()}
+	temporary := makeTemporaryLocation(target.Location)
 	file, err := target.FileSystem.Open(ctx, temporary.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 	output := &outputFile{Location: temporary, targetPath: target.Path, file: file, mode: writeSparse}
 	if err != nil && ctx.Err() != nil {

@@ -1,0 +1,82 @@
+package transfer
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func updateTarget(t *testing.T) Summary {
+	options := Options{IsRecursive: true, IsArchive: true, IsUpdate: true, ReportError: func(err error) { t.Error(err) }}
+	summary, err := Copy(t.Context(), []Location{{Local{}, "source/."}}, Location{Local{}, "target"}, options)
+	require.NoError(t, err)
+	return summary
+}
+
+func writeWithAge(t *testing.T, path, content string, age time.Duration) {
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+}
+
+func TestUpdateSkipsOnlyCurrentAndNewerFiles(t *testing.T) {
+	createFiles(t, "source/current", "source/newer", "source/older", "source/short", "source/missing")
+	require.NoError(t, os.Symlink("current", "source/link"))
+	require.EqualValues(t, 6, updateTarget(t).FileCount)
+	writeWithAge(t, "target/newer", "changed", -time.Hour)
+	writeWithAge(t, "target/older", "stale", time.Hour)
+	short, err := os.Stat("target/short")
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate("target/short", 1))
+	require.NoError(t, os.Chtimes("target/short", time.Time{}, short.ModTime()))
+	require.NoError(t, os.Remove("target/missing"))
+	require.NoError(t, os.Chmod("source/current", 0o400))
+
+	summary := updateTarget(t)
+	require.Equal(t, [3]uint64{3, 2, 1}, [3]uint64{summary.FileCount, summary.CurrentCount, summary.NewerCount})
+	requireContent(t, "target/newer", "changed")
+	for _, name := range []string{"current", "older", "short", "missing"} {
+		requireContent(t, "target/"+name, "source/"+name)
+	}
+	current, err := os.Stat("target/current")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o400, current.Mode())
+}
+
+func TestUpdateCompletesHardLinks(t *testing.T) {
+	createFiles(t, "source/first")
+	require.NoError(t, os.Link("source/first", "source/second"))
+	updateTarget(t)
+	for _, missingPath := range []string{"target/first", "target/second"} {
+		require.NoError(t, os.Remove(missingPath))
+		updateTarget(t)
+		info, err := os.Stat(missingPath)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, Local{}.GetIdentity(info).LinkCount)
+	}
+	require.EqualValues(t, 2, updateTarget(t).CurrentCount)
+}
+
+func TestUpdateRemovesOnlyTemporaryFilesOfItsTargets(t *testing.T) {
+	abandoned := makeTemporaryLocation(Location{Path: "target/file"}).Path
+	concurrent := makeTemporaryLocation(Location{Path: "target/other"}).Path
+	for _, source := range []string{"source/.", "source/file"} {
+		createFiles(t, "source/file", abandoned, concurrent)
+		require.NoError(t, copyWithOptions(t, Local{}, Options{IsRecursive: true, IsUpdate: true}, source, "target"))
+		require.NoFileExists(t, abandoned)
+		require.FileExists(t, concurrent)
+	}
+}
+
+func TestInterruptedUpdateLeavesNoNewerPartialFile(t *testing.T) {
+	createFiles(t, "source")
+	writeWithAge(t, "target", "stale", time.Hour)
+	require.NoError(t, os.Link("target", "other")) // Without IsUpdate, this selects an overwrite in place.
+	ctx, interrupt := context.WithCancel(t.Context())
+	options := Options{IsUpdate: true, ReportProgress: func(int) { interrupt() }}
+	_, err := Copy(ctx, []Location{{Local{}, "source"}}, Location{Local{}, "target"}, options)
+	require.ErrorIs(t, err, context.Canceled)
+	requireContent(t, "target", "stale")
+}
