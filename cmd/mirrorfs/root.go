@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(newBenchCommand(global), newVersionCommand(global))
 	addUsageHintToArgumentErrors(root)
+	extendDurationFlags(root)
 	return root
 }
 

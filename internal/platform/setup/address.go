@@ -3,6 +3,8 @@ package setup
 import (
 	"fmt"
 	"net"
+	"net/netip"
+	"regexp"
 	"strconv"
 )
 
@@ -59,5 +61,19 @@ func OffsetPort(address string, offset int) (string, error) {
 	if err != nil || port == 0 {
 		return address, err
 	}
-	return net.JoinHostPort(host, strconv.Itoa(int(port)+offset)), nil
+	return joinHostPort(host, int(port)+offset), nil
+}
+
+func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// hostNamePattern requires a letter, so that a mistyped IPv4 address is no name.
+var hostNamePattern = regexp.MustCompile(`^[\w.-]*[[:alpha:]][\w.-]*$`)
+
+// isHost reports whether text is a host name or a specific IP address. It resolves
+// nothing, because a configuration can be written before its hosts exist.
+func isHost(text string) bool {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return !address.IsUnspecified()
+	}
+	return hostNamePattern.MatchString(text)
 }

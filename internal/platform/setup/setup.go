@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +34,7 @@ var configTemplate string
 
 // Cluster describes a new cluster.
 type Cluster struct {
-	// MemberHosts has the IP address of each of 1 or 3 metadata server members.
+	// MemberHosts has the name or IP address of each of 1 or 3 metadata server members.
 	MemberHosts                  []string
 	NFSPort, AdminPort, RaftPort uint16
 	// Exports holds export rules. Empty selects the default rules.
@@ -89,15 +88,15 @@ func (c Cluster) renderConfig(keyPath string) ([]byte, error) {
 			values.Exports = append(values.Exports, rule.Network.String())
 		}
 	}
-	for index, text := range c.MemberHosts {
-		host, err := netip.ParseAddr(text)
-		if err != nil || host.IsUnspecified() || slices.Index(c.MemberHosts, text) != index {
-			return nil, fmt.Errorf("metadata server %q, expected the IP address of one host, listed once", text)
+	for index, host := range c.MemberHosts {
+		if !isHost(host) || slices.Index(c.MemberHosts, host) != index {
+			return nil, fmt.Errorf("metadata server %q, expected the name or IP address of one host, without a port and listed once", host)
 		}
-		nfsAddress, adminAddress := netip.AddrPortFrom(host, c.NFSPort), netip.AddrPortFrom(host, c.AdminPort)
-		values.NFSAddresses = append(values.NFSAddresses, nfsAddress.String())
-		values.AdminAddresses = append(values.AdminAddresses, adminAddress.String())
-		values.Members = append(values.Members, fmt.Sprintf("%d=%s,%s,%s", index+1, nfsAddress, adminAddress, netip.AddrPortFrom(host, c.RaftPort)))
+		nfsAddress := joinHostPort(host, int(c.NFSPort))
+		adminAddress := joinHostPort(host, int(c.AdminPort))
+		values.NFSAddresses = append(values.NFSAddresses, nfsAddress)
+		values.AdminAddresses = append(values.AdminAddresses, adminAddress)
+		values.Members = append(values.Members, fmt.Sprintf("%d=%s,%s,%s", index+1, nfsAddress, adminAddress, joinHostPort(host, int(c.RaftPort))))
 	}
 	functions := template.FuncMap{"quote": quoteString, "quoteList": quoteStrings}
 	var content bytes.Buffer
