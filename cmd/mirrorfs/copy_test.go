@@ -2,14 +2,19 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
@@ -56,4 +61,33 @@ func TestArchiveCopyKeepsOwnersXattrsAndHardLinks(t *testing.T) {
 	size, err := unix.Getxattr(filepath.Join(result, "second"), "user.sample", value)
 	require.NoError(t, err)
 	require.Equal(t, "NA12878", string(value[:size]))
+}
+
+func TestKilledImportResumes(t *testing.T) {
+	t.Parallel()
+	const fileCount = 1000
+	source := filepath.Join(t.TempDir(), "tree")
+	createTree(t, source)
+	for index := range fileCount {
+		require.NoError(t, os.WriteFile(filepath.Join(source, fmt.Sprint("sample", index)), fmt.Append(nil, index), 0o644))
+	}
+	cluster := clustertest.Start(t, clustertest.Options{MDSMemberCount: 3})
+	interrupted := exec.Command(clustertest.GetExecutable(t), "cp", "--cluster", cluster.Directory(), "-a", "-j2", source, remotePrefix+"/")
+	require.NoError(t, interrupted.Start())
+	require.Eventually(t, func() bool {
+		listing, _ := cluster.RunCommand("ls", "/tree") // It fails until the directory exists.
+		return strings.Contains(listing, "sample")
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, interrupted.Process.Kill())
+	_ = interrupted.Wait() // The copy may have finished.
+
+	resume := func() transfer.Summary {
+		return decodeJSON[transfer.Summary](t, runCommand(t, cluster, "cp", "--json", "-au", source, remotePrefix+"/"))
+	}
+	first := resume()
+	require.Positive(t, first.CurrentCount)
+	require.Equal(t, transfer.Summary{DirectoryCount: first.DirectoryCount, CurrentCount: first.CurrentCount + first.FileCount}, resume())
+	result := filepath.Join(t.TempDir(), "tree")
+	runCommand(t, cluster, "cp", "-a", remotePrefix+"/tree", result)
+	require.Equal(t, describeTree(t, source), describeTree(t, result))
 }

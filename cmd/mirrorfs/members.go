@@ -49,14 +49,19 @@ func parseMembers(specifications []string) ([]mds.Member, error) {
 		idText, addressList, _ := strings.Cut(specification, "=")
 		id, err := strconv.ParseUint(idText, 10, 64)
 		addresses := strings.Split(addressList, ",")
+		name := setup.GetHost(addresses[0])
+		if len(addresses) == 4 {
+			name = addresses[3]
+			addresses = addresses[:3]
+		}
 		isDuplicate := slices.ContainsFunc(members, func(member mds.Member) bool { return member.ID == id })
 		if err != nil || id == 0 || isDuplicate || len(addresses) != 3 {
-			return nil, fmt.Errorf("--member %q, expected ID=NFS,ADMIN,RAFT with a unique ID from 1", specification)
+			return nil, fmt.Errorf("--member %q, expected ID=NFS,ADMIN,RAFT[,NAME] with a unique ID from 1", specification)
 		}
 		if err := validateAddresses("--member", addresses); err != nil {
 			return nil, err
 		}
-		members = append(members, mds.Member{ID: id, NFSAddress: addresses[0], AdminAddress: addresses[1], RaftAddress: addresses[2]})
+		members = append(members, mds.Member{ID: id, Name: name, NFSAddress: addresses[0], AdminAddress: addresses[1], RaftAddress: addresses[2]})
 	}
 	return members, nil
 }

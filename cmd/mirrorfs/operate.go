@@ -61,7 +61,7 @@ func newSetServerStateCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "set-server-state SERVER active|maintenance|draining|dead",
 		Short: "Activate a data server, put it in maintenance, drain it, or declare it dead",
-		Long: `Set the state of a data server.
+		Long: `Set the state of a data server, or of every disk of a host.
 
   active       it receives new mirrors
   maintenance  it keeps its mirrors however long it is offline, and avoids new ones
@@ -71,7 +71,10 @@ func newSetServerStateCommand(global *globalFlags) *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			serverName, state := arguments[0], admin.ServerState(arguments[1])
-			if err := operator.SetServerState(command.Context(), serverName, state); err != nil {
+			err := applyToServers(command.Context(), operator, serverName, func(server admin.DataServer) error {
+				return operator.SetServerState(command.Context(), server.Name, state)
+			})
+			if err != nil {
 				return err
 			}
 			return global.printLine(command, map[string]any{"server_name": serverName, "state": state}, "%s is %s.", serverName, state)

@@ -39,7 +39,7 @@ func newDrainCommand(global *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain SERVER",
 		Short: "Move every mirror off a data server and wait until it is empty",
-		Long: `Move every mirror off a data server and wait until it is empty.
+		Long: `Move every mirror off a data server, or off every disk of a host, and wait until it is empty.
 
 The drain continues after an interruption or a metadata server restart. To cancel it, run
 mirrorfs set-server-state SERVER active.`,
@@ -63,33 +63,49 @@ mirrorfs set-server-state SERVER active.`,
 }
 
 // summarizeServer returns the object count and the state of the named server's stores together.
-func summarizeServer(status admin.Status, name string) (objectCount int64, isEmpty, isDead bool) {
+func summarizeServer(status admin.Status, name string) (objectCount int64, isEmpty bool) {
 	isEmpty = true
 	for _, server := range status.DataServers {
-		if server.Name == name {
+		if server.HasName(name) {
 			objectCount += int64(server.ObjectCount)
-			isEmpty, isDead = isEmpty && server.IsEmpty, isDead || server.State == admin.ServerDead
+			isEmpty = isEmpty && server.IsEmpty
 		}
 	}
-	return objectCount, isEmpty, isDead
+	return objectCount, isEmpty
 }
 
-func (g *globalFlags) drainServer(ctx context.Context, operator *admin.Client, name string) error {
+// applyToServers calls apply for the named data server, or for each disk of the named host.
+func applyToServers(ctx context.Context, operator *admin.Client, name string, apply func(admin.DataServer) error) error {
 	status, err := operator.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	totalCount, _, isDead := summarizeServer(status, name)
-	if !isDead {
-		if err := operator.SetServerState(ctx, name, admin.ServerDraining); err != nil {
+	servers, err := status.SelectDataServers(name)
+	for _, server := range servers {
+		if err := apply(server); err != nil {
 			return err
 		}
+	}
+	return err
+}
+
+func (g *globalFlags) drainServer(ctx context.Context, operator *admin.Client, name string) error {
+	var totalCount int64
+	err := applyToServers(ctx, operator, name, func(server admin.DataServer) error {
+		totalCount += int64(server.ObjectCount)
+		if server.State == admin.ServerDead {
+			return nil
+		}
+		return operator.SetServerState(ctx, server.Name, admin.ServerDraining)
+	})
+	if err != nil {
+		return err
 	}
 	// A failure to draw the bar does not affect the drain.
 	bar := g.newProgressBar(max(totalCount, 1))
 	defer func() { _ = bar.Clear() }()
 	_, err = operator.WaitForStatus(ctx, func(status admin.Status) error {
-		objectCount, isEmpty, _ := summarizeServer(status, name)
+		objectCount, isEmpty := summarizeServer(status, name)
 		if isEmpty {
 			return nil
 		}

@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/release"
 )
 
 // Titles of command groups.
@@ -43,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newMDSCommand(global),
 		newGatewayCommand(global),
 		newDSCommand(global),
+		newStopDiskCommand(global),
 		newMountCommand(global),
 	)
 	addCommandGroup(root, "Files",
@@ -58,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(global),
 		newDashboardCommand(global),
 		newWaitCommand(global),
+		newOKToStopCommand(global),
 		newVerifyCommand(global),
 		newExplainCommand(global),
 	)
@@ -108,9 +111,6 @@ func addUsageHintToArgumentErrors(parent *cobra.Command) {
 	}
 }
 
-// releaseVersion is set by the linker. If it is empty, the version is that of the module.
-var releaseVersion string
-
 func newVersionCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
@@ -118,10 +118,7 @@ func newVersionCommand(global *globalFlags) *cobra.Command {
 		Example: "  mirrorfs version",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version := releaseVersion
-			if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-				version = info.Main.Version
-			}
+			version := release.GetVersion()
 			result := map[string]string{"version": version, "go_version": runtime.Version()}
 			return global.printResult(command, result, func(output io.Writer) {
 				fmt.Fprintf(output, "mirrorfs %s, built with %s\n", version, runtime.Version())

@@ -150,7 +150,7 @@ For three members, give each the same three --member flags. SIGHUP reloads the c
 	flags.StringVar(&options.adminAddress, "admin-listen", "127.0.0.1:7401", "serve the operator API on `HOST:PORT`")
 	flags.StringVar(&options.raftAddress, "raft-listen", "127.0.0.1:7402", "serve the other members on `HOST:PORT`")
 	flags.Uint64Var(&config.MemberID, "member-id", 1, "`ID` of this member, from 1; with --member, the default is the member on this host")
-	flags.StringArrayVar(&options.members, "member", nil, "`ID=NFS,ADMIN,RAFT`: the HOST:PORT addresses of one member; repeat it for every member")
+	flags.StringArrayVar(&options.members, "member", nil, "`ID=NFS,ADMIN,RAFT[,NAME]`: the HOST:PORT addresses of one member, and its name (default the NFS host); repeat it for every member")
 	flags.Uint32Var(&config.MirrorCount, "mirrors", mds.DefaultMirrorCount, "default number of mirrors of a file, 2 or 3")
 	options.exports.register(flags)
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
@@ -185,7 +185,8 @@ func (f *mdsFlags) runServer(ctx context.Context, global *globalFlags) (err erro
 	}
 	if len(config.Members) == 0 {
 		config.Members = []mds.Member{{
-			ID: config.MemberID, NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
+			ID: config.MemberID, Name: setup.GetHost(f.nfsAddress),
+			NFSAddress: config.NFSListener.Addr().String(), AdminAddress: config.AdminListener.Addr().String(),
 		}}
 	}
 	return ignoreShutdown(ctx, mds.Run(ctx, config))

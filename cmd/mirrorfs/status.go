@@ -83,10 +83,9 @@ func watchStatus(global *globalFlags, command *cobra.Command, operator *admin.Cl
 func printStatus(output io.Writer, status admin.Status) {
 	var summary table
 	summary.addRow("Metadata server:", fmt.Sprintf("%s (member %d, term %d)", status.MDSAddress, status.LeaderID, status.Term))
-	if len(status.Members) > 1 {
-		for _, member := range status.Members {
-			summary.addRow(fmt.Sprintf("Member %d:", member.ID), fmt.Sprintf("%s, %s", member.NFSAddress, member.State))
-		}
+	for _, member := range status.Members {
+		summary.addRow(fmt.Sprintf("Member %d:", member.ID),
+			fmt.Sprintf("%s, %s, name %s, version %s", member.NFSAddress, member.State, member.Name, cmp.Or(member.Version, "unknown")))
 	}
 	summary.addRow("Grace:", formatGrace(status.Grace))
 	summary.addRow("Clients:", status.ClientCount)
@@ -124,14 +123,15 @@ func printStatus(output io.Writer, status admin.Status) {
 	printInterruptedFlushes(output, status)
 
 	var servers table
-	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK")
+	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK", "VERSION")
 	for _, server := range status.DataServers {
 		online := "no"
 		if server.IsOnline {
 			online = "yes"
 		}
 		servers.addRow(server.Name, server.State, online, server.FailureDomain, server.NFSAddress,
-			humanize.IBytes(server.CapacityBytes), humanize.IBytes(server.FreeBytes), server.ObjectCount, formatDiskCondition(server))
+			humanize.IBytes(server.CapacityBytes), humanize.IBytes(server.FreeBytes), server.ObjectCount, formatDiskCondition(server),
+			cmp.Or(server.Version, "unknown"))
 	}
 	fmt.Fprintln(output)
 	servers.print(output)

@@ -15,6 +15,7 @@ import (
 // waits for a copy, and a call may be repeated if its reply is lost.
 type Backend interface {
 	Operations
+	StopChecks
 	// Announce tells the MDS that a data server waits for admission.
 	Announce(ctx context.Context, identity control.Identity) error
 	// GetStatus returns the health of the cluster.

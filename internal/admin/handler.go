@@ -56,6 +56,7 @@ func NewHandler(backend Backend) http.Handler {
 		return emptyReply{}, backend.EvictClient(ctx, string(r.ClientName))
 	})
 	registerOperations(mux, backend)
+	registerStopChecks(mux, backend)
 	return mux
 }
 

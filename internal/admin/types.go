@@ -106,9 +106,14 @@ const (
 	MemberUnreachable MemberState = "unreachable"
 )
 
+func (s MemberState) isCurrent() bool { return s == MemberLeader || s == MemberFollower }
+
 // Member describes one MDS member.
 type Member struct {
-	ID           uint64      `json:"id"`
+	ID   uint64 `json:"id"`
+	Name string `json:"name"`
+	// Version is empty if the leader has not reached the member.
+	Version      string      `json:"version"`
 	State        MemberState `json:"state"`
 	NFSAddress   string      `json:"nfs_address"`
 	AdminAddress string      `json:"admin_address"`
@@ -162,6 +167,8 @@ func (s ServerState) Validate() error {
 type DataServer struct {
 	Name  string      `json:"name"`
 	State ServerState `json:"state"`
+	// Version is empty if the server has not reported one in this term.
+	Version string `json:"version"`
 	// IsOnline is true while the server is admitted and answers probes.
 	IsOnline       bool           `json:"online"`
 	FailureDomain  string         `json:"failure_domain"`

@@ -51,7 +51,7 @@ func checkSafe(status Status) error {
 		return err
 	}
 	for _, member := range status.Members {
-		if member.State != MemberLeader && member.State != MemberFollower {
+		if !member.State.isCurrent() {
 			return fmt.Errorf("metadata member %d is %s", member.ID, member.State)
 		}
 	}

@@ -36,7 +36,9 @@ const MaxMirrorCount = 3
 
 // Member holds the addresses of one MDS member.
 type Member struct {
-	ID           uint64
+	ID uint64
+	// Name identifies the member to the operator.
+	Name         string
 	NFSAddress   string
 	AdminAddress string
 	RaftAddress  string

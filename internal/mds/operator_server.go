@@ -25,7 +25,7 @@ func newOperatorServer(s *service) *operatorServer {
 	self, _ := s.config.findMember(s.config.MemberID)
 	var members []admin.Member
 	for _, member := range s.config.Members {
-		members = append(members, admin.Member{ID: member.ID, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
+		members = append(members, admin.Member{ID: member.ID, Name: member.Name, NFSAddress: member.NFSAddress, AdminAddress: member.AdminAddress})
 	}
 	backend := &operator.Backend{
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,

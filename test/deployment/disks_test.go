@@ -9,8 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
 
 func TestLostDiskStopsNoOtherAndIsReplacedWithoutRestart(t *testing.T) {
@@ -57,4 +60,40 @@ func TestLostDiskStopsNoOtherAndIsReplacedWithoutRestart(t *testing.T) {
 	for index := range fileCount {
 		requireContent(t, files, fmt.Sprint("/file", index), fmt.Append(nil, index))
 	}
+}
+
+func TestOneDiskStopsAloneAndHostNameSelectsAllDisks(t *testing.T) {
+	t.Parallel()
+	const fileCount = 20
+	disks := []string{t.TempDir(), t.TempDir()}
+	s := startSite(t, 3, "--disk", disks[0], "--disk", disks[1])
+	host := s.startDataServer("a")
+	s.startDataServer("ab", "--disk", t.TempDir())
+	s.waitForOnlineCount(3)
+	files := s.connectAsRoot(trustedHost, s.nfsAddresses...)
+	for index := range fileCount {
+		require.NoError(t, files.WriteFile(s.newContext(), fmt.Sprint("/file", index), fmt.Append(nil, index), 0o644))
+	}
+	output, err := s.runCommand("ok-to-stop", "a")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "Writes will wait")
+
+	s.mustRunCommand("stop-disk", disks[0])
+	require.False(t, findDataServer(t, s.waitForOnlineCount(2), "a:"+disks[0]).IsOnline)
+	time.Sleep(1500 * time.Millisecond) // A failed disk would have restarted by now.
+	output, err = s.runCommand("stop-disk", disks[0])
+	require.Error(t, err)
+	require.Contains(t, output, "no process holds")
+	require.NoError(t, host.Process.Signal(syscall.SIGHUP))
+	s.startDataServer("c", "--disk", t.TempDir())
+	s.waitForOnlineCount(4)
+
+	s.mustRunCommand("set-server-state", "a", "maintenance")
+	for _, server := range s.waitForOnlineCount(4).DataServers {
+		require.Equal(t, server.FailureDomain == "a", server.State == admin.ServerMaintenance, server.Name)
+	}
+	s.mustRunCommand("drain", "a", "--timeout", "1 min")
+	s.mustRunCommand("ok-to-stop", "a", "ab", "--wait", "1 min")
+	host.stop()
+	s.mustRunCommand("verify", "/")
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
@@ -57,6 +58,18 @@ func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
 	require.ErrorIs(t, os.Remove(path), syscall.EROFS)
+
+	script := filepath.Join(mount("noexec,exec,default_permissions,nodiratime,dev"), "script")
+	require.NoError(t, os.WriteFile(script, []byte("#!/bin/sh\n"), 0o755))
+	require.NoError(t, unix.Access(script, unix.X_OK))
+	require.ErrorIs(t, exec.Command(filepath.Join(mount("noexec,nosuid,user=alice"), "script")).Run(), syscall.EACCES)
+	if os.Geteuid() == 0 {
+		for options, expectedFlag := range map[string]int64{"defaults": unix.ST_NOSUID, "suid,allow_other": 0} {
+			var fileSystem unix.Statfs_t
+			require.NoError(t, unix.Statfs(mount(options), &fileSystem))
+			require.Equal(t, expectedFlag, fileSystem.Flags&unix.ST_NOSUID, options)
+		}
+	}
 
 	deadMountPoint := t.TempDir()
 	killed := exec.Command(s.executable, "mount", "--mds-address", s.nfsAddresses[0], deadMountPoint)

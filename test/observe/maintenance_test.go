@@ -52,6 +52,7 @@ func TestMaintenanceSuspendsRemirroringAcrossRestart(t *testing.T) {
 
 // restartGracefully sends SIGTERM as a service manager does, and returns once the node is ready again.
 func restartGracefully(t *testing.T, cluster *harness.Cluster, node localcluster.Node, whileStopped func()) {
+	runCommand(t, cluster, "ok-to-stop", "--wait", harness.Timeout.String(), node.Name)
 	status, err := cluster.GetNodeStatus(node.Name)
 	require.NoError(t, err)
 	require.NotZero(t, status.PID)

@@ -10,6 +10,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
+// LockFileName names the file on which the process that has opened a store holds an fcntl lock.
+const LockFileName = "LOCK"
+
 // recoverState opens all parts of the store, replays the log tail, and writes
 // a checkpoint in a new segment, so that a torn tail is never read again.
 func (s *Store) recoverState() error {
@@ -20,7 +23,7 @@ func (s *Store) recoverState() error {
 	if err := durabledir.Create(fileSystem, s.files.directory); err != nil {
 		return err
 	}
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, LockFileName))
 	if err != nil {
 		return fmt.Errorf("lock the directory, which another data server may be using: %w", err)
 	}

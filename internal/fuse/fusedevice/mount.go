@@ -29,9 +29,22 @@ func mountWithPrivilege(mountPoint string, options *fuse.MountOptions, kernelOpt
 	if err != nil {
 		return 0, err
 	}
+	// The options that fusermount3 would turn into flags are not valid in the data.
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+	var dataOptions []string
+	for _, option := range kernelOptions {
+		switch option {
+		case "noexec":
+			flags |= unix.MS_NOEXEC
+		case "suid":
+			flags &^= unix.MS_NOSUID
+		default:
+			dataOptions = append(dataOptions, option)
+		}
+	}
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,%s",
-		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), strings.Join(kernelOptions, ","))
-	if err = unix.Mount(options.FsName, mountPoint, "fuse."+options.Name, unix.MS_NOSUID|unix.MS_NODEV, data); err != nil {
+		descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid(), strings.Join(dataOptions, ","))
+	if err = unix.Mount(options.FsName, mountPoint, "fuse."+options.Name, flags, data); err != nil {
 		_ = unix.Close(descriptor) // Nothing was written.
 	}
 	return descriptor, err

@@ -34,6 +34,8 @@ type Options struct {
 	// AllowOther lets every user access the mount, each with their own credentials.
 	AllowOther bool
 	IsReadOnly bool
+	// DeniesExecution and HonorsSetID are the mount options noexec and suid.
+	DeniesExecution, HonorsSetID bool
 	// LogRequests logs every FUSE request and reply.
 	LogRequests bool
 	Logger      *slog.Logger
@@ -103,6 +105,12 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 	kernelOptions := []string{"default_permissions"}
 	if o.IsReadOnly {
 		kernelOptions = append(kernelOptions, "ro")
+	}
+	if o.DeniesExecution {
+		kernelOptions = append(kernelOptions, "noexec")
+	}
+	if o.HonorsSetID {
+		kernelOptions = append(kernelOptions, "suid")
 	}
 	return &fuse.MountOptions{
 		Name:                 "mirrorfs",

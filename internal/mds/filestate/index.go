@@ -2,7 +2,6 @@ package filestate
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -216,14 +215,8 @@ func (t *Table) IsStoreEmpty(store object.StoreID) (bool, error) {
 // scanFiles reads an index whose keys end with a file, page by page, so that visit may block for long.
 func (t *Table) scanFiles(prefix []byte, visit func(object.FileID) bool) error {
 	const pageLength = 1024
-	for after := []byte(nil); ; {
-		var page []object.FileID
-		err := records.ScanKeys(t.leader, prefix, after, func(key, _ []byte) bool {
-			if page = append(page, object.FileID(binary.BigEndian.Uint64(key[len(prefix):]))); len(page) == pageLength {
-				after = slices.Clone(key)
-			}
-			return len(page) < pageLength
-		})
+	for after := object.FileID(0); ; {
+		page, err := listFiles(t.leader, prefix, after, pageLength)
 		if err != nil {
 			return err
 		}
@@ -235,5 +228,6 @@ func (t *Table) scanFiles(prefix []byte, visit func(object.FileID) bool) error {
 		if len(page) < pageLength {
 			return nil
 		}
+		after = page[pageLength-1]
 	}
 }

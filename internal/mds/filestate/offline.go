@@ -1,6 +1,9 @@
 package filestate
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -16,9 +19,20 @@ type StoredFile struct {
 }
 
 // ListStoredFiles returns up to limit files that have a record and an ID above after, in ID order.
-func ListStoredFiles(leader *metastore.Leader, after object.FileID, limit int) (files []object.FileID, err error) {
-	err = records.ScanKeys(leader, records.MakeKey(records.PrefixFile), makeFileKey(after), func(key, _ []byte) bool {
-		files = append(files, object.FileID(records.GetKeyField(key, 0)))
+func ListStoredFiles(leader *metastore.Leader, after object.FileID, limit int) ([]object.FileID, error) {
+	return listFiles(leader, records.MakeKey(records.PrefixFile), after, limit)
+}
+
+// ListStoreFiles is ListStoredFiles for the files that have a mirror on store.
+func ListStoreFiles(leader *metastore.Leader, store object.StoreID, after object.FileID, limit int) ([]object.FileID, error) {
+	return listFiles(leader, records.MakeKey(records.PrefixStoreMirror, uint64(store)), after, limit)
+}
+
+// listFiles reads one page of an index whose keys are prefix and a file.
+func listFiles(leader *metastore.Leader, prefix []byte, after object.FileID, limit int) (files []object.FileID, err error) {
+	afterKey := binary.BigEndian.AppendUint64(slices.Clone(prefix), uint64(after))
+	err = records.ScanKeys(leader, prefix, afterKey, func(key, _ []byte) bool {
+		files = append(files, object.FileID(binary.BigEndian.Uint64(key[len(prefix):])))
 		return len(files) < limit
 	})
 	return files, err

@@ -19,6 +19,8 @@ type memberReport struct {
 	IsVoter, IsWaiting bool
 	// Certificate is the latest one that the member has issued.
 	Certificate certificate
+	// Version is that of the program, padded with zeros.
+	Version paddedVersion
 }
 
 // admission decides what a starting member, whose disk may be empty or rolled back, may do. It

@@ -9,6 +9,8 @@ import (
 
 // PeerStatus is the leader's view of another member.
 type PeerStatus struct {
+	// Version is that of the program in the latest report, or empty.
+	Version                 string
 	IsReachable, IsCaughtUp bool
 }
 
@@ -38,6 +40,7 @@ func (n *node) getPeerStatuses() map[uint64]PeerStatus {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if other := n.peersByID[id]; other != nil {
 			statuses[id] = PeerStatus{
+				Version:     other.report.Version.String(),
 				IsReachable: other.outbox != nil,
 				IsCaughtUp:  progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && !n.leadership.gate.mayBeExcluded(id),
 			}

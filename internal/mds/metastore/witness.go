@@ -162,6 +162,23 @@ func (l *Leader) SetWitnesses(ctx context.Context, witnesses []Witness) error {
 	return nil
 }
 
+// HasWitnessQuorum reports whether two members can elect a leader and commit
+// with only the committed witnesses for which isAvailable is true.
+func (l *Leader) HasWitnessQuorum(isAvailable func(Witness) bool) (bool, error) {
+	var set witnessSet
+	value, found, err := l.Get([]byte(witnessSetKey))
+	if found {
+		err = json.Unmarshal(value, &set)
+	}
+	availableCount := 0
+	for _, candidate := range set {
+		if isAvailable(candidate) {
+			availableCount++
+		}
+	}
+	return availableCount >= set.getWriteQuorum(), err
+}
+
 // startWitnessTask runs task on its own goroutine, and then finish on the node goroutine.
 func (n *node) startWitnessTask(task func(context.Context) error, finish func(error)) {
 	n.supervisor.startTask(func(ctx context.Context) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/release"
 )
 
 // GetStatus implements admin.Backend.
@@ -85,9 +86,11 @@ func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
 	members := slices.Clone(b.Members)
 	for index := range members {
 		member := &members[index]
+		member.Version = peers[member.ID].Version
 		switch peer := peers[member.ID]; {
 		case member.ID == b.MemberID:
 			member.State = admin.MemberLeader
+			member.Version = release.GetVersion()
 		case !peer.IsReachable:
 			member.State = admin.MemberUnreachable
 		case !peer.IsCaughtUp:
@@ -113,7 +116,7 @@ func describeServer(view *serverregistry.View) admin.DataServer {
 		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
 		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
 		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount,
-		IsSlow: view.IsSlow, IsFull: view.IsFull,
+		IsSlow: view.IsSlow, IsFull: view.IsFull, Version: view.Version,
 	}
 }
 

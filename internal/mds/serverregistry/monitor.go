@@ -94,6 +94,10 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	if err := s.admit(ctx, client, identity); err != nil {
 		return err
 	}
+	s.registry.tasks.Go(func() {
+		version, _ := client.GetVersion(ctx) // After a failure, the version is unknown.
+		s.update(func() { s.version = version })
+	})
 	header := control.Header{Term: s.registry.config.Leader.Term(), Boot: identity.Boot}
 	return s.probeUntilFailure(ctx, address, &connection{Client: client, header: header})
 }

@@ -88,6 +88,8 @@ type View struct {
 	// EvacuationCount grows each time that the server starts to drain or becomes dead.
 	// A scan of its files is complete only for the value at which it began.
 	EvacuationCount uint64
+	// Version is that of the program at its latest admission in this term, or empty.
+	Version string
 	// Health is the latest probe reply.
 	Health control.ProbeReply
 
@@ -123,6 +125,7 @@ type server struct {
 	connection *connection
 	health     control.ProbeReply
 	isSlow     bool
+	version    string
 	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
 	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
@@ -173,7 +176,7 @@ func (s *server) publish() {
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
 		Policy: record.Policy, IsReplaced: record.IsReplaced,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
-		Health:            s.health, connection: s.connection,
+		Health:            s.health, connection: s.connection, Version: s.version,
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	previous := s.view.Load()

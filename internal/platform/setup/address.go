@@ -77,3 +77,9 @@ func isHost(text string) bool {
 	}
 	return hostNamePattern.MatchString(text)
 }
+
+// GetHost returns the host of a HOST:PORT address, and the empty string for any other text.
+func GetHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}

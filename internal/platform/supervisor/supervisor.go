@@ -33,7 +33,7 @@ type Supervisor struct {
 	executable string
 	logger     *slog.Logger
 	children   []*child
-	// stoppedCount is the number of children that wait for Reload.
+	// stoppedCount is the number of children that have failed and wait for Reload.
 	stoppedCount atomic.Int32
 }
 
@@ -85,6 +85,11 @@ func (s *Supervisor) superviseChild(ctx context.Context, c *child, fail func(err
 		if ctx.Err() != nil {
 			return
 		}
+		if err == nil {
+			s.logger.Info("process was stopped, and starts again after SIGHUP", "name", c.name)
+			c.awaitReload(ctx)
+			continue
+		}
 		if failureCount++; time.Since(startTime) > stableDuration {
 			failureCount = 1
 		}
@@ -100,12 +105,16 @@ func (s *Supervisor) superviseChild(ctx context.Context, c *child, fail func(err
 		if int(s.stoppedCount.Add(1)) == len(s.children) {
 			fail(ErrAllStopped)
 		}
-		select {
-		case <-c.reloads:
-		case <-ctx.Done():
-		}
+		c.awaitReload(ctx)
 		s.stoppedCount.Add(-1)
 		failureCount = 0
+	}
+}
+
+func (c *child) awaitReload(ctx context.Context) {
+	select {
+	case <-c.reloads:
+	case <-ctx.Done():
 	}
 }
 

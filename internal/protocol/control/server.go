@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/release"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
@@ -33,6 +34,7 @@ const (
 	procedureMergeWitnessRecord
 	procedureQueryFlush
 	procedureReadClock
+	procedureGetVersion
 )
 
 const (
@@ -95,6 +97,8 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		call.Reply(newEnvelope(&identity, nil))
 	case procedureReadClock:
 		call.Reply(newEnvelope(new(readClock()), nil))
+	case procedureGetVersion:
+		call.Reply(newEnvelope(new(versionReply(release.GetVersion())), nil))
 	case procedureAdmit:
 		var request AdmitRequest
 		if call.Decode(&request) {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -119,12 +120,10 @@ func (c *Cluster) buildArguments(node Node) []string {
 	case KindMDS:
 		addFlag("member-id", node.getMemberID())
 		addFlag("admin-listen", node.AdminAddress)
-		if config.MDSMemberCount > 1 {
-			addFlag("raft-listen", node.RaftAddress)
-			for _, member := range c.NodesOfKind(KindMDS) {
-				addFlag("member", fmt.Sprintf("%d=%s,%s,%s",
-					member.getMemberID(), member.NFSAddress, member.AdminAddress, member.RaftAddress))
-			}
+		for _, member := range c.NodesOfKind(KindMDS) {
+			raftAddress := cmp.Or(member.RaftAddress, "127.0.0.1:0") // A single member opens no Raft port.
+			addFlag("member", fmt.Sprintf("%d=%s,%s,%s,%s",
+				member.getMemberID(), member.NFSAddress, member.AdminAddress, raftAddress, member.Name))
 		}
 		addFlag("export", exportRule)
 		addFlag("mirrors", config.MirrorCount)

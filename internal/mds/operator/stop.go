@@ -1,0 +1,42 @@
+package operator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// stopScanPageLength limits the files of one FindUnreadableFile call.
+const stopScanPageLength = 4096
+
+// FindUnreadableFile implements admin.Backend.
+func (b *Backend) FindUnreadableFile(ctx context.Context, scan admin.StopScan) (page admin.StopScanPage, err error) {
+	ids, err := filestate.ListStoreFiles(b.Leader, scan.Store, scan.After, stopScanPageLength)
+	for _, id := range ids {
+		file, err := filestate.LoadStoredFile(b.Leader, id)
+		if err != nil {
+			return page, b.finishCall(ctx, err)
+		}
+		page.Last = id
+		if !file.Record.StaysReadableWithout(scan.Stopped, b.Registry) {
+			page.IsUnreadable = true
+			page.Path = b.findPath(id)
+			break
+		}
+	}
+	return page, b.finishCall(ctx, err)
+}
+
+// HasWitnessQuorum implements admin.Backend.
+func (b *Backend) HasWitnessQuorum(ctx context.Context, stopped []object.StoreID) (bool, error) {
+	hasQuorum, err := b.Leader.HasWitnessQuorum(func(witness metastore.Witness) bool {
+		store := object.StoreID(witness.ID)
+		return !slices.Contains(stopped, store) && b.Registry.GetView(store).State == recovery.ServerUp
+	})
+	return hasQuorum, b.finishCall(ctx, err)
+}
