@@ -116,6 +116,11 @@ func (SystemCalls) Truncate(request Request, _ *Reply) error {
 	return unix.Ftruncate(request.Descriptor, request.Length)
 }
 
+// SetXattr sets the extended attribute with the name request.Path.
+func (SystemCalls) SetXattr(request Request, _ *Reply) error {
+	return unix.Fsetxattr(request.Descriptor, request.Path, request.Data, 0)
+}
+
 func (SystemCalls) Sync(request Request, _ *Reply) error { return unix.Fsync(request.Descriptor) }
 
 func (SystemCalls) SyncData(request Request, _ *Reply) error {

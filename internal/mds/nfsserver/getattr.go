@@ -143,6 +143,11 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err := c.fillFileAttributes(&result.Attributes, &inode); err != nil {
 		return nil, err
 	}
+	if args.Mask.Has(nfs4.AttrChange) {
+		if err := c.admitChangeAttribute(&inode); err != nil {
+			return nil, err
+		}
+	}
 	return result, nil
 }
 

@@ -71,12 +71,18 @@ func (c *compound) changeXattr(change func(object.FileID) (namespace.ChangeInfo,
 	if err != nil {
 		return nfs4.ChangeInfo{}, err
 	}
+	var info nfs4.ChangeInfo
 	if _, isReplayed := c.takeReplayedResult(); isReplayed {
-		return c.getReplayedChangeInfo(inode.ID), nil
+		info = c.getReplayedChangeInfo(inode.ID)
+	} else {
+		result, err := change(inode.ID)
+		if err != nil {
+			return nfs4.ChangeInfo{}, err
+		}
+		info = toChangeInfo(result)
 	}
-	result, err := change(inode.ID)
-	if err != nil || c.checkContentAccess(&inode) != nil {
-		return nfs4.ChangeInfo{}, err
+	if c.isCachedByLinux(&inode) || c.checkContentAccess(&inode) != nil {
+		return nfs4.ChangeInfo{}, nil
 	}
-	return toChangeInfo(result), nil
+	return info, nil
 }

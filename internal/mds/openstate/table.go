@@ -116,6 +116,8 @@ type holder struct {
 	// unreclaimed is the durable record from before the restart. It is kept
 	// until the client completes its reclaim, and covers all that it reclaimed.
 	unreclaimed *record
+	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
+	knownChange uint64
 }
 
 // New loads the durable locks and denials. It must precede the first file
