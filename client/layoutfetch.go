@@ -38,6 +38,8 @@ func newLayoutGetArgs(mode nfs4.IOMode, stateID nfs4.StateID) nfs4.LayoutGetArgs
 	return nfs4.LayoutGetArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode, StateID: stateID,
 		Length: nfs4.LengthToEOF, MaxCount: maxLayoutReplySize,
+		// A minimum length tells the server that the client detects the removal of an uncommitted tail.
+		MinimumLength: 1,
 	}
 }
 

@@ -148,7 +148,9 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
 		u.sentReceipts = append(u.sentReceipts[:0], u.receipts...)
 		u.commitArgs = nfs4.LayoutCommitArgs{
-			Body:   xdr.Append(u.commitArgs.Body[:0], &u.sentReceipts),
+			Body: xdr.Append(u.commitArgs.Body[:0], &u.sentReceipts),
+			// The range of a superseded prefix is empty, which leaves its offset free for the epoch.
+			Offset: uint64(u.committed.SupersededEpoch),
 			Length: u.committed.End, StateID: s.layouts.write.stateID,
 			ModifyTime: &u.modifyTime, LayoutType: nfs4.LayoutTypeFlexFiles,
 		}

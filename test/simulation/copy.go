@@ -18,13 +18,16 @@ type transfer struct {
 	deadline       time.Duration
 	sourceLength   uint64
 	copiedCount    uint64
-	respond        func(object.CopyResult, error)
+	// isDescending stands for chunks that overtake each other.
+	isDescending bool
+	respond      func(object.CopyResult, error)
 }
 
 func (w *world) startTransfer(planned recovery.Copy, term uint64, respond func(object.CopyResult, error)) {
 	t := &transfer{
 		world: w, Copy: planned, source: w.getStore(planned.Source.Store), target: w.getStore(planned.Target.Store),
 		startTerm: term, deadline: w.now + planned.Budget, respond: respond,
+		isDescending: w.LosesSourceOfTail && w.drawChance(50),
 	}
 	if source, _, isAdmitted := t.admitBoth(); isAdmitted {
 		t.sourceLength = source.Length
@@ -59,13 +62,21 @@ func (t *transfer) needsBlock(source, target *storedObject, block uint64) bool {
 	return differs
 }
 
-// copyFrom copies the next block from firstBlock on, or ends the copy.
-func (t *transfer) copyFrom(firstBlock uint64) {
+func (t *transfer) getBlock(stepIndex uint64) uint64 {
+	if t.isDescending {
+		return t.sourceLength - 1 - stepIndex
+	}
+	return stepIndex
+}
+
+// copyFrom copies the next block from firstStepIndex on, or ends the copy.
+func (t *transfer) copyFrom(firstStepIndex uint64) {
 	source, target, isAdmitted := t.admitBoth()
 	if !isAdmitted {
 		return
 	}
-	for block := firstBlock; block < t.sourceLength; block++ {
+	for stepIndex := firstStepIndex; stepIndex < t.sourceLength; stepIndex++ {
+		block := t.getBlock(stepIndex)
 		if !t.needsBlock(source, target, block) {
 			continue
 		}
@@ -77,7 +88,7 @@ func (t *transfer) copyFrom(firstBlock uint64) {
 		id, err := t.source.readBlock(source, block)
 		if err == nil {
 			delay := t.drawLatency() + t.drawDuration(400*time.Millisecond)
-			t.schedule(delay, func() { t.target.runWhenAwake(func() { t.writeBlock(block, id) }) })
+			t.schedule(delay, func() { t.target.runWhenAwake(func() { t.writeBlock(stepIndex, id) }) })
 			return
 		} else if t.Mode == object.CopyWrittenRanges {
 			t.respond(object.CopyResult{}, err)
@@ -91,7 +102,8 @@ func (t *transfer) copyFrom(firstBlock uint64) {
 	t.finish(source, target, true)
 }
 
-func (t *transfer) writeBlock(block uint64, id writeID) {
+func (t *transfer) writeBlock(stepIndex uint64, id writeID) {
+	block := t.getBlock(stepIndex)
 	if t.startTerm != t.term {
 		t.count("copies that outlive their metadata server")
 	}
@@ -111,7 +123,7 @@ func (t *transfer) writeBlock(block uint64, id writeID) {
 	t.target.current.sequence++
 	t.copiedCount++
 	t.trace("store %d: copy %d writes block %d of object %d: %v", t.target.id, t.Epoch, block, target.serial, target.blocks)
-	t.copyFrom(block + 1)
+	t.copyFrom(stepIndex + 1)
 }
 
 func (t *transfer) finish(source, target *storedObject, isFinished bool) {

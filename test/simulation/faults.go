@@ -33,6 +33,9 @@ func (w *world) runFaultPhase() {
 	if w.IsolatesRevokedWriter {
 		enabled = []func(*world){pickValue(w, (*world).isolateRevokedWriter, (*world).leaveOnlyUnfencedMirror)}
 	}
+	if w.LosesSourceOfTail {
+		enabled = []func(*world){(*world).loseSourceOfTail}
+	}
 	maxGap := pickValue(w, 300*time.Millisecond, time.Second, 3*time.Second)
 	faultTime := 2 * time.Second
 	for range 3 + w.random.IntN(18) {

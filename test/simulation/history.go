@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -20,8 +18,6 @@ type change struct {
 	beginTime, returnTime time.Duration
 	// confirmTime is when the change was saved or first read.
 	confirmTime time.Duration
-	// isUnmirrored means that the size came to cover this unsaved change while a mirror was unavailable.
-	isUnmirrored bool
 }
 
 func (c *change) String() string {
@@ -55,7 +51,7 @@ type confirmation struct {
 	content
 	time    time.Duration
 	isSaved bool
-	// isVolatile means that the content was read before it was saved or verified.
+	// isVolatile means that the content is an overwrite that was read before it was saved or verified.
 	isVolatile bool
 }
 
@@ -106,30 +102,9 @@ func (w *world) recordTransmission(id writeID, sent content, block uint64) {
 
 func (w *world) recordSavedChange(saved *change) {
 	w.count("synced changes")
-	saved.isUnmirrored = false
 	w.trace("host %d: has synced %v", saved.hostIndex, saved)
 	for index := range saved.length {
 		w.confirmBlock(saved.offset+index, confirmation{content: content{saved, index}, isSaved: true})
-	}
-}
-
-// recordRecoveredSize precedes the growth of the size to the source's length. If a mirror is
-// unavailable, all mirrors may have acknowledged those blocks, so the size must cover them.
-// If that mirror lacks them after all, they last only as long as the source.
-func (m *metadataServer) recordRecoveredSize(size uint64) {
-	mirrors := m.state.record.Mirrors
-	if !slices.ContainsFunc(mirrors, func(mirror recovery.Mirror) bool {
-		server := m.GetServer(mirror.Store)
-		return mirror.ReceivesWrites() && (server.State != recovery.ServerUp || server.IsSlow || mirror.IsSuspect || !mirror.IsComplete())
-	}) {
-		return
-	}
-	for _, sent := range m.oracle.writes {
-		isRecovered := sent.block >= m.state.size && sent.block < size && sent.hasArrived
-		if recovered, isFound := m.changes.contentByWrite[sent.id]; isFound && isRecovered && sent.missingCount > 0 && recovered.confirmTime == never {
-			m.count("unmirrored blocks below the size")
-			recovered.isUnmirrored = true
-		}
 	}
 }
 
@@ -161,9 +136,6 @@ func (w *world) checkFileRead(read *fileRead) {
 		if actual.change == nil {
 			continue
 		}
-		if actual.isUnmirrored {
-			continue
-		}
 		// The size is as old as the read, so after a truncate it can end inside a newer append.
 		isCoveredAppend := actual.isAppend && actual.returnTime < read.beginTime
 		if isCoveredAppend {
@@ -174,11 +146,11 @@ func (w *world) checkFileRead(read *fileRead) {
 				w.fail("no late write", "block %d holds %v after the truncate %v", block, actual.change, truncate)
 			}
 		}
-		// An overwrite that is still in flight can be read from any mirror that has it, and no source
-		// is chosen yet. An append is visible only after a commit, or after the choice of a source.
-		isDecided := isCoveredAppend || w.oracle.getWrite(read.blocks[block]).missingCount == 0
-		if read.store == nil || isDecided && !w.loss.isRollback {
-			w.confirmBlock(block, confirmation{content: actual, isVolatile: read.store != nil})
+		// An append is visible only once every mirror has it, so it stays whatever fails. An unsaved overwrite is
+		// visible on the first mirror that has it. It stays only if it reaches the others and none is rolled back.
+		isPermanent := isCoveredAppend || read.store == nil
+		if isPermanent || w.oracle.getWrite(read.blocks[block]).missingCount == 0 && !w.loss.isRollback {
+			w.confirmBlock(block, confirmation{content: actual, isVolatile: !isPermanent})
 		}
 	}
 }

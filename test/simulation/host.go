@@ -114,7 +114,7 @@ func (h *host) requestWriteLayout() {
 	granted := &writeLayout{}
 	var size uint64
 	h.call(func(m *metadataServer, respond func(error)) {
-		m.getWriteLayout(h.index, recovery.Intent{Client: h.key}, h.avoided, &granted.Grant, func(err error) {
+		m.getWriteLayout(h.index, recovery.Intent{Client: h.key, UsesWriteBack: true}, h.avoided, &granted.Grant, func(err error) {
 			if err == nil {
 				granted.id = m.layouts[h.index].ID
 				size = m.state.size
@@ -184,6 +184,10 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		var err error
 		if committed.Count > 0 {
 			err = m.commitLayout(h.key, held.id, committed.End, receipts)
+		}
+		if err == nil && committed.SupersededEpoch != 0 && m.loadFile().MayHaveRemovedWrites(committed.SupersededEpoch) {
+			m.count("commits refused after the removal of a tail")
+			err = errRolledBack
 		}
 		if isAnnouncementDue && err == nil {
 			err = m.announceAppend(h.key, held.id, announcement.Offset, announcement.End)

@@ -68,3 +68,19 @@ func (w *world) killWritingProcess() {
 		killed.killProcess(retryHost)
 	}
 }
+
+// loseSourceOfTail keeps a writer's last writes from one mirror and interrupts the writer.
+// During the repair, the metadata server may restart, and then another mirror fails.
+func (w *world) loseSourceOfTail() {
+	pickValue(w, w.restartStore, w.pauseStore, w.cutStoreFromMDS, w.cutStoreFromClient)()
+	w.schedule(w.drawDuration(drainTimeout), pickValue(w, w.crashWriter, w.cutWriterFromMDS, w.pauseWriter))
+	w.schedule(w.drawDuration(2*leasePeriod), func() {
+		if !w.isFaulty {
+			return
+		}
+		if w.drawChance(50) {
+			w.crashMetadataServer()
+		}
+		pickValue(w, w.wipeStore, w.wipeStore, w.restartStore, w.rollBackStore, w.corruptBlock)()
+	})
+}

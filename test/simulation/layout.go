@@ -164,6 +164,9 @@ func (m *metadataServer) truncateFile(key clientstate.Key, size uint64, respond 
 			return err
 		}
 		m.flushEffects()
+		if size > m.state.size && !m.file.CanExtend() {
+			return recovery.ErrMustWait
+		}
 		m.count("truncates")
 		m.trace("mds: truncates to %d", size)
 		epoch := m.AllocateEpoch()

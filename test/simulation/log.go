@@ -21,7 +21,7 @@ type metadata struct {
 	clientKeys   [clientCount]clientstate.Key
 	// truncateEpochs holds the epoch of the latest truncate that removed each block.
 	truncateEpochs [blockCount]object.Epoch
-	// isAppendStart marks the blocks at which a pending append starts.
+	// isAppendStart marks the blocks from which a tail beyond the size was removed.
 	isAppendStart [blockCount]bool
 	// revokedEpoch is the epoch of the latest layout that was revoked.
 	revokedEpoch object.Epoch

@@ -113,9 +113,7 @@ func (m *metadataServer) flushEffects() {
 		m.state.record = cloneRecord(m.file.Record)
 		m.trace("mds: record %v", describeRecord(m.state.record))
 		m.checkRecordChange(previous, m.state.record, effects)
-		if pending := m.file.PendingAppend; pending.End != 0 {
-			m.state.isAppendStart[pending.Offset] = true
-		}
+		m.recordTailRemovals()
 		if effects.RevokedWriter != 0 {
 			m.state.revokedEpoch = previous.GrantEpoch
 		}
@@ -124,7 +122,6 @@ func (m *metadataServer) flushEffects() {
 	if effects.MinimumSize > 0 || effects.IsContentChanged {
 		if effects.MinimumSize > m.state.size {
 			m.count("recovered sizes")
-			m.recordRecoveredSize(effects.MinimumSize)
 			m.state.size = effects.MinimumSize
 		}
 		m.state.change++
@@ -134,6 +131,19 @@ func (m *metadataServer) flushEffects() {
 		m.waitDurable(func() { m.deleteObject(mirror) })
 	}
 	m.recallLayouts(effects)
+}
+
+// recordTailRemovals notes the truncate lengths that cut only beyond the size or beyond the source.
+func (m *metadataServer) recordTailRemovals() {
+	for _, mirror := range m.file.Mirrors {
+		length := mirror.TruncateLength
+		endsBefore := func(other recovery.Mirror) bool {
+			return other.Serial == m.file.Source && m.getDurableObject(&other).Length <= length
+		}
+		if length < blockCount && (m.state.size <= length || slices.ContainsFunc(m.file.Mirrors, endsBefore)) {
+			m.state.isAppendStart[length] = true
+		}
+	}
 }
 
 // deleteObject makes one attempt. An object that survives it is an orphan that no file lists.

@@ -32,6 +32,8 @@ type Config struct {
 	CrashSyncNumber int
 	// IsolatesRevokedWriter replaces the random kinds of fault by isolateRevokedWriter.
 	IsolatesRevokedWriter bool
+	// LosesSourceOfTail replaces them by loseSourceOfTail, and lets the last block of a copy overtake the others.
+	LosesSourceOfTail bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }

@@ -19,6 +19,7 @@ var (
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of its first schedule")
 	replaySeed    = flag.Uint64("seed", 0, "seed whose trace TestReplaySeed prints")
 	isolates      = flag.Bool("isolate", false, "whether TestReplaySeed replays a schedule of TestRevokedWritersKeepInvariants")
+	losesSource   = flag.Bool("lose-source", false, "whether it replays one of TestHostsKeepInvariantsWhenSourceOfTailFails")
 	workload      = flag.Int("workload", 0, "Workload of TestReplaySeed")
 	crashSync     = flag.Int("crash-sync", 0, "sync of the log at which TestReplaySeed crashes the metadata server")
 )
@@ -57,8 +58,8 @@ func runSchedules(t *testing.T, count uint64, getConfig func(index uint64) Confi
 				if violation := Run(config, coverage); violation != nil {
 					mutex.Lock()
 					if failureCounts[violation.Invariant]++; failureCounts[violation.Invariant] <= maxReportCount {
-						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t: %v",
-							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, violation)
+						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t -lose-source=%t: %v",
+							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, config.LosesSourceOfTail, violation)
 					}
 					mutex.Unlock()
 				}
@@ -119,6 +120,13 @@ func TestHostsKeepInvariantsUnderAllFaults(t *testing.T) {
 	runHostSchedules(t, WorkloadAllFaults, "moved appends", "partial mirrors", "composite sources", "hidden rollbacks")
 }
 
+func TestHostsKeepInvariantsWhenSourceOfTailFails(t *testing.T) {
+	coverage := runSchedules(t, *scheduleCount, func(index uint64) Config {
+		return Config{Seed: *firstSeed + index, Workload: WorkloadAllFaults, LosesSourceOfTail: true}
+	})
+	require.Positive(t, coverage["commits refused after the removal of a tail"])
+}
+
 func TestCrashAtEverySyncKeepsInvariants(t *testing.T) {
 	const seedCount = 10
 	var configs []Config
@@ -146,7 +154,7 @@ func TestReplaySeed(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("needs -seed")
 	}
-	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, Trace: os.Stdout}, Coverage{}); violation != nil {
+	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, LosesSourceOfTail: *losesSource, Trace: os.Stdout}, Coverage{}); violation != nil {
 		t.Fatal(violation)
 	}
 }

@@ -1,5 +1,7 @@
 package writeback
 
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+
 // Written data is committed without a waiter once there is this much of it.
 const (
 	commitByteThreshold   = 8 << 20
@@ -13,6 +15,8 @@ type Prefix struct {
 	ByteCount int
 	End       uint64 // offset after the last byte of any record, or 0 if the size must not change
 	WriteTime int64  // time of the newest write, in Unix nanoseconds
+	// SupersededEpoch is the epoch of the records' last grant if another client's change has followed it, or zero.
+	SupersededEpoch object.Epoch
 }
 
 // continuesAppend reports whether the first count records end in the middle of an append.
@@ -40,6 +44,9 @@ func (s *State) GetCommittable() Prefix {
 	}
 	count := s.countFinalRecords()
 	prefix := Prefix{Last: s.removedCount + Sequence(count), Count: count}
+	if s.hasSupersededPrefix() {
+		prefix.SupersededEpoch = s.supersededEpoch
+	}
 	for index := range count {
 		written := &s.records[index]
 		prefix.ByteCount += len(written.data)
@@ -56,7 +63,7 @@ func (s *State) IsCommitDue() bool {
 	switch {
 	case prefix.Count == 0:
 		return false
-	case isBarrierWaiting:
+	case isBarrierWaiting, s.hasSupersededPrefix():
 		return true
 	case s.phase != phaseActive:
 		return s.IsDrained()
@@ -76,11 +83,11 @@ func (s *State) RefuseCommit() {
 	s.Stop()
 }
 
-// RepeatWrittenRecords is RefuseCommit for a file that has continued from an old disk, which
-// may lack written records. It returns false if they cannot be sent again, because
+// RepeatWrittenRecords is RefuseCommit for a file that may lack written records, because of an
+// old disk or a removed tail. It returns false if they cannot be sent again, because
 // another client's change has followed them.
 func (s *State) RepeatWrittenRecords() bool {
 	s.RefuseCommit()
-	s.isRolledBack = s.writtenCount == 0 || s.records[0].data != nil
+	s.isRolledBack = !s.hasSupersededPrefix()
 	return s.isRolledBack
 }

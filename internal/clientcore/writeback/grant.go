@@ -46,6 +46,8 @@ func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
 	outcome := Kept
 	if wasTruncated || hadOtherWriter {
 		outcome = s.rebaseRecords(wasTruncated, fileSize)
+	} else {
+		s.repeatWritesBeyond(fileSize)
 	}
 	if outcome != Kept {
 		s.removeThrough(s.GetLast())
@@ -70,8 +72,12 @@ func (s *State) rebaseRecords(wasTruncated bool, fileSize uint64) Outcome {
 		}
 		moveRecords(unwritten, fileSize)
 	}
-	// The written prefix preceded the other change, and the recovered size covered
-	// it. Committing its end now could extend a file that has since been truncated.
+	// The written prefix preceded the other change, and the server either recovered its size or will
+	// refuse its commit. Committing its end now could extend a file that has since been truncated.
+	if !s.hasSupersededPrefix() {
+		s.supersededEpoch = s.epoch
+		s.supersededThrough = s.removedCount + Sequence(s.writtenCount)
+	}
 	s.releaseData(s.records[:s.writtenCount])
 	s.updateEnd()
 	return Kept
@@ -135,10 +141,14 @@ func (s *State) EndGrant() {
 	if s.isRolledBack {
 		s.writtenCount = 0
 		s.isRolledBack = false
+		for index := range s.records {
+			s.records[index].isInFile = false
+			s.records[index].isWritten = false
+		}
 	}
 	s.announced = 0
 	for index := s.writtenCount; index < s.startedCount; index++ {
-		s.records[index].isWritten = false
+		s.records[index].isWritten = s.records[index].isInFile
 	}
 	s.startedCount = s.writtenCount
 	s.phase = phaseNoGrant

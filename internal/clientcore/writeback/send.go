@@ -22,7 +22,9 @@ const (
 // Flush makes all present records startable, without waiting for more data.
 func (s *State) Flush() { s.flushThrough = s.GetLast() }
 
-func (s *State) canSend() bool { return s.phase == phaseActive || s.phase == phaseDraining }
+func (s *State) canSend() bool {
+	return (s.phase == phaseActive || s.phase == phaseDraining) && !s.hasSupersededPrefix()
+}
 
 // hasStartable reports whether a pending record is ready to be written. The newest
 // record stays open for merging until it is full or flushed.
@@ -78,7 +80,11 @@ func (s *State) startNextRecord() Write {
 	next.wasStarted = true
 	s.startedCount++
 	s.inFlightCount++
-	return Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}
+	started := Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}
+	for s.startedCount < len(s.records) && s.records[s.startedCount].isInFile {
+		s.startedCount++
+	}
+	return started
 }
 
 // FinishWrite records the result of a Write. A failure stops the grant: the first attempt

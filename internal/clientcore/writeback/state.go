@@ -20,7 +20,7 @@ type Sequence uint64
 // record is one write, or several adjacent or overlapping writes of one kind.
 type record struct {
 	offset uint64
-	// data is nil if the file is known to include the record, which needs only a commit.
+	// data is nil if another client's change has followed the record, which needs only a commit.
 	data []byte
 	// writeTime is the time of the latest merged write, in Unix nanoseconds.
 	writeTime int64
@@ -33,6 +33,8 @@ type record struct {
 	// wasStarted means that data can no longer change.
 	wasStarted bool
 	isWritten  bool
+	// isInFile means that the record stays written even if an earlier one is repeated.
+	isInFile bool
 	// mayHaveLanded means that some attempt was not refused by every mirror.
 	mayHaveLanded bool
 	// wasAbandoned means that an unanswered request may still refer to data.
@@ -47,8 +49,8 @@ func (r *record) overlaps(offset, end uint64) bool { return r.offset < end && of
 // grant. It is not safe for concurrent use.
 //
 // Invariants: records start in order; writtenCount <= startedCount <= len(records);
-// the written prefix is never sent again, except for an incomplete append at its end
-// and after RepeatWrittenRecords.
+// the written prefix is never sent again, except for an incomplete append at its end,
+// for bytes that the server has removed, and after RepeatWrittenRecords.
 type State struct {
 	// RecordSize replaces MaxRecordSize unless it is zero. A simulation lowers it.
 	RecordSize int
@@ -77,6 +79,10 @@ type State struct {
 	// Records through backlogThrough were accepted under earlier grants.
 	backlogThrough  Sequence
 	isCommitRefused bool
+	// Records through supersededThrough were written by the end of the grant with
+	// supersededEpoch, which another client's change has followed.
+	supersededThrough Sequence
+	supersededEpoch   object.Epoch
 	// isRolledBack means that EndGrant makes the written prefix pending too.
 	isRolledBack bool
 	// announced is the first record of the latest append announced under the current grant.

@@ -99,7 +99,8 @@ func TestNextGrantDecidesTheFateOfUnsavedWrites(t *testing.T) {
 	}{
 		"consecutive grant repeats in place":     {overwriteThenAppend, []Result{Unknown}, consecutiveGrant, 103, Kept, []uint64{0, 100}, 103},
 		"new lease is consecutive":               {overwriteThenAppend, nil, grantAfterNewLease, 100, Kept, []uint64{0, 100}, 103},
-		"written prefix is not repeated":         {twoAppends, []Result{Written, Unknown}, consecutiveGrant, 100, Kept, []uint64{103}, 106},
+		"written prefix is not repeated":         {twoAppends, []Result{Written, Unknown}, consecutiveGrant, 103, Kept, []uint64{103}, 106},
+		"removed prefix is repeated":             {twoAppends, []Result{Written, Unknown}, consecutiveGrant, 100, Kept, []uint64{100, 103}, 106},
 		"incomplete append is repeated whole":    {longAppend, []Result{Written, Unknown}, consecutiveGrant, 100, Kept, []uint64{100, 104}, 106},
 		"overwrite does not pass another writer": {overwriteThenAppend, nil, grantAfterWriter, 200, DataLost, nil, 0},
 		"append moves after a written overwrite": {overwriteThenAppend, []Result{Written}, grantAfterWriter, 200, Kept, []uint64{200}, 203},
@@ -122,6 +123,10 @@ func TestNextGrantDecidesTheFateOfUnsavedWrites(t *testing.T) {
 
 			require.Equal(t, test.expectedOutcome, s.BeginGrant(test.epochs, test.fileSize))
 			require.Equal(t, test.expectedEnd == 0, s.GetWriteTime() == 0)
+			if superseded := s.GetCommittable(); superseded.SupersededEpoch != 0 {
+				require.Zero(t, superseded.End)
+				s.ApplyCommit(superseded.Last)
+			}
 			var actualOffsets []uint64
 			for started, found := announceAndStart(s); found; started, found = announceAndStart(s) {
 				actualOffsets = append(actualOffsets, started.Offset)

@@ -16,7 +16,7 @@ const (
 	// Namespace covers inodes, directories, xattrs and quotas.
 	Namespace = 4
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
-	Keyed = 4
+	Keyed = 5
 	// Client covers the records of clients that may reclaim.
 	Client = 3
 	// Reclaimable covers the records of locks and share denials.

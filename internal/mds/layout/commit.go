@@ -50,8 +50,11 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	// Without a range, the Go client commits writes that preceded another client's change. The
-	// size and the mtime covered them before that change, and must not follow them now.
+	// size and the mtime covered them before that change, and must not follow them now. The offset is their epoch.
 	if args.LastWriteOffset == nil && args.Length == 0 && !entry.File.Intent.SavesWithoutCommit {
+		if entry.File.MayHaveRemovedWrites(object.Epoch(args.Offset)) {
+			return nil, nfs4.ErrIO
+		}
 		return &nfs4.LayoutCommitResult{}, nil
 	}
 	var writeTime int64
@@ -121,6 +124,9 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 				}
 				if err := m.Namespace.CheckQuotaGrowth(inode, *size); err != nil {
 					return err
+				}
+				if *size > inode.Size && !entry.File.CanExtend() {
+					return recovery.ErrMustWait
 				}
 				entry.File.Truncate(*size)
 				inode.Size = *size

@@ -89,6 +89,8 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 				return err
 			}
 			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: isLinux}
+			// The Go client of the first release states no minimum length, and never repeats an acknowledged write.
+			intent.UsesWriteBack = !isLinux && args.MinimumLength > 0
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
 			if err != nil {
 				return err

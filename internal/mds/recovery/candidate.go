@@ -22,6 +22,7 @@ func (f *File) adoptCandidate() {
 		}
 	}
 	f.Source = best.Serial
+	f.MayHaveSavedTail = true // The size is that of the backup.
 	f.Mirrors = slices.DeleteFunc(f.Mirrors, func(mirror Mirror) bool {
 		if mirror.Coverage != CoverageFull {
 			f.effects.Released = append(f.effects.Released, mirror)

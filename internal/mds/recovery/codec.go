@@ -8,6 +8,9 @@ const maxStoredMirrorCount = 4096
 // successionVersion is the first format version whose records have a Succession.
 const successionVersion = 4
 
+// removedTailVersion is the first one whose records have RemovedTails.
+const removedTailVersion = 5
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -27,15 +30,15 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Digest[1])
 	xdr.Slice(c, &r.History, maxHistoryLength)
 	// Only a stored record has a format version, and can be older than this program.
-	isCurrentFormat := c.FormatVersion == 0 || c.FormatVersion >= successionVersion
+	hasSuccession := c.FormatVersion == 0 || c.FormatVersion >= successionVersion
 	for index := range r.Mirrors {
-		if isCurrentFormat {
+		if hasSuccession {
 			xdr.Bool(c, &r.Mirrors[index].HasUnwitnessedWrites)
 		} else {
 			r.Mirrors[index].HasUnwitnessedWrites = r.IsUnverified
 		}
 	}
-	if isCurrentFormat {
+	if hasSuccession {
 		xdr.Bool(c, &r.Intent.IsClosed)
 		xdr.Uint64(c, &r.Succession.LastWriter)
 		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
@@ -44,6 +47,20 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &r.PendingAppend.End)
 		xdr.Uint64(c, &r.UncomparedStore)
 	}
+	if c.FormatVersion == 0 || c.FormatVersion >= removedTailVersion {
+		xdr.Bool(c, &r.PendingAppend.MayBeAcknowledged)
+		xdr.Bool(c, &r.PendingAppend.MayBeCopied)
+		xdr.Slice(c, &r.RemovedTails, maxRemovedTailCount)
+		xdr.Bool(c, &r.MayHaveSavedTail)
+	} else {
+		r.MayHaveSavedTail = r.IsUnverified
+	}
+}
+
+// CodeXDR implements xdr.Value.
+func (r *EpochRange) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &r.After)
+	xdr.Uint64(c, &r.Through)
 }
 
 // CodeXDR implements xdr.Value.

@@ -30,6 +30,13 @@ type Record struct {
 	GrantEpoch    object.Epoch
 	Succession    Succession
 	PendingAppend PendingAppend
+	// RemovedTails lists the grants, oldest first, whose uncommitted writes were removed although every
+	// mirror may have acknowledged them. Under a consecutive grant, their writer sees that from the size
+	// and repeats them. After another client's change it cannot, so its commit of them is refused.
+	RemovedTails []EpochRange
+	// MayHaveSavedTail is true from a grant without Intent.UsesWriteBack until the size is next
+	// recovered. Meanwhile a tail is removed only if some mirror certainly never had it.
+	MayHaveSavedTail bool
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
 	IsUnverified bool
 	Evidence     Evidence
@@ -114,6 +121,8 @@ type File struct {
 	round round
 	// isCopying is true from StartCopy to ApplyCopy.
 	isCopying bool
+	// areCopiesWhole means that no copy of the pending append has left a part of it on its target.
+	areCopiesWhole bool
 	// pauseAt is when the repair next recalls the writer.
 	pauseAt time.Time
 	// isPauseOptional means that the writer got its layout after the latest evidence.
@@ -127,7 +136,7 @@ type File struct {
 // round is one attempt to fence, compare and copy. All its fences share an epoch.
 type round struct {
 	epoch object.Epoch
-	// recordedSize is the inode's size at the latest fence.
+	// recordedSize is the inode's size at the latest fence or commit.
 	recordedSize uint64
 	// copyStart is the time of the first copy.
 	copyStart time.Time
@@ -186,7 +195,8 @@ func (f *File) Truncate(size uint64) {
 	case size == 0:
 		f.DropAllMirrors()
 	default:
-		f.truncateMirrors(size)
+		// Another mirror may have a tail that the source lacks.
+		f.truncateMirrors(min(size, f.getSourceLength()))
 	}
 }
 
@@ -210,7 +220,7 @@ func (f *File) DropAllMirrors() {
 	}
 	f.dropMirrors(func(*Mirror) bool { return true })
 	f.LimitExtras(0)
-	f.Record = Record{MirrorCount: f.MirrorCount, Succession: f.Succession}
+	f.Record = Record{MirrorCount: f.MirrorCount, Succession: f.Succession, RemovedTails: f.RemovedTails}
 	f.holder = holderUnreclaimed
 	f.resetRound()
 	f.markChanged()

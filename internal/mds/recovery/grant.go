@@ -68,6 +68,10 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	case f.InterruptedWriter != 0 && !f.reservation.willRepeat && f.IsUnverified && !isHolder:
 		// The client may have discarded its unfinished writes, so the size must first cover those that landed.
 		return Grant{}, ErrMustWait
+	case f.MayHaveSavedTail && intent.UsesWriteBack && !isHolder:
+		// The size must first cover the previous writer's tail, or this client's could not be removed.
+		f.notBefore = time.Time{}
+		return Grant{}, ErrMustWait
 	default:
 		f.GrantEpoch = f.environment.AllocateEpoch()
 	}
@@ -86,6 +90,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	if !isHolder && f.InterruptedWriter != intent.Client {
 		f.earliestWriteTime = now.UnixNano()
 	}
+	f.MayHaveSavedTail = f.MayHaveSavedTail || !intent.UsesWriteBack
 	f.recordWriter(intent.Client, previousEpoch)
 	f.consumeReservation(intent.Client)
 	f.IsUnverified, f.extendedHold = true, 0
@@ -190,6 +195,9 @@ func (f *File) prepareDegradedGrant() error {
 	}
 	if !f.canGrantDegraded() {
 		return f.explainShortage()
+	}
+	if !f.trimMirrorsToSource() {
+		return ErrMustWait
 	}
 	f.recycleReplacedMirrors()
 	selected, _ := f.selectWriteMirrors()

@@ -20,6 +20,9 @@ type Intent struct {
 	// SavesWithoutCommit means that the client reports writes as saved before their
 	// layout commit, as Linux does. Other clients repeat the writes of a lost commit.
 	SavesWithoutCommit bool
+	// UsesWriteBack means that the client runs package writeback: it follows the rules of Record.RemovedTails,
+	// and relays its writes through the server if it cannot reach a mirror. It is not stored.
+	UsesWriteBack bool
 	// IsClosed means that the client has closed its last open since the latest grant, without
 	// returning the layout. It ignores a grant that races with an earlier return, for example.
 	IsClosed bool

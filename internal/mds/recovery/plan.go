@@ -82,10 +82,10 @@ func (f *File) postponeCall(action Action) Action {
 func (f *File) ApplySync(action Action) { f.durableVersion = max(f.durableVersion, action.Version) }
 
 // planVerification fences and compares the mirrors of a file without evidence.
-// A difference, or an outage that holds up a truncate or a revocation, is evidence.
+// A difference, or an outage that holds up a truncate, a revocation or the size of unfinished writes, is evidence.
 func (f *File) planVerification() Action {
 	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State != ServerUp }); mirror != nil {
-		if f.HasIntent() || f.findMirror((*Mirror).hasTruncate) != nil {
+		if f.HasIntent() || f.InterruptedWriter != 0 || f.findMirror((*Mirror).hasTruncate) != nil {
 			f.addEvidence(EvidenceServerFailure, mirror.Store)
 		}
 		return blockOnServer(mirror)
@@ -126,6 +126,7 @@ func (f *File) recoverSize(length uint64) {
 	if length = f.excludeTornAppend(length); length > f.round.recordedSize {
 		f.effects.MinimumSize = length
 	}
+	f.MayHaveSavedTail = false
 }
 
 // listMissingFences returns a fence for each reachable mirror that this round has not fenced.

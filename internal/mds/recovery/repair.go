@@ -14,6 +14,9 @@ func (f *File) planRepair() Action {
 	if f.hasNewBlockSource() {
 		f.resetRound()
 	}
+	if f.mustRemovePendingAppend() {
+		f.truncatePendingAppend()
+	}
 	if fences := f.listRepairFences(); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
@@ -24,6 +27,9 @@ func (f *File) planRepair() Action {
 		f.adoptCandidate()
 		if action := f.establishSource(); !f.round.hasSource {
 			return action
+		}
+		if f.mustRemovePendingAppend() {
+			return f.planRepair()
 		}
 	}
 
@@ -94,6 +100,7 @@ func (f *File) stall(cause BlockerCause) Action {
 // waiting writer resumes once every target has had its share of the pause.
 func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 	f.stalledVersion = 0
+	f.prepareCopyOfPendingAppend()
 	isFormerMirror := func(mirror *Mirror) bool {
 		return mirror.Coverage == CoverageFull || mirror.Coverage == CoverageLost
 	}
@@ -146,7 +153,7 @@ func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
 func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 	f.isCopying = false
 	if started.Mode == object.CopyDifferences {
-		f.removePartlyCopiedAppend(reply, err)
+		f.checkCopyOfPendingAppend(reply, err)
 	}
 	f.ObserveServers()
 	source, target := f.findMirrorBySerial(started.Source.Object.Serial), f.findMirrorBySerial(started.Target.Object.Serial)
