@@ -158,12 +158,17 @@ type FileSystemStatus struct {
 
 // StatFS returns the capacity of the store.
 func (c *Client) StatFS(ctx context.Context) (FileSystemStatus, error) {
+	return c.StatFSHandle(ctx, c.root)
+}
+
+// StatFSHandle returns the capacity of the quota in which a file counts, or else that of the store.
+func (c *Client) StatFSHandle(ctx context.Context, handle Handle) (FileSystemStatus, error) {
 	var result nfs4.GetAttrResult
 	args := &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(
 		nfs4.AttrSpaceTotal, nfs4.AttrSpaceFree, nfs4.AttrSpaceAvailable,
 		nfs4.AttrFilesTotal, nfs4.AttrFilesFree, nfs4.AttrMaxName,
 	)}
-	if err := c.callAt(ctx, location{base: c.root}, nfs4.Operation{Args: args, Result: &result}); err != nil {
+	if err := c.callAt(ctx, location{base: handle}, nfs4.Operation{Args: args, Result: &result}); err != nil {
 		return FileSystemStatus{}, err
 	}
 	wire := &result.Attributes

@@ -74,6 +74,7 @@ func newRootCommand() *cobra.Command {
 		newEvictCommand(global),
 		newAcceptUnsavedCommand(global),
 		newQuotaCommand(global),
+		newTrashCommand(global),
 		newRotateKeyCommand(global),
 		newBackupCommand(global),
 		newRestoreCommand(global),

@@ -16,6 +16,7 @@ import (
 type Backend interface {
 	Operations
 	StopChecks
+	Trash
 	// Announce tells the MDS that a data server waits for admission.
 	Announce(ctx context.Context, identity control.Identity) error
 	// GetStatus returns the health of the cluster.

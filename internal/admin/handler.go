@@ -57,6 +57,7 @@ func NewHandler(backend Backend) http.Handler {
 	})
 	registerOperations(mux, backend)
 	registerStopChecks(mux, backend)
+	registerTrash(mux, backend)
 	return mux
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/trash"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 )
 
@@ -35,6 +36,7 @@ type service struct {
 	repairs   *repair.Scheduler
 	layouts   *layout.Manager
 	nfs       *nfsserver.Server
+	trash     *trash.Collector
 	operator  *operatorServer
 	advisor   *proxy.Advisor
 	// confirmed is closed once a data server has confirmed that the metadata is current.
@@ -91,6 +93,10 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	if err != nil {
 		return nil, err
 	}
+	s.trash = trash.NewCollector(trash.Config{
+		Leader: leader, Namespace: s.namespace, Registry: s.registry,
+		ReleaseFile: s.nfs.ReleaseUnlinkedFile, GraceEnded: s.sessions.GraceEnded(), Logger: logger,
+	})
 	s.operator = newOperatorServer(s)
 	s.advisor = s.newAdvisor()
 	s.registry.AwaitFirstContact(ctx)
@@ -113,11 +119,13 @@ func (s *service) run() {
 	tasks.Go(s.layouts.RunQuotaChecks)
 	tasks.Go(func() { s.layouts.RunFlushChecks(s.nfs) })
 	tasks.Go(s.operator.run)
-	tasks.Go(func() {
-		if err := s.namespace.RunQuotaAccounting(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {
-			s.config.Logger.Error("quota accounting has stopped", "error", err)
-		}
-	})
+	for name, run := range map[string]func(context.Context) error{"quota accounting": s.namespace.RunQuotaAccounting, "trash collection": s.trash.Run} {
+		tasks.Go(func() {
+			if err := run(s.ctx); s.ctx.Err() == nil && !errors.Is(err, metastore.ErrNotLeader) {
+				s.config.Logger.Error(name+" has stopped", "error", err)
+			}
+		})
+	}
 	tasks.Wait()
 	s.registry.Wait()
 }

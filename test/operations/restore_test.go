@@ -270,3 +270,18 @@ func TestUnavailableFileIsRepairedFromEitherSkippedServer(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreKeepsDataOfFileThatLeftTheTrashAfterBackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	c.runCommand("trash", "enable", "/")
+	c.writeFile("/file", 0, []byte("content"))
+	c.runCommand("rm", "/file")
+	backup := c.createBackup()
+	c.runCommand("trash", "restore", "/file")
+	c.destroyMetadata()
+	require.Empty(t, c.restoreMetadata(backup))
+	c.waitForDeletions()
+	require.JSONEq(t, "[]", c.runCommand("trash", "list", "--json"))
+	require.Equal(t, []string{"content", "content"}, c.extractOrphans())
+}

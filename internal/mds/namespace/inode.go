@@ -52,7 +52,7 @@ type Device struct {
 //
 // Invariants: LinkCount is the number of directory entries that name the inode, or for a directory
 // 2 plus its subdirectories. Only a regular file exists with LinkCount 0, and it then has an orphan
-// record. Change grows with every change to the inode, its entries or its extended attributes.
+// record or a trash entry. Change grows with every change to the inode, its entries or its extended attributes.
 type Inode struct {
 	ID        object.FileID
 	Type      FileType
@@ -82,21 +82,34 @@ type Inode struct {
 	xattrCount uint32
 	xattrBytes uint32
 	quota      quotaCharge
+	// trashCount is the number of trash entries that retain a regular file.
+	trashCount uint32
 }
 
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// hasQuotaFlag is set in the stored type of an inode that has a quotaCharge.
-const hasQuotaFlag FileType = 1 << 31
+// These flags in the stored type announce the optional fields quota and trashCount.
+const (
+	hasQuotaFlag FileType = 1 << 31
+	hasTrashFlag FileType = 1 << 30
+)
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	storedType := r.Type
 	if r.quota.id != 0 {
 		storedType |= hasQuotaFlag
 	}
+	if r.trashCount != 0 {
+		storedType |= hasTrashFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type, r.quota = storedType&^hasQuotaFlag, quotaCharge{}
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag)
+		r.quota = quotaCharge{}
+		r.trashCount = 0
+	}
+	if storedType&hasTrashFlag != 0 {
+		xdr.Uint32(c, &r.trashCount)
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)

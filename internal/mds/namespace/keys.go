@@ -24,6 +24,11 @@ const (
 	quotaKeyPrefix     = "nq" // quota ID -> quotaRecord
 	unsettledKeyPrefix = "nu" // file ID -> nothing; see quotaCharge
 
+	retentionKeyPrefix   = "nR" // directory ID -> retention in nanoseconds
+	trashKeyPrefix       = "nT" // path, 0, complement of the deletion time -> trashRecord
+	trashAgeKeyPrefix    = "nA" // deletion time -> path
+	trashExpiryKeyPrefix = "nX" // expiry time, deletion time -> path
+
 	// fileKeyLength is the length of a table byte and a file ID.
 	fileKeyLength = 9
 )

@@ -59,6 +59,10 @@ func (n *Namespace) Remove(caller Credentials, directory object.FileID, name str
 
 // RemoveOfType is Remove that fails with ErrTypeMismatch unless the file has expectedType.
 func (n *Namespace) RemoveOfType(caller Credentials, location Location, expectedType FileType, hook BatchHook) (RemoveResult, error) {
+	destination, err := n.findTrashDestination(location)
+	if err != nil {
+		return RemoveResult{}, err
+	}
 	target := resolution{Location: location}
 	t, err := n.lockLocations(caller, 0, 0, &target)
 	if err != nil {
@@ -75,6 +79,9 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 		return RemoveResult{}, err
 	}
 	now := n.Now()
+	if err := t.addTrashEntry(destination, &target, caller, now); err != nil {
+		return RemoveResult{}, err
+	}
 	orphan, err := t.decrementLinkCount(target.file, now)
 	if err != nil {
 		return RemoveResult{}, err

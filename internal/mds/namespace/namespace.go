@@ -8,8 +8,8 @@
 // A refused operation returns a syscall.Errno, and ESTALE means that no inode has the given ID.
 // Any other error comes from the metastore or reports a corrupt record.
 //
-// Lock order: the directory move mutex, inode locks by ascending ID, the quota mutex, then the leaf
-// locks of the clock and the cache.
+// Lock order: the directory move mutex, inode locks by ascending ID, the trash mutex, the quota mutex,
+// then the leaf locks of the clock and the cache.
 package namespace
 
 import (
@@ -78,6 +78,7 @@ type Namespace struct {
 	clock        clock
 	fileCounter  *metastore.Counter
 	quotas       quotaTable
+	trash        trashTable
 	invalidate   atomic.Pointer[InvalidateFunc]
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
@@ -93,8 +94,8 @@ type superblock struct {
 
 func (s *superblock) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &s.version)
-	if s.version != formatversion.Namespace {
-		c.Fail(fmt.Errorf("namespace format version %d is not the supported version %d", s.version, formatversion.Namespace))
+	if s.version > formatversion.Namespace {
+		c.Fail(fmt.Errorf("namespace format version %d exceeds the supported version %d", s.version, formatversion.Namespace))
 	}
 	xdr.Uint64(c, &s.hashSeed)
 	xdr.FixedOpaque(c, s.handleKey[:])
@@ -119,7 +120,7 @@ func New(leader *metastore.Leader, config Config) (*Namespace, error) {
 	capacity := cmp.Or(config.CacheCapacity, defaultCacheCapacity)
 	n.cache.initialize(capacity)
 	n.names.Store(newNameFilter(capacity * filterWordsPerInode))
-	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader)); err != nil {
+	if err := errors.Join(n.clock.load(leader, config.ReadClock), n.quotas.load(leader), n.loadTrash()); err != nil {
 		return nil, err
 	}
 	if n.fileCounter, err = leader.LoadCounter([]byte(fileCountKey)); err != nil {

@@ -36,14 +36,14 @@ func (n *Namespace) ScanOrphans(visit func(object.FileID) bool) error {
 }
 
 // Destroy deletes the orphan id with its extended attributes, together with batch, which may be
-// nil. It returns EBUSY if the file has a link. After an error, nothing is submitted.
+// nil. It returns EBUSY if the file has a link or a trash entry. After an error, nothing is submitted.
 func (n *Namespace) Destroy(id object.FileID, batch *metastore.Batch) error {
 	t, inode, err := n.lockInode(id)
 	if err != nil {
 		return err
 	}
 	defer t.release()
-	if inode.LinkCount > 0 {
+	if inode.isReferenced() {
 		return syscall.EBUSY
 	}
 	t.useBatch(batch)

@@ -31,6 +31,11 @@ func (n *Namespace) FindPath(id object.FileID) (string, error) {
 	// The lock prevents a cycle in the chain of parents as this walk sees it.
 	n.directoryMoveMutex.Lock()
 	defer n.directoryMoveMutex.Unlock()
+	return n.buildPath(id)
+}
+
+// buildPath is FindPath without the lock, so a concurrent move can combine old and new ancestors.
+func (n *Namespace) buildPath(id object.FileID) (string, error) {
 	var names []string
 	for id != RootID {
 		link, err := n.findLink(id)

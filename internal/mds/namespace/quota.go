@@ -217,13 +217,25 @@ func (n *Namespace) RemoveQuota(directory object.FileID) {
 
 // ListQuotas returns all quotas, in no order. It reads no record.
 func (n *Namespace) ListQuotas() (quotas []Quota) {
-	hasSettled := n.quotas.hasSettled.Load()
 	for _, q := range n.quotas.getAll() {
-		record := q.record.Load()
-		quotas = append(quotas, Quota{
-			Directory: record.directory, Limit: record.limit, IsCounting: record.isScanning || !hasSettled,
-			Usage: QuotaAmount{Bytes: q.usedBytes.Load(), FileCount: record.settled.FileCount},
-		})
+		quotas = append(quotas, n.describeQuota(q))
 	}
 	return quotas
+}
+
+// FindQuota returns the quota in which inode counts, or the zero Quota.
+func (n *Namespace) FindQuota(inode *Inode) Quota {
+	if q := n.quotas.find(inode.quota.id); q != nil {
+		return n.describeQuota(q)
+	}
+	return Quota{}
+}
+
+func (n *Namespace) describeQuota(q *quota) Quota {
+	hasSettled := n.quotas.hasSettled.Load()
+	record := q.record.Load()
+	return Quota{
+		Directory: record.directory, Limit: record.limit, IsCounting: record.isScanning || !hasSettled,
+		Usage: QuotaAmount{Bytes: q.usedBytes.Load(), FileCount: record.settled.FileCount},
+	}
 }

@@ -57,6 +57,10 @@ func (n *Namespace) listAncestors(directory object.FileID) ([]object.FileID, err
 func (n *Namespace) tryRename(
 	caller Credentials, from, to Location, targetAncestors []object.FileID, hook BatchHook,
 ) (result RenameResult, err error) {
+	destination, err := n.findTrashDestination(to)
+	if err != nil {
+		return RenameResult{}, err
+	}
 	source, target := resolution{Location: from}, resolution{Location: to}
 	t, err := n.lockLocations(caller, 0, 0, &source, &target)
 	if err != nil {
@@ -84,6 +88,9 @@ func (n *Namespace) tryRename(
 	}
 	now := n.Now()
 	if target.file != nil {
+		if err := t.addTrashEntry(destination, &target, caller, now); err != nil {
+			return RenameResult{}, err
+		}
 		if result.Orphan, err = t.decrementLinkCount(target.file, now); err != nil {
 			return RenameResult{}, err
 		}

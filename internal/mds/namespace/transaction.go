@@ -188,6 +188,7 @@ func (t *transaction) setRecord(key []byte, record xdr.Value) {
 // commit calls hook with file, submits the batch and publishes the changed inodes.
 func (t *transaction) commit(hook BatchHook, file object.FileID) {
 	t.invalidateSubjects()
+	t.removeDeletedRetentions()
 	if t.chargeQuotas() {
 		defer t.namespace.quotas.mutex.Unlock()
 	}

@@ -138,7 +138,7 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 		return nil, toUnlinkError(err)
 	}
 	if result.Orphan != 0 {
-		c.releaseUnlinkedFile(result.Orphan)
+		c.ReleaseUnlinkedFile(result.Orphan)
 	}
 	return &nfs4.RemoveResult{ChangeInfo: toChangeInfo(result.Change)}, nil
 }
@@ -168,7 +168,7 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 		return nil, toUnlinkError(err)
 	}
 	if result.Orphan != 0 {
-		c.releaseUnlinkedFile(result.Orphan)
+		c.ReleaseUnlinkedFile(result.Orphan)
 	}
 	return &nfs4.RenameResult{Source: toChangeInfo(result.Source), Target: toChangeInfo(result.Target)}, nil
 }

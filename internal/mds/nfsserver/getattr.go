@@ -20,9 +20,7 @@ var (
 	version42Attributes = nfs4.NewBitmap(nfs4.AttrChangeAttributeType, nfs4.AttrXattrSupport)
 	version41Attributes = nfs4.KnownAttributes.Subtract(version42Attributes)
 	// contentAttributes tell a client that a file has new data.
-	contentAttributes   = nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize)
-	spaceAttributes     = nfs4.NewBitmap(nfs4.AttrSpaceAvailable, nfs4.AttrSpaceFree, nfs4.AttrSpaceTotal)
-	fileCountAttributes = nfs4.NewBitmap(nfs4.AttrFilesAvailable, nfs4.AttrFilesFree)
+	contentAttributes = nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize)
 
 	// constantAttributes holds the attributes that are the same for every file at all times.
 	constantAttributes = nfs4.Attributes{
@@ -33,7 +31,6 @@ var (
 		CanSetTime:               true,
 		CasePreserving:           true,
 		ChownRestricted:          true,
-		FilesTotal:               fileCapacity,
 		Homogeneous:              true,
 		MaxFileSize:              object.MaxLength,
 		MaxLink:                  namespace.MaxLinkCount,
@@ -70,16 +67,6 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 		// Rounding down makes clients renew early, never late.
 		attributes.LeaseTime = uint32(max(c.sessions.GetLeasePeriod()/time.Second, 1))
 	}
-	if !requested.Intersect(spaceAttributes).IsEmpty() {
-		c.view.IncludePendingChanges()
-		attributes.SpaceTotal, attributes.SpaceFree = c.layouts.GetSpace()
-		attributes.SpaceAvailable = attributes.SpaceFree
-	}
-	if !requested.Intersect(fileCountAttributes).IsEmpty() {
-		c.view.IncludePendingChanges()
-		attributes.FilesFree = fileCapacity - c.namespace.GetFileCount()
-		attributes.FilesAvailable = attributes.FilesFree
-	}
 	return nil
 }
 
@@ -99,6 +86,9 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 		if err := c.checkContentAccess(inode); err != nil {
 			return err
 		}
+	}
+	if !attributes.Mask.Intersect(capacityAttributes).IsEmpty() {
+		c.fillCapacity(attributes, inode)
 	}
 	attributes.Type = nfs4.FileType(inode.Type)
 	attributes.Change, attributes.Size = inode.Change, inode.Size

@@ -117,7 +117,7 @@ func (s *Server) removeExpiredCreates() {
 		return now.After(create.expiry.Add(replayRetention))
 	})
 	for _, file := range files {
-		s.releaseUnlinkedFile(file)
+		s.ReleaseUnlinkedFile(file)
 	}
 }
 

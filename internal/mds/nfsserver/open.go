@@ -292,7 +292,7 @@ func (c *compound) closeFile(args *nfs4.CloseArgs) (*nfs4.CloseResult, error) {
 	return &nfs4.CloseResult{StateID: nfs4.InvalidStateID}, err
 }
 
-// releaseUnlinkedFile deletes a file that has lost its last link, unless it is open.
-func (s *Server) releaseUnlinkedFile(file object.FileID) {
+// ReleaseUnlinkedFile deletes a file that has lost its last link, unless it is open.
+func (s *Server) ReleaseUnlinkedFile(file object.FileID) {
 	s.logFailure("release unlinked file", s.opens.ReleaseUnlinkedFile(file))
 }

@@ -2,6 +2,8 @@ package nfsserver
 
 import (
 	"context"
+	"errors"
+	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -13,9 +15,16 @@ type openObserver struct {
 	server *Server
 }
 
-// DeleteFile keeps a file whose creator is about to open it.
+// DeleteFile keeps a file whose creator is about to open it, and one that the trash retains.
 func (o openObserver) DeleteFile(file object.FileID) {
-	if !o.server.interruptedCreates.hasFile(file) {
+	if o.server.interruptedCreates.hasFile(file) {
+		return
+	}
+	switch isRetained, err := o.server.namespace.RetainOrphan(file); {
+	case isRetained, errors.Is(err, syscall.ESTALE):
+	case err != nil:
+		o.server.logFailure("examine unlinked file", err)
+	default:
 		o.Layouts.DeleteFile(file)
 	}
 }

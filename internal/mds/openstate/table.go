@@ -253,8 +253,8 @@ func (t *Table) mayHaveUnreclaimedOpen(f *file) bool {
 }
 
 // isUnused reports whether f has no link and no open, reclaimed or not. Once
-// true it stays true: the namespace links no orphan, Open refuses an unused
-// file, and grace does not resume.
+// true it stays true, unless the trash restores f: no client can link an orphan,
+// Open refuses an unused file, and grace does not resume.
 func (t *Table) isUnused(f *file) (bool, error) {
 	if f.openCount > 0 {
 		return false, nil

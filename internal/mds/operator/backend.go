@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/trash"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
@@ -36,6 +37,7 @@ type Backend struct {
 	Files        *filestate.Table
 	Repairs      *repair.Scheduler
 	Layouts      *layout.Manager
+	Trash        *trash.Collector
 }
 
 var _ admin.Backend = (*Backend)(nil)

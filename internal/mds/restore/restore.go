@@ -131,6 +131,10 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 	if err != nil {
 		return Summary{}, err
 	}
+	// A file may have left the trash since the backup. Its objects must become orphans, not expire.
+	if err := names.EmptyTrash(ctx); err != nil {
+		return Summary{}, err
+	}
 	walk := fileWalk{
 		leader: leader, names: names, servers: servers, reportFile: config.ReportFile,
 		summary: Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},

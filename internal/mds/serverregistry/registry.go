@@ -61,6 +61,7 @@ type Registry struct {
 
 	medianSyncLatency atomic.Int64
 	watermark         atomic.Uint64
+	spaceSource       atomic.Pointer[func() bool]
 }
 
 type serverSet struct {

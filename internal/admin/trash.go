@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"time"
+)
+
+// MaxRetention limits the time for which the trash keeps a file.
+const MaxRetention = 3650 * 24 * time.Hour
+
+// Trash is the part of Backend for deleted files. Paths are byte strings, like request.Path.
+type Trash interface {
+	// SetRetention sets the retention of the directory at retention.Path. A zero Duration removes it.
+	SetRetention(ctx context.Context, retention Retention) error
+	// ListRetentions returns the directories that have their own retention, ordered by path.
+	ListRetentions(ctx context.Context) ([]Retention, error)
+	// ListTrash returns the next entries, and none at the end. A directory precedes its
+	// contents, and the entries of one path start with the newest.
+	ListTrash(ctx context.Context, position TrashPosition) ([]TrashEntry, error)
+	// RestoreTrash returns one result for each restoration.
+	RestoreTrash(ctx context.Context, restorations []Restoration) ([]RestorationResult, error)
+	// PurgeTrash permanently deletes some of the entries at or below path, and returns their number.
+	PurgeTrash(ctx context.Context, path []byte) (int, error)
+}
+
+// Retention is how long the trash keeps the files that are deleted below Path.
+type Retention struct {
+	Path     []byte        `json:"path"`
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// TrashKey identifies one deletion. Times are nanoseconds since the Unix epoch.
+type TrashKey struct {
+	Path         []byte `json:"path"`
+	DeletionTime int64  `json:"deletion_time"`
+}
+
+// TrashPosition is a position in the entries at or below Path.
+type TrashPosition struct {
+	Path  []byte   `json:"path"`
+	After TrashKey `json:"after"`
+}
+
+// TrashEntry is a deleted file or directory.
+type TrashEntry struct {
+	TrashKey
+	ExpiryTime  int64  `json:"expiry_time"`
+	IsDirectory bool   `json:"directory"`
+	Size        uint64 `json:"size"`
+	UID         uint32 `json:"uid"`
+	DeleterUID  uint32 `json:"deleter_uid"`
+	// ParentModifyTime is the mtime that the entry's directory had before the deletion.
+	ParentModifyTime int64 `json:"parent_modify_time"`
+}
+
+// Restoration puts one entry at Target.
+type Restoration struct {
+	TrashKey
+	Target []byte `json:"target"`
+	// KeepsParentTime leaves the mtime of Target's directory. ModifyTime, unless it is 0, is that of a restored directory.
+	KeepsParentTime bool  `json:"keeps_parent_time,omitempty"`
+	ModifyTime      int64 `json:"modify_time,omitempty"`
+}
+
+// RestorationResult is the outcome of a Restoration.
+type RestorationResult struct {
+	// Failure is empty after a success.
+	Failure string `json:"failure,omitempty"`
+	// IsMerged means that a directory with the same owner exists, and can take the contents.
+	IsMerged bool `json:"merged,omitempty"`
+}
+
+const (
+	setRetentionPath   = "/v1/set-retention"
+	listRetentionsPath = "/v1/list-retentions"
+	listTrashPath      = "/v1/list-trash"
+	restoreTrashPath   = "/v1/restore-trash"
+	purgeTrashPath     = "/v1/purge-trash"
+)
+
+func registerTrash(mux *http.ServeMux, backend Backend) {
+	registerCall(mux, setRetentionPath, func(ctx context.Context, retention Retention) (emptyReply, error) {
+		return emptyReply{}, backend.SetRetention(ctx, retention)
+	})
+	registerCall(mux, listRetentionsPath, func(ctx context.Context, _ request) ([]Retention, error) {
+		return backend.ListRetentions(ctx)
+	})
+	registerCall(mux, listTrashPath, backend.ListTrash)
+	registerCall(mux, restoreTrashPath, backend.RestoreTrash)
+	registerCall(mux, purgeTrashPath, backend.PurgeTrash)
+}
+
+// SetRetention implements Backend.
+func (c *Client) SetRetention(ctx context.Context, retention Retention) error {
+	return c.call(ctx, setRetentionPath, retention, &emptyReply{})
+}
+
+// ListRetentions implements Backend.
+func (c *Client) ListRetentions(ctx context.Context) (retentions []Retention, err error) {
+	err = c.call(ctx, listRetentionsPath, request{}, &retentions)
+	return retentions, err
+}
+
+// ListTrash implements Backend.
+func (c *Client) ListTrash(ctx context.Context, position TrashPosition) (entries []TrashEntry, err error) {
+	err = c.call(ctx, listTrashPath, position, &entries)
+	return entries, err
+}
+
+// RestoreTrash implements Backend.
+func (c *Client) RestoreTrash(ctx context.Context, restorations []Restoration) (results []RestorationResult, err error) {
+	err = c.call(ctx, restoreTrashPath, restorations, &results)
+	return results, err
+}
+
+// PurgeTrash implements Backend.
+func (c *Client) PurgeTrash(ctx context.Context, path []byte) (count int, err error) {
+	err = c.call(ctx, purgeTrashPath, path, &count)
+	return count, err
+}
+
+// ScanTrash yields all entries at or below path in the order of ListTrash. It ends after an error.
+func ScanTrash(ctx context.Context, trash Trash, path string) iter.Seq2[TrashEntry, error] {
+	return func(yield func(TrashEntry, error) bool) {
+		for position := (TrashPosition{Path: []byte(path)}); ; {
+			entries, err := trash.ListTrash(ctx, position)
+			if err != nil {
+				yield(TrashEntry{}, err)
+			}
+			if err != nil || len(entries) == 0 {
+				return
+			}
+			for _, entry := range entries {
+				if !yield(entry, nil) {
+					return
+				}
+				position.After = entry.TrashKey
+			}
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package namespace
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// MaxTrashPathLength is the largest path of a retained file, in bytes. A removal with a longer one gives ENAMETOOLONG.
+const MaxTrashPathLength = 16 << 10
+
+// ErrNotInTrash means that an entry has been restored or purged.
+var ErrNotInTrash = errors.New("the file is no longer in the trash")
+
+// TrashKey identifies one deletion.
+type TrashKey struct {
+	// Path is absolute, and as it was at DeletionTime.
+	Path         string
+	DeletionTime int64
+}
+
+// TrashEntry is a deleted name.
+//
+// Invariant: the inode of a regular file exists while it has an entry. Any other file has
+// been deleted, and its entry holds all that is needed to create it again.
+type TrashEntry struct {
+	TrashKey
+	ExpiryTime int64
+	DeleterUID uint32
+	// Inode is the file before the deletion, and ParentModifyTime the mtime that its directory had then.
+	Inode            Inode
+	ParentModifyTime int64
+
+	symlinkTarget string
+	xattrs        []retainedXattr
+	retention     time.Duration
+	hasQuota      bool
+	quotaLimit    QuotaAmount
+}
+
+type retainedXattr struct{ name, value string }
+
+// trashRecord is the stored form of a TrashEntry, without its key.
+type trashRecord TrashEntry
+
+func (r *trashRecord) CodeXDR(c *xdr.Codec) {
+	xdr.Int64(c, &r.ExpiryTime)
+	xdr.Uint32(c, &r.DeleterUID)
+	xdr.Uint64(c, &r.Inode.ID)
+	(*inodeRecord)(&r.Inode).CodeXDR(c)
+	xdr.Int64(c, &r.ParentModifyTime)
+	if r.Inode.Type == TypeRegular {
+		return
+	}
+	xdr.String(c, &r.symlinkTarget, MaxSymlinkLength)
+	xdr.SliceFunc(c, &r.xattrs, MaxXattrCount, func(c *xdr.Codec, xattr *retainedXattr) {
+		xdr.String(c, &xattr.name, MaxXattrNameLength)
+		xdr.String(c, &xattr.value, MaxXattrValueLength)
+	})
+	xdr.Int64(c, &r.retention)
+	xdr.Bool(c, &r.hasQuota)
+	xdr.Uint64(c, &r.quotaLimit.Bytes)
+	xdr.Uint64(c, &r.quotaLimit.FileCount)
+}
+
+// makeTrashKey orders the entries of one path from the newest to the oldest.
+func makeTrashKey(key TrashKey) []byte {
+	return binary.BigEndian.AppendUint64([]byte(trashKeyPrefix+key.Path+"\x00"), ^uint64(key.DeletionTime))
+}
+
+func makeTrashIndexKey(prefix string, times ...int64) []byte {
+	key := []byte(prefix)
+	for _, timestamp := range times {
+		key = binary.BigEndian.AppendUint64(key, uint64(timestamp))
+	}
+	return key
+}
+
+func (e *TrashEntry) makeIndexKeys() [2][]byte {
+	return [2][]byte{
+		makeTrashIndexKey(trashAgeKeyPrefix, e.DeletionTime),
+		makeTrashIndexKey(trashExpiryKeyPrefix, e.ExpiryTime, e.DeletionTime),
+	}
+}
+
+// addTrashEntry precedes the removal or replacement of the file of r.
+func (t *transaction) addTrashEntry(destination trashDestination, r *resolution, caller Credentials, now int64) error {
+	if destination.retention == 0 {
+		return nil
+	}
+	if len(destination.path) > MaxTrashPathLength {
+		return syscall.ENAMETOOLONG
+	}
+	entry := TrashEntry{
+		TrashKey:   TrashKey{Path: destination.path, DeletionTime: now},
+		ExpiryTime: now + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
+		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime,
+	}
+	if r.file.Type == TypeRegular {
+		r.file.trashCount++
+		if r.file.LinkCount == 1 && r.file.Size > 0 {
+			t.namespace.trash.latestDataTime.Store(now)
+		}
+	} else if err := t.namespace.captureRecords(&entry); err != nil {
+		return err
+	}
+	t.setRecord(makeTrashKey(entry.TrashKey), (*trashRecord)(&entry))
+	for _, key := range entry.makeIndexKeys() {
+		t.batch.Set(key, []byte(entry.Path))
+	}
+	return nil
+}
+
+// captureRecords copies into entry the records that are deleted together with its inode.
+func (n *Namespace) captureRecords(entry *TrashEntry) error {
+	id := entry.Inode.ID
+	entry.retention = n.GetRetentions()[id]
+	if q := n.quotas.find(entry.Inode.quota.id); q != nil && q.record.Load().directory == id {
+		entry.hasQuota = true
+		entry.quotaLimit = q.record.Load().limit
+	}
+	if entry.Inode.Type == TypeSymlink {
+		target, _, err := n.leader.Get(makeFileKey(symlinkTable, id))
+		if err != nil {
+			return err
+		}
+		entry.symlinkTarget = string(target)
+	}
+	if entry.Inode.xattrCount == 0 {
+		return nil
+	}
+	return n.leader.Scan(makeFileKey(xattrTable, id), makeFileKey(xattrTable, id+1), func(key, value []byte) bool {
+		entry.xattrs = append(entry.xattrs, retainedXattr{name: string(key[fileKeyLength:]), value: string(value)})
+		return true
+	})
+}
+
+// GetTrashEntry returns ErrNotInTrash if there is no such entry.
+func (n *Namespace) GetTrashEntry(key TrashKey) (TrashEntry, error) {
+	entry := TrashEntry{TrashKey: key}
+	found, err := readRecord(n.leader, makeTrashKey(key), (*trashRecord)(&entry))
+	if err == nil && !found {
+		err = ErrNotInTrash
+	}
+	return entry, err
+}
+
+// removeTrashEntry returns the working copy of a regular file, and otherwise nil. t must have locked
+// entry.Inode.ID, even if that inode is deleted, so that only one transaction removes the entry.
+func (t *transaction) removeTrashEntry(entry *TrashEntry) (*Inode, error) {
+	if _, err := t.namespace.GetTrashEntry(entry.TrashKey); err != nil {
+		return nil, err
+	}
+	t.batch.Delete(makeTrashKey(entry.TrashKey))
+	for _, key := range entry.makeIndexKeys() {
+		t.batch.Delete(key)
+	}
+	if entry.Inode.Type != TypeRegular {
+		return nil, nil
+	}
+	file, err := t.getInode(entry.Inode.ID)
+	if err != nil {
+		return nil, err
+	}
+	file.trashCount--
+	t.getMember(file.ID).isChanged = true
+	return file, nil
+}
+
+// PurgeTrashEntry removes entry. It returns the regular file that has thereby lost its last reference, or 0.
+func (n *Namespace) PurgeTrashEntry(entry *TrashEntry) (orphan object.FileID, err error) {
+	t, err := n.beginTransaction(0, entry.Inode.ID)
+	if err != nil {
+		return 0, err
+	}
+	defer t.release()
+	file, err := t.removeTrashEntry(entry)
+	if err != nil {
+		return 0, err
+	}
+	if file != nil && !file.isReferenced() {
+		orphan = file.ID
+		t.batch.Set(makeFileKey(orphanTable, orphan), nil)
+	}
+	t.commit(nil, entry.Inode.ID)
+	return orphan, nil
+}
+
+// EmptyTrash purges all entries. The files that it leaves as orphans are not destroyed.
+func (n *Namespace) EmptyTrash(ctx context.Context) error {
+	for after := (TrashKey{}); ; {
+		entries, err := n.ListTrash("/", after, orphanPageLength)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		for index := range entries {
+			if _, err := n.PurgeTrashEntry(&entries[index]); err != nil {
+				return err
+			}
+			after = entries[index].TrashKey
+		}
+		if err := n.leader.WaitDurable(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// isReferenced reports whether the inode has a link or can regain one. Once false, it stays false.
+func (i *Inode) isReferenced() bool { return i.LinkCount > 0 || i.trashCount > 0 }
+
+// RetainOrphan precedes Destroy, for a file that had no link and no open. It reports whether the file
+// must stay, because it is in the trash or has been restored. A file in the trash stops counting in
+// its quota only now, because it could grow while it was open.
+func (n *Namespace) RetainOrphan(id object.FileID) (isRetained bool, err error) {
+	t, inode, err := n.lockInode(id)
+	if err != nil {
+		return false, err
+	}
+	defer t.release()
+	if inode.LinkCount == 0 && inode.trashCount > 0 {
+		t.assignQuota(inode, 0)
+		t.batch.Delete(makeFileKey(orphanTable, id))
+		t.commit(nil, id)
+	}
+	return inode.isReferenced(), nil
+}

@@ -1,0 +1,60 @@
+package namespace
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"strings"
+)
+
+// timeLength is the length of a time in a key.
+const timeLength = 8
+
+// ListTrash returns up to limit entries at treePath or below it that follow after, which may be the
+// zero key. A directory precedes its contents, and the entries of one path start with the newest.
+func (n *Namespace) ListTrash(treePath string, after TrashKey, limit int) (entries []TrashEntry, err error) {
+	prefix := trashKeyPrefix + strings.TrimSuffix(treePath, "/")
+	// The keys of a sibling such as "name.old" lie between the two ranges.
+	for _, separator := range []rune{0, '/'} {
+		lower := max(prefix+string(separator), string(makeTrashKey(after))+"\x00")
+		upper := prefix + string(separator+1)
+		if lower >= upper || len(entries) == limit {
+			continue
+		}
+		scanErr := n.leader.Scan([]byte(lower), []byte(upper), func(key, value []byte) bool {
+			timeOffset := len(key) - timeLength
+			entry := TrashEntry{TrashKey: TrashKey{
+				Path: string(key[len(trashKeyPrefix) : timeOffset-1]), DeletionTime: int64(^binary.BigEndian.Uint64(key[timeOffset:])),
+			}}
+			err = decodeRecord(key, value, (*trashRecord)(&entry))
+			entry.xattrs = nil // They can take 1 MiB, and a restore reads the entry again.
+			entries = append(entries, entry)
+			return err == nil && len(entries) < limit
+		})
+		if err = errors.Join(scanErr, err); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// ListOldestTrash returns up to limit entries that were deleted after afterTime, the oldest first.
+func (n *Namespace) ListOldestTrash(afterTime int64, limit int) ([]TrashKey, error) {
+	return n.listTrashIndex(trashAgeKeyPrefix, afterTime+1, math.MaxInt64, limit)
+}
+
+// ListExpiredTrash returns up to limit entries whose retention ended before now.
+func (n *Namespace) ListExpiredTrash(now int64, limit int) ([]TrashKey, error) {
+	return n.listTrashIndex(trashExpiryKeyPrefix, 0, now, limit)
+}
+
+func (n *Namespace) listTrashIndex(prefix string, startTime, endTime int64, limit int) (keys []TrashKey, err error) {
+	err = n.leader.Scan(makeTrashIndexKey(prefix, startTime), makeTrashIndexKey(prefix, endTime), func(key, value []byte) bool {
+		keys = append(keys, TrashKey{Path: string(value), DeletionTime: int64(binary.BigEndian.Uint64(key[len(key)-timeLength:]))})
+		return len(keys) < limit
+	})
+	return keys, err
+}
+
+// GetLatestTrashDataTime returns about the latest time at which data entered the trash, or 0 if none has.
+func (n *Namespace) GetLatestTrashDataTime() int64 { return n.trash.latestDataTime.Load() }

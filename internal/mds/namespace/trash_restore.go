@@ -1,0 +1,96 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// TrashRestoration says where and how to restore an entry.
+type TrashRestoration struct {
+	Target Location
+	// KeepsParentTime leaves the mtime of the target directory, which has just been restored itself.
+	KeepsParentTime bool
+	// ModifyTime, unless it is 0, replaces the mtime of a directory, which the removal of its contents had changed.
+	ModifyTime int64
+}
+
+// RestoreTrashEntry gives the file of an entry a name again. It replaces nothing, and checks no
+// permission or quota. A regular file keeps its ID. Any other file gets a new one, because
+// clients treat the ID of a deleted file as stale forever.
+func (n *Namespace) RestoreTrashEntry(key TrashKey, restoration TrashRestoration) error {
+	entry, err := n.GetTrashEntry(key)
+	if err != nil {
+		return err
+	}
+	var newID object.FileID
+	if entry.Inode.Type != TypeRegular {
+		newID = object.FileID(n.leader.AllocateID())
+	}
+	if err := n.linkTrashEntry(&entry, newID, restoration); err != nil || !entry.hasQuota {
+		return err
+	}
+	// Inside another quota's tree, that quota applies instead.
+	if err := n.SetQuota(newID, entry.quotaLimit); !errors.Is(err, ErrInvalidQuota) {
+		return err
+	}
+	return nil
+}
+
+func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID object.FileID, restoration TrashRestoration) error {
+	target := resolution{Location: restoration.Target}
+	t, err := n.lockLocations(Credentials{}, newID, entry.Inode.ID, &target)
+	if err != nil {
+		return err
+	}
+	defer t.release()
+	if target.file != nil {
+		return syscall.EEXIST
+	}
+	file, err := t.removeTrashEntry(entry)
+	switch {
+	case err != nil:
+		return err
+	case file == nil:
+		file = t.recreateInode(entry, newID, target.directory)
+		file.ModifyTime = cmp.Or(restoration.ModifyTime, file.ModifyTime)
+	case file.LinkCount == 0:
+		t.batch.Delete(makeFileKey(orphanTable, file.ID))
+		t.assignQuota(file, target.directory.quota.id)
+		file.LinkCount = 1
+	default:
+		file.LinkCount++
+	}
+	now := n.Now()
+	if err := t.setEntry(&target, file, now); err != nil {
+		return err
+	}
+	parentModifyTime := target.directory.ModifyTime
+	t.writeDirectory(&target, now)
+	if restoration.KeepsParentTime {
+		target.directory.ModifyTime = parentModifyTime
+	}
+	t.setRetention(file.ID, entry.retention)
+	t.commit(nil, file.ID)
+	return nil
+}
+
+// recreateInode reverses deleteInode, under the new ID id.
+func (t *transaction) recreateInode(entry *TrashEntry, id object.FileID, directory *Inode) *Inode {
+	inode := entry.Inode
+	inode.ID = id
+	inode.Parent = 0
+	inode.quota = quotaCharge{id: directory.quota.id}
+	if inode.Type != TypeDirectory {
+		inode.LinkCount = 1
+	}
+	if inode.Type == TypeSymlink {
+		t.batch.Set(makeFileKey(symlinkTable, id), []byte(entry.symlinkTarget))
+	}
+	for _, xattr := range entry.xattrs {
+		t.batch.Set(makeXattrKey(id, xattr.name), []byte(xattr.value))
+	}
+	return t.insertInode(inode)
+}

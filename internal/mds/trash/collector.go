@@ -1,0 +1,113 @@
+// Package trash decides when deleted files leave the trash: at the end of their retention, or earlier
+// if their space is needed. Package namespace stores the entries.
+package trash
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	checkInterval = 200 * time.Millisecond
+	pageLength    = 1024
+)
+
+// Config holds the dependencies of a Collector.
+type Config struct {
+	Leader    *metastore.Leader
+	Namespace *namespace.Namespace
+	Registry  *serverregistry.Registry
+	// ReleaseFile destroys a file without a reference once it is closed.
+	ReleaseFile func(object.FileID)
+	// GraceEnded is closed once ReleaseFile can free space. An earlier purge would see no effect, and empty the trash.
+	GraceEnded <-chan struct{}
+	Logger     *slog.Logger
+}
+
+// Collector purges the trash for one leadership term.
+type Collector struct {
+	Config
+	// cursorByStore is the deletion time up to which no entry has data on a store. Only Run uses it.
+	cursorByStore map[object.StoreID]int64
+
+	isSpaceRequested atomic.Bool
+	// emptiedTime is the Namespace.GetLatestTrashDataTime up to which all data has been purged.
+	emptiedTime atomic.Int64
+	// purgeTime is when the latest purge for space released a file, or nil.
+	purgeTime atomic.Pointer[time.Time]
+}
+
+// NewCollector returns a Collector that makes writers wait instead of fail while the trash holds data.
+func NewCollector(config Config) *Collector {
+	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}}
+	config.Registry.SetSpaceSource(c.requestSpace)
+	return c
+}
+
+// Run purges entries until ctx ends or the metadata fails.
+func (c *Collector) Run(ctx context.Context) error {
+	select {
+	case <-c.GraceEnded:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		if err := c.freeSpace(ctx); err != nil {
+			return err
+		}
+		expired, err := c.Namespace.ListExpiredTrash(time.Now().UnixNano(), pageLength)
+		if err == nil {
+			err = c.visitEntries(ctx, expired, func(entry *namespace.TrashEntry) error {
+				_, err := c.PurgeEntry(entry)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+		if len(expired) < pageLength {
+			sleep(ctx, checkInterval)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// visitEntries skips the entries that have left the trash. It then waits for the log, which paces a long purge.
+func (c *Collector) visitEntries(ctx context.Context, keys []namespace.TrashKey, visit func(*namespace.TrashEntry) error) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	for _, key := range keys {
+		entry, err := c.Namespace.GetTrashEntry(key)
+		if err == nil {
+			err = visit(&entry)
+		}
+		if err != nil && !errors.Is(err, namespace.ErrNotInTrash) {
+			return err
+		}
+	}
+	return c.Leader.WaitDurable(ctx)
+}
+
+// PurgeEntry removes entry for good, and reports whether it was the last reference to a regular file.
+func (c *Collector) PurgeEntry(entry *namespace.TrashEntry) (isReleased bool, err error) {
+	orphan, err := c.Namespace.PurgeTrashEntry(entry)
+	if orphan != 0 {
+		c.ReleaseFile(orphan)
+	}
+	return orphan != 0, err
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,119 @@
+package observe
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+func listTrash(t *testing.T, cluster *harness.Cluster, path string) (paths []string) {
+	var entries []struct{ Path string }
+	require.NoError(t, json.Unmarshal([]byte(runCommand(t, cluster, "trash", "list", "--json", path)), &entries))
+	for _, entry := range entries {
+		paths = append(paths, entry.Path)
+	}
+	return paths
+}
+
+func countObjects(cluster *harness.Cluster) (count uint64) {
+	for _, server := range cluster.GetStatus().DataServers {
+		count += server.ObjectCount
+	}
+	return count
+}
+
+func TestTrashRestoresReplacedAndRepairedFilesUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 4})
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	load := startLoad(t, cluster, 3)
+	require.NoError(t, files.MkdirAll(t.Context(), "/a/b", 0o755))
+	for _, path := range []string{"/a/b/result", "/a/b/other", "/a/b/next"} {
+		require.NoError(t, files.WriteFile(t.Context(), path, []byte(path), 0o644))
+	}
+	server := cluster.ExplainFile("/a/b/result").Mirrors[0].ServerName
+	require.NoError(t, files.Rename(t.Context(), "/a/b/next", "/a/b/result"))
+	runCommand(t, cluster, "drain", server)
+
+	_, err := cluster.RunCommand("trash", "restore", "/a/b/result")
+	require.ErrorContains(t, err, "file exists")
+	runCommand(t, cluster, "trash", "restore", "/a/b/result", "--to", "/recovered")
+	require.NoError(t, load.checkContent(files, "/recovered", []byte("/a/b/result")))
+
+	runCommand(t, cluster, "rm", "-r", "/a")
+	runCommand(t, cluster, "trash", "restore", "/a/b/result")
+	require.NoError(t, load.checkContent(files, "/a/b/result", []byte("/a/b/next")))
+	require.Equal(t, []string{"/a/b/other"}, listTrash(t, cluster, "/a"))
+	runCommand(t, cluster, "trash", "purge", "/a")
+	_, err = cluster.RunCommand("trash", "restore", "/a")
+	require.ErrorContains(t, err, "the trash has nothing")
+	load.waitForProgress()
+	load.stop()
+	cluster.WaitUntilVerified()
+	runCommand(t, cluster, "verify", "/")
+}
+
+func TestTrashFreesQuotaAtOnceAndSpaceAfterNearestRetention(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	require.NoError(t, files.MkdirAll(t.Context(), "/project/scratch", 0o755))
+	runCommand(t, cluster, "trash", "enable", "/project")
+	runCommand(t, cluster, "trash", "enable", "--retention", "1s", "/project/scratch")
+	runCommand(t, cluster, "quota", "set", "/project", "--files", "3")
+	for _, path := range []string{"/outside", "/project/scratch/temporary", "/project/result"} {
+		require.NoError(t, files.WriteFile(t.Context(), path, []byte(path), 0o644))
+		require.NoError(t, files.Remove(t.Context(), path))
+	}
+	harness.WaitUntil(t, "one file remains", func() bool { return len(listTrash(t, cluster, "/")) == 1 && countObjects(cluster) == 2 })
+	require.Equal(t, []string{"/project/result"}, listTrash(t, cluster, "/"))
+	runCommand(t, cluster, "trash", "restore", "/project/result")
+	require.ErrorIs(t, files.WriteFile(t.Context(), "/project/more", nil, 0o644), syscall.EDQUOT)
+}
+
+func TestTrashLosesOldestFilesBeforeAWriteFails(t *testing.T) {
+	t.Parallel()
+	const capacity, fileSize, fileCount = 64 << 20, 2 << 20, 80
+	cluster := harness.Start(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 2, DataServerCapacityBytes: capacity})
+	files := cluster.NewClient(client.Options{})
+	data := harness.GenerateData(1, fileSize)
+	runCommand(t, cluster, "trash", "enable", "/")
+	var deleted []string
+	for index := range fileCount {
+		path := fmt.Sprintf("/deleted%02d", index)
+		require.NoError(t, files.WriteFile(harness.NewContext(t), path, data, 0o644))
+		require.NoError(t, files.Remove(t.Context(), path))
+		deleted = append(deleted, path)
+	}
+	retained := listTrash(t, cluster, "/")
+	require.NotEmpty(t, retained)
+	require.Equal(t, deleted[fileCount-len(retained):], retained)
+
+	require.ErrorIs(t, files.WriteFile(t.Context(), "/large", harness.GenerateData(2, 2*capacity), 0o644), syscall.ENOSPC)
+	require.Empty(t, listTrash(t, cluster, "/"))
+}
+
+func TestTrashRestoresNothingIntoDirectoryOfAnotherUser(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	owner := cluster.NewClient(client.Options{Credentials: &client.Credentials{UID: 1001}})
+	other := cluster.NewClient(client.Options{Credentials: &client.Credentials{UID: 1002}})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, owner.Mkdir(t.Context(), "/private", 0o700))
+	require.NoError(t, owner.WriteFile(t.Context(), "/private/secret", []byte("secret"), 0o644))
+	require.NoError(t, owner.RemoveAll(t.Context(), "/private"))
+	require.NoError(t, other.Mkdir(t.Context(), "/private", 0o777))
+	_, err := cluster.RunCommand("trash", "restore", "/private")
+	require.ErrorContains(t, err, "belonged to user 1001")
+	_, err = other.Stat(t.Context(), "/private/secret")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
