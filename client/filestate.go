@@ -33,7 +33,7 @@ type fileState struct {
 	validatedAt time.Time
 	// dataGeneration increases whenever data that was read ahead may be out of date.
 	dataGeneration uint64
-	// truncateCount increases whenever a version or a read layout reports a size below version.size.
+	// truncateCount increases whenever a version reports a size below version.size.
 	truncateCount uint64
 
 	writes  writeState

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,9 @@ type layout struct {
 	// devices and mirrors are parallel, most efficient first.
 	devices []nfs4.DeviceID
 	mirrors []mirrorio.Mirror
+
+	// confirmedVersion is the latest version that passed confirmRead, or nil.
+	confirmedVersion atomic.Pointer[mirrorio.MirrorVersion]
 
 	// isResolved means that every mirror has its address.
 	isResolved bool
@@ -156,10 +160,6 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 		l.write, granted.isSizeKnown = granted, isSizeKnown
 	case !granted.isWritable && l.getHeld(nfs4.IOModeRead) == nil:
 		l.read = granted
-		if granted.fileSize < s.version.size {
-			s.truncateCount++
-			s.invalidate()
-		}
 	default:
 		return nil
 	}

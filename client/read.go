@@ -26,35 +26,37 @@ const (
 	// maxDamagedLayoutCount is the number of layouts on which a read must find every
 	// mirror damaged before it fails. A later layout can offer another mirror.
 	maxDamagedLayoutCount = 8
-	// maxReadAttemptCount bounds the repetitions of a read that races with truncation.
-	maxReadAttemptCount = 3
 )
+
+// errSizeOutdated means that a read must start again with the current size.
+var errSizeOutdated = errors.New("the read extends beyond the size at the grant of its layout")
 
 // read fills buffer from offset. It returns io.EOF if the file ends before minimumCount bytes.
 func (f *File) read(ctx context.Context, buffer []byte, offset uint64, minimumCount int) (int, error) {
 	minimumCount = min(minimumCount, len(buffer))
-	for attempt := 1; ; attempt++ {
+	for {
 		view, err := f.beginRead(ctx, offset, minimumCount)
 		if err != nil {
 			return 0, err
 		}
 		count := int(min(uint64(len(buffer)), view.size-min(offset, view.size)))
 		hasHole, err := f.readWithReadAhead(ctx, buffer[:count], offset, view)
-		if err != nil {
+		isSizeOutdated := errors.Is(err, errSizeOutdated)
+		if err != nil && !isSizeOutdated {
 			return 0, err
 		}
-		if attempt < maxReadAttemptCount && f.state.isTruncatedSince(view) {
-			// view.size can cover a later append that is not committed.
+		if f.state.isTruncatedSince(view) {
+			// buffer has zeros between the new size and view.size.
 			continue
 		}
-		if hasHole && attempt < maxReadAttemptCount {
+		if hasHole || isSizeOutdated {
 			// The bytes after the end of an object are zeros only if the file still extends that far.
 			// A truncate can reach the mirror before its invalidation reaches the cache.
 			attributes, err := f.state.client.fetchAttributes(ctx, f.state.handle)
 			if err != nil {
 				return 0, err
 			}
-			if attributes.Change != view.change {
+			if isSizeOutdated || attributes.Change != view.change {
 				continue
 			}
 		}
@@ -152,7 +154,7 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 	s := f.state
 	for damagedLayoutCount := 0; ; {
 		s.mutex.Lock()
-		current, err := f.awaitLayout(ctx, nfs4.IOModeRead)
+		current, err := f.awaitReadLayout(ctx, offset+uint64(len(buffer)))
 		s.mutex.Unlock()
 		if err != nil {
 			return 0, err
@@ -177,6 +179,20 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 	}
 }
 
+// awaitReadLayout is awaitLayout for saved bytes that precede the offset end.
+//
+// Only the size at the grant is known to be committed on the mirrors of a read layout. A larger
+// size may predate a truncate, and then cover another client's append that is not committed yet.
+func (f *File) awaitReadLayout(ctx context.Context, end uint64) (*layout, error) {
+	current, err := f.awaitLayout(ctx, nfs4.IOModeRead)
+	if err == nil && current != nil && !current.isWritable && end > current.fileSize {
+		// The layout may be the older of the two.
+		f.state.dropReadLayout()
+		return nil, errSizeOutdated
+	}
+	return current, err
+}
+
 // readFromMirrors runs without the mutex. After any failure it reports the
 // error and gives up the layout, so that later reads get one without that mirror.
 func (s *fileState) readFromMirrors(ctx context.Context, current *layout, buffer []byte, offset uint64) (int, error) {
@@ -187,24 +203,27 @@ func (s *fileState) readFromMirrors(ctx context.Context, current *layout, buffer
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
 	}
-	count, failures, err := s.client.dataServers.Read(readCtx, current.mirrors, offset, buffer)
+	result, err := s.client.dataServers.Read(readCtx, current.mirrors, offset, buffer)
+	if err == nil {
+		err = s.confirmRead(ctx, current, result.Version)
+	}
 
 	s.mutex.Lock()
 	fetch := s.layouts.getFetch(nfs4.IOModeRead)
-	if len(failures) == 0 || current.isEnded {
+	if len(result.Failures) == 0 && !errors.Is(err, errLayoutStale) || current.isEnded {
 		if err == nil {
 			fetch.failureCount = 0
 		}
 		s.mutex.Unlock()
-		return count, err
+		return result.Count, err
 	}
 	defer s.advanceAndUnlock()
-	s.reportFailures(current, failures)
+	s.reportFailures(current, result.Failures)
 	if err != nil {
 		fetch.failureCount++
 	}
 	s.beginRelease(drainTimeout)
-	return count, err
+	return result.Count, err
 }
 
 // readThroughMetadataServer serves a file that has no objects, and so no layout.

@@ -93,40 +93,35 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 			request.Drop()
 			return
 		}
-		result.Data, result.EOF, err = c.readObject(handle, args.Offset, buffer)
+		result, err = c.readObject(handle, args.Offset, buffer)
 	}
 	result.Status = convertToStatus(err)
 	result.CodeXDR(request.BeginReply())
 	request.SendReply()
 }
 
-func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buffer []byte) (data []byte, isEOF bool, err error) {
+func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
 	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO())
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
+	// info follows the read, so it covers every write and fence that the data shows.
+	info, infoErr := c.store.GetInfo(handle.Object)
 	needsZeros := err == nil && count < len(buffer) && offset+uint64(count) < handle.FileSize
 	mayBeTruncated := count > 0 && c.truncates.MayBeTruncated(handle.Object, handle.Epoch, offset+uint64(count))
-	if needsZeros || mayBeTruncated || errors.Is(err, fencing.ErrShort) {
-		err = cmp.Or(c.checkUnfenced(handle), err)
+	if info.MinimumEpoch > handle.Epoch && (needsZeros || mayBeTruncated || errors.Is(err, fencing.ErrShort)) {
+		// A fence may have truncated the object since handle was signed. The bytes that it then lacks
+		// are neither a hole nor damage, and those that were written in their range may be uncommitted.
+		err = fencing.ErrStale
 	}
-	if err != nil {
-		return nil, false, err
+	if err := cmp.Or(err, infoErr); err != nil {
+		return result, err
 	}
 	c.bytesRead.Add(uint64(count))
 	length = max(length, handle.FileSize)
-	data = buffer[:min(uint64(len(buffer)), length-min(length, offset))]
-	clear(data[count:])
-	return data, offset+uint64(len(data)) >= length, nil
-}
-
-// checkUnfenced returns fencing.ErrStale if a fence may have cut the object since
-// handle was signed. The bytes that it then lacks are neither a hole nor damage,
-// and those that were written in their range may be uncommitted.
-func (s *server) checkUnfenced(handle filehandle.Handle) error {
-	info, err := s.store.GetInfo(handle.Object)
-	if err == nil && info.MinimumEpoch > handle.Epoch {
-		return fencing.ErrStale
-	}
-	return err
+	result.Data = buffer[:min(uint64(len(buffer)), length-min(length, offset))]
+	clear(result.Data[count:])
+	result.EOF = offset+uint64(len(result.Data)) >= length
+	result.SetLastWrite(info.Status.GetLastWrite())
+	return result, nil
 }
 
 func (c *nfsConnection) serveWrite(ctx context.Context, request *rpc.Request) {

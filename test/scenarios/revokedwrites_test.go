@@ -3,10 +3,13 @@ package scenarios
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
@@ -43,6 +46,48 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	require.NoError(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"))
 	copy(files["file"], unsaved)
 	c.requireIntact(files)
+}
+
+// The reader gets no recall, and its layout names a mirror that the MDS cannot fence.
+func TestReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
+	t.Parallel()
+	for name, isWriterFirst := range map[string]bool{"read layout follows the grant": true, "read layout precedes the grant": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{DataServerCount: 2})
+			listenerByAddress := map[string]*partitionedListener{}
+			for _, server := range []string{"ds0", "ds1"} {
+				listener := c.runPartitionableServer(server)
+				listenerByAddress[c.getServerStatus(server).NFSAddress] = listener
+			}
+			file := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
+			if !isWriterFirst {
+				file.ReturnLayout()
+			}
+			var dialer harness.Dialer
+			var firstAddress atomic.Pointer[string]
+			trace := client.Trace{LayoutGranted: func(event client.LayoutEvent) { firstAddress.CompareAndSwap(nil, &event.MirrorAddresses[0]) }}
+			reader, err := c.NewClient(client.Options{DialContext: dialer.DialContext, Trace: trace}).Open(c.newContext(), "file")
+			require.NoError(t, err)
+			requireSavedContent := func() {
+				buffer := make([]byte, len("saved"))
+				_, err := reader.ReadAtContext(c.newContext(), buffer, 0)
+				require.NoError(t, err)
+				require.Equal(t, "saved", string(buffer))
+			}
+			requireSavedContent()
+			file.GetLayout()
+
+			dialer.Block(c.MDSAddresses()...)
+			listenerByAddress[*firstAddress.Load()].setPartition(true, true)
+			require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+			harness.WaitUntil(t, "the writer is revoked", func() bool { return c.ExplainFile("file").IntentHolder == "" })
+			unfenced := slices.DeleteFunc(file.Mirrors, func(mirror harness.Mirror) bool { return mirror.Address != *firstAddress.Load() })
+			c.WriteMirrors(unfenced, 0, []byte("later"))
+			time.AfterFunc(observationPeriod, func() { dialer.Restore(c.MDSAddresses()...) })
+			requireSavedContent()
+		})
+	}
 }
 
 // The next holder of a lost client's lock fetches the attributes before it reads.

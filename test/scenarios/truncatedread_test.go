@@ -56,3 +56,35 @@ func TestReadAfterTruncateReturnsNoUncommittedAppend(t *testing.T) {
 		})
 	}
 }
+
+// Each attempt of one read is overtaken by a truncate, and the last one by an append that has no LAYOUTCOMMIT.
+func TestReadDuringManyTruncatesReturnsNoUncommittedAppend(t *testing.T) {
+	t.Parallel()
+	const content, finalSize = "0123456789", 4
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.saveFiles(contentByPath{"log": []byte(content)})
+	var dialer harness.Dialer
+	addresses := []string{c.getServerStatus("ds0").NFSAddress, c.getServerStatus("ds1").NFSAddress}
+	readingClient := c.NewClient(client.Options{DialContext: dialer.DialContext})
+	dialer.Delay(addresses...)
+	reader, err := readingClient.Open(c.newContext(), "log")
+	require.NoError(t, err)
+	result := make(chan string)
+	go func() {
+		buffer := make([]byte, len(content))
+		count, _ := reader.ReadAt(buffer, 0) // After an error other than io.EOF, count is 0.
+		result <- string(buffer[:count])
+	}()
+	countDelayedBytes := func() int { return dialer.CountDelayedBytes(addresses[0]) + dialer.CountDelayedBytes(addresses[1]) }
+	delayedByteCount := 0
+	for size := int64(len(content)) - 1; size >= finalSize; size-- {
+		harness.WaitUntil(t, "the next READ is delayed", func() bool { return countDelayedBytes() > delayedByteCount })
+		delayedByteCount = countDelayedBytes()
+		require.NoError(t, c.client.Truncate(c.newContext(), "log", size))
+	}
+	appender := c.NewScriptedClient("appender").OpenFile("log")
+	appender.GetLayout()
+	c.WriteMirrors(appender.Mirrors, finalSize, []byte("append"))
+	dialer.Restore(addresses...)
+	require.Equal(t, content[:finalSize], <-result)
+}

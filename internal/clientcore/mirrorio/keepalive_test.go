@@ -68,8 +68,8 @@ func TestLongQueueOfReadsCausesNoTimeout(t *testing.T) {
 			for range streamCount {
 				streams.Go(func() error {
 					for range readsPerStream {
-						if _, failures, err := pool.Read(t.Context(), mirrors, 0, make([]byte, 1)); err != nil || len(failures) > 0 {
-							return combineFailures(t.Context(), failures)
+						if result, err := pool.Read(t.Context(), mirrors, 0, make([]byte, 1)); err != nil || len(result.Failures) > 0 {
+							return combineFailures(t.Context(), result.Failures)
 						}
 					}
 					return nil

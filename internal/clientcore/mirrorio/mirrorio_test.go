@@ -173,9 +173,9 @@ func TestReadFallsBackToTheNextMirror(t *testing.T) {
 	} {
 		runWithMirrors(t, test.first, &fakeServer{data: []byte("data")}, func(t *testing.T, pool *Pool, mirrors []Mirror) {
 			buffer := make([]byte, 4)
-			_, failures, err := pool.Read(t.Context(), mirrors, 0, buffer)
+			result, err := pool.Read(t.Context(), mirrors, 0, buffer)
 			require.NoError(t, err, name)
-			require.Len(t, failures, test.expectedFailureCount, name)
+			require.Len(t, result.Failures, test.expectedFailureCount, name)
 			require.Equal(t, "data", string(buffer), name)
 		})
 	}
@@ -184,9 +184,9 @@ func TestReadFallsBackToTheNextMirror(t *testing.T) {
 func TestSlowMirrorServesAReadThatTheOtherFails(t *testing.T) {
 	first := &fakeServer{delay: 3 * time.Second, data: []byte("data")}
 	runWithMirrors(t, first, &fakeServer{status: nfs3.ErrIO}, func(t *testing.T, pool *Pool, mirrors []Mirror) {
-		count, failures, err := pool.Read(t.Context(), mirrors, 0, make([]byte, 4))
+		result, err := pool.Read(t.Context(), mirrors, 0, make([]byte, 4))
 		require.NoError(t, err)
-		require.Equal(t, 4, count)
-		require.Len(t, failures, 1)
+		require.Equal(t, 4, result.Count)
+		require.Len(t, result.Failures, 1)
 	})
 }

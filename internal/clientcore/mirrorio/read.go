@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // slowReadTimeout is how long a read waits for a mirror before it tries the others.
@@ -14,14 +15,28 @@ const slowReadTimeout = time.Second
 // ReadMirror fills buffer from one mirror. count is less than len(buffer) only
 // at the end of the object.
 func (p *Pool) ReadMirror(ctx context.Context, mirror Mirror, offset uint64, buffer []byte) (count int, err error) {
-	count, _, err = p.Read(ctx, []Mirror{mirror}, offset, buffer)
-	return count, err
+	result, err := p.Read(ctx, []Mirror{mirror}, offset, buffer)
+	return result.Count, err
 }
 
-// Read fills buffer from the first mirror that works, and zeroes buffer[count:],
-// the part after the end of the object. failures lists the mirrors that failed,
-// also if err is nil. A slow mirror is not a failure: it is tried again last.
-func (p *Pool) Read(ctx context.Context, mirrors []Mirror, offset uint64, buffer []byte) (count int, failures []Failure, err error) {
+// MirrorVersion identifies the client writes that one mirror of a layout had during a read.
+type MirrorVersion struct {
+	MirrorIndex int
+	LastWrite   object.WritePosition
+}
+
+// ReadResult is the outcome of Pool.Read.
+type ReadResult struct {
+	// Count is the number of bytes before the end of the object.
+	Count   int
+	Version MirrorVersion
+	// Failures lists the mirrors that failed, also if the read succeeded.
+	Failures []Failure
+}
+
+// Read fills buffer from the first mirror that works, and zeroes the part after the end of the object.
+func (p *Pool) Read(ctx context.Context, mirrors []Mirror, offset uint64, buffer []byte) (ReadResult, error) {
+	var failures []Failure
 	var storage [8]int
 	queue := storage[:0]
 	for index := range mirrors {
@@ -38,15 +53,15 @@ func (p *Pool) Read(ctx context.Context, mirrors []Mirror, offset uint64, buffer
 		if mayPostpone {
 			attemptCtx, cancel = context.WithTimeout(ctx, slowReadTimeout)
 		}
-		count, err = p.readPieces(attemptCtx, mirrors[index], offset, buffer)
+		count, lastWrite, err := p.readPieces(attemptCtx, mirrors[index], offset, buffer)
 		isSlow := isCanceled(attemptCtx, err)
 		cancel()
 		switch {
 		case err == nil:
 			clear(buffer[count:])
-			return count, failures, nil
+			return ReadResult{count, MirrorVersion{index, lastWrite}, failures}, nil
 		case ctx.Err() != nil:
-			return 0, failures, combineFailures(ctx, failures)
+			return ReadResult{Failures: failures}, combineFailures(ctx, failures)
 		case isSlow:
 			p.markSlow(mirrors[index].Address)
 			queue = append(queue, index)
@@ -54,25 +69,26 @@ func (p *Pool) Read(ctx context.Context, mirrors []Mirror, offset uint64, buffer
 			failures = append(failures, Failure{index, mirrors[index].Address, OperationRead, offset, uint64(len(buffer)), err})
 		}
 	}
-	return 0, failures, combineFailures(ctx, failures)
+	return ReadResult{Failures: failures}, combineFailures(ctx, failures)
 }
 
-func (p *Pool) readPieces(ctx context.Context, mirror Mirror, offset uint64, buffer []byte) (count int, err error) {
+func (p *Pool) readPieces(ctx context.Context, mirror Mirror, offset uint64, buffer []byte) (count int, lastWrite object.WritePosition, err error) {
 	for count < len(buffer) {
 		piece := buffer[count:min(len(buffer), count+MaxTransferSize)]
 		args := &nfs3.ReadArgs{FileHandle: mirror.Handle, Offset: offset + uint64(count), Count: uint32(len(piece))}
 		var result nfs3.ReadResult
 		if err := p.call(ctx, mirror.Address, nfs3.ProcedureRead, args, &result, piece); err != nil {
-			return 0, err
+			return 0, lastWrite, err
 		}
+		lastWrite = result.GetLastWrite()
 		switch count += len(result.Data); {
 		case result.Status != nfs3.OK:
-			return 0, result.Status
+			return 0, lastWrite, result.Status
 		case result.EOF:
-			return count, nil
+			return count, lastWrite, nil
 		case len(result.Data) == 0:
-			return 0, errors.New("server returned no data before the end of the object")
+			return 0, lastWrite, errors.New("server returned no data before the end of the object")
 		}
 	}
-	return count, nil
+	return count, lastWrite, nil
 }

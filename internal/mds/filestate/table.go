@@ -33,6 +33,8 @@ type Entry struct {
 	ChangeCount int
 	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
 	RefreshedStatus object.Status
+	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.
+	InvalidationCount uint32
 	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
 	ReadRotation uint32
 	// Driver wakes the goroutine that runs the file's plan, or is nil; package repair maintains it.

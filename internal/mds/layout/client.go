@@ -171,21 +171,30 @@ func (m *Manager) removeLayout(entry *filestate.Entry, client clientstate.Key) {
 	delete(state.fileByLayout, layout.ID)
 }
 
-// TestStateID returns nil if stateID names a layout of client.
+// findLayoutFile returns the file of the layout that stateID names.
+func (c *clientState) findLayoutFile(stateID nfs4.StateID) (file object.FileID, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	file, found = c.fileByLayout[parseStateID(stateID)]
+	return file, found
+}
+
+// TestStateID returns nil if stateID names a layout of client that is not stale. The Go
+// client thereby learns that no mirror of the layout has a write of a revoked writer.
 func (m *Manager) TestStateID(client clientstate.Key, stateID nfs4.StateID) error {
-	state := m.getClient(client)
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if _, found := state.fileByLayout[parseStateID(stateID)]; !found {
+	switch file, found := m.getClient(client).findLayoutFile(stateID); {
+	case !found:
 		return nfs4.ErrBadStateID
+	case m.CheckAttributeAccess(client, file) != nil:
+		return nfs4.ErrOldStateID // The recall of a stale layout has advanced its seqid.
 	}
 	return nil
 }
 
 // FreeStateID refuses, because a layout stateid exists only while its layout is held.
 func (m *Manager) FreeStateID(client clientstate.Key, stateID nfs4.StateID) error {
-	if err := m.TestStateID(client, stateID); err != nil {
-		return err
+	if _, found := m.getClient(client).findLayoutFile(stateID); !found {
+		return nfs4.ErrBadStateID
 	}
 	return nfs4.ErrLocksHeld
 }

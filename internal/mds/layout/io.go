@@ -29,7 +29,7 @@ func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileI
 	var mirrors []mirrorio.Mirror
 	var salvage recovery.Salvage
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		return m.retryUntilAvailable(ctx, entry, func() error {
+		err := m.retryUntilAvailable(ctx, entry, func() error {
 			inode, err := m.Namespace.GetInode(file)
 			if err != nil {
 				return err
@@ -44,37 +44,42 @@ func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileI
 			}
 			return err
 		}, nil)
+		if err != nil || len(locations) == 0 {
+			return err
+		}
+		return m.readMirrors(ctx, entry, locations, mirrors, offset, data)
 	})
 	if errors.Is(err, recovery.ErrOnlyRangesSurvive) {
 		err = m.readSurvivingRanges(ctx, salvage, offset, data)
 	}
-	if err != nil || len(locations) == 0 {
-		return data, eof, toStatus(err, nfs4.ErrDelay)
-	}
+	return data, eof, toStatus(err, nfs4.ErrDelay)
+}
 
+// readMirrors fills data from one of mirrors, which is parallel to locations. It unlocks entry meanwhile.
+func (m *Manager) readMirrors(ctx context.Context, entry *filestate.Entry, locations []recovery.Location, mirrors []mirrorio.Mirror, offset uint64, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
 	defer cancel()
-	_, failures, err := m.DataServers.Read(ctx, mirrors, offset, data)
-	isKnownDamage := len(failures) > 0
-	for _, failure := range failures {
-		if !errors.Is(failure.Err, nfs3.ErrIO) {
+	invalidationCount := entry.InvalidationCount
+	m.Scheduler.Schedule(entry)
+	m.Files.Suspend(entry)
+	result, err := m.DataServers.Read(ctx, mirrors, offset, data)
+	m.Files.Resume(entry)
+	isKnownDamage := len(result.Failures) > 0
+	for _, failure := range result.Failures {
+		if !errors.Is(failure.Err, nfs3.ErrIO) || entry.File.ReportDamage(locations[failure.MirrorIndex].Store) {
 			isKnownDamage = false
-			continue
 		}
-		m.notifyFile(file, func(entry *filestate.Entry) {
-			if entry.File.ReportDamage(locations[failure.MirrorIndex].Store) {
-				isKnownDamage = false
-			}
-		})
 	}
 	switch {
+	case entry.InvalidationCount != invalidationCount:
+		// The mirror may have been replaced, and have taken a write from a revoked writer since.
 	case err == nil:
 		m.bytesRead.Add(uint64(len(data)))
-		return data, eof, nil
+		return nil
 	case isKnownDamage:
-		return nil, false, nfs4.ErrIO
+		return nfs4.ErrIO
 	}
-	return nil, false, nfs4.ErrDelay
+	return nfs4.ErrDelay
 }
 
 // Write serves a WRITE that a client sends to the metadata server. The server

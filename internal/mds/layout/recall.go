@@ -38,6 +38,9 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 		m.suspectWriter(entry, effects.RevokedWriter)
 	}
 	m.expediteSuspect(entry, effects.RevokedWriter)
+	if effects.AreReadersStale {
+		entry.InvalidationCount++
+	}
 	if effects.AreReadersStale || effects.HasServerFailed {
 		for client := range entry.Layouts {
 			m.recallIfNeeded(entry, client, &effects)

@@ -41,6 +41,7 @@ func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.hasUnfencedStat
 func (f *File) markUnfencedMirrors() {
 	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
 		if !mirror.isFenced() {
+			f.invalidateReaders()
 			mirror.IsSuspect = true
 			// The source's unsaved writes become part of the file, and no receipt covers them.
 			mirror.HasUnwitnessedWrites = true

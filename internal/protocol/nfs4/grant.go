@@ -7,7 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// EncodeGrantEpochs returns the DataServer.StateID of a read-write layout. An NFSv3 data
+// EncodeGrantEpochs returns the DataServer.StateID of a layout. An NFSv3 data
 // server takes no stateid, so mirrorfs uses the field for the earlier epochs.
 //
 // They are stored as distances from epochs.Grant, which is in the filehandle. The anonymous

@@ -3,7 +3,10 @@
 // One object is one mirror of one file.
 package object
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // BlockSize is the unit of checksums, digests and delta copies, in bytes.
 const BlockSize = 4096
@@ -62,6 +65,20 @@ type Status struct {
 	// WriteTime is the time of the last client write by the data server's clock, in Unix nanoseconds.
 	WriteTime int64
 }
+
+// WritePosition identifies a client write to an object: it is number Count, from 1, among those with Epoch.
+type WritePosition struct {
+	Epoch Epoch
+	Count uint64
+}
+
+// Compare orders two positions as cmp.Compare does.
+func (p WritePosition) Compare(other WritePosition) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Count, other.Count))
+}
+
+// GetLastWrite returns the position of the last client write.
+func (s Status) GetLastWrite() WritePosition { return WritePosition{s.WriteEpoch, s.WriteCount} }
 
 // HasSameContent reports whether both objects are undamaged and hold the same bytes.
 func (s Status) HasSameContent(other Status) bool {
