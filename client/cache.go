@@ -45,19 +45,6 @@ type metadataCache struct {
 	records         *leasecache.Cache[any]
 	isRenewing      bool
 	idleOpensByFile *lru.Map[object.FileID, []*idleOpen]
-	// invalidationHandler may be nil.
-	invalidationHandler func(fileID uint64)
-}
-
-// SetInvalidationHandler lets an adapter keep its own copies of attributes current. handler
-// receives each node whose attributes leave the cache of Options.CachesDirectories, before the
-// server gets the acknowledgment. It must not block or call the Client.
-func (c *Client) SetInvalidationHandler(handler func(fileID uint64)) {
-	if m := c.cache; m != nil {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.invalidationHandler = handler
-	}
 }
 
 // cachedAttributes is the record of an attributes subject.

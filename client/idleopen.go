@@ -157,12 +157,8 @@ func (m *metadataCache) closeIdleOpens(file object.FileID) {
 
 // handleRemoval ends all that depends on the record of subject. It requires the mutex.
 func (m *metadataCache) handleRemoval(subject coherence.Subject) {
-	if subject != coherence.NewAttributesSubject(subject.File) {
-		return
-	}
-	m.closeIdleOpens(subject.File)
-	if m.invalidationHandler != nil {
-		m.invalidationHandler(uint64(subject.File))
+	if subject == coherence.NewAttributesSubject(subject.File) {
+		m.closeIdleOpens(subject.File)
 	}
 }
 

@@ -1,6 +1,7 @@
 package fuse_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -59,6 +60,22 @@ func TestStatWithoutLookupSeesChangeOfAnotherHost(t *testing.T) {
 			require.Equal(t, seconds, status.Mtim.Sec, "mtime of %q", name)
 			// A lookup gives the kernel new attributes just before the next change.
 			require.NoError(t, unix.Stat(cluster.getPath(1, name), &status))
+		}
+	}
+}
+
+// The kernel sends no OPEN for these descriptors, only a request whose reply has attributes.
+func TestStatAfterCreateOrPathOpenSeesChangeOfAnotherHost(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	for index := range 50 {
+		name := fmt.Sprint("file", index)
+		for seconds, flags := range []int{unix.O_CREAT, unix.O_PATH} {
+			opened, err := os.OpenFile(cluster.getPath(1, name), flags, 0o644)
+			require.NoError(t, err)
+			require.NoError(t, os.Chtimes(cluster.getPath(0, name), time.Time{}, time.Unix(int64(seconds), 0)))
+			info, err := opened.Stat()
+			require.NoError(t, errors.Join(err, opened.Close()))
+			require.EqualValues(t, seconds, info.ModTime().Unix(), "mtime after an open with flags %#x", flags)
 		}
 	}
 }

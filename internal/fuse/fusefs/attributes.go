@@ -3,7 +3,6 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -12,9 +11,6 @@ import (
 )
 
 const (
-	// walkAttributeTimeout lets the permission check or stat that follows a lookup use its
-	// attributes, which halves the requests of a path walk. The kernel rounds it up to one or two ticks.
-	walkAttributeTimeout = time.Nanosecond
 	// preferredBlockSize is st_blksize. It is the largest read buffer that htslib
 	// uses; more would only make stdio's random reads dearer.
 	preferredBlockSize = 128 << 10
@@ -22,23 +18,8 @@ const (
 	statFSBlockSize    = 4096
 )
 
-// getAttributeTimeout is 0 for an open file, because no lookup precedes fstat or a read at its end.
-func (n *node) getAttributeTimeout() time.Duration {
-	if n.readerCount.Load() > 0 || n.writerCount.Load() > 0 {
-		return 0
-	}
-	return walkAttributeTimeout
-}
-
-// dropDirectoryAttributes passes an invalidation of the client's cache on to the kernel, because
-// no lookup precedes a stat of ".", ".." or the mount point.
-func (fs *fileSystem) dropDirectoryAttributes(fileID uint64) {
-	// For a regular file that the kernel is evicting, the notification could wait for a READ.
-	if n := fs.nodes.get(fileID); n != nil && new(n.getAttributes()).IsDir() {
-		_ = fs.connection.InvalidateAttributes(fileID) // It fails only if the inode or the mount is gone.
-	}
-}
-
+// fillAttributes prepares a reply whose timeout must stay 0. No lookup precedes fstat or a stat
+// of ".", so the kernel would answer those from its copy; see journal/client-cache.md.
 func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	n.observeChange(attributes.Change)
 	*out = fuse.Attr{
@@ -60,7 +41,6 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
 	if err == nil {
 		fillAttributes(&out.Attr, n, attributes)
-		out.SetTimeout(n.getAttributeTimeout())
 	}
 	return fs.toNodeStatus(header, err)
 }

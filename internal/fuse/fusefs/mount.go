@@ -85,7 +85,6 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
-	files.SetInvalidationHandler(fs.dropDirectoryAttributes)
 	if err := raiseKernelReadAhead(mountPoint); err != nil {
 		fs.logger.Debug("keeping the kernel's read-ahead size", "error", err)
 	}

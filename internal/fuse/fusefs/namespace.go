@@ -19,7 +19,6 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, header *fuse.InHeader, name 
 	}
 	out.NodeId = n.id
 	fillAttributes(&out.Attr, n, attributes)
-	out.SetAttrTimeout(n.getAttributeTimeout())
 	// The entry's timeout stays 0. The kernel would start it only when the caller wakes, so after a
 	// pause it could outlast the lease of the client's cache; see journal/client-cache.md.
 	return n
