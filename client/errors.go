@@ -12,6 +12,8 @@ import (
 )
 
 var (
+	// ErrNotAtEnd means that File.WriteAtEndContext found another size than its offset.
+	ErrNotAtEnd = errors.New("the offset is not the end of the file")
 	// ErrClientClosed is the result of calls that Close or Abort interrupted, and of later ones.
 	ErrClientClosed = errors.New("mirrorfs client is closed")
 	// ErrDataLost means that unsaved writes were discarded, because another client

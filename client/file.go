@@ -139,7 +139,7 @@ func (f *File) Write(p []byte) (int, error) { return f.WriteContext(context.Back
 func (f *File) WriteContext(ctx context.Context, p []byte) (int, error) {
 	f.cursorMutex.Lock()
 	defer f.cursorMutex.Unlock()
-	end, count, err := f.write(ctx, p, uint64(f.cursor), f.flag&os.O_APPEND != 0)
+	end, count, err := f.write(ctx, p, uint64(f.cursor), writeMode{isAppend: f.flag&os.O_APPEND != 0})
 	f.cursor = int64(end)
 	return count, f.wrapError("write", err)
 }
@@ -157,7 +157,7 @@ func (f *File) WriteAtContext(ctx context.Context, p []byte, offset int64) (int,
 	case offset < 0:
 		return 0, f.wrapError("write", syscall.EINVAL)
 	}
-	_, count, err := f.write(ctx, p, uint64(offset), false)
+	_, count, err := f.write(ctx, p, uint64(offset), writeMode{})
 	return count, f.wrapError("write", err)
 }
 
@@ -165,8 +165,15 @@ func (f *File) WriteAtContext(ctx context.Context, p []byte, offset int64) (int,
 // and returns the offset of its first byte. It does not move the cursor. Until
 // the data is saved, an append by another client can move it to a later offset.
 func (f *File) AppendContext(ctx context.Context, p []byte) (offset uint64, count int, err error) {
-	end, count, err := f.write(ctx, p, 0, true)
+	end, count, err := f.write(ctx, p, 0, writeMode{isAppend: true})
 	return end - uint64(count), count, f.wrapError("write", err)
+}
+
+// WriteAtEndContext is AppendContext if isAppend, and otherwise WriteAtContext, for a file that ends
+// at offset. For any other it writes nothing and returns ErrNotAtEnd.
+func (f *File) WriteAtEndContext(ctx context.Context, p []byte, offset uint64, isAppend bool) (int, error) {
+	_, count, err := f.write(ctx, p, offset, writeMode{isAppend: isAppend, requiresEnd: true})
+	return count, f.wrapError("write", err)
 }
 
 // Seek implements io.Seeker.

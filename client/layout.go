@@ -48,7 +48,7 @@ type layout struct {
 
 	// isResolved means that every mirror has its address.
 	isResolved bool
-	// isSizeKnown means that the size was fetched after the grant.
+	// isSizeKnown means that the size was fetched after the grant, or equaled fileSize.
 	isSizeKnown bool
 	// hasDrainTimer means that the cancellation of ctx is scheduled.
 	hasDrainTimer bool
@@ -157,7 +157,8 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 		s.beginGrant(granted.epochs)
 		// An older read layout may list a mirror that this one does not write.
 		s.dropReadLayout()
-		l.write, granted.isSizeKnown = granted, isSizeKnown
+		l.write = granted
+		granted.isSizeKnown = isSizeKnown || granted.fileSize == s.version.size
 	case !granted.isWritable && l.getHeld(nfs4.IOModeRead) == nil:
 		l.read = granted
 	default:

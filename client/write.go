@@ -49,17 +49,25 @@ func (w *writeState) stopTimer() {
 	}
 }
 
+// writeMode selects the offset of a write. The zero value uses the given offset.
+type writeMode struct {
+	isAppend bool
+	// requiresEnd gives ErrNotAtEnd unless the file ends at the given offset.
+	requiresEnd bool
+}
+
 // write retains data for saving, and returns the offset after the last byte written.
-func (f *File) write(ctx context.Context, data []byte, offset uint64, isAppend bool) (end uint64, count int, err error) {
-	end, count, err = f.retainData(ctx, data, offset, isAppend)
+func (f *File) write(ctx context.Context, data []byte, offset uint64, mode writeMode) (end uint64, count int, err error) {
+	end, count, err = f.retainData(ctx, data, offset, mode)
 	if err == nil && f.flag&(os.O_SYNC|syscall.O_DSYNC) != 0 {
 		err = f.sync(ctx)
 	}
 	return end, count, err
 }
 
-func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isAppend bool) (end uint64, count int, err error) {
+func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode writeMode) (end uint64, count int, err error) {
 	s := f.state
+	isAppend := mode.isAppend
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	if err := f.checkAccess(nfs4.ShareAccessWrite); err != nil || len(data) == 0 {
@@ -81,8 +89,11 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isApp
 		if err := s.awaitMemory(ctx); err != nil {
 			return offset, count, err
 		}
-		if err := f.awaitWriteGrant(ctx, isAppend); err != nil {
+		if err := f.awaitWriteGrant(ctx, isAppend || mode.requiresEnd); err != nil {
 			return offset, count, err
+		}
+		if mode.requiresEnd && count == 0 && offset != s.getSize() {
+			return offset, 0, ErrNotAtEnd
 		}
 		remaining := data[count:]
 		if isAppend {
@@ -96,7 +107,10 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, isApp
 			retainedCount = min(len(remaining), appendPieceSize)
 			s.writes.log.Append(offset, remaining[:retainedCount], writeTime)
 		} else {
-			retainedCount = s.writes.log.Write(offset, remaining, writeTime)
+			// With requiresEnd, no wait may let another client's append in between two records.
+			for retainedCount == 0 || mode.requiresEnd && retainedCount < min(len(remaining), appendPieceSize) {
+				retainedCount += s.writes.log.Write(offset+uint64(retainedCount), remaining[retainedCount:], writeTime)
+			}
 		}
 		s.dataGeneration++
 		s.accountForLog()

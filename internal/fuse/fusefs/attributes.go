@@ -35,6 +35,9 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if out.Size != n.attributes.Size {
+		n.recordRemoteSizeChange()
+	}
 	n.attributes = *out
 }
 
@@ -73,6 +76,9 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 		attributes, err = open.file.SetAttributes(ctx, update)
 	} else {
 		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
+	}
+	if err == nil && update.Size != nil {
+		n.recordTruncate(*update.Size)
 	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }

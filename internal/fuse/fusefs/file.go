@@ -46,8 +46,8 @@ func (f *openFile) adjustOpenCounts(delta int32) {
 	if f.isReadable {
 		f.node.readerCount.Add(delta)
 	}
-	if f.isWritable {
-		f.node.writerCount.Add(delta)
+	if f.isWritable && f.node.writerCount.Add(delta) == 0 {
+		f.node.isKernelSizeUnknown.Store(false)
 	}
 	if f.isReadable && f.isWritable {
 		f.node.readWriterCount.Add(delta)
@@ -101,10 +101,14 @@ func (fs *fileSystem) openAndTruncate(ctx context.Context, n *node, flags int) (
 	}
 	defer n.unlockWrites()
 	file, err := fs.client.OpenHandle(ctx, n.handle, flags)
-	if err == nil && n.readWriterCount.Load() > 0 {
+	if err != nil {
+		return nil, err
+	}
+	n.recordTruncate(0)
+	if n.readWriterCount.Load() > 0 {
 		n.pages.markOutdated(byteRange{0, math.MaxUint64})
 	}
-	return file, err
+	return file, nil
 }
 
 func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -162,7 +166,11 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 		return nil, fs.toStatus(err)
 	}
 	if fillsPages {
-		open.node.pages.endFill(requested, count, open.node.getAttributes().Size)
+		size := open.node.getAttributes().Size
+		open.node.pages.endFill(requested, count, size)
+		if in.Offset+uint64(count) < min(requested.end, size) {
+			open.node.recordRemoteSizeChange() // The kernel takes the end of a short read as the size.
+		}
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }

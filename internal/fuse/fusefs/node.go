@@ -50,6 +50,11 @@ type node struct {
 	// writeLock makes a write and its effect on pages one step.
 	writeLock *semaphore.Weighted
 	pages     pageContents
+	// lastWriteEnd is the offset in the file after the latest write. writeLock guards it.
+	lastWriteEnd uint64
+	// isKernelSizeUnknown means that another host may have changed the size since the first of the current
+	// opens for writing. The kernel ignores a size that overlaps a write, so attributes.Size may not be its own.
+	isKernelSizeUnknown atomic.Bool
 
 	locks lockOwners
 }
@@ -65,6 +70,20 @@ func (n *node) raiseSize(size uint64) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.attributes.Size = max(n.attributes.Size, size)
+}
+
+// recordTruncate records the size that the kernel takes after this host's truncate.
+func (n *node) recordTruncate(size uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.attributes.Size = size
+}
+
+// recordRemoteSizeChange precedes a reply that shows the kernel another size than attributes.Size.
+func (n *node) recordRemoteSizeChange() {
+	if n.writerCount.Load() > 0 {
+		n.isKernelSizeUnknown.Store(true)
+	}
 }
 
 // nodeTable holds each node from the first reply that names it until the kernel

@@ -65,17 +65,12 @@ func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte,
 		return byteRange{}, err
 	}
 	defer n.unlockWrites()
-	offset := in.Offset
-	var count int
-	if in.Flags&syscall.O_APPEND != 0 {
-		offset, count, err = f.file.AppendContext(ctx, data)
-	} else {
-		count, err = f.file.WriteAtContext(ctx, data, int64(offset))
-	}
+	offset, count, err := f.writeOrAppend(ctx, in, data)
 	if count == 0 {
 		return byteRange{}, err
 	}
 	written = newByteRange(offset, count)
+	n.lastWriteEnd = written.end
 	n.raiseSize(in.Offset + uint64(count))
 	if isExtension {
 		n.pages.setExtension(written)
