@@ -127,7 +127,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			}
 			if err == nil {
 				locations = locations[:min(len(locations), maxReadMirrorCount)]
-				body, err = m.describeLayout(file, locations, m.Registry.AllocateEpoch(), filehandle.AccessRead)
+				body, err = m.describeReadLayout(entry.File, client, locations)
 			}
 			return err
 		}, nil)
@@ -166,7 +166,17 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	return &nfs4.LayoutGetResult{ReturnOnClose: true, StateID: makeStateID(layout), Layouts: layouts}, nil
 }
 
-// attachGrantEpochs tells the Go client which of its unsaved writes it may repeat under body.
+// describeReadLayout also tells the Go client the epoch of the current writer, which could yet be revoked.
+func (m *Manager) describeReadLayout(file *recovery.File, client clientstate.Key, locations []recovery.Location) (nfs4.FlexFilesLayout, error) {
+	epoch := m.Registry.AllocateEpoch()
+	body, err := m.describeLayout(file.ID, locations, epoch, filehandle.AccessRead)
+	if file.HasIntent() && !m.Sessions.IsLinuxClient(client) {
+		attachGrantEpochs(&body, object.GrantEpochs{Grant: epoch, OtherWriter: file.GrantEpoch})
+	}
+	return body, err
+}
+
+// attachGrantEpochs tells the Go client which writes it may repeat under body, or which reads it must confirm.
 func attachGrantEpochs(body *nfs4.FlexFilesLayout, epochs object.GrantEpochs) {
 	for _, mirror := range body.Mirrors {
 		mirror.DataServers[0].StateID = nfs4.EncodeGrantEpochs(epochs)
