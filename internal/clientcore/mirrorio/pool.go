@@ -210,9 +210,12 @@ func (c *connection) countSilentTick() {
 		}
 	}
 	silentCount, stalledCount := c.silentTickCount.Add(1), c.stalledTickCount.Add(1)
+	// While the server does not read, this host's TCP may be backing off. It can take as long
+	// again to send the rest of a call, and the server sends no keepalives meanwhile.
+	backoffCount := stalledCount - silentCount
 	switch conn := c.rpc.Load(); {
 	case conn == nil:
-	case silentCount > silenceTickCount || stalledCount > stallTickCount:
+	case silentCount > silenceTickCount+backoffCount || stalledCount > stallTickCount:
 		c.hasTimedOut.Store(true)
 		conn.Close()
 	case silentCount == probeTickCount:

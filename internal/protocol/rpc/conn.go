@@ -127,6 +127,9 @@ func NewConn(transport net.Conn, config Config) *Conn {
 	c.isUnauthenticated.Store(config.Limiter != nil)
 	c.admission.changed.L = &c.mutex
 	socket := getSocket(transport)
+	if socket != nil {
+		enableLinearTimeouts(socket)
+	}
 	c.reader.initialize(transport, socket)
 	c.writer.initialize(c, socket)
 	return c

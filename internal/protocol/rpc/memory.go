@@ -97,7 +97,8 @@ func (p *MemoryPool) sweepConnections() {
 	connections := slices.Collect(maps.Keys(p.connections))
 	p.mutex.Unlock()
 	for _, c := range connections {
-		if max(c.memory.input.countSweep(), c.memory.output.countSweep()) > maxStalledSweepCount {
+		inputSweepCount := c.memory.input.countSweep() - c.memory.backoffSweepCount.Load()
+		if max(inputSweepCount, c.memory.output.countSweep()) > maxStalledSweepCount {
 			c.fail(fmt.Errorf("%w for %v", ErrStalled, maxStalledSweepCount*sweepInterval))
 		} else if c.memory.waiterCount.Load() > 0 && !c.memory.output.isActive() {
 			c.sendKeepalive()

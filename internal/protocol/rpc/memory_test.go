@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -168,4 +169,24 @@ func TestPayloadPoolBoundsStreamsThatReadNoReplies(t *testing.T) {
 		return servers[len(servers)-1].Err() != nil
 	})
 	require.ErrorIs(t, servers[0].Err(), ErrStalled)
+}
+
+func TestPeerMayPauseForAsLongAsItWaitedForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waitDuration = 3 * maxStalledSweepCount * sweepInterval
+		pool := NewMemoryPool(testPoolBytes)
+		go pool.Run(t.Context())
+		budget := pool.budgetByClass[largeCalls]
+		require.NoError(t, budget.Wait(t.Context(), pool.budgetBytes))
+		transport, server := servePooled(t, newPipePair, pool, newConfig(handleEcho))
+		go func() { _, _ = io.Copy(io.Discard, transport) }()
+		writeBytes(t, transport, frameRecord(encodeEchoCall(1, make([]byte, 1<<20)))[:1000])
+		time.Sleep(waitDuration)
+		budget.Release(pool.budgetBytes / 2)
+
+		time.Sleep(waitDuration)
+		require.NoError(t, server.Err())
+		time.Sleep((maxStalledSweepCount + 2) * sweepInterval)
+		require.ErrorIs(t, server.Err(), ErrStalled)
+	})
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -29,6 +30,10 @@ type memoryAccount struct {
 	waiterCount       atomic.Int32
 	latestXID         atomic.Uint32
 	input, output     stallCounter
+	// backoffSweepCount is how long the latest contended large call waited for memory. The kernel can
+	// drop a packet as the receive window closes. The peer's TCP then backs off during the whole
+	// wait, and can stay silent for as long again after it, which is no stall.
+	backoffSweepCount atomic.Int32
 	// These belong to the reading goroutine.
 	isBufferFixed bool
 	nextSmallCall reservation
@@ -119,8 +124,12 @@ func (c *Conn) reserveMemory(class memoryClass, byteCount int, awaitPeer func() 
 				return reservation{}, err
 			}
 		}
+		startTime := time.Now()
 		if err := budget.Wait(c.ctx, byteCount); err != nil {
 			return reservation{}, err
+		}
+		if class == largeCalls {
+			c.memory.backoffSweepCount.Store(int32(time.Since(startTime) / sweepInterval))
 		}
 	}
 	c.mutex.Lock()

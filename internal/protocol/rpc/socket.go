@@ -7,6 +7,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// enableLinearTimeouts keeps TCP from doubling its timeout for the first six retransmissions while
+// fewer than four packets are in flight. No packet follows the end of a message, so only a timeout
+// reveals its loss, and five losses on a congested link would otherwise stall a call for over 6 s.
+// It ignores errors, which mean that socket does not use TCP.
+func enableLinearTimeouts(socket syscall.RawConn) {
+	_ = socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+}
+
 // The descriptors of package net never block, so these calls do not tell the Go
 // scheduler. That would wake its monitor thread for each message of an otherwise
 // idle process; see journal/nightly-speed.md.
