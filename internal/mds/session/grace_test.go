@@ -41,3 +41,12 @@ func TestShortTermsUseNoGrace(t *testing.T) {
 	}
 	require.True(t, f.restartAndRun(clientstate.DefaultGracePeriod-time.Second).IsInGrace(key))
 }
+
+func TestLinuxHostGetsAWholeGracePeriodAfterEachRestart(t *testing.T) {
+	f := newFixture(t)
+	_, key := f.connectAndComplete(identity{owner: "Linux NFSv4.2 host"})
+	f = f.restartAndRun(41 * time.Second).restartAndRun(41 * time.Second).restartAndRun(clientstate.DefaultLeasePeriod - time.Second)
+	require.True(t, f.IsInGrace(key))
+	f.advanceTime(2 * time.Second)
+	require.False(t, f.HasClient(key))
+}

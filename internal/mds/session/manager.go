@@ -133,7 +133,11 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 	m.lastTick.Store(&tick{time: now})
 	m.grace = clientstate.NewGrace(now, gracePeriod, keys)
 	for _, c := range m.confirmedByOwner {
-		m.grace.ShortenPeriod(c.key, c.absentTime)
+		// An idle Linux host notices a restart only at its next renewal, and so can miss several short
+		// terms. It gets a whole period in each (RFC 8881 section 8.4.2.1). The Go client reconnects at once.
+		if !m.IsLinuxClient(c.key) {
+			m.grace.ShortenPeriod(c.key, c.absentTime)
+		}
 	}
 	m.graceClientCount = len(keys)
 	if m.grace.IsActive() {
