@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
@@ -70,6 +71,8 @@ type attachedChange struct {
 	attributes    nfs4.GetAttrResult
 	// isFinished is guarded by state.mutex, and publishes the preceding results.
 	isFinished bool
+	// isOutcomeUnknown means that the change may have been executed, and must not be sent again.
+	isOutcomeUnknown bool
 }
 
 func (a *attachedChange) needsLayoutReturn() bool {
@@ -90,6 +93,9 @@ func (a *attachedChange) saveAndExecute() (wasExecuted bool, err error) {
 	}
 	if s.update.change == a {
 		s.update.change = nil
+	}
+	if a.isOutcomeUnknown {
+		err = nfs4client.ErrOutcomeUnknown
 	}
 	if err != nil || !a.wasExecuted {
 		return false, err
@@ -130,10 +136,11 @@ func (a *attachedChange) sendCompound() {
 	goroutine.GrowStack()
 	s := a.state
 	// applyReply records every result.
-	_ = s.client.session.Send(s.client.lifetime, nfs4client.Request{Credential: a.caller, Build: a.buildCompound, Apply: a.applyReply})
+	err := s.client.session.Send(s.client.lifetime, nfs4client.Request{Credential: a.caller, Build: a.buildCompound, Apply: a.applyReply})
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	a.isFinished = true
+	a.isOutcomeUnknown = errors.Is(err, nfs4client.ErrOutcomeUnknown)
 	if !a.isUpdateDone {
 		s.submitUpdate()
 	}

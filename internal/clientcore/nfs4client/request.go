@@ -19,6 +19,10 @@ const minorVersion = 2
 // errReplyNotCached means that a repeatable request was executed but its reply is gone.
 var errReplyNotCached = errors.New("the reply was not cached")
 
+// ErrOutcomeUnknown is the result of a change whose reply was lost, once the server may have forgotten it.
+var ErrOutcomeUnknown = fmt.Errorf("the change may have been made: its reply was lost, and the metadata server was unreachable for %v: %w",
+	nfs4.ReplayRetention, syscall.EIO)
+
 // Request is one compound. No recovery runs between a Build and its Apply, so
 // the stateids that they read and write belong to one server instance.
 type Request struct {
@@ -33,6 +37,8 @@ type Request struct {
 	Undo func()
 
 	isUrgent bool
+	// changeTime is when an attempt first held an operation that needsReplayRecord, or zero.
+	changeTime time.Time
 }
 
 // Compound is a request together with its reply. Operation 0 is SEQUENCE.
@@ -58,15 +64,25 @@ func (c *Compound) SelectResults(start, end int) Results {
 	return Results{c.Operations[start:end], end - start, nfs4.OK}
 }
 
+// needsReplayRecord reports whether only the server's record keeps operation from running again on a new session.
+func needsReplayRecord(operation nfs4.Operation) bool {
+	switch operation.Args.Opcode() {
+	case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
+		return true
+	default:
+		open, isOpen := operation.Args.(*nfs4.OpenArgs)
+		return isOpen && open.Create
+	}
+}
+
 // isUnrepeatable reports whether a second execution of operation could differ from one.
 func isUnrepeatable(operation nfs4.Operation) bool {
 	switch operation.Args.Opcode() {
-	case nfs4.OpOpen, nfs4.OpClose, nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr,
-		nfs4.OpSetXattr, nfs4.OpRemoveXattr, nfs4.OpLock, nfs4.OpUnlock, nfs4.OpLayoutGet, nfs4.OpLayoutReturn,
+	case nfs4.OpOpen, nfs4.OpClose, nfs4.OpLock, nfs4.OpUnlock, nfs4.OpLayoutGet, nfs4.OpLayoutReturn,
 		nfs4.OpLayoutError, nfs4.OpReclaimComplete:
 		return true
 	default:
-		return false
+		return needsReplayRecord(operation)
 	}
 }
 
@@ -110,6 +126,9 @@ func (s *Session) send(ctx context.Context, request *Request) (*Compound, error)
 		if err != nil {
 			return nil, err
 		}
+		if !request.changeTime.IsZero() && time.Since(request.changeTime) >= nfs4.ReplayRetention {
+			return nil, ErrOutcomeUnknown
+		}
 		compound, err := s.sendOn(ctx, table, request)
 		switch {
 		case err != nil && s.lifetime.Err() != nil:
@@ -134,6 +153,9 @@ func (s *Session) sendOn(ctx context.Context, table *slotTable, request *Request
 		}
 		e := &exchange{session: s, table: table, slot: acquired, request: *request}
 		e.build()
+		if request.changeTime.IsZero() && slices.ContainsFunc(e.compound.Operations, needsReplayRecord) {
+			request.changeTime = time.Now().Round(0) // The monotonic clock stops while the host is suspended.
+		}
 		err = e.complete(ctx)
 		if IsAbandoned(err) {
 			go e.completeInBackground()

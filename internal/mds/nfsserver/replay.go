@@ -2,7 +2,6 @@ package nfsserver
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
@@ -18,7 +17,7 @@ const (
 	replayPrefix    = byte(records.PrefixReplay)
 	replayKeyLength = 1 + len(nfs4.SessionID{}) + 4
 	// replayRetention is the least time for which a record outlives its session.
-	replayRetention = time.Hour
+	replayRetention = nfs4.ReplayRetention
 )
 
 // replayRecord proves that a slot's last namespace change succeeded. It is in

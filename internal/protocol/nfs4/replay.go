@@ -1,0 +1,7 @@
+package nfs4
+
+import "time"
+
+// ReplayRetention is the least time for which the server remembers a change whose session has ended.
+// Within it, NFS4ERR_BADSESSION for a retransmission proves that the change may be sent again.
+const ReplayRetention = time.Hour
