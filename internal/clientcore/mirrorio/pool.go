@@ -71,6 +71,9 @@ type connection struct {
 	dialErr error
 
 	pendingCount atomic.Int64
+	// hasAbandonedCall means that a call has ended without a reply since the latest tick. It counts as
+	// pending, or the gaps between the canceled writes of a contended file would restart the timeouts.
+	hasAbandonedCall atomic.Bool
 	// The watchdog increments these while calls are pending, and a reply resets
 	// them. Replies to NULL and keepalives reset only silentTickCount.
 	silentTickCount, stalledTickCount atomic.Int32
@@ -183,7 +186,7 @@ func (p *Pool) checkProgress() {
 		switch {
 		case c.hasEnded():
 			delete(p.connectionByAddress, address)
-		case c.pendingCount.Load() > 0:
+		case c.hasAbandonedCall.Swap(false) || c.pendingCount.Load() > 0:
 			if c.countSilentTick(); c.hasTimedOut.Load() {
 				p.isSilentByAddress[address] = true
 			}
@@ -276,6 +279,8 @@ func (c *connection) recordOutcome(err error) error {
 		c.recordProgress()
 	case c.hasTimedOut.Load():
 		return fmt.Errorf("%w for %v", ErrNoProgress, time.Duration(c.stalledTickCount.Load())*watchdogTick)
+	default:
+		c.hasAbandonedCall.Store(true)
 	}
 	return err
 }
