@@ -25,8 +25,10 @@ type fileUpdate struct {
 	change *attachedChange
 
 	// receipts outlive their layout, because a refused commit is repeated under the
-	// next one without its writes. sentReceipts are those in the latest commit.
-	receipts, sentReceipts nfs4.Receipts
+	// next one without its writes.
+	receipts nfs4.Receipts
+	// commitBody is that of the latest commit.
+	commitBody nfs4.CommitBody
 
 	committed writeback.Prefix
 	announced writeback.Announcement
@@ -146,9 +148,10 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	}
 	if u.committed.Count > 0 {
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
-		u.sentReceipts = append(u.sentReceipts[:0], u.receipts...)
+		u.commitBody.Receipts = append(u.commitBody.Receipts[:0], u.receipts...)
+		u.commitBody.LastWrite = u.committed.LastWrite
 		u.commitArgs = nfs4.LayoutCommitArgs{
-			Body: xdr.Append(u.commitArgs.Body[:0], &u.sentReceipts),
+			Body: xdr.Append(u.commitArgs.Body[:0], &u.commitBody),
 			// The range of a superseded prefix is empty, which leaves its offset free for the epoch.
 			Offset: uint64(u.committed.SupersededEpoch),
 			Length: u.committed.End, StateID: s.layouts.write.stateID,
@@ -239,7 +242,7 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 	switch {
 	case status == nfs4.OK:
 		fetch.failureCount = 0
-		u.receipts.RemoveCommitted(u.sentReceipts)
+		u.receipts.RemoveCommitted(u.commitBody.Receipts)
 		s.version.size = max(s.version.size, u.committed.End)
 		s.writes.log.ApplyCommit(u.committed.Last)
 		s.accountForLog()
@@ -250,13 +253,13 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 		s.beginRelease(drainTimeout)
 	case status == nfs4.ErrIO:
 		fetch.failureCount++
-		u.receipts.RemoveCommitted(u.sentReceipts)
+		u.receipts.RemoveCommitted(u.commitBody.Receipts)
 		if !s.writes.log.RepeatWrittenRecords() {
 			s.discardUnsaved(ErrDataLost)
 		}
 		s.beginRelease(drainTimeout)
 	default:
-		u.receipts.RemoveCommitted(u.sentReceipts)
+		u.receipts.RemoveCommitted(u.commitBody.Receipts)
 		s.discardUnsaved(translateError(status))
 		s.beginRelease(drainTimeout)
 	}

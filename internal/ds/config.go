@@ -59,6 +59,8 @@ type Config struct {
 	// FileSystem holds the object store. Nil selects the operating system's.
 	// Tests use it to inject disk faults.
 	FileSystem vfs.FS
+	// ClockSkew is added to the times of writes. Tests use it to simulate a wrong clock.
+	ClockSkew time.Duration
 }
 
 func (c Config) applyDefaults() Config {

@@ -17,6 +17,8 @@ type controlService struct{ *server }
 
 func (s controlService) Identify() control.Identity { return s.getIdentity() }
 
+func (s controlService) ReadClock() time.Time { return s.store.ReadClock() }
+
 func (s controlService) Admit(_ context.Context, request control.AdmitRequest) error {
 	if err := s.admission.admitTerm(request); err != nil {
 		s.config.Logger.Warn("admission refused", "error", err)

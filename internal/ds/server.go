@@ -86,6 +86,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 	}
 	store, err := objectstore.Open(objectstore.Config{
 		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
+		ClockSkew: config.ClockSkew,
 	})
 	if err != nil {
 		return err

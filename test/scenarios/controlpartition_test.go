@@ -60,6 +60,10 @@ func (c partitionedConnection) Write(data []byte) (int, error) {
 // runPartitionableServer replaces a data server's process by a server in this
 // process, and returns its control listener. Clients can always reach it.
 func (c *cluster) runPartitionableServer(name string) *partitionedListener {
+	return c.runServerWithClockSkew(name, 0)
+}
+
+func (c *cluster) runServerWithClockSkew(name string, clockSkew time.Duration) *partitionedListener {
 	c.applyToNodes(c.KillNode, name)
 	listen := func() net.Listener {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -69,6 +73,7 @@ func (c *cluster) runPartitionableServer(name string) *partitionedListener {
 	controlListener := &partitionedListener{Listener: listen()}
 	config := ds.Config{
 		Name: name, Directory: c.getNode(name).Directory, Key: c.Key(), NFSListener: listen(), ControlListener: controlListener,
+		ClockSkew: clockSkew,
 		Announce: func(ctx context.Context, identity control.Identity) error {
 			if controlListener.isOutboundCut.Load() {
 				return syscall.EHOSTUNREACH

@@ -18,6 +18,7 @@ const (
 type serverView struct {
 	state          recovery.ServerState
 	isFull, isSlow bool
+	clockSample    *recovery.ClockSample
 }
 
 // Now implements recovery.Environment.
@@ -36,6 +37,11 @@ func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 		State: view.state, Boot: record.boot, RollbackEpoch: record.rollbackEpoch,
 		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining,
 	}
+}
+
+// GetClockSample implements recovery.Environment.
+func (m *metadataServer) GetClockSample(id object.StoreID) *recovery.ClockSample {
+	return m.servers[id-1].clockSample
 }
 
 // ChooseServer implements recovery.Environment.
@@ -62,7 +68,11 @@ func (m *metadataServer) IsOutOfSpace() bool {
 // updateServer applies change, and notifies the file if the server's state differs afterwards.
 func (m *metadataServer) updateServer(id object.StoreID, change func(*serverView, *serverRecord)) {
 	before := m.GetServer(id)
-	change(&m.servers[id-1], &m.state.servers[id-1])
+	view := &m.servers[id-1]
+	change(view, &m.state.servers[id-1])
+	if view.state == recovery.ServerUp {
+		view.clockSample = &recovery.ClockSample{ServerTime: m.getStore(id).readClock(), SendTime: m.Now(), ReceiveTime: m.Now()}
+	}
 	m.log.submit(m.state, nil)
 	if after := m.GetServer(id); after != before {
 		m.trace("mds: store %d is %+v", id, after)

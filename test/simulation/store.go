@@ -130,6 +130,11 @@ func (w *world) addStore() {
 	s.start()
 }
 
+// readClock returns a time in Unix nanoseconds that is right, or 5 minutes ahead or behind.
+func (s *store) readClock() int64 {
+	return s.getTime().Add((time.Duration(s.id%3) - 1) * 5 * time.Minute).UnixNano()
+}
+
 func (s *store) getDurableDisk() *disk { return &s.history[len(s.history)-1] }
 
 func (s *store) start() {
@@ -227,7 +232,7 @@ func (s *store) writeBlock(location recovery.Location, id writeID) error {
 		stored.writeEpoch, stored.writeCount = written.epoch, 0
 	}
 	stored.writeCount++
-	stored.writeTime = s.getTime().UnixNano()
+	stored.writeTime = s.readClock()
 	s.recordArrival(id)
 	s.current.sequence++
 	s.trace("store %d: applies write %d to object %d: %v", s.id, id, stored.serial, stored.blocks)

@@ -15,6 +15,8 @@ type Prefix struct {
 	ByteCount int
 	End       uint64 // offset after the last byte of any record, or 0 if the size must not change
 	WriteTime int64  // time of the newest write, in Unix nanoseconds
+	// LastWrite is that of the newest record that was sent under the current grant, or zero.
+	LastWrite object.WritePosition
 	// SupersededEpoch is the epoch of the records' last grant if another client's change has followed it, or zero.
 	SupersededEpoch object.Epoch
 }
@@ -52,6 +54,9 @@ func (s *State) GetCommittable() Prefix {
 		prefix.ByteCount += len(written.data)
 		prefix.End = max(prefix.End, written.getEnd())
 		prefix.WriteTime = written.writeTime
+		if written.writeNumber != 0 {
+			prefix.LastWrite = object.WritePosition{Epoch: s.epoch, Count: written.writeNumber}
+		}
 	}
 	return prefix
 }

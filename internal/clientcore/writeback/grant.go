@@ -55,6 +55,10 @@ func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
 	s.phase = phaseActive
 	s.fileSize = max(fileSize, s.end)
 	s.epoch = epochs.Grant
+	s.sentCount = 0
+	for index := range s.records {
+		s.records[index].writeNumber = 0
+	}
 	s.backlogThrough = s.GetLast()
 	s.isCommitRefused = false
 	return outcome

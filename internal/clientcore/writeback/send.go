@@ -78,6 +78,8 @@ func (s *State) isOverlapBlocked() bool {
 func (s *State) startNextRecord() Write {
 	next := &s.records[s.startedCount]
 	next.wasStarted = true
+	s.sentCount++
+	next.writeNumber = s.sentCount
 	s.startedCount++
 	s.inFlightCount++
 	started := Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}

@@ -24,6 +24,8 @@ type record struct {
 	data []byte
 	// writeTime is the time of the latest merged write, in Unix nanoseconds.
 	writeTime int64
+	// writeNumber is State.sentCount after the record's start under the current grant, or zero.
+	writeNumber uint64
 
 	isAppend bool
 	// continuesAppend means that the preceding record holds the start of the same append.
@@ -76,6 +78,8 @@ type State struct {
 	phase phase
 	// epoch is that of the current grant, or else of the latest one.
 	epoch object.Epoch
+	// sentCount counts the records that were started under that grant, as each mirror does.
+	sentCount uint64
 	// Records through backlogThrough were accepted under earlier grants.
 	backlogThrough  Sequence
 	isCommitRefused bool

@@ -60,7 +60,7 @@ func (s *Store) runReclamation(ctx context.Context) error {
 			if s.countOperations()-operationCount > maxQuietOperationCount {
 				continue
 			}
-			if err := defragmenter.rewritePages(ctx, time.Now()); err != nil {
+			if err := defragmenter.rewritePages(ctx, s.ReadClock()); err != nil {
 				return err
 			}
 		}

@@ -63,6 +63,8 @@ type Config struct {
 	Logger *slog.Logger
 	// FileSystem replaces the operating system's, if not nil.
 	FileSystem vfs.FS
+	// ClockSkew is added to ReadClock.
+	ClockSkew time.Duration
 }
 
 // Store holds the objects of one disk. It is safe for concurrent use. After the
@@ -71,6 +73,7 @@ type Store struct {
 	config        Config
 	superblock    superblock
 	bootSequence  uint64
+	openTime      time.Time
 	directoryLock io.Closer
 
 	// lifetime is canceled, with the cause, when the store stops.
@@ -138,7 +141,7 @@ func Open(config Config) (*Store, error) {
 }
 
 func recoverStore(config Config) (*Store, error) {
-	s := &Store{config: config, backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
+	s := &Store{config: config, openTime: time.Now(), backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
 	if err := s.recoverState(); err != nil {
@@ -151,6 +154,12 @@ func recoverStore(config Config) (*Store, error) {
 	s.background.Go(func() { s.stopOnError(s.runReclamation(ctx)) })
 	s.background.Go(func() { s.runNeighborScrubs(ctx) })
 	return s, nil
+}
+
+// ReadClock returns the time that a write would get now. It advances with the monotonic
+// clock, so that a step of the wall clock changes the age of no write of this run.
+func (s *Store) ReadClock() time.Time {
+	return s.openTime.Add(s.config.ClockSkew + time.Since(s.openTime))
 }
 
 // Close makes all changes durable and releases the directory. It returns the

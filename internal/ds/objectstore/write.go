@@ -2,7 +2,6 @@ package objectstore
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -53,7 +52,7 @@ func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte
 			header.writeEpoch, header.writeCount = access.Epoch, 0
 		}
 		header.writeCount++
-		header.writeTime = time.Now().UnixNano()
+		header.writeTime = o.store.ReadClock().UnixNano()
 	}
 	if bytes.isEmpty() {
 		_, err := o.commitRecord(record{header: header})

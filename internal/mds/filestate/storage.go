@@ -88,7 +88,7 @@ func (t *Table) Flush(entry *Entry) {
 	if changesInode {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
 			inode.Size = max(inode.Size, effects.MinimumSize)
-			recoverTimes(inode, &effects, t.namespace.Now)
+			recoverTimes(inode, effects.LastWrite, t.namespace.Now)
 			return nil
 		})
 		if err != nil {

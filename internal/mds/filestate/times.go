@@ -1,25 +1,26 @@
 package filestate
 
 import (
-	"time"
-
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
-// maxClockSkew is how far a data server's clock may be ahead of any member's.
-const maxClockSkew = time.Second
-
-// recoverTimes applies the time of a revoked writer's last write, which is from a data server's clock.
-//
-// A Go client's saved write has been committed with its own earlier time, and that mtime must
-// stay. The commit set the ctime, so only a write that certainly followed the ctime is uncommitted.
-func recoverTimes(inode *namespace.Inode, effects *recovery.Effects, readClock func() int64) {
-	if effects.MinimumChangeTime == 0 && effects.MinimumModifyTime <= inode.ChangeTime+maxClockSkew.Nanoseconds() {
-		return
+// recoverTimes makes the inode's times cover the last write of a revoked intent. It
+// precedes every later writer and explicit mtime.
+func recoverTimes(inode *namespace.Inode, last recovery.LastWrite, readClock func() int64) {
+	switch {
+	case last.MayBeSaved:
+		// Linux states no position and no time. A commit of this write has therefore
+		// set both times from this server's clock, to a value after last.Time.
+		inode.ModifyTime = max(inode.ModifyTime, last.Time)
+		inode.ChangeTime = max(inode.ChangeTime, last.Time)
+	case last.Position.Compare(inode.CommittedWrite) <= 0:
+		// The commit has set the mtime to the client's time of the write.
+	case last.Time > inode.ModifyTime:
+		// The ctime is the time at which a write is saved, so an unsaved one keeps it.
+		inode.ModifyTime = last.Time
+	default:
+		// The content has changed, so the mtime must change too.
+		inode.ModifyTime = readClock()
 	}
-	// A data server's clock must not move the times into the future.
-	now := readClock()
-	inode.ModifyTime = max(inode.ModifyTime, min(effects.MinimumModifyTime, now))
-	inode.ChangeTime = max(inode.ChangeTime, min(effects.MinimumChangeTime, now))
 }

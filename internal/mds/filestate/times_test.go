@@ -8,6 +8,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestClockSkewDoesNotMoveTheModifyTimeOfASavedWrite(t *testing.T) {
@@ -17,16 +18,21 @@ func TestClockSkewDoesNotMoveTheModifyTimeOfASavedWrite(t *testing.T) {
 		skewedTime = savedTime + int64(45*time.Millisecond)
 		laterTime  = commitTime + int64(2*time.Second)
 	)
+	committed := object.WritePosition{Epoch: 7, Count: 2}
+	next := object.WritePosition{Epoch: 7, Count: 3}
 	for name, test := range map[string]struct {
-		effects  recovery.Effects
+		last     recovery.LastWrite
 		expected int64
 	}{
-		"committed write":   {recovery.Effects{MinimumModifyTime: skewedTime}, savedTime},
-		"uncommitted write": {recovery.Effects{MinimumModifyTime: laterTime}, laterTime},
-		"write by Linux":    {recovery.Effects{MinimumModifyTime: skewedTime, MinimumChangeTime: skewedTime}, skewedTime},
+		"no write":                     {recovery.LastWrite{}, savedTime},
+		"committed write":              {recovery.LastWrite{Position: committed, Time: skewedTime}, savedTime},
+		"uncommitted write":            {recovery.LastWrite{Position: next, Time: laterTime}, laterTime},
+		"write of a later grant":       {recovery.LastWrite{Position: object.WritePosition{Epoch: 8, Count: 1}, Time: skewedTime}, skewedTime},
+		"lower bound before the mtime": {recovery.LastWrite{Position: next, Time: savedTime - 1}, 2 * savedTime},
+		"write by Linux":               {recovery.LastWrite{Position: next, Time: skewedTime, MayBeSaved: true}, skewedTime},
 	} {
-		inode := namespace.Inode{ModifyTime: savedTime, ChangeTime: commitTime}
-		recoverTimes(&inode, &test.effects, func() int64 { return 2 * savedTime })
+		inode := namespace.Inode{ModifyTime: savedTime, ChangeTime: commitTime, CommittedWrite: committed}
+		recoverTimes(&inode, test.last, func() int64 { return 2 * savedTime })
 		require.Equal(t, test.expected, inode.ModifyTime, name)
 	}
 }

@@ -46,7 +46,8 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if args.LastWriteOffset == nil && args.Length > 0 && args.Length != nfs4.LengthToEOF && !entry.File.Intent.SavesWithoutCommit {
 		return &nfs4.LayoutCommitResult{}, m.announceAppend(entry.File, args.Offset, args.Length)
 	}
-	if err := m.recordCommitBody(entry, args.Body); err != nil {
+	lastWrite, err := m.recordCommitBody(entry, args.Body)
+	if err != nil {
 		return nil, err
 	}
 	// Without a range, the Go client commits writes that preceded another client's change. The
@@ -61,7 +62,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
 	}
-	hasGrown, err := m.recordWrite(entry.File, end, writeTime)
+	hasGrown, err := m.recordWrite(entry.File, end, writeTime, lastWrite)
 	if err != nil {
 		return nil, err
 	}
@@ -96,10 +97,13 @@ func (m *Manager) announceAppend(file *recovery.File, offset, length uint64) err
 
 // recordWrite updates the inode for saved writes that end at end. writeTime is the
 // client's time of the last one, in Unix nanoseconds, or zero.
-func (m *Manager) recordWrite(file *recovery.File, end uint64, writeTime int64) (hasGrown bool, err error) {
+func (m *Manager) recordWrite(file *recovery.File, end uint64, writeTime int64, lastWrite object.WritePosition) (hasGrown bool, err error) {
 	_, err = m.Namespace.Update(file.ID, nil, func(inode *namespace.Inode) error {
 		hasGrown = end > inode.Size
 		inode.Size = max(inode.Size, end)
+		if lastWrite.Compare(inode.CommittedWrite) > 0 {
+			inode.CommittedWrite = lastWrite
+		}
 		inode.ChangeTime = m.Namespace.Now()
 		inode.ModifyTime = file.ChooseModifyTime(writeTime, inode.ModifyTime, inode.ChangeTime)
 		return nil

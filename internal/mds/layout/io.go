@@ -144,7 +144,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 			return recovery.ErrMustWait
 		}
 		m.bytesWritten.Add(uint64(len(data)))
-		_, err = m.recordWrite(file, offset+uint64(len(data)), 0)
+		_, err = m.recordWrite(file, offset+uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
 		return err
 	}
 	var mirrorErr *mirrorio.Error

@@ -3,19 +3,23 @@ package layout
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// recordCommitBody is recordReceipts for the body of a LAYOUTCOMMIT.
-func (m *Manager) recordCommitBody(entry *filestate.Entry, body []byte) error {
-	var receipts nfs4.Receipts
-	if len(body) == 0 {
+// recordCommitBody is recordReceipts for the body of a LAYOUTCOMMIT. It returns the body's LastWrite.
+func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte) (object.WritePosition, error) {
+	var body nfs4.CommitBody
+	if len(encoded) == 0 {
 		entry.File.RecordWritesWithoutReceipts()
 		m.Files.Flush(entry)
-	} else if xdr.Unmarshal(body, &receipts) != nil {
-		return nfs4.ErrBadXDR
+	} else if xdr.Unmarshal(encoded, &body) != nil {
+		return object.WritePosition{}, nfs4.ErrBadXDR
 	}
-	return m.recordReceipts(entry, receipts)
+	if body.LastWrite.Epoch > entry.File.GrantEpoch {
+		return object.WritePosition{}, nfs4.ErrInval
+	}
+	return body.LastWrite, m.recordReceipts(entry, body.Receipts)
 }
 
 // recordReceipts must precede the inode change of the writes that receipts cover.

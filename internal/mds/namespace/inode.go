@@ -69,6 +69,8 @@ type Inode struct {
 	ModifyTime  int64
 	ChangeTime  int64
 	Device      Device
+	// CommittedWrite is the last write that a layout commit has named, or zero.
+	CommittedWrite object.WritePosition
 	// Verifier identifies the exclusive create that made a regular file, if HasVerifier is set.
 	Verifier    [8]byte
 	HasVerifier bool
@@ -89,10 +91,11 @@ type Inode struct {
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// These flags in the stored type announce the optional fields quota and trashCount.
+// These flags in the stored type announce the optional fields quota, trashCount and CommittedWrite.
 const (
-	hasQuotaFlag FileType = 1 << 31
-	hasTrashFlag FileType = 1 << 30
+	hasQuotaFlag          FileType = 1 << 31
+	hasTrashFlag          FileType = 1 << 30
+	hasCommittedWriteFlag FileType = 1 << 29
 )
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
@@ -103,13 +106,21 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if r.trashCount != 0 {
 		storedType |= hasTrashFlag
 	}
+	if r.CommittedWrite.Count != 0 {
+		storedType |= hasCommittedWriteFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag)
 		r.quota = quotaCharge{}
 		r.trashCount = 0
+		r.CommittedWrite = object.WritePosition{}
 	}
 	if storedType&hasTrashFlag != 0 {
 		xdr.Uint32(c, &r.trashCount)
+	}
+	if storedType&hasCommittedWriteFlag != 0 {
+		xdr.Uint64(c, &r.CommittedWrite.Epoch)
+		xdr.Uint64(c, &r.CommittedWrite.Count)
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)

@@ -39,16 +39,12 @@ type Fence struct {
 	object.Fence
 	Store object.StoreID
 	Boot  object.BootID
-	// NeedsClockLag asks for FenceResult.ClockLag.
-	NeedsClockLag bool
 }
 
 // FenceResult is the outcome of a Fence.
 type FenceResult struct {
 	Status object.Status
-	// ClockLag is an upper bound of how far the server's clock is behind Environment.Now.
-	ClockLag time.Duration
-	Err      error
+	Err    error
 }
 
 // Copy is a copy between two fenced mirrors.

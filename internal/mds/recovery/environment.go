@@ -59,6 +59,8 @@ type Environment interface {
 	// AllocateEpoch returns an epoch above every earlier one, those of earlier terms included.
 	AllocateEpoch() object.Epoch
 	GetServer(object.StoreID) Server
+	// GetClockSample returns nil only if the server has not been up in this term.
+	GetClockSample(object.StoreID) *ClockSample
 	// ChooseServer returns a writable server that is not draining, if there is one.
 	ChooseServer(Placement) (object.StoreID, bool)
 	// IsOutOfSpace reports whether a lack of space, not an outage, limits ChooseServer.

@@ -64,9 +64,8 @@ type Effects struct {
 	Released []Mirror
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
-	// MinimumModifyTime and MinimumChangeTime are the mtime and ctime that the inode
-	// must at least have, or zero. They come from a data server's clock.
-	MinimumModifyTime, MinimumChangeTime int64
+	// LastWrite is set when an intent is revoked, because the layout commit of that write may be lost.
+	LastWrite LastWrite
 	// IsContentChanged requires a new change attribute.
 	IsContentChanged bool
 	// AreReadersStale means that existing read layouts must be recalled, and that

@@ -36,6 +36,7 @@ type fixture struct {
 	servers         [storeLimit]Server
 	statuses        [storeLimit]object.Status
 	size            uint64
+	isClockUnknown  bool
 	clockLag        time.Duration
 	sentFences      []Fence
 }
@@ -144,9 +145,6 @@ func (f *fixture) applyFences(action Action) {
 		status := &f.statuses[fence.Store]
 		status.Length = min(status.Length, fence.TruncateLength)
 		results[index].Status = *status
-		if fence.NeedsClockLag {
-			results[index].ClockLag = f.clockLag
-		}
 	}
 	f.sentFences = append(f.sentFences, action.Fences...)
 	f.ApplyFences(action, results, f.size)
@@ -245,4 +243,11 @@ func listStores(locations []Location) (stores []object.StoreID) {
 		stores = append(stores, location.Store)
 	}
 	return stores
+}
+
+func (f *fixture) GetClockSample(store object.StoreID) *ClockSample {
+	if f.isClockUnknown && f.GetServer(store).State != ServerUp {
+		return nil
+	}
+	return &ClockSample{ServerTime: f.now.Add(-f.clockLag).UnixNano(), SendTime: f.now, ReceiveTime: f.now}
 }

@@ -171,23 +171,9 @@ func (f *File) releaseRevokedIntent() bool {
 	f.markUnfencedMirrors()
 	f.effects.RevokedWriter = f.Intent.Client
 	f.effects.IsContentChanged = true
-	f.recoverTimes()
+	f.effects.LastWrite = f.findLastWrite()
 	f.releaseIntent()
 	return true
-}
-
-// recoverTimes makes the inode's times cover the writes of a revoked intent, whose
-// layout commit may be lost. It precedes every later writer and explicit mtime.
-// The ctime is the time at which a write is saved, so unsaved writes keep it.
-func (f *File) recoverTimes() {
-	for index := range f.Mirrors {
-		if status := f.Mirrors[index].round.status; status.WriteEpoch >= f.GrantEpoch {
-			f.effects.MinimumModifyTime = max(f.effects.MinimumModifyTime, status.WriteTime)
-		}
-	}
-	if f.Intent.SavesWithoutCommit {
-		f.effects.MinimumChangeTime = f.effects.MinimumModifyTime
-	}
 }
 
 // wasGranted reports whether the latest layout listed mirror, which may have lost data since.

@@ -1,10 +1,6 @@
 package recovery
 
-import (
-	"cmp"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
-)
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
 // Coverage says which saved writes a mirror holds, up to Mirror.Until.
 type Coverage uint32
@@ -94,10 +90,8 @@ func (m *Mirror) isDamaged() bool { return m.round.status.DamagedBlockCount > 0 
 func (m *Mirror) hasTruncate() bool { return m.TruncateLength != object.NoTruncate }
 
 // compareWrites orders two fenced mirrors by the client writes that they hold.
-func compareWrites(a, b *Mirror) int { return compareWriteCounts(a.round.status, b.round.status) }
-
-func compareWriteCounts(a, b object.Status) int {
-	return cmp.Or(cmp.Compare(a.WriteEpoch, b.WriteEpoch), cmp.Compare(a.WriteCount, b.WriteCount))
+func compareWrites(a, b *Mirror) int {
+	return a.round.status.GetLastWrite().Compare(b.round.status.GetLastWrite())
 }
 
 // Location tells a client or a data server where to find a mirror.

@@ -1,5 +1,7 @@
 package recovery
 
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+
 // ChooseModifyTime returns the mtime after a commit at time now. current is the mtime
 // before it, and writeTime is the client's time of its last write, or zero. All are in
 // Unix nanoseconds.
@@ -13,4 +15,29 @@ func (f *File) ChooseModifyTime(writeTime, current, now int64) int64 {
 		return now
 	}
 	return writeTime
+}
+
+// LastWrite describes the last write that any fenced mirror has from one grant. It is zero if there is none.
+type LastWrite struct {
+	Position object.WritePosition
+	// Time is a lower bound by the metadata server's clock, in Unix nanoseconds.
+	Time int64
+	// MayBeSaved is the writer's Intent.SavesWithoutCommit.
+	MayBeSaved bool
+}
+
+// findLastWrite returns the LastWrite of the current intent's latest grant.
+func (f *File) findLastWrite() (last LastWrite) {
+	for index := range f.Mirrors {
+		mirror := &f.Mirrors[index]
+		if status := mirror.round.status; mirror.isFenced() && status.WriteEpoch == f.GrantEpoch {
+			writeTime := f.environment.GetClockSample(mirror.Store).convertServerTime(status.WriteTime, f.environment.Now())
+			last = LastWrite{
+				Position:   object.WritePosition{Epoch: f.GrantEpoch, Count: max(last.Position.Count, status.WriteCount)},
+				Time:       max(last.Time, writeTime),
+				MayBeSaved: f.Intent.SavesWithoutCommit,
+			}
+		}
+	}
+	return last
 }

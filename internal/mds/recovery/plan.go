@@ -146,7 +146,7 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 		}
 		fences = append(fences, Fence{
 			Fence: object.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, TruncateLength: mirror.TruncateLength},
-			Store: mirror.Store, Boot: mirror.Boot, NeedsClockLag: mirror.hasUnfencedState(),
+			Store: mirror.Store, Boot: mirror.Boot,
 		})
 	}
 	return fences
@@ -175,7 +175,7 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		if f.Evidence != 0 {
 			f.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
 		}
-		f.checkUnfencedState(mirror, results[index].ClockLag)
+		f.checkUnfencedState(mirror)
 		f.checkAgainstRecord(mirror)
 	}
 }

@@ -39,9 +39,9 @@ func TestRevocationRecoversTheTimesOfUncommittedWrites(t *testing.T) {
 			test.endIntent(f)
 			f.runToEnd(true)
 			require.True(t, f.IsVerified())
-			effects := f.TakeEffects()
-			require.Equal(t, test.expectedModifyTime, effects.MinimumModifyTime)
-			require.Equal(t, test.expectedChangeTime, effects.MinimumChangeTime)
+			last := f.TakeEffects().LastWrite
+			require.Equal(t, test.expectedModifyTime, last.Time)
+			require.Equal(t, test.expectedChangeTime != 0, last.MayBeSaved)
 		})
 	}
 }

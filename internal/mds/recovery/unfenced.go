@@ -1,10 +1,13 @@
 package recovery
 
 import (
-	"time"
+	"math"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
+
+// unknownRevokeTime precedes every write, so that any of them may have followed the revocation.
+const unknownRevokeTime = math.MinInt64
 
 // UnfencedState records that a mirror was not fenced when its writer was revoked. That
 // writer may have gone on writing to it, although it could save nothing more.
@@ -13,7 +16,8 @@ import (
 // writes. A mirror that has it after a fence therefore supplies no data. It
 // remains a copy target. See journal/revoked-writes.md.
 type UnfencedState struct {
-	// RevokeTime is in Unix nanoseconds. It is zero if the mirror has no unfenced state.
+	// RevokeTime is by the clock of the mirror's server, in Unix nanoseconds.
+	// It is zero if the mirror has no unfenced state.
 	RevokeTime int64
 	// HasBaseline means that the file went on without the mirror. Baseline then holds
 	// the length, the digest and the write epoch and count of the first source.
@@ -23,10 +27,12 @@ type UnfencedState struct {
 
 // hasRevokedWrites reports whether a mirror with status has a write that the
 // baseline lacks. The count misses one if the mirror also lacks a write of the
-// baseline. The time covers that case; it must be by the metadata server's clock.
+// baseline. The time covers that case.
 func (e *UnfencedState) hasRevokedWrites(status object.Status) bool {
-	hasMoreWrites := compareWriteCounts(status, e.Baseline) > 0
-	return e.HasBaseline && !status.HasSameContent(e.Baseline) && (hasMoreWrites || status.WriteTime > e.RevokeTime)
+	hasMoreWrites := status.GetLastWrite().Compare(e.Baseline.GetLastWrite()) > 0
+	// A write with a lower epoch than the baseline's is from before the revoked grant.
+	hasLaterWrite := status.WriteEpoch == e.Baseline.WriteEpoch && status.WriteTime > e.RevokeTime
+	return e.HasBaseline && !status.HasSameContent(e.Baseline) && (hasMoreWrites || hasLaterWrite)
 }
 
 // hasUnfencedState reports whether the mirror has, or may have, writes of a revoked writer.
@@ -45,7 +51,10 @@ func (f *File) markUnfencedMirrors() {
 			mirror.IsSuspect = true
 			// The source's unsaved writes become part of the file, and no receipt covers them.
 			mirror.HasUnwitnessedWrites = true
-			mirror.UnfencedState = UnfencedState{RevokeTime: f.environment.Now().UnixNano()}
+			mirror.UnfencedState = UnfencedState{RevokeTime: unknownRevokeTime}
+			if sample := f.environment.GetClockSample(mirror.Store); sample != nil {
+				mirror.UnfencedState.RevokeTime = sample.estimateServerTime(f.environment.Now())
+			}
 		}
 	}
 }
@@ -61,11 +70,8 @@ func (f *File) recordBaseline(source *Mirror) {
 }
 
 // checkUnfencedState follows the fence of mirror.
-func (f *File) checkUnfencedState(mirror *Mirror, clockLag time.Duration) {
+func (f *File) checkUnfencedState(mirror *Mirror) {
 	status := mirror.round.status
-	if status.WriteTime != 0 {
-		status.WriteTime += int64(clockLag)
-	}
 	if mirror.hasUnfencedState() && !mirror.UnfencedState.hasRevokedWrites(status) {
 		mirror.UnfencedState = UnfencedState{}
 		f.markChanged()

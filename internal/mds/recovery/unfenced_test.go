@@ -12,7 +12,10 @@ import (
 // newFileWithUnfencedMirror returns a file whose writer was revoked while storeB was
 // down, after a last write to lastWritten. Another layout has written to storeA and storeC.
 func newFileWithUnfencedMirror(t *testing.T, lastWritten ...object.StoreID) *fixture {
-	f := newVerifiedFile(t, 2)
+	return newVerifiedFile(t, 2).revokeWithoutFence(lastWritten...)
+}
+
+func (f *fixture) revokeWithoutFence(lastWritten ...object.StoreID) *fixture {
 	f.requireGrant(writer)
 	f.appendTo(storeA, storeB)
 	f.appendTo(lastWritten...)
@@ -38,9 +41,16 @@ func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
 			return f
 		},
 		"revealed by the time of a lagging clock": func() *fixture {
-			f := newFileWithUnfencedMirror(t, storeA)
-			f.clockLag = time.Hour
+			f := newVerifiedFile(t, 2)
+			f.clockLag = 5 * time.Minute
+			f.revokeWithoutFence(storeA)
 			f.overwriteLate(f.now.Add(-f.clockLag).UnixNano() + 1)
+			return f
+		},
+		"not ruled out without a clock sample": func() *fixture {
+			f := newVerifiedFile(t, 2)
+			f.isClockUnknown = true
+			f.revokeWithoutFence(storeA).overwriteLate(f.now.UnixNano() - 1)
 			return f
 		},
 		"revealed by the time": func() *fixture {
@@ -61,11 +71,16 @@ func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
 }
 
 func TestUnfencedMirrorThatOnlyLacksAWriteEntersComposite(t *testing.T) {
-	f := newFileWithUnfencedMirror(t, storeA)
-	f.setState(storeB, ServerUp)
-	f.setState(storeA, ServerDead)
-	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
-	require.False(t, f.AcceptRevokedWrites())
+	for _, clockLag := range []time.Duration{-5 * time.Minute, 0, 5 * time.Minute} {
+		f := newVerifiedFile(t, 2)
+		f.clockLag = clockLag
+		f.statuses[storeB].WriteTime = f.now.Add(-clockLag).UnixNano()
+		f.revokeWithoutFence(storeA)
+		f.setState(storeB, ServerUp)
+		f.setState(storeA, ServerDead)
+		f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+		require.False(t, f.AcceptRevokedWrites())
+	}
 }
 
 func TestRevokedWritesAreOverwrittenFromRestartedSource(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
@@ -40,20 +39,7 @@ func (r *Registry) Fence(fences []recovery.Fence) ([]recovery.FenceResult, error
 			return nil, r.ctx.Err()
 		}
 	}
-	for index, fence := range fences {
-		if result := &results[index]; fence.NeedsClockLag && result.Err == nil {
-			result.ClockLag, result.Err = r.measureClockLag(fence.Store)
-		}
-	}
 	return results, nil
-}
-
-func (r *Registry) measureClockLag(store object.StoreID) (time.Duration, error) {
-	current := r.GetView(store).connection
-	if current == nil {
-		return 0, errUnavailable
-	}
-	return current.MeasureClockLag(r.ctx)
 }
 
 // sendFences keeps one batch of fences in flight.

@@ -108,8 +108,9 @@ type connection struct {
 
 // server is one store. Its monitor goroutine owns the admission.
 type server struct {
-	registry *Registry
-	view     atomic.Pointer[View]
+	registry    *Registry
+	view        atomic.Pointer[View]
+	clockSample atomic.Pointer[recovery.ClockSample]
 	// recentPlacementCount decays; it stands for the load of new files.
 	recentPlacementCount atomic.Int64
 	// isOverdue is set while the monitor's call is late.

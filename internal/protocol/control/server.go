@@ -48,6 +48,7 @@ const (
 // Code keeps it on the way to the caller.
 type Service interface {
 	Identify() Identity
+	ReadClock() time.Time
 	Admit(context.Context, AdmitRequest) error
 	Probe(context.Context, ProbeRequest) (ProbeReply, error)
 	Fence(context.Context, FenceRequest) (FenceReply, error)
@@ -96,7 +97,7 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		identity := service.Identify()
 		call.Reply(newEnvelope(&identity, nil))
 	case procedureReadClock:
-		call.Reply(newEnvelope(new(readClock()), nil))
+		call.Reply(newEnvelope(new(clockTime(service.ReadClock().UnixNano())), nil))
 	case procedureGetVersion:
 		call.Reply(newEnvelope(new(versionReply(release.GetVersion())), nil))
 	case procedureAdmit:

@@ -8,7 +8,7 @@ import (
 )
 
 // maxReceiptCount is the most Receipts that fit in the body of a LAYOUTCOMMIT.
-const maxReceiptCount = (MaxTextLength - 4) / 32
+const maxReceiptCount = (MaxTextLength - 20) / 32
 
 // Receipt states that a client's writes to one run of a data server are on its
 // disk if the disk's sequence number is at least Sequence.
@@ -17,8 +17,21 @@ type Receipt struct {
 	Sequence object.SignedSequence
 }
 
-// Receipts is the body of a LAYOUTCOMMIT from a mirrorfs client; RFC 8435 leaves it
-// empty. It covers the committed writes that no earlier commit's Receipts covered.
+// CommitBody is the body of a LAYOUTCOMMIT from a mirrorfs client; RFC 8435 leaves it empty.
+type CommitBody struct {
+	Receipts Receipts
+	// LastWrite is the position of the last committed write on the mirrors.
+	LastWrite object.WritePosition
+}
+
+// CodeXDR implements xdr.Value.
+func (v *CommitBody) CodeXDR(c *xdr.Codec) {
+	v.Receipts.CodeXDR(c)
+	xdr.Uint64(c, &v.LastWrite.Epoch)
+	xdr.Uint64(c, &v.LastWrite.Count)
+}
+
+// Receipts covers the committed writes that no earlier commit's Receipts covered.
 type Receipts []Receipt
 
 // CodeXDR implements xdr.Value.
