@@ -48,14 +48,26 @@ encode a retry afresh.
   exclusive verifier. The independent checker showed the gap: if another client removes the file
   before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its
   retransmission turns that into a note by client, path and open-owner, and the OPEN on the new
-  session opens that file, or an unlinked replacement. The note lasts two lease periods for Linux, which reuses its
-  open-owners, and an hour longer for other clients.
+  session opens that file, or an unlinked replacement. The note lasts two lease periods if Linux can reuse its key, and
+  otherwise an hour longer.
   It names the client by owner ID and verifier. With the client key, which an expired lease changes,
   the checker saw a file created twice after a partition.
 - SETATTR had no record at first, as if it were idempotent. It is not: a repeated truncate removed
   data that another client had saved in between. It now has one, as does an OPEN that truncates.
 - The server does not promise `CREATE_SESSION4_FLAG_PERSIST`. With it, Linux would replace exclusive
   creations by guarded ones.
+
+## The create of a Linux host that is cut off
+
+The note's key omitted the verifier, on the belief that Linux draws a new one for each attempt. That is wrong for 6.1 and 6.12:
+`nfs4_do_open` (`fs/nfs/nfs4proc.c:3327` in Debian's 6.12.124) sets it before its retry loop. With the verifier in the key, the note
+of an `O_EXCL` create lasts as long as a Go client's. Another process of the same user also no longer gets the file.
+
+A create without `O_EXCL` has no verifier, and `encode_openhdr` (`nfs4xdr.c:1410`) sends the same bytes for a repetition and for a new
+call. The calling process repeats it (`nfs4proc.c:955` does not restart the request), so a killed process leaves its note
+unused. Two ways to keep that note longer were rejected without being built: for an hour, and until two lease periods after the host's
+next session. With either, a job that is started again after the outage would write to the old file, even if that was deleted. A second run
+only creates or truncates the file again while the call is still in progress.
 
 ## A file that is deleted during its create
 

@@ -15,12 +15,11 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// createKey identifies a creating OPEN across sessions. It omits the verifier,
-// which Linux draws afresh when it repeats the OPEN.
+// createKey identifies a creating OPEN across sessions.
 type createKey struct {
 	// identityHash names the client, whose key changes if its lease expires meanwhile.
 	identityHash uint64
-	// requestHash covers the path to the directory, the name and the open-owner.
+	// requestHash covers the path to the directory, the name, the open-owner and any verifier.
 	requestHash uint64
 }
 
@@ -70,13 +69,12 @@ func (i *interruptedCreates) addFile(key createKey, file object.FileID) {
 	i.count.Store(int64(len(i.byKey)))
 }
 
-// findFile ignores an expired entry if the client reuses its open-owners, as Linux does: the
-// same key may then be a new OPEN. The Go client has one open-owner for each open.
-func (i *interruptedCreates) findFile(key createKey, reusesOwners bool) (object.FileID, bool) {
+// findFile ignores an expired entry if isKeyReused, because the same key may then be a new OPEN.
+func (i *interruptedCreates) findFile(key createKey, isKeyReused bool) (object.FileID, bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	create, found := i.byKey[key]
-	return create.file, found && (!reusesOwners || time.Now().Before(create.expiry))
+	return create.file, found && (!isKeyReused || time.Now().Before(create.expiry))
 }
 
 func (i *interruptedCreates) hasFile(file object.FileID) bool {
@@ -130,6 +128,9 @@ func (c *compound) computeCreateHash() (hash uint64, found bool) {
 		case *nfs4.LookupArgs:
 			hash = xxh3.HashStringSeed(args.Name, hash)
 		case *nfs4.OpenArgs:
+			if args.CreateMode == nfs4.CreateExclusive41 {
+				hash = xxh3.HashSeed(args.Verifier[:], hash)
+			}
 			return xxh3.HashStringSeed(args.Owner.Owner, xxh3.HashStringSeed(args.Name, hash)), args.Create
 		}
 	}
@@ -144,7 +145,9 @@ func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err err
 	}
 	hash, _ := o.computeCreateHash()
 	key := createKey{o.compound.request.ComputeIdentityHash(), hash}
-	file, found := o.interruptedCreates.findFile(key, o.sessions.IsLinuxClient(o.client))
+	// The Go client has one open-owner for each open. Linux has one for each user, but a new verifier for each call.
+	isKeyReused := o.args.CreateMode != nfs4.CreateExclusive41 && o.sessions.IsLinuxClient(o.client)
+	file, found := o.interruptedCreates.findFile(key, isKeyReused)
 	if !found {
 		return false, nil
 	}
