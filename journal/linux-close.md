@@ -113,6 +113,11 @@ Line numbers are those of Debian's 6.12.124.
   (`callback_proc.c:249`) gives the same answer for a segment in use and for an idle one that has statistics. Only a segment
   without earlier I/O differs, and the MDS uses that. Marking every recalled writer would close the gap, but would delay
   each handover of a shared file, and each repair of an open one, by 80 s.
+  Three more probes were rejected from the source. A recall of all layouts does report a segment in use (`callback_proc.c:322`), but
+  interrupts every file of the host and moves their flushes to the MDS. CB_RECALL_ANY skips open files (`pnfs.c:2788`). A held
+  LAYOUTRETURN blocks new flushes (`pnfs.c:2217`), but only the recall of a used segment causes one, and a writer may have no second segment.
+- **Refresh a reader's size after a truncate.** LAYOUTGET carries no GETATTR, and `nfs3_read_done` (`nfs3proc.c:860`) ignores a DS's
+  attributes. A DS that hid a later, unsaved append would make `nfs_read_completion` (`read.c:161`) return zeros in its place.
 - **Order appends across hosts.** `nfs_file_write` (`file.c:647`) takes the offset from the cached size, and a WRITE has no append flag.
 - **Tell `rmdir` from `unlink`.** `nfs4_proc_remove` and `nfs4_proc_rmdir` (`nfs4proc.c:4914`, `:4942`) send the same REMOVE.
 
@@ -172,3 +177,22 @@ The failure of 9301 is open. Its trace fits one more reset of the timer, when th
 logged runs, 6.1 returned a layout with unfinished writes, although it had neither a recall nor an error to report. In the one trace
 examined, the first write-back after a reclaim sent two LAYOUTGETs for one page, canceled its own WRITEs and returned the layout.
 The pages are then dirty again, so the reset is right. Why Linux does this is unknown.
+
+## Ending a mark at lock attempts
+
+A temporary load of eight `lock` groups needed no fault to stall. At a load average of 30 to 85, the recall of an idle writer met a
+starting flush 4 to 7 times in 60 s. In six of the seven traces that were read, `fsync` had saved the pages within 250 ms; in the
+seventh, the recall had canceled only a read. The marked host then polled for a lock whose holder waited for the mark. The longest calls
+of seeds 10104 to 10107 took 178, 144, 105 and 111 s, and the first seed exceeded the checker's 3 minutes. Such a waiter also pauses
+its own host's marks, which fits the truncates of 114 to 138 s in three of four runs of seed 9301.
+
+`do_setlk` (`fs/nfs/file.c:806` in 6.12.124) flushes the whole file before each LOCK. A mark now ends after three nonblocking attempts,
+at least 1 s apart, without a write since the first.
+
+| Other idea, none built | Verdict |
+|---|---|
+| End the mark at the first LOCK, LOCKU or SETATTR | The flush of that very call can be the interrupted one. |
+| Require a LAYOUTCOMMIT under a newer grant before that request | Background write-back sends one in the middle of another flush. |
+| Count blocking attempts too | Linux repeats them without a flush. A host that waits in `F_SETLKW` therefore still needs the timer. |
+| One period instead of two on 6.12 | Its periodic pass also starts where a background pass stopped (`mm/page-writeback.c:2619`). |
+| Let a host truncate to 0 behind its own mark | The write-back can run between the SETATTR and the removal of the pages. |

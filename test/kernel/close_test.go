@@ -75,6 +75,33 @@ func TestInterruptedFlushDoesNotUndoTruncate(t *testing.T) {
 	})
 }
 
+// The file stays open, and the attempts end before the mark's timer does.
+func TestPollingForALockEndsTheMark(t *testing.T) {
+	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+		const maxAttemptCount, attemptInterval = 100, 500 * time.Millisecond
+		// Only the lock attempts can then write the pages.
+		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
+		m := g.mountWithoutOptions(t, clustertest.Options{})
+		content, _ := interruptFlush(m, guestFile.Close, m.cluster.KillNode)
+		countMarks := func() int {
+			status, err := m.cluster.Admin().GetStatus(t.Context())
+			require.NoError(t, err)
+			return status.InterruptedFlushCount
+		}
+		waitUntil(t, "the file has a mark", func() bool { return countMarks() == 1 })
+		polled := m.openFile(outputName, unix.O_RDWR)
+		for attemptCount := 0; countMarks() > 0; attemptCount++ {
+			require.Less(t, attemptCount, maxAttemptCount, "lock attempts during the mark")
+			require.NoError(t, polled.Lock(unix.F_SETLK, unix.F_WRLCK, int64(attemptCount), 1))
+			time.Sleep(attemptInterval)
+		}
+		actual, err := m.cluster.NewClient(client.Options{}).ReadFile(t.Context(), "/"+outputName)
+		require.NoError(t, err)
+		requireEqualBytes(t, content, actual, outputName+" on another host")
+		require.NoError(t, polled.Close())
+	})
+}
+
 func TestStatusNamesFileWhoseHostDiedBeforeItsWriteBack(t *testing.T) {
 	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
 		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))

@@ -29,7 +29,8 @@ type Mark struct {
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
 	// requestTime is the start of the latest write request, whose data the mirrors may not have seen yet.
-	requestTime time.Time
+	requestTime  time.Time
+	lockAttempts lockAttempts
 	// sizeLimit is the file size at which the quota applies again, or zero before the quota is reached.
 	sizeLimit uint64
 }
@@ -69,6 +70,7 @@ func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant)
 		mark.Suspect = suspect
 	}
 	mark.resetTimer(now)
+	mark.lockAttempts = lockAttempts{}
 	return mark, isNew
 }
 

@@ -175,8 +175,9 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	isClosed := !m.opens.HasWriteOpen(client, file)
 	isRunning := isDue && !isClosed && m.probeClient(client, file)
 	m.Files.Resume(entry)
+	isPollingLock := mark.IsPollingLock(now)
 	var mirrors flushbarrier.Mirrors
-	if layout := entry.Layouts[client]; isRunning && layout != nil && layout.HasWrite && layout.LinuxGrant != nil {
+	if layout := entry.Layouts[client]; (isRunning || isPollingLock) && layout != nil && layout.HasWrite && layout.LinuxGrant != nil {
 		mirrors = m.queryFlush(entry, layout.LinuxGrant)
 	}
 	switch {
@@ -189,7 +190,7 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	case isDue && !isRunning:
 		// A host that resumes needs time to start its write-back.
 		entry.Barrier.PostponeMark(time.Now(), client)
-	case isRunning && mark.IsExpired(time.Now(), mirrors):
+	case isRunning && mark.IsExpired(time.Now(), mirrors), isPollingLock && mark.IsFlushedByLockAttempts(time.Now(), mirrors):
 		// The host has no write to finish, so a grant reserved for it would only delay the waiters.
 		if layout := entry.Layouts[client]; layout == nil || !layout.HasWrite {
 			entry.File.AbandonIntent(client)
@@ -197,6 +198,18 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 		entry.File.ReleaseReservation(client)
 		m.Scheduler.Schedule(entry)
 		m.removeMark(entry, client)
+	}
+}
+
+// RecordLockAttempt implements nfsserver.Layouts.
+func (m *Manager) RecordLockAttempt(client clientstate.Key, file object.FileID) {
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return
+	}
+	defer m.Files.Unlock(entry)
+	if mark := entry.Barrier.Marks[client]; mark != nil {
+		mark.RecordLockAttempt(time.Now())
 	}
 }
 

@@ -56,6 +56,8 @@ type Layouts interface {
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error
 	// HasUnfinishedWrites reports whether RefreshAttributes can have an effect without a new open for writing.
 	HasUnfinishedWrites(file object.FileID) bool
+	// RecordLockAttempt reports that a nonblocking LOCK was granted or denied. Linux flushes the file before each one.
+	RecordLockAttempt(client clientstate.Key, file object.FileID)
 	// CheckAttributeAccess returns NFS4ERR_DELAY if client must not learn the
 	// size and change attribute yet.
 	CheckAttributeAccess(client clientstate.Key, file object.FileID) error

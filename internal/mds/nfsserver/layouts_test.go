@@ -148,6 +148,8 @@ func (f *fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object
 	return f.refreshAttributes()
 }
 
+func (f *fakeLayouts) RecordLockAttempt(clientstate.Key, object.FileID) {}
+
 func (f *fakeLayouts) HasUnfinishedWrites(object.FileID) bool { return false }
 
 func (f *fakeLayouts) CheckAttributeAccess(clientstate.Key, object.FileID) error {

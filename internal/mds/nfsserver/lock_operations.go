@@ -49,6 +49,7 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 	if err := c.checkGrace(args.Reclaim); err != nil {
 		return nil, err
 	}
+	isBlocking := args.Type == nfs4.LockReadBlocking || args.Type == nfs4.LockWriteBlocking
 	c.current.stateID, err = c.opens.Lock(openstate.LockRequest{
 		Client:     c.client,
 		File:       file,
@@ -57,9 +58,12 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 		IsNewOwner: args.IsNewOwner,
 		Owner:      args.Owner.Owner,
 		IsReclaim:  args.Reclaim,
-		IsBlocking: args.Type == nfs4.LockReadBlocking || args.Type == nfs4.LockWriteBlocking,
+		IsBlocking: isBlocking,
 	})
 	denied, err := c.describeConflict(err)
+	if !isBlocking && !args.Reclaim && (err == nil || errors.Is(err, nfs4.ErrDenied)) {
+		c.layouts.RecordLockAttempt(c.client, file)
+	}
 	return &nfs4.LockResult{StateID: c.current.stateID, Denied: denied}, err
 }
 
