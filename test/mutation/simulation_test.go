@@ -21,7 +21,7 @@ var simulationMutations = []mutation{
 	newHostMutation("repeat a revoked write after another client's change", "TestFailingHostsKeepInvariants", "no late write", repeatLateWrites),
 	newHostMutation("overlook another client's write grant", "TestFailingHostsKeepInvariants", "append overwrites nothing", ignoreOtherWriter),
 	newHostMutation("reserve no grant for unfinished writes", "TestContendingHostsKeepInvariants", "no error while connected", reserveNoGrant),
-	newHostMutation("cover a tail that an unavailable mirror lacks", "TestHostsKeepInvariantsWhenSourceOfTailFails", "read data stays",
+	newHostMutation("cover a tail that an unavailable mirror lacks", "TestHostsKeepInvariantsWhenSourceOfTailFails", "append whole and once",
 		patch{recoveryDirectory + "append.go", "isConclusive || !f.MayHaveSavedTail", "isConclusive"}),
 	newHostMutation("hide the removal of a tail from its writer", "TestHostsKeepInvariantsWhenSourceOfTailFails", "no saved byte lost",
 		patch{recoveryDirectory + "append.go", "f.recordRemovedTail()", ""}),

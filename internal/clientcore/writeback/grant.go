@@ -142,19 +142,15 @@ func (s *State) EndGrant() {
 	}
 	// The server may remove an incomplete append before the next grant.
 	s.writtenCount = s.countFinalRecords()
-	if s.isRolledBack {
-		s.writtenCount = 0
-		s.isRolledBack = false
-		for index := range s.records {
-			s.records[index].isInFile = false
-			s.records[index].isWritten = false
-		}
-	}
 	s.announced = 0
 	for index := s.writtenCount; index < s.startedCount; index++ {
-		s.records[index].isWritten = s.records[index].isInFile
+		s.records[index].isWritten = false
 	}
 	s.startedCount = s.writtenCount
+	if s.isRolledBack {
+		s.repeatRecordsFrom(0)
+		s.isRolledBack = false
+	}
 	s.phase = phaseNoGrant
 	s.RequestSave(s.GetLast())
 }

@@ -1,36 +1,47 @@
 package writeback
 
-import "github.com/marrick-sequencing/mirrorfs/internal/platform/bufferpool"
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/bufferpool"
+)
 
 // While a mirror is unavailable, the server cannot tell whether it has the bytes beyond
 // the size. It removes them before the next grant, even if they belong to written records.
 
-// repeatWritesBeyond makes the written bytes from fileSize on pending again, under a consecutive grant.
-// The bytes before fileSize are not repeated, because that would undo a later overwrite for a while.
+// repeatWritesBeyond repeats the written records from the first that ends beyond fileSize, under a consecutive grant.
 func (s *State) repeatWritesBeyond(fileSize uint64) {
-	for index := s.writtenCount - 1; index >= 0; index-- {
-		written := &s.records[index]
-		written.isInFile = written.getEnd() <= fileSize
-		if written.isInFile {
-			continue
-		}
-		if written.offset < fileSize {
-			s.trimRecord(written, fileSize)
-		}
-		written.isWritten = false
-		s.writtenCount = index
-		s.startedCount = index
+	if index := slices.IndexFunc(s.records[:s.writtenCount], func(r record) bool { return r.getEnd() > fileSize }); index >= 0 {
+		s.repeatRecordsFrom(index)
 	}
 }
 
-// trimRecord drops the bytes before offset. It leaves the old buffer, which
-// an abandoned request may still read, to the garbage collector.
-func (s *State) trimRecord(trimmed *record, offset uint64) {
-	remaining := trimmed.data[offset-trimmed.offset:]
-	data := append(bufferpool.Allocate(len(remaining)), remaining...)
-	s.memorySize += int64(cap(data) - cap(trimmed.data))
-	trimmed.offset = offset
-	trimmed.data = data
+// repeatRecordsFrom makes the written records from firstIndex on pending again. Each takes
+// the bytes of the later records that overlap it, which a reader may have seen already.
+func (s *State) repeatRecordsFrom(firstIndex int) {
+	for index := firstIndex; index < s.writtenCount; index++ {
+		repeated := &s.records[index]
+		repeated.isWritten = false
+		for _, later := range s.records[index+1:] {
+			if later.wasStarted && repeated.overlaps(later.offset, later.getEnd()) {
+				s.detachData(repeated)
+				offset := max(repeated.offset, later.offset)
+				copy(repeated.data[offset-repeated.offset:], later.data[offset-later.offset:])
+			}
+		}
+	}
+	s.writtenCount = firstIndex
+	s.startedCount = firstIndex
+}
+
+// detachData replaces a buffer that an abandoned request may still read, and leaves that to the garbage collector.
+func (s *State) detachData(detached *record) {
+	if detached.wasAbandoned {
+		data := append(bufferpool.Allocate(len(detached.data)), detached.data...)
+		s.memorySize += int64(cap(data) - cap(detached.data))
+		detached.data = data
+		detached.wasAbandoned = false
+	}
 }
 
 // hasSupersededPrefix reports whether another client's change has followed the written records.

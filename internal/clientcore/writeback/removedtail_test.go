@@ -8,24 +8,25 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-func TestOnlyRemovedBytesAreRepeated(t *testing.T) {
-	s := newGrantedState(0)
-	for _, data := range []string{"abcdef", "XY"} {
-		writeAll(s, 0, []byte(data))
-		s.FinishWrite(requireStart(t, s).Sequence, Written)
-		s.RecordSize = 2 // The overwrite is then a whole block, which waits for no commit.
-	}
-	s.RefuseCommit()
-	s.EndGrant()
+func TestRepeatedRecordDoesNotUndoALaterOverwrite(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		s := newGrantedState(0)
+		for _, data := range []string{"abcdef", "XY"} {
+			writeAll(s, 0, []byte(data))
+			s.FinishWrite(requireStart(t, s).Sequence, Written)
+			s.RecordSize = 2 // The overwrite is then a whole block, which waits for no commit.
+		}
+		s.RefuseCommit()
+		fileSize := uint64(4)
+		if isRolledBack {
+			require.True(t, s.RepeatWrittenRecords())
+			fileSize = 6
+		}
+		s.EndGrant()
 
-	require.Equal(t, Kept, s.BeginGrant(consecutiveGrant, 4))
-	repeated := requireStart(t, s)
-	require.Equal(t, Write{Sequence: 1, Offset: 4, Data: []byte("ef")}, repeated)
-	requireNoStart(t, s)
-	s.FinishWrite(repeated.Sequence, Written)
-	require.Equal(t, 2, s.GetCommittable().Count)
-	s.ApplyCommit(s.GetLast())
-	require.Zero(t, s.GetMemorySize())
+		require.Equal(t, Kept, s.BeginGrant(consecutiveGrant, fileSize))
+		require.Equal(t, Write{Sequence: 1, Data: []byte("XYcdef")}, requireStart(t, s))
+	}
 }
 
 func TestSupersededPrefixIsCommittedAloneWithItsEpoch(t *testing.T) {

@@ -82,11 +82,7 @@ func (s *State) startNextRecord() Write {
 	next.writeNumber = s.sentCount
 	s.startedCount++
 	s.inFlightCount++
-	started := Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}
-	for s.startedCount < len(s.records) && s.records[s.startedCount].isInFile {
-		s.startedCount++
-	}
-	return started
+	return Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}
 }
 
 // FinishWrite records the result of a Write. A failure stops the grant: the first attempt

@@ -35,8 +35,6 @@ type record struct {
 	// wasStarted means that data can no longer change.
 	wasStarted bool
 	isWritten  bool
-	// isInFile means that the record stays written even if an earlier one is repeated.
-	isInFile bool
 	// mayHaveLanded means that some attempt was not refused by every mirror.
 	mayHaveLanded bool
 	// wasAbandoned means that an unanswered request may still refer to data.
