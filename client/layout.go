@@ -106,6 +106,8 @@ type layoutState struct {
 	// Until unavailableUntil, reads go through the metadata server, which has refused a layout.
 	unavailableUntil time.Time
 	fetches          [2]layoutFetch
+	// outage is nil since the latest write that reached every mirror directly.
+	outage *mirrorOutage
 }
 
 // getUsable returns a layout that permits new I/O of the given mode, or nil.

@@ -27,9 +27,17 @@ var inFlightWritePool = sync.Pool{New: func() any { return new(inFlightWrite) }}
 func (s *fileState) startWrites() {
 	current := s.layouts.write
 	for current != nil && current.isResolved && s.writes.log.GetInFlightCount() < maxWritesInFlight {
+		needsRelay := s.layouts.needsRelay()
+		if needsRelay && s.writes.log.GetInFlightCount() > 0 {
+			return // Each relayed write takes one of the session's slots, which all files share.
+		}
 		started, found := s.writes.log.StartWrite()
 		if !found {
 			return
+		}
+		if needsRelay {
+			go s.relayWrite(current, current.stateID, started)
+			continue
 		}
 		if chain, found := s.writes.log.StartChain(started); found {
 			go s.writeChain(current, chain)
@@ -62,9 +70,15 @@ func (w *inFlightWrite) CompleteWrite(err error) {
 func (s *fileState) recordWriteOutcome(current *layout, mirrorSequences []object.SignedSequence, err error) {
 	if err == nil {
 		s.update.receipts.AddWrite(current.devices, mirrorSequences)
+		s.layouts.outage = nil
 		return
 	}
 	s.reportFailures(current, getFailures(err))
+	s.layouts.recordUnreachableMirrors(current, getFailures(err))
+	s.releaseFailedLayout()
+}
+
+func (s *fileState) releaseFailedLayout() {
 	if !s.layouts.isReleasing {
 		s.layouts.getFetch(nfs4.IOModeReadWrite).failureCount++
 	}

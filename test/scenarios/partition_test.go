@@ -70,8 +70,7 @@ func TestWritersWithOppositePartitionsConverge(t *testing.T) {
 	}
 }
 
-// Without a spare server neither writer can save, and the first one's reservation ends. A write
-// may then be discarded, but only with an error, and the saved data must remain.
+// Without a spare server, the MDS relays the writes. Both writers finish during their partitions.
 func TestLongOppositePartitionsLoseNoSavedData(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
@@ -94,21 +93,38 @@ func TestLongOppositePartitionsLoseNoSavedData(t *testing.T) {
 		harness.WaitUntil(t, "the writer reports an error", hasReported[index].Load)
 	}
 	c.RestartMDS()
-	for index, address := range addresses {
-		dialers[index].Restore(address)
-	}
 	writers.Wait()
 
-	require.NoError(t, writeErrors[1])
-	expected := []byte("xxsaved")
-	if writeErrors[0] != nil {
-		require.ErrorIs(t, writeErrors[0], client.ErrDataLost)
-		c.WaitUntilVerified()
-		if readLogFile(t, c)[0] == '.' {
-			expected[0] = '.'
-		}
-	}
-	c.requireIntact(contentByPath{"log": expected})
+	require.NoError(t, errors.Join(writeErrors[:]...))
+	c.requireIntact(contentByPath{"log": []byte("xxsaved")})
+}
+
+// Each recall cancels the hung write, so no single call lasts until its timeout.
+func TestContendedAppendSurvivesSilentMirror(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	var dialer harness.Dialer
+	file, err := c.NewClient(client.Options{DialContext: dialer.DialContext}).OpenFile(t.Context(), "log", os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC, 0o644)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("first"))
+	require.NoError(t, err)
+
+	address := c.getNode("ds1").NFSAddress
+	dialer.Delay(address)
+	long := generateData(1, 2*mebibyte+1)
+	writeErr := make(chan error, 1)
+	go func() {
+		_, err := file.Write(long)
+		writeErr <- errors.Join(err, file.Close())
+	}()
+	harness.WaitUntil(t, "the write hangs", func() bool { return dialer.CountDelayedBytes(address) > 0 })
+	other, err := c.NewClient(client.Options{}).OpenFile(t.Context(), "log", os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	_, err = other.Write([]byte("last"))
+	require.NoError(t, errors.Join(err, other.Close(), <-writeErr))
+
+	dialer.Restore(address)
+	c.requireIntact(contentByPath{"log": slices.Concat([]byte("first"), long, []byte("last"))})
 }
 
 // Scenario 1: errors on every mirror still yield one source.

@@ -128,14 +128,26 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	defer m.returnModes(entry, writer, nfs4.IOModeAny)
 
 	m.Scheduler.Schedule(entry)
+	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
+		return err
+	}
+	_, err = m.recordWrite(file, offset+uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
+	return err
+}
+
+// writeMirrors writes data under the grant of writer, and records the receipts or the errors. It releases
+// the entry's lock meanwhile. It returns recovery.ErrMustWait if the write must be repeated under a new grant.
+func (m *Manager) writeMirrors(ctx context.Context, entry *filestate.Entry, writer clientstate.Key, grant recovery.Grant, offset uint64, data []byte) error {
+	file := entry.File
 	m.Files.Suspend(entry)
 	sequences := make([]object.SignedSequence, len(grant.Mirrors))
-	if err = m.Leader.WaitDurable(ctx); err == nil {
+	err := m.Leader.WaitDurable(ctx)
+	if err == nil {
 		err = m.DataServers.WriteWithSequences(ctx, m.describeMirrors(grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite, 0), offset, data, sequences)
 	}
 	m.Files.Resume(entry)
 
-	if err == nil && file.IsHeldBy(writer) {
+	if err == nil && file.IsHeldBy(writer) && file.GrantEpoch == grant.Epoch {
 		receipts := make(nfs4.Receipts, len(sequences))
 		for index, location := range grant.Mirrors {
 			receipts[index] = nfs4.Receipt{Device: makeDeviceID(location.Store, location.Boot), Sequence: sequences[index]}
@@ -144,8 +156,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 			return recovery.ErrMustWait
 		}
 		m.bytesWritten.Add(uint64(len(data)))
-		_, err = m.recordWrite(file, offset+uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
-		return err
+		return nil
 	}
 	var mirrorErr *mirrorio.Error
 	if errors.As(err, &mirrorErr) {

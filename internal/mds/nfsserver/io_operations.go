@@ -61,9 +61,18 @@ func (s *Server) getWriteVerifier() (verifier nfs4.Verifier) {
 	return verifier
 }
 
+// authorizeWrite is authorizeIO for a WRITE. Layouts.RelayWrite checks a layout stateid.
+func (c *compound) authorizeWrite(stateID nfs4.StateID) (object.FileID, error) {
+	if !isLayoutStateID(stateID) {
+		return c.authorizeIO(stateID, openstate.ShareWrite)
+	}
+	inode, err := c.getCurrentRegularFile()
+	return inode.ID, err
+}
+
 // writeData is always FILE_SYNC.
 func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
-	file, err := c.authorizeIO(args.StateID, openstate.ShareWrite)
+	file, err := c.authorizeWrite(args.StateID)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +83,9 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	}
 	if args.Offset > object.MaxLength-uint64(len(data)) {
 		return nil, nfs4.ErrFBig
+	}
+	if isLayoutStateID(args.StateID) {
+		return result, c.layouts.RelayWrite(c.ctx, c.client, file, args.StateID, args.Offset, data)
 	}
 	if err := c.namespace.ClearSetIDBits(c.credentials, file); err != nil {
 		return nil, err

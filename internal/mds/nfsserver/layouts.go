@@ -65,5 +65,8 @@ type Layouts interface {
 	// Write stores data durably on all mirrors and updates the size and the
 	// modification time.
 	Write(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error
+	// RelayWrite stores data durably on all mirrors of the client's read-write layout
+	// with stateID. The size and the modification time wait for its layout commit.
+	RelayWrite(ctx context.Context, client clientstate.Key, file object.FileID, stateID nfs4.StateID, offset uint64, data []byte) error
 	GetSpace() (totalBytes, freeBytes uint64)
 }

@@ -160,6 +160,10 @@ func (f *fakeLayouts) Read(_ context.Context, _ clientstate.Key, _ object.FileID
 	return make([]byte, count), false, nil
 }
 
+func (f *fakeLayouts) RelayWrite(context.Context, clientstate.Key, object.FileID, nfs4.StateID, uint64, []byte) error {
+	return nfs4.ErrBadStateID
+}
+
 func (f *fakeLayouts) Write(_ context.Context, client clientstate.Key, file object.FileID, _ uint64, _ []byte) error {
 	f.recordCall(layoutCall{method: "Write", client: client, file: file})
 	return nil

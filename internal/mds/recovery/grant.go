@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -41,7 +42,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	case f.isDataLost():
 		return Grant{}, ErrDataLost
 	case isHolder && f.holder == holderActive:
-		return f.describeGrant(), nil
+		return f.DescribeGrant(), nil
 	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
 		return Grant{}, ErrMustWait
 	case !isHolder && (f.HasIntent() || !f.hasNextGrant(intent.Client)), f.isCopying:
@@ -92,16 +93,24 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	}
 	f.MayHaveSavedTail = f.MayHaveSavedTail || !intent.UsesWriteBack
 	f.recordWriter(intent.Client, previousEpoch)
-	f.consumeReservation(intent.Client)
 	f.IsUnverified, f.extendedHold = true, 0
+	f.consumeReservation(intent)
 	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteInterval), time.Time{}, stalledVersion
 	f.isPauseOptional = f.Evidence != 0
 	f.markChanged()
-	return f.describeGrant(), nil
+	return f.DescribeGrant(), nil
 }
 
-func (f *File) describeGrant() Grant {
+// CanRelayWrite reports whether DescribeGrant still equals the layout that client has. After new evidence,
+// it could omit a lost mirror, or give a restarted one writes that hide its rollback.
+func (f *File) CanRelayWrite(client clientstate.Key) bool {
+	hasNewEvidence := f.Evidence != 0 && !f.isPauseOptional
+	return f.IsHeldBy(client) && (f.holder == holderActive || f.holder == holderRecalled) && !hasNewEvidence
+}
+
+// DescribeGrant returns the layout of the current intent.
+func (f *File) DescribeGrant() Grant {
 	return Grant{
 		Epoch:       f.GrantEpoch,
 		Mirrors:     f.locateAll(f.selectMirrors((*Mirror).ReceivesWrites)),

@@ -7,7 +7,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
-// maxReservedDuration keeps a writer that saves nothing from starving the others.
+// maxReservedDuration keeps a writer that saves nothing from starving the others. One
+// with Intent.UsesWriteBack then gets a longer grant, and any other loses its reservation.
 const maxReservedDuration = 20 * time.Second
 
 // reservation is the part of Record.InterruptedWriter's claim that is not stored.
@@ -85,8 +86,8 @@ func (f *File) hasNextGrant(client clientstate.Key) bool {
 
 // consumeReservation accounts for a grant to client. One grant counts for at most
 // Timing.ReservationTimeout, because a longer wait is an outage and not the writer's fault.
-func (f *File) consumeReservation(client clientstate.Key) {
-	if f.InterruptedWriter != client {
+func (f *File) consumeReservation(intent Intent) {
+	if f.InterruptedWriter != intent.Client {
 		f.reservation = reservation{}
 	} else {
 		now := f.environment.Now()
@@ -94,6 +95,12 @@ func (f *File) consumeReservation(client clientstate.Key) {
 			f.reservation.usedDuration += min(now.Sub(previous), f.timing.ReservationTimeout)
 		}
 		f.reservation.grantTime = now
+	}
+	if intent.UsesWriteBack && f.reservation.usedDuration >= maxReservedDuration {
+		// This client reaches every mirror that the server does, so either no writer could save
+		// anything or recalls cancel its slow writes. Another client's grant would discard them.
+		f.reservation.usedDuration = 0
+		f.ExtendHold(maxReservedDuration)
 	}
 	f.cancelReservation()
 }

@@ -130,3 +130,18 @@ func TestSizeOfUnfinishedWritesIsRecoveredBeforeTheNextWriter(t *testing.T) {
 	require.Equal(t, f.size+1, f.TakeEffects().MinimumSize)
 	f.requireGrant(otherWriter)
 }
+
+func TestConnectedGoClientNeverLosesItsReservation(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	var longestHold time.Duration
+	for start := f.now; f.now.Sub(start) < 3*maxReservedDuration; {
+		_, err := f.GrantWrite(Intent{Client: writer, UsesWriteBack: true}, nil)
+		require.NoError(t, err)
+		f.AddWaiter(otherWriter)
+		longestHold = max(longestHold, f.Plan().Until.Sub(f.now))
+		f.now = f.now.Add(time.Second)
+		f.ReturnUnfinished(writer)
+		require.Equal(t, writer, f.InterruptedWriter)
+	}
+	require.GreaterOrEqual(t, longestHold, maxReservedDuration)
+}
