@@ -16,9 +16,7 @@ Each fault below was confirmed by a test that failed before its fix. Most lay be
 
 ## What remains
 
-- A writer that can save nothing for 20 s loses its unsaved writes, with an error, once another client gets a grant. The
-  first release repeated them. Only durable write ranges at the MDS could restore that safely.
-- Continued grace can leave a live client 10 s, which is less than the lease that RFC 8881 section 8.4.2.1 asks for. An idle
-  Linux host could miss it after repeated restarts. This was not reproduced.
+- Since fixed: a writer that could save nothing for 20 s [lost its unsaved writes](write-relay.md), and continued grace could
+  leave [an idle Linux host](per-client-grace.md) only 10 s.
 - `cp` needs quota for both copies while it replaces a file.
 - `wait` does not wait for a lost flush, which only a user can repair. `status` and `explain` show it.

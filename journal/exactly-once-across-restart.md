@@ -42,8 +42,9 @@ encode a retry afresh.
 - The compound must have exactly one such change, and otherwise only filehandle operations, LOOKUP,
   LOOKUPP, ACCESS and GETATTR. Those run again. At first they failed if their file had been removed
   since, which reported an error for a change that had succeeded; the independent checker found that.
-- Records of a session that has ended are deleted by the second hourly sweep. A client that is cut
-  off for more than an hour can repeat a change.
+- Records of a session that has ended are deleted by the second hourly sweep. BADSESSION then proves nothing, so the
+  Go client fails a change with `EIO` instead of repeating it an hour after its first attempt. It does so after an
+  MDS outage of that length too, which it cannot tell apart. Linux repeats the change.
 - OPEN returns state, so it cannot be answered on a lost session. The first design relied on the
   exclusive verifier. The independent checker showed the gap: if another client removes the file
   before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its
@@ -80,3 +81,6 @@ The unlinked replacement had a new inode number, although other clients had seen
   the old number. Its OPEN lacks `OPEN4_RESULT_PRESERVE_UNLINKED`, and the Go client then fails a readable open's I/O
   with `ESTALE`, as it does for any deleted file after an expiry. Failing the OPEN itself was rejected, because the
   kernel repeats an open after `ESTALE`, which would create the name twice.
+
+That history is linearizable: the create, the other client's calls, and then I/O on a file whose open the expiry had ended. The same
+happens if the reply arrives just before the partition. Only Linux reads an empty file where it should get `ESTALE`.

@@ -79,6 +79,10 @@ CREATE_SESSION clears that. Only whole steps of a ninth of the period count, eac
 was rejected: an MDS that crashes every few seconds would use up the grace of a live client that is backing off. A
 client that reconnects within the first step causes no write, so a reclaim storm still needs no commit.
 
+The terms add up to a whole period, but the last can be 10 s, which is less than the lease that RFC 8881 §8.4.2.1 requires. An idle Linux
+host renews every 60 s and could miss them all, so it gets a whole period in each term again. A dead one therefore delays its files after
+each restart. The Go client renews every 5 s, which is less than a step, and keeps the continued period.
+
 ## Missing reclaims of live clients
 
 Three mounts with 32 writers each ran through 12 restarts. The table counts the intents filed as missing reclaims.

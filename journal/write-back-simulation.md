@@ -60,6 +60,8 @@ of a pending append only from a stored record.
 
 ## Limits that remain
 
+The first two, and the exemptions for appends above, have since been [removed](uncommitted-tails.md).
+
 **An MDS restart during such a copy.** No `ApplyCopy` runs, and the next round sees a pending append that every mirror's
 length covers. A client may have all acknowledgments in that state, so it cannot be removed. The fix is a durable flag in
 `PendingAppend`, set when the append stays pending at the choice of a source and cleared by a grant. An MDS that loads a

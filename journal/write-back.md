@@ -22,6 +22,8 @@ between its two grants.
    no truncate, it consists of whole appends, and none of it is in the file. Otherwise it is discarded with an error.
 6. **A client that returns its layout with unsaved writes asks for the next grant.** Other writers and truncates wait.
 
+Rule 3 has since got [an exception](uncommitted-tails.md), and a [relay](write-relay.md) has replaced the limit of 20 s below.
+
 ## Argument
 
 Grants and truncates of a file are totally ordered by their epochs. Let write W return under grant G, and let change C
