@@ -2,12 +2,14 @@ package mirrorio
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 )
@@ -32,4 +34,29 @@ func TestSilenceTimeoutGrowsByTheDurationOfKeepalives(t *testing.T) {
 		require.ErrorIs(t, pool.call(t.Context(), "server", nfs3.ProcedureWrite, new(nfs3.WriteArgs), new(nfs3.WriteResult), nil), ErrNoProgress)
 		require.WithinDuration(t, expectedTime, time.Now(), 2*watchdogTick)
 	})
+}
+
+func TestConnectionHasALimitedRetransmissionTimeout(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	transport, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	pool := NewPool(func(context.Context, string, string) (net.Conn, error) { return transport, nil })
+	defer pool.Close()
+	c, err := pool.getConnection("server")
+	require.NoError(t, err)
+	<-c.dialed
+
+	socket, err := transport.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	var milliseconds int
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		milliseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	}))
+	if errors.Is(err, unix.ENOPROTOOPT) {
+		t.Skip("the kernel lacks TCP_RTO_MAX_MS")
+	}
+	require.NoError(t, err)
+	require.EqualValues(t, maxRetransmissionTimeout.Milliseconds(), milliseconds)
 }

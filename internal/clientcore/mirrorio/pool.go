@@ -151,6 +151,7 @@ func (p *Pool) connect(address string, c *connection, wasSilent bool) {
 	var conn *rpc.Conn
 	transport, err := p.dial(ctx, "tcp", address)
 	if err == nil {
+		limitLossRecovery(transport)
 		if conn = rpc.Start(transport, rpc.Config{}); wasSilent {
 			err = conn.Call(ctx, nullCall)
 		}
