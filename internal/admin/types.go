@@ -183,6 +183,8 @@ type DataServer struct {
 	IsSlow bool `json:"slow"`
 	// IsFull is true while the server refuses writes for lack of space.
 	IsFull bool `json:"full"`
+	// IsWitnessed is true while the server has sequence witnesses.
+	IsWitnessed bool `json:"witnessed"`
 	// IsEmpty is true if the server is draining or dead and no file has a mirror on it.
 	IsEmpty bool `json:"empty"`
 }

@@ -64,7 +64,7 @@ func (c *nfsConnection) dispatchCall(ctx context.Context, request *rpc.Request) 
 	case nfs3.ProcedureWriteVector:
 		c.serveWriteVector(ctx, request)
 	case nfs3.ProcedureCommit:
-		c.serveCommit(request)
+		c.serveCommit(ctx, request)
 	default:
 		request.Reject(rpc.ErrProcedureUnavailable)
 	}
@@ -147,6 +147,9 @@ func (c *nfsConnection) writeAndReply(ctx context.Context, request *rpc.Request,
 		if err = c.flushes.beginWrite(request, handle); err == nil {
 			err = c.writeObject(ctx, request, handle, extents, stability)
 		}
+		if err == nil && stability != nfs3.Unstable {
+			err = c.awaitWitnesses(ctx, request)
+		}
 		err = c.flushes.endWrite(request, handle, stability == nfs3.Unstable, err)
 	}
 	if errors.Is(err, errConnectionAbandoned) {
@@ -204,7 +207,7 @@ func (c *nfsConnection) newWriteCall(request *rpc.Request, handle filehandle.Han
 	return writeCall{transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args, object: handle.Object}
 }
 
-func (c *nfsConnection) serveCommit(request *rpc.Request) {
+func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 	var args nfs3.CommitArgs
 	decoder := xdr.NewDecoder(request.Args)
 	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
@@ -212,13 +215,25 @@ func (c *nfsConnection) serveCommit(request *rpc.Request) {
 	}
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
-		startTime := c.throttle.BeginClientIO()
-		err = c.flushes.trackCommit(request, handle, func() error { return c.store.Commit(handle.Object, convertToAccess(handle)) })
-		c.endClientIO(&c.latencies.commit, startTime)
+		err = c.flushes.trackCommit(request, handle, func() error {
+			if err := c.commitObject(handle); err != nil {
+				return err
+			}
+			return c.awaitWitnesses(ctx, request)
+		})
+	}
+	if errors.Is(err, errConnectionAbandoned) {
+		request.Drop()
+		return
 	}
 	result := nfs3.CommitResult{Status: convertToStatus(err), Verifier: c.getVerifier()}
 	result.CodeXDR(request.BeginReply())
 	request.SendReply()
+}
+
+func (s *server) commitObject(handle filehandle.Handle) error {
+	defer s.endClientIO(&s.latencies.commit, s.throttle.BeginClientIO())
+	return s.store.Commit(handle.Object, convertToAccess(handle))
 }
 
 // getVerifier returns the boot ID. Unstable writes are lost only with the run,

@@ -19,6 +19,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/sequencewitness"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
@@ -53,6 +54,9 @@ type server struct {
 	// requestMemory is for NFS connections only, so that control calls never wait behind client data.
 	requestMemory    *rpc.MemoryPool
 	copySourceMemory *rpc.MemoryPool
+
+	sequenceRecords  *sequencewitness.Records
+	sequenceReporter *sequencewitness.Reporter
 
 	// lastProbeTime is the time of the last accepted probe, or nil.
 	lastProbeTime atomic.Pointer[time.Time]
@@ -121,6 +125,9 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
 	})
 	defer s.copies.Close()
+	s.sequenceRecords = sequencewitness.NewRecords(s.witnesses.fileSystem, config.Directory)
+	s.sequenceReporter = sequencewitness.NewReporter(store, config.Key.ClientTLSConfig())
+	defer s.sequenceReporter.Close()
 	defer config.Monitoring.Register(s)()
 	config.Logger.Info("data server started", "name", config.Name, "store", store.GetID(), "boot", boot,
 		"nfs_address", config.AdvertisedNFSAddress, "control_address", config.AdvertisedControlAddress)

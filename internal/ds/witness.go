@@ -2,42 +2,21 @@ package ds
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 const witnessFormatVersion = 1
 
-// witnessFile is the content of the file witness-LINEAGE.
-type witnessFile struct{ record witness.Record }
-
-// CodeXDR implements xdr.Value.
-func (v *witnessFile) CodeXDR(c *xdr.Codec) {
-	version := uint32(witnessFormatVersion)
-	if xdr.Uint32(c, &version); version != witnessFormatVersion {
-		c.Fail(fmt.Errorf("witness format version %d, expected %d", version, witnessFormatVersion))
-	}
-	v.record.CodeXDR(c)
-	expectedChecksum := xxh3.Hash(xdr.Marshal(&v.record))
-	checksum := expectedChecksum
-	if xdr.Uint64(c, &checksum); checksum != expectedChecksum {
-		c.Fail(fmt.Errorf("checksum %#x, expected %#x", checksum, expectedChecksum))
-	}
-}
-
-// witnessStore holds the witness records. They are outside the object store, because a write there
-// before the admission would advance the sequence number that reveals a rollback.
+// witnessStore holds the records for the members of the metadata server, each in the file witness-LINEAGE.
 type witnessStore struct {
 	fileSystem vfs.FS
 	directory  string
@@ -58,13 +37,14 @@ func (w *witnessStore) mergeRecord(update witness.Record) (witness.Record, error
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	path := w.fileSystem.PathJoin(w.directory, fmt.Sprintf("witness-%016x", update.LineageID))
-	stored, err := w.readRecord(path)
-	if err != nil {
-		return witness.Record{}, fmt.Errorf("read %s: %w", path, err)
+	file := recordfile.File{FileSystem: w.fileSystem, Path: path, FormatVersion: witnessFormatVersion}
+	var stored witness.Record
+	if err := file.ReadRecord(&stored); err != nil {
+		return witness.Record{}, err
 	}
 	merged := update.Merge(stored)
 	if merged != w.durable {
-		if err := durabledir.ReplaceLockedFile(w.fileSystem, path, xdr.Marshal(&witnessFile{merged})); err != nil {
+		if err := file.ReplaceRecord(&merged); err != nil {
 			return witness.Record{}, err
 		}
 		w.durable = merged
@@ -72,26 +52,38 @@ func (w *witnessStore) mergeRecord(update witness.Record) (witness.Record, error
 	return merged, nil
 }
 
-// readRecord returns the zero record if path does not exist.
-func (w *witnessStore) readRecord(path string) (witness.Record, error) {
-	file, err := w.fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return witness.Record{}, nil
-	} else if err != nil {
-		return witness.Record{}, err
+func (s *server) checkStoreID(expected object.StoreID) error {
+	if expected != s.store.GetID() {
+		return fmt.Errorf("store is %016x, expected %016x", s.store.GetID(), expected)
 	}
-	defer file.Close()
-	var stored witnessFile
-	content, err := io.ReadAll(file)
-	if err == nil {
-		err = xdr.Unmarshal(content, &stored)
-	}
-	return stored.record, err
+	return nil
 }
 
 func (s controlService) MergeWitnessRecord(_ context.Context, request control.WitnessRequest) (witness.Record, error) {
-	if request.Store != s.store.GetID() {
-		return witness.Record{}, fmt.Errorf("store is %016x, expected %016x", s.store.GetID(), request.Store)
+	if err := s.checkStoreID(request.Store); err != nil {
+		return witness.Record{}, err
 	}
 	return s.witnesses.mergeRecord(request.Record)
+}
+
+func (s controlService) MergeSequence(_ context.Context, update control.SequenceRecord) (control.SequenceRecord, error) {
+	if err := s.checkStoreID(update.Witness); err != nil {
+		return control.SequenceRecord{}, err
+	}
+	return s.sequenceRecords.MergeSequence(update)
+}
+
+func (s controlService) AssignWitnesses(_ context.Context, assignment control.WitnessAssignment) (control.AssignmentReply, error) {
+	if err := s.admission.checkHeader(assignment.Header); err != nil {
+		return control.AssignmentReply{}, err
+	}
+	return s.sequenceReporter.AssignWitnesses(assignment)
+}
+
+// awaitWitnesses must precede a reply that tells a client that its writes are durable. Only Linux hosts wait.
+func (s *server) awaitWitnesses(ctx context.Context, request *rpc.Request) error {
+	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); isLinuxWriter && s.sequenceReporter.AwaitRecord(ctx) != nil {
+		return errConnectionAbandoned
+	}
+	return nil
 }

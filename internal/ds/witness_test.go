@@ -1,14 +1,14 @@
 package ds
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 func TestWitnessRecordSurvivesPowerLossAndDelayedWrites(t *testing.T) {
@@ -27,10 +27,15 @@ func TestWitnessRecordSurvivesPowerLossAndDelayedWrites(t *testing.T) {
 }
 
 func TestDamagedWitnessRecordGivesNoAnswer(t *testing.T) {
-	disk := vfs.NewMem()
-	content := xdr.Marshal(&witnessFile{})
+	directory := t.TempDir()
+	store := newWitnessStore(Config{Directory: directory})
+	_, err := store.mergeRecord(witness.Record{ElectionTerm: 1})
+	require.NoError(t, err)
+	path := filepath.Join(directory, "witness-0000000000000000")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
 	content[len(content)/2] ^= 1
-	require.NoError(t, durabledir.ReplaceLockedFile(disk, "/witness-0000000000000000", content))
-	_, err := newWitnessStore(Config{FileSystem: disk, Directory: "/"}).mergeRecord(witness.Record{})
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	_, err = store.mergeRecord(witness.Record{})
 	require.ErrorContains(t, err, "checksum")
 }

@@ -83,8 +83,15 @@ func (c *client) writeBlocks() {
 	}
 	epoch := c.grant.Epoch
 	var ids []writeID
+	commitOnStore := func(s *store, location recovery.Location) error {
+		err := s.commitWrites(location, epoch)
+		if err == nil && c.isLinux && hasSequenceWitnesses(s.boot) {
+			s.witnessedSequence = max(s.witnessedSequence, s.current.sequence)
+		}
+		return err
+	}
 	commit := func() {
-		c.callMirrors(func(s *store, location recovery.Location) error { return s.commitWrites(location, epoch) }, func() {
+		c.callMirrors(commitOnStore, func() {
 			for _, id := range ids {
 				c.recordSavedWrite(id)
 				if !c.isLinux || c.drawChance(70) {

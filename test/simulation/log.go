@@ -31,6 +31,7 @@ type serverRecord struct {
 	boot          object.BootID
 	sequence      uint64
 	previousBoot  object.BootID
+	confirmedBoot object.BootID
 	bootSequence  uint64
 	rollbackEpoch object.Epoch
 	isDraining    bool

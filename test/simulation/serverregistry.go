@@ -34,7 +34,7 @@ func (m *metadataServer) GetRegistryVersion() uint64 { return m.registryVersion 
 func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 	view, record := m.servers[id-1], &m.state.servers[id-1]
 	return recovery.Server{
-		State: view.state, Boot: record.boot, RollbackEpoch: record.rollbackEpoch,
+		State: view.state, Boot: record.boot, ConfirmedBoot: record.confirmedBoot, RollbackEpoch: record.rollbackEpoch,
 		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining,
 	}
 }
@@ -99,11 +99,13 @@ func (m *metadataServer) probeStore(s *store) {
 				record.rollbackEpoch, record.sequence = m.AllocateEpoch(), s.bootSequence
 			}
 			record.previousBoot = record.boot
+			record.confirmedBoot = 0
 			record.bootSequence = s.bootSequence
 			record.boot = s.boot
 			s.scheduleProbe()
 		default:
 			s.admittedTerm = m.term
+			m.checkPreviousRun(s, view, record)
 			*view = serverView{state: recovery.ServerUp, isFull: s.isFull, isSlow: s.isSlow}
 			record.sequence = max(record.sequence, s.getDurableDisk().sequence)
 			m.reportDamagedObjects(s)
@@ -202,4 +204,19 @@ func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.Co
 		func(respond func(object.CopyResult, uint64, error)) {
 			m.startTransfer(planned, term, func(reply object.CopyResult, err error) { respond(reply, reply.Sequence, err) })
 		}, onResult)
+}
+
+// hasSequenceWitnesses is false for a quarter of all runs.
+func hasSequenceWitnesses(boot object.BootID) bool { return boot%4 != 0 }
+
+// checkPreviousRun confirms a restart from the second probe on, so that decisions meet both states.
+func (m *metadataServer) checkPreviousRun(s *store, view *serverView, record *serverRecord) {
+	switch {
+	case !hasSequenceWitnesses(record.previousBoot) || record.confirmedBoot != 0:
+	case view.state != recovery.ServerUp:
+		s.scheduleProbe()
+	case s.witnessedSequence <= record.bootSequence:
+		m.count("confirmed restarts")
+		record.confirmedBoot = record.previousBoot
+	}
 }

@@ -27,7 +27,7 @@ var (
 // requiredCounters must all be reached by the default set of schedules.
 var requiredCounters = []string{
 	"accepted reports", "blocked by a recall", "blocked by a server", "blocked by grace", "blocked without a source",
-	"blocked without a target", "checked extra mirrors", "checked reads", "clean reclaims", "completed repairs", "composite sources",
+	"blocked without a target", "checked extra mirrors", "checked reads", "clean reclaims", "completed repairs", "composite sources", "confirmed restarts",
 	"copies cut short by their budget", "copies that outlive their metadata server", "copies: damaged_blocks",
 	"copies: differences", "copies: written_ranges", "corruptions", "crashes that lose a log suffix",
 	"dead verdicts on intact stores", "detected rollbacks", "duplicated messages", "evidence: mirrors differ",

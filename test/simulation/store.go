@@ -109,6 +109,8 @@ type store struct {
 	boot         object.BootID
 	bootSequence uint64
 	admittedTerm uint64
+	// witnessedSequence stands for the records on a quorum of sequence witnesses, which no rollback of this store changes.
+	witnessedSequence uint64
 	// current includes unsynced changes. history holds each synced state; the last is the durable one.
 	current disk
 	history []disk

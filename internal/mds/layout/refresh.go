@@ -25,7 +25,7 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	}
 	err := m.awaitFlushes(ctx, entry, client)
 	if err == nil {
-		err = m.awaitLostWriterFence(ctx, entry)
+		err = m.awaitKnownSize(ctx, entry, client)
 	}
 	if err != nil {
 		m.Files.Unlock(entry)
@@ -54,9 +54,9 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	return entry.File.HasIntent() || len(entry.Barrier.Marks) > 0
 }
 
-func (m *Manager) awaitLostWriterFence(ctx context.Context, entry *filestate.Entry) error {
+func (m *Manager) awaitKnownSize(ctx context.Context, entry *filestate.Entry, client clientstate.Key) error {
 	return m.retryUntilAvailable(ctx, entry, func() error {
-		if entry.File.IsFencingLostWriter() {
+		if entry.File.IsFencingLostWriter() || entry.File.Intent.Client != client && entry.File.IsSavedSizeUnknown() {
 			return recovery.ErrMustWait
 		}
 		return nil
@@ -72,7 +72,7 @@ func (m *Manager) queryWriterStatus(ctx context.Context, entry *filestate.Entry)
 	entry.File.ObserveServers()
 	query, found := entry.File.PlanStatusQuery()
 	if !found {
-		return status, false, nil // Without a reachable mirror, nobody can read the newer data either.
+		return status, false, nil // Every complete mirror is dead, so nobody can read the newer data either.
 	}
 	m.Files.Suspend(entry)
 	status, err = m.queryStatus(ctx, query)

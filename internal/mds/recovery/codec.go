@@ -52,6 +52,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Bool(c, &r.PendingAppend.MayBeCopied)
 		xdr.Slice(c, &r.RemovedTails, maxRemovedTailCount)
 		xdr.Bool(c, &r.MayHaveSavedTail)
+		for index := range r.Mirrors {
+			xdr.Uint64(c, &r.Mirrors[index].LinuxWriteBoot)
+		}
 	} else {
 		r.MayHaveSavedTail = r.IsUnverified
 	}

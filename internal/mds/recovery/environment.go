@@ -27,6 +27,9 @@ type Server struct {
 	State ServerState
 	// Boot is the run that was admitted last.
 	Boot object.BootID
+	// ConfirmedBoot is the run before Boot, if its sequence witnesses have confirmed
+	// that Boot began with every write that it acknowledged to Linux hosts. Otherwise it is zero.
+	ConfirmedBoot object.BootID
 	// RollbackEpoch is when the store was last found to have lost durable writes.
 	RollbackEpoch object.Epoch
 	IsFull        bool

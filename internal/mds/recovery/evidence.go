@@ -149,14 +149,12 @@ func (f *File) SetMirrorCount(count uint32) {
 // ObserveServers accounts for every change of the servers that hold the mirrors.
 func (f *File) ObserveServers() {
 	f.dropFailedExtras()
-	// Every decision about a mirror, and every release of an intent, follows this call.
-	if f.Intent.SavesWithoutCommit {
-		f.RecordWritesWithoutReceipts()
-	}
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
 		server := f.environment.GetServer(mirror.Store)
 		isGranted := f.HasIntent() && mirror.ReceivesWrites()
+		// Every decision about a mirror, and every release of an intent, follows this call.
+		f.trackLinuxWrites(mirror, server)
 		if server.RollbackEpoch > mirror.RollbackEpoch {
 			mirror.RollbackEpoch = server.RollbackEpoch
 			f.markLost(mirror)

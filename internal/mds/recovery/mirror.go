@@ -47,6 +47,9 @@ type Mirror struct {
 	// HasUnwitnessedWrites means that the admission of an old disk could miss a write that
 	// is saved or was read; see witness.go. It lasts until the mirror is next found complete.
 	HasUnwitnessedWrites bool
+	// LinuxWriteBoot is the latest run that is known to have had all the writes that Linux hosts
+	// saved since the mirror was last found complete. It is zero if there are none.
+	LinuxWriteBoot object.BootID
 	// HasError means that the writer reported an error on this mirror.
 	HasError bool
 	// IsLeaving means that the repair should replace the mirror.

@@ -109,7 +109,7 @@ func (f *File) planVerification() Action {
 func (f *File) markVerified(status object.Status) {
 	for index := range f.Mirrors {
 		f.Mirrors[index].IsSuspect = false
-		f.Mirrors[index].HasUnwitnessedWrites = false
+		f.Mirrors[index].clearUnwitnessedWrites()
 	}
 	if f.Length != status.Length || f.Digest != status.Digest {
 		f.LimitExtras(0)
@@ -194,13 +194,13 @@ func (f *File) checkAgainstRecord(mirror *Mirror) {
 
 // publish records that a fenced mirror holds all saved data.
 func (f *File) publish(mirror *Mirror) {
-	if isCertainlyComplete(mirror) && !mirror.HasError && !mirror.HasUnwitnessedWrites {
+	if isCertainlyComplete(mirror) && !mirror.HasError && !mirror.HasUnwitnessedWrites && mirror.LinuxWriteBoot == 0 {
 		return
 	}
 	mirror.Coverage = CoverageFull
 	mirror.Until = 0
 	mirror.IsSuspect = false
-	mirror.HasUnwitnessedWrites = false
+	mirror.clearUnwitnessedWrites()
 	mirror.HasError = false
 	mirror.UnfencedState = UnfencedState{}
 	f.markChanged()

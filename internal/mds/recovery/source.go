@@ -117,7 +117,7 @@ func (f *File) planRollbackCheck(source *Mirror, isCompared bool) (action Action
 		switch {
 		case !other.isFenced():
 			// An earlier source has unsaved writes that readers may have seen, which no comparison covers.
-			isEarlierSource := other.Serial == f.Source && !other.HasUnwitnessedWrites
+			isEarlierSource := other.Serial == f.Source && !other.HasUnwitnessedWrites && other.LinuxWriteBoot == 0
 			if source.mayHideRollback() && (!isCompared || isEarlierSource) && f.getServer(other).State != ServerDead {
 				return blockOnServer(other), true
 			}

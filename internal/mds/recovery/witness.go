@@ -7,12 +7,38 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // number covers it before it counts as saved, which the receipts in a layout commit ensure.
 // An admitted mirror whose saved writes are all witnessed therefore holds them, and needs
 // no comparison with another mirror. model/rollback_witness.pml checks these rules.
+//
+// Linux sends no receipts. Other data servers record the sequence number of its writes, and
+// are asked after the admission. Those writes are witnessed once Server.ConfirmedBoot says so.
 
 // mayHideRollback reports whether only another mirror can show that m holds all saved writes.
-func (m *Mirror) mayHideRollback() bool { return m.IsSuspect && m.HasUnwitnessedWrites }
+func (m *Mirror) mayHideRollback() bool {
+	return m.IsSuspect && (m.HasUnwitnessedWrites || m.LinuxWriteBoot != 0 && m.LinuxWriteBoot != m.Boot)
+}
 
-// RecordWritesWithoutReceipts records that the holder of the intent saves writes without receipts.
+// clearUnwitnessedWrites follows a fence that found all saved writes on m. Its sequence number covers them.
+func (m *Mirror) clearUnwitnessedWrites() {
+	m.HasUnwitnessedWrites = false
+	m.LinuxWriteBoot = 0
+}
+
+// trackLinuxWrites must precede the update of mirror.Boot, which is the run that the latest layout named.
+func (f *File) trackLinuxWrites(mirror *Mirror, server Server) {
+	if mirror.LinuxWriteBoot == 0 && f.Intent.SavesWithoutCommit && mirror.ReceivesWrites() {
+		mirror.LinuxWriteBoot = mirror.Boot
+		f.markChanged()
+	}
+	if mirror.LinuxWriteBoot != 0 && mirror.LinuxWriteBoot == server.ConfirmedBoot {
+		mirror.LinuxWriteBoot = server.Boot
+		f.markChanged()
+	}
+}
+
+// RecordWritesWithoutReceipts records that the holder of the intent commits writes without receipts.
 func (f *File) RecordWritesWithoutReceipts() {
+	if f.Intent.SavesWithoutCommit {
+		return // trackLinuxWrites accounts for them.
+	}
 	for index := range f.Mirrors {
 		if mirror := &f.Mirrors[index]; mirror.ReceivesWrites() {
 			f.markUnwitnessed(mirror)

@@ -68,3 +68,46 @@ func TestCopiedMirrorCannotRuleOutRollbackByItsWriteCount(t *testing.T) {
 	f.LoseClient(writer)
 	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeA}, f.planPastFences().Blocker)
 }
+
+// confirmRestart makes the witnesses of the previous run of store confirm its disk.
+func (f *fixture) confirmRestart(store object.StoreID) {
+	f.servers[store].ConfirmedBoot = f.servers[store].Boot - 1
+	f.setState(store, ServerUp)
+}
+
+func TestOnlyMirrorWithLinuxWritesServesOnceEachRestartIsConfirmed(t *testing.T) {
+	f := newFileAfterPowerLoss(t, 2, true)
+	f.RecordWritesWithoutReceipts()
+	f.confirmRestart(storeB)
+	require.Equal(t, []object.StoreID{storeB}, f.listReadableStores())
+
+	f.restartServer(storeB)
+	_, err := f.GrantRead()
+	require.ErrorIs(t, err, ErrMustWait)
+	f.confirmRestart(storeB)
+	f.LoseClient(writer)
+	f.requireCopy(object.CopyDifferences, storeB, storeC)
+}
+
+func TestConfirmedRestartDoesNotCoverAnEarlierOne(t *testing.T) {
+	f := newFileAfterPowerLoss(t, 2, true)
+	f.restartServer(storeB)
+	f.restartMetadataServer()
+	f.confirmRestart(storeB)
+	_, err := f.GrantRead()
+	require.ErrorIs(t, err, ErrMustWait)
+}
+
+func TestSizeOfLinuxWritesIsNotTakenFromUnconfirmedMirror(t *testing.T) {
+	require.False(t, newFileAfterPowerLoss(t, 2, false).IsSavedSizeUnknown())
+	f := newFileAfterPowerLoss(t, 2, true)
+	_, found := f.PlanStatusQuery()
+	require.False(t, found)
+	require.True(t, f.IsSavedSizeUnknown())
+	f.LoseClient(writer)
+	require.Equal(t, BlockedByServer, f.planPastFences().Blocker.Cause)
+	require.True(t, f.IsSavedSizeUnknown())
+	f.confirmRestart(storeB)
+	f.requireCopy(object.CopyDifferences, storeB, storeC)
+	require.False(t, f.IsSavedSizeUnknown())
+}

@@ -125,6 +125,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		}
 		if record.Boot != identity.Boot {
 			record.PreviousBoot = record.Boot
+			record.IsPreviousBootConfirmed = false
 			record.BootSequence = identity.BootSequence
 		}
 		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress

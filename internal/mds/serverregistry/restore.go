@@ -45,6 +45,9 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.Store, record.Name, record.FailureDomain = identity.Store, identity.Name, identity.FailureDomain
 	record.NFSAddress, record.ControlAddress = identity.NFSAddress, identity.ControlAddress
 	record.Boot, record.Sequence, record.IsReplaced = identity.Boot, sequence, false
+	// The server may have had other runs and witnesses since the backup.
+	record.Witnesses = sequenceWitnesses{}
+	record.IsPreviousBootConfirmed = false
 	var batch metastore.Batch
 	records.SetValue(&batch, key, &record)
 	leader.Submit(&batch)

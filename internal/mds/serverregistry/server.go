@@ -44,10 +44,16 @@ type serverRecord struct {
 	// PreviousBoot is the run that was admitted before Boot. Its writes up to BootSequence have survived.
 	PreviousBoot object.BootID
 	BootSequence uint64
+	// IsPreviousBootConfirmed means that the witnesses of PreviousBoot know of no write above BootSequence.
+	IsPreviousBootConfirmed bool
+	Witnesses               sequenceWitnesses
 }
 
 // previousBootVersion is the first format version whose server records have a PreviousBoot.
 const previousBootVersion = 4
+
+// witnessesVersion is the first format version whose server records have Witnesses.
+const witnessesVersion = 5
 
 // CodeXDR implements xdr.Value.
 func (r *serverRecord) CodeXDR(c *xdr.Codec) {
@@ -64,6 +70,10 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 	if c.FormatVersion == 0 || c.FormatVersion >= previousBootVersion {
 		xdr.Uint64(c, &r.PreviousBoot)
 		xdr.Uint64(c, &r.BootSequence)
+	}
+	if c.FormatVersion == 0 || c.FormatVersion >= witnessesVersion {
+		xdr.Bool(c, &r.IsPreviousBootConfirmed)
+		r.Witnesses.CodeXDR(c)
 	}
 }
 
@@ -90,6 +100,8 @@ type View struct {
 	EvacuationCount uint64
 	// Version is that of the program at its latest admission in this term, or empty.
 	Version string
+	// HasSequenceWitnesses means that other servers record the writes of Linux hosts to the current run.
+	HasSequenceWitnesses bool
 	// Health is the latest probe reply.
 	Health control.ProbeReply
 
@@ -180,6 +192,10 @@ func (s *server) publish() {
 		Health:            s.health, connection: s.connection, Version: s.version,
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
+	if record.IsPreviousBootConfirmed {
+		view.ConfirmedBoot = record.PreviousBoot
+	}
+	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot
 	previous := s.view.Load()
 	view.EvacuationCount = previous.EvacuationCount
 	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {

@@ -59,22 +59,18 @@ func (r *Registry) RunWitnessSelection() {
 // only to reach minWitnessCount, and none at all before every server has been contacted.
 func selectWitnesses(views []*View) []metastore.Witness {
 	var up, down []*View
-	rankByView := map[*View]int{}
-	countByDomain := map[string]int{}
 	for _, view := range views {
 		switch view.State {
 		case recovery.ServerConnecting:
 			return nil
 		case recovery.ServerUp:
-			rankByView[view] = countByDomain[view.FailureDomain]
-			countByDomain[view.FailureDomain]++
 			up = append(up, view)
 		case recovery.ServerDown:
 			down = append(down, view)
 		case recovery.ServerDead:
 		}
 	}
-	slices.SortStableFunc(up, func(a, b *View) int { return cmp.Compare(rankByView[a], rankByView[b]) })
+	sortAcrossDomains(up)
 	count := min(max(len(up), minWitnessCount), len(up)+len(down), maxWitnessCount)
 	var witnesses []metastore.Witness
 	for _, view := range slices.Concat(up, down)[:count] {
@@ -82,4 +78,15 @@ func selectWitnesses(views []*View) []metastore.Witness {
 	}
 	slices.SortFunc(witnesses, func(a, b metastore.Witness) int { return cmp.Compare(a.ID, b.ID) })
 	return witnesses
+}
+
+// sortAcrossDomains puts the first view of each failure domain first, then the second of each, and so on.
+func sortAcrossDomains(views []*View) {
+	rankByView := map[*View]int{}
+	countByDomain := map[string]int{}
+	for _, view := range views {
+		rankByView[view] = countByDomain[view.FailureDomain]
+		countByDomain[view.FailureDomain]++
+	}
+	slices.SortStableFunc(views, func(a, b *View) int { return cmp.Compare(rankByView[a], rankByView[b]) })
 }

@@ -35,6 +35,8 @@ const (
 	procedureQueryFlush
 	procedureReadClock
 	procedureGetVersion
+	procedureAssignWitnesses
+	procedureMergeSequence
 )
 
 const (
@@ -56,6 +58,8 @@ type Service interface {
 	List(context.Context, ListRequest) (ListReply, error)
 	QueryFlush(context.Context, FlushQuery) (object.FlushState, error)
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
+	AssignWitnesses(context.Context, WitnessAssignment) (AssignmentReply, error)
+	MergeSequence(context.Context, SequenceRecord) (SequenceRecord, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
@@ -118,6 +122,10 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.List)
 	case procedureMergeWitnessRecord:
 		serveCall(ctx, call, service.MergeWitnessRecord)
+	case procedureAssignWitnesses:
+		serveCall(ctx, call, service.AssignWitnesses)
+	case procedureMergeSequence:
+		serveCall(ctx, call, service.MergeSequence)
 	case procedureQueryFlush:
 		serveCall(ctx, call, func(ctx context.Context, query FlushQuery) (flushReply, error) {
 			state, err := service.QueryFlush(ctx, query)

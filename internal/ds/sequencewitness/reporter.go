@@ -1,0 +1,188 @@
+// Package sequencewitness records the sequence number of a data server on other data servers.
+//
+// Linux sends the metadata server no receipts, and after fdatasync nothing at all. Without a
+// record elsewhere, a disk that has lost its last acknowledged write could not be told from one
+// that lost power just before that write. The record is not on the metadata server, because
+// Linux hosts keep saving data while that is down. model/sequence_witness.pml checks the rules.
+package sequencewitness
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// stallTimeout is how long writes wait for a quorum before the metadata server is told.
+	stallTimeout = time.Second
+	// callTimeout ends the connection to a witness whose host has lost power.
+	callTimeout = 5 * time.Second
+	retryDelay  = 100 * time.Millisecond
+)
+
+// Subject is the store whose sequence number a Reporter sends.
+type Subject interface {
+	GetID() object.StoreID
+	// GetSequence returns the durable sequence number.
+	GetSequence() uint64
+}
+
+// Reporter sends the sequence number of one run of a store to its witnesses. It is safe for concurrent use.
+type Reporter struct {
+	subject   Subject
+	tlsConfig *tls.Config
+	senders   sync.WaitGroup
+
+	// mutex guards the following fields and those of every witnessSet. changed signals each change of them.
+	mutex   sync.Mutex
+	changed sync.Cond
+	epoch   object.Epoch
+	current *witnessSet
+}
+
+// witnessSet is the state of one assignment.
+type witnessSet struct {
+	witnesses []control.SequenceWitness
+	cancel    context.CancelFunc
+	// recordedSequences is parallel to witnesses.
+	recordedSequences [control.SequenceWitnessCount]uint64
+	requiredSequence  uint64
+	// progressTime is when the quorum last advanced, or began to lag behind requiredSequence.
+	progressTime time.Time
+}
+
+func (s *witnessSet) getQuorumSequence() uint64 {
+	sorted := s.recordedSequences
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)-control.SequenceWitnessQuorum]
+}
+
+func (s *witnessSet) isLagging() bool { return s.getQuorumSequence() < s.requiredSequence }
+
+// NewReporter returns a Reporter without witnesses.
+func NewReporter(subject Subject, tlsConfig *tls.Config) *Reporter {
+	r := &Reporter{subject: subject, tlsConfig: tlsConfig, current: &witnessSet{cancel: func() {}}}
+	r.changed.L = &r.mutex
+	return r
+}
+
+// Close ends all calls to the witnesses. No other method may be running.
+func (r *Reporter) Close() {
+	r.current.cancel()
+	r.senders.Wait()
+}
+
+// AssignWitnesses applies assignment. If it names other stores than before, the waiting
+// writes are released, because the sequence number in the reply covers them.
+func (r *Reporter) AssignWitnesses(assignment control.WitnessAssignment) (control.AssignmentReply, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if assignment.Epoch < r.epoch {
+		return control.AssignmentReply{}, fmt.Errorf("assignment epoch %d, latest epoch %d: %w", assignment.Epoch, r.epoch, control.ErrStale)
+	}
+	r.epoch = assignment.Epoch
+	isSameStore := func(a, b control.SequenceWitness) bool { return a.Store == b.Store }
+	if !slices.EqualFunc(r.current.witnesses, assignment.Witnesses, isSameStore) {
+		r.current.cancel()
+		ctx, cancel := context.WithCancel(context.Background())
+		set := &witnessSet{cancel: cancel}
+		for index := range assignment.Witnesses {
+			r.senders.Go(func() { r.runSender(ctx, set, index) })
+		}
+		r.current = set
+		r.changed.Broadcast()
+	}
+	r.current.witnesses = assignment.Witnesses
+	isStalled := r.current.isLagging() && time.Since(r.current.progressTime) > stallTimeout
+	return control.AssignmentReply{Sequence: r.subject.GetSequence(), IsStalled: isStalled}, nil
+}
+
+// AwaitRecord returns nil once the writes that were durable at its call may be acknowledged.
+func (r *Reporter) AwaitRecord(ctx context.Context) error {
+	sequence := r.subject.GetSequence()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	set := r.current
+	if len(set.witnesses) == 0 {
+		return nil
+	}
+	if !set.isLagging() {
+		set.progressTime = time.Now()
+	}
+	if sequence > set.requiredSequence {
+		set.requiredSequence = sequence
+		r.changed.Broadcast()
+	}
+	return r.waitUntil(ctx, func() bool { return r.current != set || set.getQuorumSequence() >= sequence })
+}
+
+// waitUntil needs r.mutex.
+func (r *Reporter) waitUntil(ctx context.Context, condition func() bool) error {
+	defer context.AfterFunc(ctx, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.changed.Broadcast()
+	})()
+	for ctx.Err() == nil && !condition() {
+		r.changed.Wait()
+	}
+	return ctx.Err()
+}
+
+// runSender keeps at most one call to the witness at index in flight, so concurrent writes share its sync.
+func (r *Reporter) runSender(ctx context.Context, set *witnessSet, index int) {
+	for {
+		witness, _, err := r.awaitUpdate(ctx, set, index)
+		if err != nil {
+			return
+		}
+		dialContext, cancel := context.WithTimeout(ctx, callTimeout)
+		client, err := control.Dial(dialContext, witness.Address, r.tlsConfig)
+		cancel()
+		if err == nil {
+			for err == nil {
+				err = r.sendUpdate(ctx, set, index, client)
+			}
+			client.Close()
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// awaitUpdate returns the witness at index, and the required sequence number once that witness lacks it.
+func (r *Reporter) awaitUpdate(ctx context.Context, set *witnessSet, index int) (control.SequenceWitness, uint64, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	err := r.waitUntil(ctx, func() bool { return set.recordedSequences[index] < set.requiredSequence })
+	return set.witnesses[index], set.requiredSequence, err
+}
+
+func (r *Reporter) sendUpdate(ctx context.Context, set *witnessSet, index int, client *control.Client) error {
+	witness, sequence, err := r.awaitUpdate(ctx, set, index)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := client.MergeSequence(ctx, control.SequenceRecord{Witness: witness.Store, Subject: r.subject.GetID(), Sequence: sequence}); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previousSequence := set.getQuorumSequence()
+	set.recordedSequences[index] = sequence
+	if set.getQuorumSequence() > previousSequence {
+		set.progressTime = time.Now()
+		r.changed.Broadcast()
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+package serverregistry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+func TestSequenceWitnessesAreHealthySuccessorsInDistinctDomains(t *testing.T) {
+	var views []*View
+	for index, domain := range "aabbccdd" {
+		views = append(views, &View{Store: object.StoreID(index + 1), FailureDomain: string(domain), Server: recovery.Server{State: recovery.ServerUp}})
+	}
+	require.Equal(t, witnessStores{3, 5, 7}, selectSequenceWitnesses(views, 1))
+	require.Equal(t, witnessStores{7, 1, 3}, selectSequenceWitnesses(views, 6))
+	require.Equal(t, witnessStores{3, 2, 4}, selectSequenceWitnesses(views[:4], 1))
+	views[2].State = recovery.ServerDown
+	views[4].IsSlow = true
+	require.Equal(t, witnessStores{4, 6, 7}, selectSequenceWitnesses(views, 1))
+	require.Zero(t, selectSequenceWitnesses(views[:4], 1))
+}

@@ -1,0 +1,83 @@
+package control
+
+import (
+	"context"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// A DS has SequenceWitnessCount sequence witnesses or none. It writes to a quorum of them
+// and the MDS reads from a quorum, so the two intersect and each tolerates one absent server.
+const (
+	SequenceWitnessCount  = 3
+	SequenceWitnessQuorum = 2
+)
+
+// SequenceWitness is a DS that records the sequence number of another one.
+type SequenceWitness struct {
+	Store   object.StoreID
+	Address string
+}
+
+// CodeXDR implements xdr.Value.
+func (v *SequenceWitness) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Store)
+	xdr.String(c, &v.Address, MaxTextLength)
+}
+
+// WitnessAssignment gives a DS its sequence witnesses. The DS refuses it after one with a higher Epoch.
+type WitnessAssignment struct {
+	Header    Header
+	Epoch     object.Epoch
+	Witnesses []SequenceWitness
+}
+
+// CodeXDR implements xdr.Value.
+func (v *WitnessAssignment) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	xdr.Uint64(c, &v.Epoch)
+	xdr.Slice(c, &v.Witnesses, SequenceWitnessCount)
+	if count := len(v.Witnesses); count != 0 && count != SequenceWitnessCount {
+		c.FailInvalid("sequence witness count", uint32(count))
+	}
+}
+
+// AssignmentReply is the reply to a WitnessAssignment.
+type AssignmentReply struct {
+	// Sequence covers every write that is acknowledged without the assigned witnesses.
+	Sequence uint64
+	// IsStalled means that writes wait because no quorum of the witnesses answers.
+	IsStalled bool
+}
+
+// CodeXDR implements xdr.Value.
+func (v *AssignmentReply) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Sequence)
+	xdr.Bool(c, &v.IsStalled)
+}
+
+// SequenceRecord asks a witness to raise its record of the store Subject to Sequence. Zero only reads it.
+type SequenceRecord struct {
+	// Witness must be the store of the called DS. A wiped disk has another, and so cannot answer for lost records.
+	Witness  object.StoreID
+	Subject  object.StoreID
+	Sequence uint64
+}
+
+// CodeXDR implements xdr.Value.
+func (v *SequenceRecord) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Witness)
+	xdr.Uint64(c, &v.Subject)
+	xdr.Uint64(c, &v.Sequence)
+}
+
+// AssignWitnesses sets the sequence witnesses of the DS. The reply never waits for the disk.
+func (c *Client) AssignWitnesses(ctx context.Context, assignment WitnessAssignment) (AssignmentReply, error) {
+	return callProcedure[AssignmentReply](ctx, c, procedureAssignWitnesses, &assignment, nil)
+}
+
+// MergeSequence returns the witness's record once it durably covers update. It needs no admission.
+func (c *Client) MergeSequence(ctx context.Context, update SequenceRecord) (SequenceRecord, error) {
+	return callProcedure[SequenceRecord](ctx, c, procedureMergeSequence, &update, nil)
+}

@@ -1,0 +1,167 @@
+package kernel
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+const journalName = "journal"
+
+// openJournal is a file with two mirrors that a guest is writing, on data servers that have sequence witnesses.
+type openJournal struct {
+	*mount
+	file            guestFile
+	content         []byte
+	writerName string
+	absentServer    string
+	survivingServer string
+}
+
+func createJournal(t *testing.T, g *guest) *openJournal {
+	j := &openJournal{mount: g.mountNewCluster(t, clustertest.Options{DataServerCount: 4}), content: generateBytes(1, 4*kibibyte)}
+	j.waitForStatus("every data server has witnesses", func(status admin.Status) bool {
+		return !slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool { return !server.IsWitnessed })
+	})
+	j.file = j.createFile(journalName, j.content)
+	j.writerName = j.explainFile(journalName).IntentHolder
+	mirrors := j.explainFile(journalName).Mirrors
+	j.absentServer = mirrors[0].ServerName
+	j.survivingServer = mirrors[1].ServerName
+	// A server in maintenance is never declared dead, which would also end the wait.
+	require.NoError(t, j.cluster.Admin().SetServerState(t.Context(), j.absentServer, admin.ServerMaintenance))
+	return j
+}
+
+// appendData saves length bytes with fdatasync, which sends no LAYOUTCOMMIT.
+func (j *openJournal) appendData(length int) {
+	data := generateBytes(2, length)
+	require.NoError(j.t, j.file.Write(len(j.content), data))
+	require.NoError(j.t, j.file.SyncData())
+	j.content = append(j.content, data...)
+}
+
+func (j *openJournal) applyToNodes(action func(name string) error, names ...string) {
+	for _, name := range names {
+		require.NoError(j.t, action(name))
+	}
+}
+
+// startRead reads the file on another host. The result is an error unless the content is complete.
+func (j *openJournal) startRead() <-chan error {
+	reader := j.cluster.NewClient(client.Options{})
+	return startCall(func() error {
+		ctx, cancel := context.WithTimeout(j.t.Context(), waitTimeout)
+		defer cancel()
+		actual, err := reader.ReadFile(ctx, journalName)
+		if err == nil && !bytes.Equal(actual, j.content) {
+			err = fmt.Errorf("read %d bytes that differ from the %d saved ones", len(actual), len(j.content))
+		}
+		return errors.Join(err, reader.Close())
+	})
+}
+
+// evictWriter ends the grace period of the dead guest, in which it could still report an interrupted flush.
+func (j *openJournal) evictWriter() {
+	_, err := j.cluster.RunCommand("evict", j.writerName)
+	require.NoError(j.t, err)
+}
+
+func TestOnlySurvivorOfTotalCrashServesUnlessItsDiskIsOld(t *testing.T) {
+	runOnVersions(t, []clientVersion{linux612V42, linux61V41}, func(t *testing.T, g *guest) {
+		g.runSubtest(t, "writer_continues", checkWriterContinuesOnSurvivor)
+		g.runSubtest(t, "witnesses_fail", checkWriterContinuesWithoutWitnesses)
+		g.runSubtest(t, "writer_dies", checkSurvivorsAfterDeathOfWriter)
+	})
+}
+
+func checkWriterContinuesOnSurvivor(t *testing.T, g *guest) {
+	j := createJournal(t, g)
+	j.appendData(4 * kibibyte)
+	j.applyToNodes(j.cluster.KillNode, "mds0", j.absentServer, j.survivingServer)
+	j.applyToNodes(j.cluster.StartNode, "mds0", j.survivingServer)
+	startTime := time.Now()
+	j.appendData(4 * kibibyte)
+	t.Logf("the writer continued after %v", time.Since(startTime))
+	require.NoError(t, j.file.Close())
+	j.applyToNodes(j.cluster.StartNode, j.absentServer)
+	j.requireContent(journalName, j.content)
+}
+
+func checkWriterContinuesWithoutWitnesses(t *testing.T, g *guest) {
+	j := createJournal(t, g)
+	otherServers := listServersExcept(j.absentServer, j.survivingServer)
+	j.applyToNodes(j.cluster.KillNode, otherServers...)
+	j.appendData(4 * kibibyte)
+	require.NoError(t, j.file.Close())
+	j.applyToNodes(j.cluster.StartNode, otherServers...)
+	j.requireContent(journalName, j.content)
+}
+
+func listServersExcept(excluded ...string) []string {
+	return slices.DeleteFunc([]string{"ds0", "ds1", "ds2", "ds3"}, func(name string) bool { return slices.Contains(excluded, name) })
+}
+
+// crashAfterAppend saves length bytes and kills every server. It returns a function that
+// takes those bytes from the survivor's disk. The metadata server is down, so no probe reveals them.
+func (j *openJournal) crashAfterAppend(length int) (rollBackSurvivor func()) {
+	survivor, err := j.cluster.GetNode(j.survivingServer)
+	require.NoError(j.t, err)
+	j.applyToNodes(j.cluster.KillNode, "mds0")
+	imageDirectory := survivor.Directory + ".old"
+	j.applyToNodes(j.cluster.PauseNode, survivor.Name)
+	require.NoError(j.t, os.CopyFS(imageDirectory, os.DirFS(survivor.Directory)))
+	j.applyToNodes(j.cluster.ResumeNode, survivor.Name)
+	j.appendData(length)
+	j.applyToNodes(j.cluster.KillNode, listServersExcept()...)
+	return func() {
+		require.NoError(j.t, os.RemoveAll(survivor.Directory))
+		require.NoError(j.t, os.Rename(imageDirectory, survivor.Directory))
+	}
+}
+
+func (j *openJournal) startSurvivors() {
+	j.applyToNodes(j.cluster.StartNode, append(listServersExcept(j.absentServer), "mds0")...)
+	j.evictWriter()
+}
+
+// checkSurvivorsAfterDeathOfWriter kills the guest, which writes to three clusters.
+func checkSurvivorsAfterDeathOfWriter(t *testing.T, g *guest) {
+	const observationPeriod = 2 * time.Second
+	intact := createJournal(t, g)
+	intact.crashAfterAppend(2 * mebibyte)
+	var rolledBack []*openJournal
+	// Linux sends the first length as a stable WRITE, and the second with a COMMIT.
+	for _, length := range []int{4 * kibibyte, 2 * mebibyte} {
+		j := createJournal(t, g)
+		rollBackSurvivor := j.crashAfterAppend(length)
+		rollBackSurvivor()
+		rolledBack = append(rolledBack, j)
+	}
+	g.kill()
+
+	intact.startSurvivors()
+	require.NoError(t, <-intact.startRead())
+	for _, j := range rolledBack {
+		j.startSurvivors()
+		result := j.startRead()
+		select {
+		case err := <-result:
+			t.Fatalf("a read ended with error %v, although no reachable mirror holds the saved data", err)
+		case <-time.After(observationPeriod):
+		}
+		j.applyToNodes(j.cluster.StartNode, j.absentServer)
+		require.NoError(t, <-result)
+	}
+}
