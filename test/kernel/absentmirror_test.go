@@ -19,29 +19,35 @@ import (
 
 const journalName = "journal"
 
-// openJournal is a file with two mirrors that a guest is writing, on data servers that have sequence witnesses.
+// openJournal is a file with two mirrors that a guest is writing, in a cluster of four data servers.
 type openJournal struct {
 	*mount
 	file            guestFile
 	content         []byte
-	writerName string
+	writerName      string
 	absentServer    string
 	survivingServer string
 }
 
 func createJournal(t *testing.T, g *guest) *openJournal {
 	j := &openJournal{mount: g.mountNewCluster(t, clustertest.Options{DataServerCount: 4}), content: generateBytes(1, 4*kibibyte)}
-	j.waitForStatus("every data server has witnesses", func(status admin.Status) bool {
-		return !slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool { return !server.IsWitnessed })
-	})
 	j.file = j.createFile(journalName, j.content)
 	j.writerName = j.explainFile(journalName).IntentHolder
 	mirrors := j.explainFile(journalName).Mirrors
 	j.absentServer = mirrors[0].ServerName
 	j.survivingServer = mirrors[1].ServerName
-	// A server in maintenance is never declared dead, which would also end the wait.
-	require.NoError(t, j.cluster.Admin().SetServerState(t.Context(), j.absentServer, admin.ServerMaintenance))
 	return j
+}
+
+// killMetadataServer first waits for the witnesses, which then cannot change.
+func (j *openJournal) killMetadataServer() {
+	j.waitForStatus("every data server has witnesses", func(status admin.Status) bool {
+		return !slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool { return !server.IsWitnessed })
+	})
+	// A server in maintenance is never declared dead, which would also end the wait.
+	// The reply also shows that the earlier records of the witnesses are durable.
+	require.NoError(j.t, j.cluster.Admin().SetServerState(j.t.Context(), j.absentServer, admin.ServerMaintenance))
+	j.applyToNodes(j.cluster.KillNode, "mds0")
 }
 
 // appendData saves length bytes with fdatasync, which sends no LAYOUTCOMMIT.
@@ -89,7 +95,8 @@ func TestOnlySurvivorOfTotalCrashServesUnlessItsDiskIsOld(t *testing.T) {
 func checkWriterContinuesOnSurvivor(t *testing.T, g *guest) {
 	j := createJournal(t, g)
 	j.appendData(4 * kibibyte)
-	j.applyToNodes(j.cluster.KillNode, "mds0", j.absentServer, j.survivingServer)
+	j.killMetadataServer()
+	j.applyToNodes(j.cluster.KillNode, j.absentServer, j.survivingServer)
 	j.applyToNodes(j.cluster.StartNode, "mds0", j.survivingServer)
 	startTime := time.Now()
 	j.appendData(4 * kibibyte)
@@ -118,7 +125,7 @@ func listServersExcept(excluded ...string) []string {
 func (j *openJournal) crashAfterAppend(length int) (rollBackSurvivor func()) {
 	survivor, err := j.cluster.GetNode(j.survivingServer)
 	require.NoError(j.t, err)
-	j.applyToNodes(j.cluster.KillNode, "mds0")
+	j.killMetadataServer()
 	imageDirectory := survivor.Directory + ".old"
 	j.applyToNodes(j.cluster.PauseNode, survivor.Name)
 	require.NoError(j.t, os.CopyFS(imageDirectory, os.DirFS(survivor.Directory)))
@@ -138,7 +145,8 @@ func (j *openJournal) startSurvivors() {
 
 // checkSurvivorsAfterDeathOfWriter kills the guest, which writes to three clusters.
 func checkSurvivorsAfterDeathOfWriter(t *testing.T, g *guest) {
-	const observationPeriod = 2 * time.Second
+	// The metadata server holds a request for a shorter time, so the reader repeats it.
+	const observationPeriod = 4 * time.Second
 	intact := createJournal(t, g)
 	intact.crashAfterAppend(2 * mebibyte)
 	var rolledBack []*openJournal

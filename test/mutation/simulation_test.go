@@ -39,6 +39,8 @@ var simulationMutations = []mutation{
 		patch{recoveryDirectory + "grant.go", "mirror.Until = f.GrantEpoch", ""}),
 	newSimulationMutation("trust a restarted server", "no saved byte lost",
 		patch{recoveryDirectory + "evidence.go", "mirror.IsSuspect = true", ""}),
+	newSimulationMutation("trust a restart that no witness has confirmed", "no saved byte lost",
+		patch{recoveryDirectory + "witness.go", "m.LinuxWriteBoot != m.Boot", "false"}),
 	newSimulationMutation("skip the comparison after a close", "identical",
 		patch{recoveryDirectory + "plan.go", "!mirror.round.status.HasSameContent(status)", "false"}),
 	newSimulationMutation("skip the size recovery", "size covers the data",

@@ -19,11 +19,16 @@ import (
 // It first waits for interrupted flushes, and for the fence of a lost writer. That writer's locks are already
 // free, and their next holder fetches the attributes before it reads.
 func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error {
+	var err error
 	entry := m.Files.LockIfActive(file)
-	if entry == nil {
-		return nil
+	// A dead writer's file is inactive while its repair waits for a server, and its size may be unknown.
+	if entry == nil && m.HasLostFlush(file) {
+		entry, err = m.Files.Lock(file)
 	}
-	err := m.awaitFlushes(ctx, entry, client)
+	if err != nil || entry == nil {
+		return err
+	}
+	err = m.awaitFlushes(ctx, entry, client)
 	if err == nil {
 		err = m.awaitKnownSize(ctx, entry, client)
 	}

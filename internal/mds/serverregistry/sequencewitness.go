@@ -171,12 +171,12 @@ func (k *witnessKeeper) chooseWitnesses(recorded sequenceWitnesses, boot object.
 	return sequenceWitnesses{}
 }
 
-// selectSequenceWitnesses takes the healthy servers that follow subject in the ring of views,
-// which spreads the load. Servers in distinct failure domains come first.
+// selectSequenceWitnesses takes the reachable servers that follow subject in the ring of views, which
+// spreads the load. Servers in distinct failure domains come first. A quorum does not wait for one slow disk.
 func selectSequenceWitnesses(views []*View, subject object.StoreID) (selected witnessStores) {
 	subjectIndex := slices.IndexFunc(views, func(view *View) bool { return view.Store == subject })
 	ring := slices.DeleteFunc(slices.Concat(views[subjectIndex:], views[:subjectIndex]), func(view *View) bool {
-		return view.Store != subject && (view.State != recovery.ServerUp || view.IsSlow)
+		return view.Store != subject && view.State != recovery.ServerUp
 	})
 	sortAcrossDomains(ring)
 	if others := ring[1:]; len(others) >= len(selected) {

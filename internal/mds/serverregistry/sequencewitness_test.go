@@ -9,7 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-func TestSequenceWitnessesAreHealthySuccessorsInDistinctDomains(t *testing.T) {
+func TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains(t *testing.T) {
 	var views []*View
 	for index, domain := range "aabbccdd" {
 		views = append(views, &View{Store: object.StoreID(index + 1), FailureDomain: string(domain), Server: recovery.Server{State: recovery.ServerUp}})
@@ -18,7 +18,7 @@ func TestSequenceWitnessesAreHealthySuccessorsInDistinctDomains(t *testing.T) {
 	require.Equal(t, witnessStores{7, 1, 3}, selectSequenceWitnesses(views, 6))
 	require.Equal(t, witnessStores{3, 2, 4}, selectSequenceWitnesses(views[:4], 1))
 	views[2].State = recovery.ServerDown
-	views[4].IsSlow = true
+	views[4].State = recovery.ServerDead
 	require.Equal(t, witnessStores{4, 6, 7}, selectSequenceWitnesses(views, 1))
 	require.Zero(t, selectSequenceWitnesses(views[:4], 1))
 }
