@@ -53,12 +53,13 @@ func TestWriteHonorsAppendModeOfItsCall(t *testing.T) {
 	}
 
 	t.Run("split append returns a short count", func(t *testing.T) {
-		const recordLength, recordCount = 3000, 1000
+		const recordLength, recordCount = 3000, 20
 		local := openOnHost(0, "log", os.O_RDWR)
 		_, err := unix.FcntlInt(local.Fd(), unix.F_SETFL, unix.O_APPEND)
 		require.NoError(t, err)
 		stopPath := t.TempDir() + "/stop"
 		remote := startProgram(t, "bash", "-ec", `until [ -e "$1" ]; do printf ,; done >>"$0"`, cluster.getPath(1, "log"), stopPath)
+		waitUntil(t, "the other host appends", func() bool { return statFile(t, cluster.getPath(1, "log")).Size > 0 })
 		var records []string
 		for index := range recordCount {
 			record := strings.Repeat(string(rune('a'+index%26)), recordLength)

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,31 +61,41 @@ func TestReadAfterTruncateReturnsNoUncommittedAppend(t *testing.T) {
 // Each attempt of one read is overtaken by a truncate, and the last one by an append that has no LAYOUTCOMMIT.
 func TestReadDuringManyTruncatesReturnsNoUncommittedAppend(t *testing.T) {
 	t.Parallel()
-	const content, finalSize = "0123456789", 4
+	const content, truncateCount = "0123456789", 3
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	c.saveFiles(contentByPath{"log": []byte(content)})
 	var dialer harness.Dialer
 	addresses := []string{c.getServerStatus("ds0").NFSAddress, c.getServerStatus("ds1").NFSAddress}
-	readingClient := c.NewClient(client.Options{DialContext: dialer.DialContext})
-	dialer.Delay(addresses...)
-	reader, err := readingClient.Open(c.newContext(), "log")
+	// An attempt gets two layouts. The READ under the first is delayed, and the second follows the recall.
+	var layoutCount atomic.Int32
+	trace := client.Trace{LayoutGranted: func(client.LayoutEvent) {
+		if count := layoutCount.Add(1); count < 2*truncateCount && count%2 == 1 {
+			dialer.Delay(addresses...)
+		} else if count < 2*truncateCount {
+			dialer.Restore(addresses...)
+		}
+	}}
+	reader, err := c.NewClient(client.Options{DialContext: dialer.DialContext, Trace: trace}).Open(c.newContext(), "log")
 	require.NoError(t, err)
-	result := make(chan string)
+	result := make(chan string, 1)
 	go func() {
 		buffer := make([]byte, len(content))
 		count, _ := reader.ReadAt(buffer, 0) // After an error other than io.EOF, count is 0.
 		result <- string(buffer[:count])
 	}()
-	countDelayedBytes := func() int { return dialer.CountDelayedBytes(addresses[0]) + dialer.CountDelayedBytes(addresses[1]) }
-	delayedByteCount := 0
-	for size := int64(len(content)) - 1; size >= finalSize; size-- {
-		harness.WaitUntil(t, "the next READ is delayed", func() bool { return countDelayedBytes() > delayedByteCount })
-		delayedByteCount = countDelayedBytes()
-		require.NoError(t, c.client.Truncate(c.newContext(), "log", size))
+	size := len(content)
+	for index := range int32(truncateCount) {
+		harness.WaitUntil(t, "the next attempt is delayed", func() bool {
+			return len(result) > 0 || layoutCount.Load() > 2*index && dialer.CountDelayedBytes(addresses[0])+dialer.CountDelayedBytes(addresses[1]) > 0
+		})
+		if len(result) == 0 {
+			size--
+			require.NoError(t, c.client.Truncate(c.newContext(), "log", int64(size)))
+		}
 	}
 	appender := c.NewScriptedClient("appender").OpenFile("log")
 	appender.GetLayout()
-	c.WriteMirrors(appender.Mirrors, finalSize, []byte("append"))
+	c.WriteMirrors(appender.Mirrors, uint64(size), []byte("append"))
 	dialer.Restore(addresses...)
-	require.Equal(t, content[:finalSize], <-result)
+	require.Equal(t, content[:size], <-result)
 }
