@@ -31,6 +31,7 @@ func newOperatorServer(s *service) *operatorServer {
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
 		Members: members, Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash,
+		AwaitInvalidations: s.nfs.AwaitInvalidations,
 	}
 	return &operatorServer{service: s, backend: backend, connections: make(chan net.Conn)}
 }

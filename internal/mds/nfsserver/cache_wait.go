@@ -109,3 +109,10 @@ func (c *compound) beginCacheWaits() (finish func(durabilityErr error)) {
 		}()
 	}
 }
+
+// AwaitInvalidations returns once no client caches a value from before the call. It follows a change that has no NFS reply.
+func (s *Server) AwaitInvalidations() {
+	var delivered coherence.Position
+	s.cacheLeases.AwaitAcknowledgments(s.cacheLeases.BeginWaits(s.cacheLeases.ListWaitingFiles(), delivered), delivered)
+	time.Sleep(time.Until(s.cacheLeases.GetInheritedExpiry()))
+}

@@ -38,6 +38,8 @@ type Backend struct {
 	Repairs      *repair.Scheduler
 	Layouts      *layout.Manager
 	Trash        *trash.Collector
+	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
+	AwaitInvalidations func()
 }
 
 var _ admin.Backend = (*Backend)(nil)

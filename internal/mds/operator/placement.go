@@ -58,6 +58,7 @@ func (b *Backend) SetMirrorCount(ctx context.Context, path string, count uint32)
 		err = fmt.Errorf("%w: %q is not a regular file or a directory", admin.ErrBadRequest, path)
 	default:
 		err = b.setInodeMirrorCount(inode.ID, inode.Type, count)
+		b.AwaitInvalidations()
 	}
 	return b.finishCall(ctx, err)
 }

@@ -77,6 +77,7 @@ func (b *Backend) RestoreTrash(ctx context.Context, restorations []admin.Restora
 			results[index].Failure = err.Error()
 		}
 	}
+	b.AwaitInvalidations()
 	return results, b.finishCall(ctx, nil)
 }
 
