@@ -39,6 +39,8 @@ type layout struct {
 	epochs                 object.GrantEpochs
 	// fileSize is the size of the file at the grant.
 	fileSize uint64
+	// sizeLimit is the length of the layout; see sizelimit.go.
+	sizeLimit uint64
 	// devices and mirrors are parallel, most efficient first.
 	devices []nfs4.DeviceID
 	mirrors []mirrorio.Mirror
@@ -56,8 +58,8 @@ type layout struct {
 }
 
 func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
-	if len(result.Layouts) != 1 || result.Layouts[0].Offset != 0 || result.Layouts[0].Length != nfs4.LengthToEOF {
-		return nil, fmt.Errorf("layout with %d segments is not one whole-file segment: %w", len(result.Layouts), syscall.EPROTO)
+	if len(result.Layouts) != 1 || result.Layouts[0].Offset != 0 {
+		return nil, fmt.Errorf("layout with %d segments is not one segment at offset 0: %w", len(result.Layouts), syscall.EPROTO)
 	}
 	wire := &result.Layouts[0]
 	mirrors := wire.FlexFiles.Mirrors
@@ -77,6 +79,7 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 		epochs:     nfs4.DecodeGrantEpochs(epoch, first.StateID),
 		stateID:    result.StateID,
 		fileSize:   fileSize,
+		sizeLimit:  wire.Length,
 		isWritable: wire.IOMode == nfs4.IOModeReadWrite,
 		isReadable: wire.IOMode == nfs4.IOModeRead || wire.FlexFiles.Flags&nfs4.FlexFilesNoReadIO == 0,
 		devices:    make([]nfs4.DeviceID, len(mirrors)),
@@ -138,7 +141,7 @@ func (l *layoutState) adoptStateID(stateID nfs4.StateID) {
 
 // acceptLayout installs a granted layout if the file can use it. Ignoring a grant
 // is safe: the server takes it back at the last close, or with a recall.
-func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool) error {
+func (s *fileState) acceptLayout(args *nfs4.LayoutGetArgs, result *nfs4.LayoutGetResult, isSizeKnown bool) error {
 	l := &s.layouts
 	if l.isReleasing {
 		return nil
@@ -161,6 +164,10 @@ func (s *fileState) acceptLayout(result *nfs4.LayoutGetResult, isSizeKnown bool)
 		s.dropReadLayout()
 		l.write = granted
 		granted.isSizeKnown = isSizeKnown || granted.fileSize == s.version.size
+		s.applySizeLimit(granted, args.Length)
+	case granted.isWritable && l.write != nil && granted.epochs.Grant == l.write.epochs.Grant:
+		s.applySizeLimit(granted, args.Length)
+		return nil
 	case !granted.isWritable && l.getHeld(nfs4.IOModeRead) == nil:
 		l.read = granted
 	default:

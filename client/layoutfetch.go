@@ -23,6 +23,8 @@ type layoutFetch struct {
 	failureCount int
 	// refusal is replaced by every permanent error, so that waiters can detect a new one.
 	refusal *error
+	// sizeRequests holds the unanswered ones, oldest first.
+	sizeRequests []*sizeRequest
 }
 
 func (l *layoutState) getFetch(mode nfs4.IOMode) *layoutFetch {
@@ -35,9 +37,13 @@ func (l *layoutState) isUnavailable(mode nfs4.IOMode) bool {
 }
 
 func newLayoutGetArgs(mode nfs4.IOMode, stateID nfs4.StateID) nfs4.LayoutGetArgs {
+	length := nfs4.LengthToEOF
+	if mode == nfs4.IOModeReadWrite {
+		length = 1 // More would be reserved in the file's quota.
+	}
 	return nfs4.LayoutGetArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode, StateID: stateID,
-		Length: nfs4.LengthToEOF, MaxCount: maxLayoutReplySize,
+		Length: length, MaxCount: maxLayoutReplySize,
 		// A minimum length tells the server that the client detects the removal of an uncommitted tail.
 		MinimumLength: 1,
 	}
@@ -74,10 +80,7 @@ func (f *File) awaitLayout(ctx context.Context, mode nfs4.IOMode) (current *layo
 	oldRefusal := fetch.refusal
 	isDone := func() bool {
 		current = s.findReadyLayout(mode)
-		err = f.checkAccess(getShareAccess(mode))
-		if err == nil && fetch.refusal != oldRefusal {
-			err = *fetch.refusal
-		}
+		err = f.checkLayoutAccess(mode, oldRefusal)
 		return current != nil || err != nil || s.layouts.isUnavailable(mode)
 	}
 	if isDone() {
@@ -90,6 +93,15 @@ func (f *File) awaitLayout(ctx context.Context, mode nfs4.IOMode) (current *layo
 		return nil, waitErr
 	}
 	return current, err
+}
+
+// checkLayoutAccess returns the error that ends a wait for a layout, which began at oldRefusal.
+func (f *File) checkLayoutAccess(mode nfs4.IOMode, oldRefusal *error) error {
+	err := f.checkAccess(getShareAccess(mode))
+	if refusal := f.state.layouts.getFetch(mode).refusal; err == nil && refusal != oldRefusal {
+		return *refusal
+	}
+	return err
 }
 
 func (s *fileState) startLayoutFetches() {
@@ -108,7 +120,8 @@ func (s *fileState) needsLayout(mode nfs4.IOMode) bool {
 	if isWrite {
 		hasDemand = hasDemand && s.writes.attributeChangeCount == 0 || s.writes.log.GetRecordCount() > 0
 	}
-	if !hasDemand || l.isReleasing || l.getUsable(mode) != nil || l.isUnavailable(mode) {
+	isSufficient := l.getUsable(mode) != nil && len(l.getFetch(mode).sizeRequests) == 0
+	if !hasDemand || l.isReleasing || isSufficient || l.isUnavailable(mode) {
 		return false
 	}
 	// The server must know of a failed mirror before it chooses the next layout.
@@ -127,7 +140,7 @@ func (s *fileState) fetchLayout(mode nfs4.IOMode, failureCount int) {
 	l, fetch := &s.layouts, s.layouts.getFetch(mode)
 	fetch.isInTransit = true
 	defer func() { fetch.isActive, fetch.isInTransit = false, false }()
-	if s.needsLayout(mode) && l.getHeld(mode) == nil {
+	if s.needsLayout(mode) && (l.getHeld(mode) == nil || len(fetch.sizeRequests) > 0) {
 		s.requestLayout(mode)
 	}
 	held := l.getHeld(mode)
@@ -166,6 +179,9 @@ func (s *fileState) requestLayout(mode nfs4.IOMode) {
 			if l.hasStateID {
 				args.StateID = l.stateID
 			}
+			if mode == nfs4.IOModeReadWrite {
+				args.Length = s.chooseLayoutLength()
+			}
 			compound.Add(&s.putFH, nil)
 			compound.Add(&args, &result)
 			if mode == nfs4.IOModeReadWrite {
@@ -182,7 +198,7 @@ func (s *fileState) requestLayout(mode nfs4.IOMode) {
 			if hasVersion {
 				s.applyVersion(decodeVersion(&version.Attributes))
 			}
-			decodeErr = s.acceptLayout(&result, hasVersion)
+			decodeErr = s.acceptLayout(&args, &result, hasVersion)
 		},
 	})
 	s.mutex.Lock()

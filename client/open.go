@@ -171,7 +171,7 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 		// This read layout may predate the read-write one, and list a mirror that it lacks.
 	case compound.HasSucceeded(nfs4.OpLayoutGet):
 		// The first I/O asks again for a layout that is unusable, and reports the error.
-		_ = s.acceptLayout(&o.layout, o.wasCreated())
+		_ = s.acceptLayout(&o.layoutArgs, &o.layout, o.wasCreated())
 	}
 }
 

@@ -102,6 +102,12 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		if offset+uint64(len(remaining)) > object.MaxLength {
 			return offset, count, syscall.EFBIG
 		}
+		if size := offset + uint64(len(remaining)); size > s.layouts.write.sizeLimit {
+			if err := f.awaitSizeLimit(ctx, size); err != nil {
+				return offset, count, err
+			}
+			continue
+		}
 		var retainedCount int
 		if writeTime := time.Now().UnixNano(); isAppend {
 			retainedCount = min(len(remaining), appendPieceSize)

@@ -126,7 +126,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 				if err := change(inode); err != nil || size == nil {
 					return err
 				}
-				if err := m.Namespace.CheckQuotaGrowth(inode, *size); err != nil {
+				if err := m.Namespace.ReserveQuotaGrowth(inode, *size); err != nil {
 					return err
 				}
 				if *size > inode.Size && !entry.File.CanExtend() {

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -37,8 +38,8 @@ const (
 // deviceNotifications are the notifications that RFC 8881 section 20.12 defines.
 var deviceNotifications = nfs4.NewBitmap(nfs4.NotifyDeviceChange, nfs4.NotifyDeviceDelete)
 
-// GetLayout grants a layout of the whole file. Layouts of part of a mirrored
-// file are never granted, because Linux misdirects writes under them.
+// GetLayout grants a layout of the whole file, because Linux misdirects writes under a layout
+// of part of a mirrored file. Only for the Go client, a quota can limit its length.
 func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	if err := checkLayoutGetArgs(args); err != nil {
 		return nil, err
@@ -62,6 +63,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 
 	var body nfs4.FlexFilesLayout
 	var layoutID uint64
+	length := nfs4.LengthToEOF
 	var linuxGrant *flushbarrier.Grant
 	retryStatus := nfs4.ErrLayoutTryLater
 	// A client returns a recalled layout only after its LAYOUTGET has been answered.
@@ -85,16 +87,19 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if err := checkRecall(); err != nil {
 				return err
 			}
-			if err := m.checkWriteQuota(entry, client); err != nil {
-				return err
-			}
 			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: isLinux}
 			// The Go client of the first release states no minimum length, and never repeats an acknowledged write.
 			intent.UsesWriteBack = !isLinux && args.MinimumLength > 0
+			sizeLimit, err := m.chooseSizeLimit(entry, intent, args.Length)
+			if err != nil {
+				return err
+			}
 			grant, err := entry.File.GrantWrite(intent, m.getClient(client).listAvoidedServers())
 			if err != nil {
 				return err
 			}
+			entry.File.SetSizeLimit(sizeLimit)
+			length = cmp.Or(sizeLimit, nfs4.LengthToEOF)
 			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
 				body.Flags = nfs4.FlexFilesNoReadIO
@@ -140,7 +145,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	}
 
 	// A layout that does not fit stays on record, like one that its client has forgotten.
-	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: args.IOMode, FlexFiles: body}}
+	layouts := []nfs4.Layout{{Length: length, IOMode: args.IOMode, FlexFiles: body}}
 	isTooLarge := exceedsMaxCount(&layouts[0], args.MaxCount)
 	// Linux discards the reply to a LAYOUTGET inside an OPEN if it already has a
 	// layout. A new seqid there would make it defer every later recall.

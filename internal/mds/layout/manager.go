@@ -116,7 +116,9 @@ func New(ctx context.Context, config Config, intents map[clientstate.Key][]objec
 	if err := m.loadFlushRecords(); err != nil {
 		return nil, err
 	}
+	m.Namespace.SetRestoringReservations(true)
 	go m.loadIntents(intents)
+	go m.runQuotaRecalls()
 	return m, nil
 }
 

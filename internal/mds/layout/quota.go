@@ -54,7 +54,8 @@ func (s *quotaSchedule) selectFiles(grown []object.FileID) (selected []object.Fi
 }
 
 // RunQuotaChecks charges the growth of the files that Linux hosts write under a byte
-// limit, until the term ends. Linux may send its only LAYOUTCOMMIT at close.
+// limit, until the term ends. Linux may send its only LAYOUTCOMMIT at close. It also
+// recalls the layouts that lack a size limit.
 func (m *Manager) RunQuotaChecks() {
 	schedule := quotaSchedule{listFiles: m.Files.ListActiveFiles, isDue: m.isQuotaCheckDue}
 	var grown []object.FileID
@@ -97,9 +98,10 @@ func (m *Manager) isQuotaCheckDue(file object.FileID, passCount uint64) bool {
 		return false
 	}
 	savesWithoutCommit := entry.File.Intent.SavesWithoutCommit
+	needsSizeLimit := m.needsSizeLimit(entry)
 	m.Files.Unlock(entry)
 	if !savesWithoutCommit {
-		return false
+		return needsSizeLimit
 	}
 	headroom, isLimited := m.Namespace.GetQuotaHeadroom(file)
 	return isLimited && (passCount+uint64(file))%min(1+headroom/headroomPerPass, maxQuotaPassCount) == 0
@@ -112,6 +114,9 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 		return false, nil
 	}
 	defer m.unlock(entry)
+	if m.needsSizeLimit(entry) {
+		m.enforceQuota(entry)
+	}
 	status, found, err := m.queryWriterStatus(m.ctx, entry)
 	if !found {
 		return false, err
@@ -124,6 +129,7 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 
 // enforceQuota recalls the writer of a file that has grown to its quota's limit.
 // The data is stored, so the growth stands. The quota refuses the writer's next layout.
+// The Go client stays within its layout, so it is recalled only to give it a size limit.
 //
 // A recall could interrupt the last flush of a Linux host, whose close would then succeed.
 // So its mirrors first fail its writes, and the recall follows an error or an idle period.
@@ -131,7 +137,9 @@ func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	writer := entry.File.Intent.Client
 	layout := entry.Layouts[writer]
 	switch {
-	case layout == nil || m.checkWriteQuota(entry, writer) == nil:
+	case m.needsSizeLimit(entry):
+		m.startRecall(entry, writer, layout)
+	case layout == nil || entry.File.Intent.UsesWriteBack || m.checkWriteQuota(entry, writer) == nil:
 	case layout.LinuxGrant != nil && layout.HasWrite:
 		layout.LinuxGrant.Policy = object.FailAllWrites
 		m.deferRecall(entry)

@@ -27,6 +27,9 @@ const (
 
 // applyEffects sends the recalls that a change of a locked file requires.
 func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects) {
+	if !entry.File.MayGrow() {
+		m.Namespace.ReleaseQuota(entry.File.ID)
+	}
 	if entry.IsDeleted() {
 		m.deleteFlushRecords(entry)
 		for client := range entry.Layouts {

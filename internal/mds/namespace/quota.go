@@ -67,6 +67,10 @@ type quota struct {
 	record atomic.Pointer[quotaRecord]
 	// usedBytes is record.settled.Bytes plus the unsettled bytes of this term.
 	usedBytes atomic.Uint64
+	// reservedBytes and reservationCount sum up the quota's reservations. They rise only under admissionMutex.
+	reservedBytes    atomic.Uint64
+	reservationCount atomic.Int64
+	needsRecall      atomic.Bool
 	// admissionMutex is held from the check of a new file until it is charged. It follows the
 	// inode locks and precedes quotaTable.mutex.
 	admissionMutex sync.Mutex
@@ -81,6 +85,7 @@ type quotaTable struct {
 	// hasSettled is set once no inode has unsettled bytes of an earlier term.
 	hasSettled   atomic.Bool
 	scanRequests chan struct{}
+	reservations reservationTable
 }
 
 func makeQuotaKey(id quotaID) []byte {
@@ -101,6 +106,7 @@ func (table *quotaTable) load(leader *metastore.Leader) error {
 	table.byID.Store(&byID)
 	table.hasSettled.Store(len(byID) == 0)
 	table.scanRequests = make(chan struct{}, 1)
+	table.reservations.recallRequests = make(chan struct{}, 1)
 	return errors.Join(scanError, decodeError)
 }
 
@@ -144,6 +150,8 @@ func (n *Namespace) updateQuota(directory object.FileID, change func(*quotaRecor
 		var batch metastore.Batch
 		found.changeRecord(&batch, change)
 		n.leader.Submit(&batch)
+		// The reservations may be based on a higher limit or on an incomplete usage.
+		n.quotas.reservations.requestRecall(found)
 	}
 	return found != nil
 }

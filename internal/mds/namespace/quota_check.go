@@ -23,15 +23,26 @@ func (q *quota) checkSpace(addition QuotaAmount) error {
 	return nil
 }
 
-// admitFile is checkSpace for a file that t adds to q. It excludes other additions until t is
+// checkAdmission is checkSpace, but returns EAGAIN if addition needs reserved bytes. It needs q.admissionMutex.
+func (table *quotaTable) checkAdmission(q *quota, addition QuotaAmount) error {
+	err := q.checkSpace(addition)
+	if err == nil && q.hasByteLimit() {
+		_, err = table.checkUnreserved(q, addition.Bytes, 0)
+	}
+	return err
+}
+
+// admitFile is checkAdmission for a file that t adds to q. It excludes other additions until t is
 // released, because they would not see this one.
 func (t *transaction) admitFile(q *quota, addition QuotaAmount) error {
 	if q != nil {
 		q.admissionMutex.Lock()
 		t.admittingQuota = q
 	}
-	return q.checkSpace(addition)
+	return t.namespace.quotas.checkAdmission(q, addition)
 }
+
+func (q *quota) hasByteLimit() bool { return q != nil && q.record.Load().limit.Bytes != 0 }
 
 func (q *quota) isScanning() bool { return q != nil && q.record.Load().isScanning }
 
@@ -62,23 +73,33 @@ func (n *Namespace) CheckWriteQuota(id object.FileID) error {
 // HasByteLimit reports whether any quota limits bytes.
 func (n *Namespace) HasByteLimit() bool {
 	for _, q := range n.quotas.getAll() {
-		if q.record.Load().limit.Bytes != 0 {
+		if q.hasByteLimit() {
 			return true
 		}
 	}
 	return false
 }
 
-// GetQuotaHeadroom returns the bytes that the quota of file id has left. A file that cannot be read
-// has no limit.
-func (n *Namespace) GetQuotaHeadroom(id object.FileID) (byteCount uint64, isLimited bool) {
+// findByteLimit returns the inode and the quota of file id, or a nil quota unless that limits
+// bytes. A file that cannot be read has no limit.
+func (n *Namespace) findByteLimit(id object.FileID) (Inode, *quota) {
+	if len(n.quotas.getAll()) == 0 {
+		return Inode{}, nil
+	}
 	inode, err := n.GetInode(id)
-	q := n.quotas.find(inode.quota.id)
-	if err != nil || q == nil {
+	if q := n.quotas.find(inode.quota.id); err == nil && q.hasByteLimit() {
+		return inode, q
+	}
+	return Inode{}, nil
+}
+
+// GetQuotaHeadroom returns the bytes that the quota of file id has left.
+func (n *Namespace) GetQuotaHeadroom(id object.FileID) (byteCount uint64, isLimited bool) {
+	_, q := n.findByteLimit(id)
+	if q == nil {
 		return 0, false
 	}
-	limit := q.record.Load().limit.Bytes
-	return limit - min(q.usedBytes.Load(), limit), limit != 0
+	return subtractSaturating(q.record.Load().limit.Bytes, q.usedBytes.Load()), true
 }
 
 // checkLinkQuota refuses a hard link in another quota than that of file.

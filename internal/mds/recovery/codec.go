@@ -40,6 +40,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	}
 	if hasSuccession {
 		xdr.Bool(c, &r.Intent.IsClosed)
+		if r.HasIntent() {
+			xdr.Uint64(c, &r.Intent.SizeLimit)
+		}
 		xdr.Uint64(c, &r.Succession.LastWriter)
 		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
 		xdr.Uint64(c, &r.Succession.TruncateEpoch)

@@ -26,6 +26,8 @@ type Intent struct {
 	// IsClosed means that the client has closed its last open since the latest grant, without
 	// returning the layout. It ignores a grant that races with an earlier return, for example.
 	IsClosed bool
+	// SizeLimit is the size up to which the file's quota lets the client write, or zero for any size.
+	SizeLimit uint64
 }
 
 // holderState is the state of the client that holds the intent.
@@ -52,6 +54,19 @@ func (r *Record) HasIntent() bool { return r.Intent.Client != 0 }
 // IsHeldBy reports whether client holds the file's intent.
 func (r *Record) IsHeldBy(client clientstate.Key) bool {
 	return r.HasIntent() && r.Intent.Client == client
+}
+
+// SetSizeLimit sets Intent.SizeLimit.
+func (f *File) SetSizeLimit(sizeLimit uint64) {
+	if f.Intent.SizeLimit != sizeLimit {
+		f.Intent.SizeLimit = sizeLimit
+		f.markChanged()
+	}
+}
+
+// MayGrow reports whether a commit, or the recovery of an uncommitted size, can still raise the size.
+func (r *Record) MayGrow() bool {
+	return r.HasIntent() || r.HasUndecidedWrites || r.InterruptedWriter != 0 && r.IsUnverified
 }
 
 // ReclaimOpen records that client reclaimed an open for writing. The verdict

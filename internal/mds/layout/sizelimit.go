@@ -1,0 +1,76 @@
+package layout
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+)
+
+// Under a byte limit, a write layout of the Go client ends at a size whose bytes are reserved
+// in the quota. The client asks for a longer layout before it accepts a write beyond that.
+
+// chooseSizeLimit precedes the grant of intent, and returns the length of its layout or namespace.NoSizeLimit.
+// If no grant follows, applyEffects releases the reservation.
+func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent, desiredSize uint64) (uint64, error) {
+	file := entry.File
+	switch {
+	case !intent.UsesWriteBack:
+		return namespace.NoSizeLimit, m.checkWriteQuota(entry, intent.Client)
+	case file.HasIntent() && !file.IsHeldBy(intent.Client):
+		// The reservation is the holder's, and GrantWrite will refuse.
+		return namespace.NoSizeLimit, nil
+	case m.needsSizeLimit(entry):
+		m.startRecall(entry, intent.Client, entry.Layouts[intent.Client])
+		return 0, nfs4.ErrRecallConflict
+	}
+	// loadIntents may not have reached the file yet.
+	m.Namespace.RestoreReservation(file.ID, file.Intent.SizeLimit)
+	sizeLimit, err := m.Namespace.ReserveQuota(file.ID, desiredSize)
+	if errors.Is(err, syscall.EAGAIN) {
+		return 0, nfs4.ErrLayoutTryLater
+	}
+	return sizeLimit, err
+}
+
+// needsSizeLimit reports whether a Go client has a write layout from before the file's byte limit applied to it.
+func (m *Manager) needsSizeLimit(entry *filestate.Entry) bool {
+	intent := &entry.File.Intent
+	return intent.UsesWriteBack && m.Namespace.LacksReservation(entry.File.ID) &&
+		entry.Layouts[intent.Client] != nil && entry.Layouts[intent.Client].HasWrite
+}
+
+// runQuotaRecalls ends the reservations that other requests wait for, until the term ends.
+func (m *Manager) runQuotaRecalls() {
+	var recalledFiles sync.Map
+	for {
+		files, err := m.Namespace.AwaitQuotaRecalls(m.ctx)
+		if err != nil {
+			return
+		}
+		for _, file := range files {
+			if _, isRecalled := recalledFiles.LoadOrStore(file, nil); !isRecalled {
+				go func() {
+					defer recalledFiles.Delete(file)
+					m.notifyFile(file, m.endCurrentGrant)
+				}()
+			}
+		}
+	}
+}
+
+// endCurrentGrant waits for the file as a truncate does, so a writer that ignores the recall is revoked.
+func (m *Manager) endCurrentGrant(entry *filestate.Entry) {
+	epoch := entry.File.GrantEpoch
+	// After a timeout, the next attempt of the request that needs the bytes starts another wait.
+	_ = m.awaitGrant(m.ctx, entry, recovery.AttributeWaiter, func() error {
+		if entry.File.Intent.SizeLimit != namespace.NoSizeLimit && entry.File.GrantEpoch == epoch {
+			return recovery.ErrMustWait
+		}
+		return nil
+	})
+}

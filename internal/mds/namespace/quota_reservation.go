@@ -1,0 +1,193 @@
+package namespace
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// A reservation includes extra bytes, so that most writes need no request. They equal
+// the file's size within these bounds, so a stream asks again each time that it has doubled.
+const (
+	minExtraBytes = 1 << 20
+	maxExtraBytes = 256 << 20
+	// The nth reservation of a quota takes at most 1/(extraShareDivisor*n) of the unreserved
+	// bytes as extra bytes. Those of 25,000 idle writers then leave half of them.
+	extraShareDivisor = 16
+)
+
+// NoSizeLimit is the size limit of a file whose quota, if any, limits no bytes.
+const NoSizeLimit = 0
+
+// reservation lets one file grow to sizeLimit. The zero value reserves nothing.
+type reservation struct {
+	quota     *quota
+	sizeLimit uint64
+	// byteCount is the growth that remained when the reservation was made. A commit does not
+	// lower it, so committed growth counts twice, which can only cause an unnecessary recall.
+	byteCount uint64
+}
+
+// reservationTable holds the bytes that writers may store without asking.
+//
+// Invariant: no reservation raises quota.usedBytes plus quota.reservedBytes above the
+// limit. The caller serializes the calls for one file with the changes of its size.
+type reservationTable struct {
+	// byFile maps an object.FileID to its reservation.
+	byFile      sync.Map
+	isRestoring atomic.Bool
+	// recallRequests has a value while some quota.needsRecall is set.
+	recallRequests chan struct{}
+}
+
+func (table *reservationTable) findReservation(id object.FileID) reservation {
+	value, _ := table.byFile.Load(id)
+	found, _ := value.(reservation)
+	return found
+}
+
+// setReservation replaces the reservation of inode. It needs q.admissionMutex.
+func (table *reservationTable) setReservation(q *quota, inode *Inode, sizeLimit uint64) {
+	table.removeReservation(inode.ID)
+	added := reservation{quota: q, sizeLimit: sizeLimit, byteCount: subtractSaturating(sizeLimit, inode.Size)}
+	table.byFile.Store(inode.ID, added)
+	q.reservedBytes.Add(added.byteCount)
+	q.reservationCount.Add(1)
+}
+
+func (table *reservationTable) removeReservation(id object.FileID) {
+	if removed := table.findReservation(id); removed.quota != nil {
+		table.byFile.Delete(id)
+		removed.quota.reservedBytes.Add(-removed.byteCount)
+		removed.quota.reservationCount.Add(-1)
+	}
+}
+
+func (table *reservationTable) requestRecall(q *quota) {
+	q.needsRecall.Store(true)
+	select {
+	case table.recallRequests <- struct{}{}:
+	default:
+	}
+}
+
+func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
+
+// checkUnreserved returns the bytes of q that are neither used nor reserved, once ownByteCount
+// reserved ones are released. If those are fewer than byteCount, it returns EAGAIN and has the
+// writers recalled, which frees the bytes that they have not used. It needs q.admissionMutex.
+func (table *quotaTable) checkUnreserved(q *quota, byteCount, ownByteCount uint64) (unreservedBytes uint64, err error) {
+	// Both totals are too low at the start of a term.
+	if !table.reservations.isRestoring.Load() && table.hasSettled.Load() {
+		// Growth is charged before its reservation ends, so this order of the loads misses no byte.
+		reservedBytes := q.reservedBytes.Load() - ownByteCount
+		unreservedBytes = subtractSaturating(q.record.Load().limit.Bytes, reservedBytes+q.usedBytes.Load())
+		if byteCount > unreservedBytes {
+			table.reservations.requestRecall(q)
+		}
+	}
+	if byteCount > unreservedBytes {
+		return 0, syscall.EAGAIN
+	}
+	return unreservedBytes, nil
+}
+
+// ReserveQuota returns the size up to which a writer of file id may write, or NoSizeLimit. That is
+// below desiredSize only if the quota does not allow it, and is never below an unreleased earlier result.
+// EAGAIN means that other reservations prevent the answer, and EDQUOT that the file must stay empty.
+func (n *Namespace) ReserveQuota(id object.FileID, desiredSize uint64) (sizeLimit uint64, err error) {
+	inode, q := n.findByteLimit(id)
+	held := n.quotas.reservations.findReservation(id)
+	if held.quota != q {
+		n.ReleaseQuota(id)
+		held = reservation{}
+	}
+	if q == nil {
+		return NoSizeLimit, nil
+	}
+	q.admissionMutex.Lock()
+	defer q.admissionMutex.Unlock()
+	ownedSize := max(inode.Size, held.sizeLimit)
+	if n.CheckQuotaGrowth(&inode, desiredSize) != nil {
+		// Shorter writes may still fit, and a layout cannot be empty.
+		desiredSize = 1
+		if err := n.CheckQuotaGrowth(&inode, desiredSize); err != nil && ownedSize == 0 {
+			return 0, err
+		}
+	}
+	addedBytes := subtractSaturating(desiredSize, ownedSize)
+	committedBytes := subtractSaturating(held.byteCount, ownedSize-inode.Size)
+	unreservedBytes, err := n.quotas.checkUnreserved(q, addedBytes, committedBytes)
+	if err != nil {
+		return 0, err
+	}
+	share := (unreservedBytes - addedBytes) / uint64(extraShareDivisor*(q.reservationCount.Load()+1))
+	size := max(desiredSize, inode.Size)
+	sizeLimit = max(ownedSize, size+min(max(size, minExtraBytes), maxExtraBytes, share))
+	n.quotas.reservations.setReservation(q, &inode, sizeLimit)
+	return sizeLimit, nil
+}
+
+// ReserveQuotaGrowth reserves what inode needs to grow to size, or returns EDQUOT or EAGAIN. The
+// change function of Update may call it.
+func (n *Namespace) ReserveQuotaGrowth(inode *Inode, size uint64) error {
+	q := n.quotas.find(inode.quota.id)
+	if !q.hasByteLimit() || size <= inode.Size {
+		return nil
+	}
+	q.admissionMutex.Lock()
+	defer q.admissionMutex.Unlock()
+	err := n.quotas.checkAdmission(q, QuotaAmount{Bytes: size - inode.Size})
+	if err == nil {
+		n.quotas.reservations.setReservation(q, inode, size)
+	}
+	return err
+}
+
+// ReleaseQuota ends the reservation of file id, if it has one.
+func (n *Namespace) ReleaseQuota(id object.FileID) { n.quotas.reservations.removeReservation(id) }
+
+// LacksReservation reports whether file id is under a byte limit in which it has no reservation.
+func (n *Namespace) LacksReservation(id object.FileID) bool {
+	_, q := n.findByteLimit(id)
+	return q != nil && n.quotas.reservations.findReservation(id).quota != q
+}
+
+// SetRestoringReservations makes growth wait while the caller has more calls of RestoreReservation to make.
+func (n *Namespace) SetRestoringReservations(isRestoring bool) {
+	n.quotas.reservations.isRestoring.Store(isRestoring)
+}
+
+// RestoreReservation records a result of ReserveQuota from an earlier term, unless file id has a newer one.
+func (n *Namespace) RestoreReservation(id object.FileID, sizeLimit uint64) {
+	if sizeLimit == NoSizeLimit || n.quotas.reservations.findReservation(id).quota != nil {
+		return
+	}
+	if inode, q := n.findByteLimit(id); q != nil {
+		q.admissionMutex.Lock()
+		defer q.admissionMutex.Unlock()
+		n.quotas.reservations.setReservation(q, &inode, sizeLimit)
+	}
+}
+
+// AwaitQuotaRecalls returns the files whose reservations must end, once there is a request for that.
+func (n *Namespace) AwaitQuotaRecalls(ctx context.Context) (files []object.FileID, err error) {
+	select {
+	case <-n.quotas.reservations.recallRequests:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	needsRecall := map[*quota]bool{}
+	for _, q := range n.quotas.getAll() {
+		needsRecall[q] = q.needsRecall.Swap(false)
+	}
+	for id, value := range n.quotas.reservations.byFile.Range {
+		if held := value.(reservation); needsRecall[held.quota] && held.byteCount > 0 {
+			files = append(files, id.(object.FileID))
+		}
+	}
+	return files, nil
+}
