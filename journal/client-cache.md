@@ -49,6 +49,18 @@ a pause of the mount or whose uncached lookup overlaps the change. Writes to the
 
 The create's addition is an `fstat` that reaches the MDS. The times below precede this change.
 
+### No timeout at all
+
+Those cases are wrong answers (`TestStatAfterCreateOrPathOpenSeesChangeOfAnotherHost`), so the timeout is now 0 everywhere.
+Each component then costs a GETATTR too (`fs/fuse/dir.c:1549` in 6.12). In three alternating runs at a load average of 50,
+a `stat` 6 directories deep took 201, 340 and 254 µs before, and 596, 508 and 496 µs after.
+
+| Alternative, on paper | Verdict |
+|---|---|
+| One tick for directories only | The kernel starts it when the caller wakes, which a pause delays beyond any lease. |
+| No `default_permissions` | Nothing would check the open of a FIFO or a socket. |
+| Cached entries, validated by the GETATTR of their parent | Exact if that reply waits for the invalidations, and one request for each component again. `NOTIFY_INVAL_ENTRY` needs a lock that the caller can hold, so it needs `NOTIFY_INC_EPOCH`. |
+
 ## Measurements
 
 `bench/warm_tools.py` on an otherwise idle 32-core machine, with a tree of 5,200 files. Three alternating runs of 2526562,

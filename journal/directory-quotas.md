@@ -42,7 +42,21 @@ so such renames get `DELAY` during the scan.
 The first draft of the settlement stopped only at an empty page. New files have higher IDs, so under load it could
 have followed them forever. It stops at the first short page.
 
-## Enforcement
+## Reservations for the Go client
+
+It could store 48 MiB past the limit, or any hole. Its write layout now ends at a reserved size, and LAYOUTGET's length asks for more.
+
+| Question | Choice | Alternative, on paper |
+|---|---|---|
+| When to refuse | Before a write is accepted | A refusal at the save discards writes that have returned. |
+| What a writer gets | Its need, plus its file's size within 1 to 256 MiB, and at most 1/(16n) of the free bytes for the nth writer | The whole headroom lets each concurrent writer use it. Only the need costs a request for each write. |
+| Bytes that an idle writer holds | The request waits, and all holders in the quota are recalled | `EDQUOT` below the limit is a wrong answer too. |
+| Commits | They do not touch the reservation, so its used part counts twice until it is renewed or recalled | A lock shared by all commits of a quota |
+| Restart | The size is in the intent's record. New reservations wait until the intents are loaded. | In memory only, another writer could take the bytes of accepted writes. |
+
+## Linux
+
+A partial layout makes Linux misdirect mirrored writes, so it gets no reservation.
 
 Refusing a commit would lose the size of data that the mirrors already hold, and ending the intent would recover that
 size anyway. The commit stands, and the writer is recalled and gets `EDQUOT` from its next LAYOUTGET.

@@ -74,11 +74,11 @@ status promises saved data, and a later SIGKILL cannot be seen.
 
 | Case | Source | Attempt |
 |---|---|---|
-| `syncfs` | `fuse_sync_fs` (`fs/fuse/inode.c:711`) returns 0 if `!fc->sync_fs`. Only virtiofs, `fuseblk` from 6.18, and `FUSE_HAS_SYNCFS` of protocol 7.47 set it. Linux 7.3 has 7.46. No request arrives, so the call cannot fail either. | The mount serves SYNCFS and asks for the flag; no kernel with the flag was available. Mounted as `fuseblk` on a loop device, another mount saw the data after `syncfs`; as `fuse` it did not. `fuseblk` was not kept: it needs root and a device, helps neither 6.1 nor 6.12, and makes the mount look like a local disk. |
+| `syncfs` | `fuse_sync_fs` (`fs/fuse/inode.c:711`) returns 0 if `!fc->sync_fs`. Only virtiofs, `fuseblk` from 6.18, and `FUSE_HAS_SYNCFS` of protocol 7.47 set it. Linux 7.3 has 7.46. No request arrives, so the call cannot fail either. | The mount serves SYNCFS and asks for the flag; no kernel with the flag was available. Mounted as `fuseblk` on a loop device, another mount saw the data after `syncfs`; as `fuse` it did not. `fuseblk` was not kept: it needs root and a device, helps neither 6.1 nor 6.12, and makes the mount look like a local disk. On paper, a dirty page as a signal does not make the call wait (`file.c:2193`), and a dirty inode needs the write-back cache (`inode.c:499`). |
 | Locks on a directory | `fuse_dir_operations` (`dir.c`) has no `flock` or `lock`. | None: no request arrives. |
-| `RWF_APPEND`, `RWF_NOAPPEND` | `fuse_write_flags` (`file.c:1103`) sends only the descriptor's flags. | On paper: inferring them from the offset would sometimes turn an append into an overwrite. |
-| The position after an append | The kernel adds the count to its own size (`file.c:1725`), and the reply has no offset. | An open or a lock for reading now raises that size. |
-| `O_APPEND` set later on an `O_RDWR` descriptor | The cache mode is fixed at the open, and a cached write can be two requests (`file.c:1211`). | On paper: making every `O_RDWR` open direct would take the read cache from SQLite and HDF5. |
+| `RWF_APPEND`, `RWF_NOAPPEND` | `fuse_write_flags` (`file.c:1103`) sends only the descriptor's flags. | Inferring them from the offset would sometimes turn an append into an overwrite. The mount now reads `/proc/ID/syscall`, but only once the flags can matter: after another host has changed the size, or for an `O_APPEND` write that is not at the kernel's size. A 100-byte append then took 50 to 71 µs instead of 27 to 33, on a busy machine; other writes were unchanged (27 to 42, and 25 to 46). The flags of io_uring and AIO are in no register. |
+| The position after an append | The kernel adds the count to its own size (`file.c:1733` to `1741`), and the reply has no offset. | An open or a lock for reading now raises that size. |
+| `O_APPEND` set later on an `O_RDWR` descriptor | The cache mode is fixed at the open, and a cached write can be two requests (`file.c:1211`). | On paper: making every `O_RDWR` open direct would take the read cache from SQLite and HDF5. The count of `write` now reveals a second request. If that would not be adjacent, it fails, and the call returns a short count. The lengths of a vector are in the caller's memory, and reading that could fault into the mount. |
 
 ## The differential test
 

@@ -1,0 +1,47 @@
+# Reads of uncommitted data, and clocks
+
+## A size from before a truncate
+
+The client checked only two attempts of a read, and a late GETATTR reply could validate an old size again. Both were
+special cases of one missing rule: **a read stays within the size at its layout's grant.** A later truncate makes the
+data server refuse that handle, and an earlier one shows in that size. The attempts are now unbounded. Each needs a
+new truncate, whose recall already repeated the READ without a bound.
+
+No server can give Linux that rule. It sends no GETATTR with LAYOUTGET (6.12, `fs/nfs/nfs4xdr.c:3095`), takes no attributes
+from a data server (`nfs3proc.c:865`), and fills a short read with zeros up to its cached size (`read.c:174`). Hiding the
+append would replace bytes that a program wrote by zeros that none wrote.
+
+## A revoked writer's write on an unfenced mirror
+
+| Option | Verdict |
+|---|---|
+| A data server serves objects under write only with a lease from the MDS | On paper. It covers Linux. But each revocation must wait for the lease, and a slow server is left unfenced while it has one. |
+| The client fetches the attributes after such a read | On paper. A GETATTR can wait 35 s for a Linux flush. |
+| **TEST_STATEID after the read** | Built. It takes no file lock, and a stale layout fails it. |
+
+The READ reply names the last write, so a file without a writer, or with an idle one, costs no further request. A read
+through the MDS is repeated if read layouts became stale meanwhile; that rule has no directed test. Linux gets no new
+attributes until it returns the layout, so it can see such a write only without an open or a lock.
+
+## The mtime after a revocation
+
+`01452aa` compared a data server's clock with the ctime, with a tolerance of 1 s.
+
+| Writer | Rule |
+|---|---|
+| Go, FUSE | The commit names its last write by the epoch and the count that each mirror keeps. The inode stores both (16 bytes). Only a higher position moves the mtime. Receipts would not do: they count a whole store, and an object does not keep its number. |
+| Linux | It states no count. The MDS converts the write's time to a lower bound by its own clock, which a commit of that write exceeds. |
+
+A data server stamps writes with its start time plus its monotonic clock. The MDS samples that every 10 s and extrapolates
+with its own monotonic clock. A step on either side therefore changes no age. Only a step across a data server's restart
+can shift a recovered time.
+
+## The time of a revocation
+
+It is now stored by the unfenced server's clock, so the later comparison involves one clock and one run: a handle is valid
+for no other. If the MDS has not reached that server in this term, it has no sample, and any difference from the baseline
+under the revoked epoch counts as a revoked write. Storing the offset would avoid that wait for the operator, but would
+trust the members' wall clocks again. A machine whose monotonic clock stops while it is suspended still hides writes for that long,
+if it also lacks as many of the baseline's.
+
+The simulation's stores now have clocks 5 minutes ahead and behind.
