@@ -17,7 +17,7 @@ up to 200 ms late, so they cannot prove that a disk has the last saved write.
 
 Without a message from the DS before its reply, a disk that lost its last acknowledged write cannot be told from one
 that lost power just before that write. A file that Linux writes therefore needs two surviving mirrors, of which at most
-one is old. The number is signed, because a client could otherwise make every disk look old at its next start.
+one is old, or [sequence witnesses](sequence-witnesses.md). The number is signed, because a client could otherwise make every disk look old at its next start.
 
 ## Cost
 
