@@ -53,7 +53,7 @@ var simulationMutations = []mutation{
 		patch{recoveryDirectory + "intent.go", "hasRepairWork := f.Evidence != 0", "hasRepairWork := false && f.Evidence != 0"}),
 	{
 		name:        "simulation: use a mirror with revoked writes",
-		patches:     []patch{{recoveryDirectory + "unfenced.go", "!mirror.UnfencedState.hasRevokedWrites(status)", "true"}},
+		patches:     []patch{{recoveryDirectory + "unfenced.go", "!mirror.UnfencedState.hasRevokedWrites(status)", "status == mirror.round.status"}},
 		testPackage: "./test/simulation", testName: "TestRevokedWritersKeepInvariants", expectedMessage: ": no revoked write: ",
 	},
 	newSimulationMutation("grant a single mirror", "two copies",
