@@ -143,7 +143,10 @@ func (fs *fileSystem) clearSetIDBits(ctx context.Context, n *node) error {
 func (fs *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	status, err := fs.client.StatFS(ctx)
+	status, err := fs.client.StatFSHandle(ctx, fs.getHandle(header.NodeId))
+	if errors.Is(err, syscall.ESTALE) {
+		status, err = fs.client.StatFS(ctx) // A removed directory is still on the file system.
+	}
 	*out = fuse.StatfsOut{
 		Blocks:  status.TotalBytes / statFSBlockSize,
 		Bfree:   status.FreeBytes / statFSBlockSize,
