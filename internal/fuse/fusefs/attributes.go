@@ -144,7 +144,7 @@ func (fs *fileSystem) StatFs(interrupted <-chan struct{}, header *fuse.InHeader,
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	status, err := fs.client.StatFSHandle(ctx, fs.getHandle(header.NodeId))
-	if errors.Is(err, syscall.ESTALE) {
+	if errors.Is(err, unix.ESTALE) {
 		status, err = fs.client.StatFS(ctx) // A removed directory is still on the file system.
 	}
 	*out = fuse.StatfsOut{
