@@ -37,3 +37,9 @@ one is old, or [sequence witnesses](sequence-witnesses.md). The number is signed
   source now marks the restarted and the unfenced mirrors as unwitnessed.
 - The checker (seeds 9115 and 9123) found that the refusal of a late commit reached a connected client as `EIO`. The client
   now repeats those writes, unless another client has changed the file since.
+
+## A rollback before the first probe
+
+Seed 5108776 of workload 3 lost saved data. A server restarted with sequence 28, and the MDS recorded that run. The server was then rolled back
+to 25 before any probe. A commit with receipts of the run before passed against the boot sequence 28, but the recorded sequence was still
+below 25, so the next admission saw no rollback. A new run's boot sequence now becomes the recorded sequence. Four million earlier schedules had missed it.

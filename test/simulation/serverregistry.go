@@ -96,8 +96,9 @@ func (m *metadataServer) probeStore(s *store) {
 		case record.boot != s.boot:
 			if s.bootSequence < record.sequence {
 				m.count("detected rollbacks")
-				record.rollbackEpoch, record.sequence = m.AllocateEpoch(), s.bootSequence
+				record.rollbackEpoch = m.AllocateEpoch()
 			}
+			record.sequence = s.bootSequence
 			record.previousBoot = record.boot
 			record.confirmedBoot = 0
 			record.bootSequence = s.bootSequence

@@ -121,15 +121,13 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		if record.Boot != identity.Boot && identity.BootSequence < record.Sequence {
 			r.config.Logger.Error("data server has an old disk; its files will be checked and repaired",
 				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
-			record.RollbackEpoch, record.Sequence = r.AllocateEpoch(), identity.BootSequence
+			record.RollbackEpoch = r.AllocateEpoch()
 		}
 		if record.Boot != identity.Boot {
-			record.PreviousBoot = record.Boot
-			record.IsPreviousBootConfirmed = false
-			record.BootSequence = identity.BootSequence
+			record.beginRun(identity.Boot, identity.BootSequence)
 		}
 		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress
-		record.Boot, record.IsReplaced = identity.Boot, false
+		record.IsReplaced = false
 	})
 	if err != nil {
 		return err

@@ -29,6 +29,16 @@ func (r *Registry) RecordReceipt(store object.StoreID, boot object.BootID, seque
 	return true
 }
 
+// beginRun follows the rollback check of a new run. RecordReceipt now confirms the previous run's writes up
+// to bootSequence, so Sequence must cover them at once: the disk can be rolled back before the first probe.
+func (r *serverRecord) beginRun(boot object.BootID, bootSequence uint64) {
+	r.PreviousBoot = r.Boot
+	r.IsPreviousBootConfirmed = false
+	r.Boot = boot
+	r.BootSequence = bootSequence
+	r.Sequence = bootSequence
+}
+
 // loadReceiptSequence adds the receipts of earlier terms to the record, once. It needs s.mutex.
 func (s *server) loadReceiptSequence() (err error) {
 	if s.receiptSequence != nil {

@@ -37,6 +37,16 @@ func TestReceiptIsStoredOrComparedWithBootSequence(t *testing.T) {
 	require.EqualValues(t, 20, registry.findServer(0).receiptSequence.GetValue())
 }
 
+func TestRecordedSequenceCoversConfirmedReceiptBeforeFirstProbe(t *testing.T) {
+	registry := newRestartedRegistry(t, 1)
+	restarted := registry.findServer(0)
+	require.NoError(t, restarted.updateRecordWithReceipts(func(record *serverRecord) { record.beginRun(4, 28) }))
+	require.True(t, registry.RecordReceipt(0, 3, 28))
+	stored, err := loadServerRecords(registry.config.Leader)
+	require.NoError(t, err)
+	require.EqualValues(t, 28, stored[0].Sequence)
+}
+
 // BenchmarkRecordReceipt includes the log and the database, with one log entry for 90 receipts.
 func BenchmarkRecordReceipt(b *testing.B) {
 	const serverCount = 90
