@@ -189,6 +189,14 @@ its own host's marks, which fits the truncates of 114 to 138 s in three of four 
 `do_setlk` (`fs/nfs/file.c:806` in 6.12.124) flushes the whole file before each LOCK. A mark now ends after three nonblocking attempts,
 at least 1 s apart, without a write since the first.
 
+| Load | Longest call before | After |
+|---|---|---|
+| The eight `lock` groups (afterwards seeds 10108 to 10111) | 105 to 178 s | 2.6 to 3.5 s |
+| Seed 9301, 120 s, four runs each, all passed | 102, 114, 123 and 138 s | 85, 94, 95 and 113 s |
+| Seed 1, 20 s, 60 runs each | Up to 120 s | Up to 92 s; over 75 s in 11 runs |
+
+The remaining long calls are truncates behind the host's own mark.
+
 | Other idea, none built | Verdict |
 |---|---|
 | End the mark at the first LOCK, LOCKU or SETATTR | The flush of that very call can be the interrupted one. |

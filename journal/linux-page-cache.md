@@ -35,17 +35,36 @@ an invalidation.
 
 | Option | Verdict |
 |---|---|
-| Fail every GETATTR after a LAYOUTCOMMIT | Needs no state, but a host would read again each file that it has written. Not built. |
-| Fail it unless the host's commits explain every increment since its first open | Chosen. It costs 8 bytes for each open file of a client, in memory only. Another host's `stat` during the writes also increments the attribute, and then costs the writer its cache. |
+| Invalidate after every LAYOUTCOMMIT | Needs no state, but a host would read again each file that it has written. Not built. |
+| Do so unless the host's commits explain every increment since its first open | Chosen. It costs 8 bytes for each open file of a client, in memory only. A refresh from a mirror during the writes also increments the attribute, and then costs the writer its cache. |
 | Also accept the value of any later GETATTR as known | Linux discards that reply if it processes the commit's reply first. Not built. |
-| Omit the attribute from the result's bitmap | RFC 8881 requires it. `NFS4ERR_DELAY` is legal, and `nfs4_xdr_dec_layoutcommit` ignores it. |
+| Invalidate by failing the GETATTR with `NFS4ERR_DELAY`, which Linux ignores there | Worked, in 25736e7. The result of SETXATTR had to be falsified. |
+| Invalidate by incrementing the attribute again after the reply has its value | Chosen. Every reply is true. |
 
-Writes through the MDS and changes of xattrs are rare, so their replies never carry the value.
+Writes through the MDS and changes of xattrs are rare, so they always get that increment.
 
 `TestOwnChangeDoesNotHideWriteOfAnotherClient` fails without the change on 6.1 and 6.12, for a commit and for an xattr.
+CI's run of the checker (seed 1, 20 s) failed in this way in 2 of 60 runs at 9503875, and in none of 60 at 96f05e8, on 4-core
+virtual machines. Of the first series, 40 runs shared a machine in pairs.
 
 ## What no server can do
 
 `nfs_update_inode` (`inode.c:2311`) only notes a new change attribute while the host has the file open for writing. The pages are
 discarded at the next lock, or at an open that finds no other descriptor (`nfs_inode_attach_open_context`). This follows from
 the source, and holds for every NFS server.
+
+## A host's own size
+
+One of four runs of the whole kernel suite lost a line in a loop of `open` with `O_APPEND`, `write` and `close`, on one host and without
+a fault. `nfs_update_inode` (`inode.c:2364`) accepts a smaller size once the file's pages are clean, and the MDS refreshed the size from
+a mirror only for other hosts. We infer that the OPEN overtook the LAYOUTCOMMIT of the previous `close`. After `fdatasync`, which sends
+no LAYOUTCOMMIT, the loss needed no race. Each row is a subtest of `TestAppendFollowsOwnWriteWithoutLayoutCommit` that failed without its change.
+
+| Reply with the old size | Loss | Change |
+|---|---|---|
+| OPEN | The second append overwrote the first. | The writer's own GETATTR also refreshes the size. That adds a call to a data server while the host has the write intent. |
+| READDIR, so a plain `ls` | The same | The entry of a file that is being written has no size. A refresh would cost a call for each such file. |
+| A LAYOUTCOMMIT whose reply follows a later append | The third append overwrote the second. | That reply has no size. `nfs_post_op_update_inode_force_wcc` (`inode.c:2189`) always takes it as the newest. |
+| Any reply in transit during an append, on NFSv4.2 | 11 of 200 appends, with the three changes above | `change_attr_type` is now undefined. With "monotonic", a higher change attribute overrides the barrier that `nfs_writeback_check_extend` (`write.c:1482`) sets. |
+
+Wrong guess: that a reclaim has the same effect. A test of it passed before any change, and the restart path is unchanged.

@@ -116,6 +116,11 @@ func (SystemCalls) Truncate(request Request, _ *Reply) error {
 	return unix.Ftruncate(request.Descriptor, request.Length)
 }
 
+func (SystemCalls) ListDirectory(request Request, _ *Reply) error {
+	_, err := os.ReadDir(request.Path)
+	return err
+}
+
 // SetXattr sets the extended attribute with the name request.Path.
 func (SystemCalls) SetXattr(request Request, _ *Reply) error {
 	return unix.Fsetxattr(request.Descriptor, request.Path, request.Data, 0)

@@ -12,9 +12,12 @@ import (
 )
 
 // RefreshAttributes takes the size from a mirror, and advances the change
-// attribute, if another host writes file with the Linux client. Linux can return
-// from close and from an unlock before it has sent its LAYOUTCOMMIT. The mtime
+// attribute, if a host writes file with the Linux client. Linux can return
+// from close, fdatasync and an unlock before it has sent its LAYOUTCOMMIT. The mtime
 // still waits for that commit, and the writer is not disturbed.
+//
+// The writer itself needs that size too. Once its pages are clean it accepts a smaller
+// one from any reply, and its next append would overwrite saved data.
 //
 // It first waits for interrupted flushes, and for the fence of a lost writer. That writer's locks are already
 // free, and their next holder fetches the attributes before it reads.
@@ -30,13 +33,13 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	}
 	err = m.awaitFlushes(ctx, entry, client)
 	if err == nil {
-		err = m.awaitKnownSize(ctx, entry, client)
+		err = m.awaitKnownSize(ctx, entry)
 	}
 	if err != nil {
 		m.Files.Unlock(entry)
 		return toStatus(err, nfs4.ErrDelay)
 	}
-	if intent := entry.File.Intent; !intent.SavesWithoutCommit || intent.Client == client {
+	if !entry.File.Intent.SavesWithoutCommit {
 		m.Files.Unlock(entry)
 		return nil
 	}
@@ -44,6 +47,12 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	status, found, err := m.queryWriterStatus(ctx, entry)
 	if !found || status == entry.RefreshedStatus {
 		return err
+	}
+	if entry.File.IsHeldBy(client) {
+		// A new change attribute without a new size would only discard the writer's cache.
+		if inode, err := m.Namespace.GetInode(file); err != nil || status.Length <= inode.Size {
+			return err
+		}
 	}
 	return m.recordWriterStatus(entry, status)
 }
@@ -59,9 +68,9 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	return entry.File.HasIntent() || len(entry.Barrier.Marks) > 0
 }
 
-func (m *Manager) awaitKnownSize(ctx context.Context, entry *filestate.Entry, client clientstate.Key) error {
+func (m *Manager) awaitKnownSize(ctx context.Context, entry *filestate.Entry) error {
 	return m.retryUntilAvailable(ctx, entry, func() error {
-		if entry.File.IsFencingLostWriter() || entry.File.Intent.Client != client && entry.File.IsSavedSizeUnknown() {
+		if entry.File.IsFencingLostWriter() || entry.File.IsSavedSizeUnknown() {
 			return recovery.ErrMustWait
 		}
 		return nil

@@ -42,8 +42,10 @@ var (
 		FSLayoutTypes:            []nfs4.LayoutType{nfs4.LayoutTypeFlexFiles},
 		LayoutBlockSize:          maxIOSize,
 		SupportedExclusiveCreate: writableAttributes,
-		ChangeAttributeType:      nfs4.ChangeTypeMonotonic,
 		XattrSupport:             true,
+		// The attribute grows, but not with each write to a data server. If Linux ordered
+		// replies by it, it would accept a size from before its own latest append.
+		ChangeAttributeType: nfs4.ChangeTypeUndefined,
 	}
 )
 
@@ -133,8 +135,11 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err := c.fillFileAttributes(&result.Attributes, &inode); err != nil {
 		return nil, err
 	}
+	if c.isSizeTrustedByLinux(&inode) {
+		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrSize))
+	}
 	if args.Mask.Has(nfs4.AttrChange) {
-		if err := c.admitChangeAttribute(&inode); err != nil {
+		if err := c.recordRevealedChange(&inode); err != nil {
 			return nil, err
 		}
 	}

@@ -52,7 +52,7 @@ type Layouts interface {
 	// sets Size itself, after change has run. hook adds to the batch of the change.
 	SetAttributes(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error)
 	// RefreshAttributes makes the size and the change attribute cover the writes
-	// that another client has flushed without a LAYOUTCOMMIT.
+	// that a Linux host has flushed without a LAYOUTCOMMIT.
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error
 	// HasUnfinishedWrites reports whether RefreshAttributes can have an effect without a new open for writing.
 	HasUnfinishedWrites(file object.FileID) bool

@@ -8,12 +8,14 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
-func TestOnlyLinuxGetsNoChangeAttributeAfterItsWrite(t *testing.T) {
-	for name, expected := range map[string]nfs4.Status{"Linux NFSv4.2 host": nfs4.ErrDelay, "client": nfs4.OK} {
+func TestOnlyLinuxSeesAnotherChangeAfterItsWrite(t *testing.T) {
+	for name, expectedIncrement := range map[string]uint64{"Linux NFSv4.2 host": 1, "client": 0} {
 		client := newTestServer(t).connect(name)
 		opened := client.createFile("name")
-		getChange := newOperation(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange)}, new(nfs4.GetAttrResult))
-		require.Equal(t, expected, client.call(putFile(opened.file), newWriteOperation(opened.stateID), getChange), name)
-		client.mustCall(putFile(opened.file), getChange)
+		args := &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange)}
+		var written, next nfs4.GetAttrResult
+		client.mustCall(putFile(opened.file), newWriteOperation(opened.stateID), newOperation(args, &written))
+		client.mustCall(putFile(opened.file), newOperation(args, &next))
+		require.Equal(t, written.Attributes.Change+expectedIncrement, next.Attributes.Change, name)
 	}
 }

@@ -45,7 +45,9 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 	}
 
 	page := &nfs4.DirectoryPage{MaxCount: uint32(maxCount)}
+	mask := encoded.Attributes.Mask
 	for i := range entries {
+		encoded.Attributes.Mask = c.selectEntryAttributes(mask, &entries[i].Inode)
 		encoded.Cookie, encoded.Name = entries[i].Cookie, entries[i].Name
 		c.revealed.addFile(entries[i].ID)
 		err := c.fillFileAttributes(&encoded.Attributes, &entries[i].Inode)

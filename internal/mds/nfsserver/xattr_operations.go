@@ -81,8 +81,11 @@ func (c *compound) changeXattr(change func(object.FileID) (namespace.ChangeInfo,
 		}
 		info = toChangeInfo(result)
 	}
-	if c.isCachedByLinux(&inode) || c.checkContentAccess(&inode) != nil {
+	if c.checkContentAccess(&inode) != nil {
 		return nfs4.ChangeInfo{}, nil
+	}
+	if c.isCachedByLinux(&inode) {
+		return info, c.incrementChange(inode.ID)
 	}
 	return info, nil
 }

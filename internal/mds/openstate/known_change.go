@@ -7,12 +7,12 @@ import (
 
 // InitializeKnownChange records the change attribute that client receives with its first open of a file.
 //
-// A later open does not replace the value. The client can process that reply after the reply
+// A later open sets no value, after a reclaim either. The client can process that reply after the reply
 // to a commit of its earlier open, and then ignores the attributes in it as outdated.
 func (t *Table) InitializeKnownChange(client clientstate.Key, id object.FileID, change uint64) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
-	if h := f.holderByClient[client]; h != nil && h.knownChange == 0 {
+	if h := f.holderByClient[client]; h != nil && h.knownChange == 0 && len(h.opens) == 1 && h.opens[0].stateID.Sequence == 1 {
 		h.knownChange = change
 	}
 }

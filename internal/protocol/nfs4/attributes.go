@@ -56,11 +56,8 @@ const (
 	AttrXattrSupport             = 82
 )
 
-// Values of Attributes.ChangeAttributeType (RFC 7862 section 12.2.3).
-const (
-	ChangeTypeMonotonic = 0
-	ChangeTypeUndefined = 4
-)
+// ChangeTypeUndefined is the Attributes.ChangeAttributeType that promises no order (RFC 7862 section 12.2.3).
+const ChangeTypeUndefined = 4
 
 // KnownAttributes is the set of attributes that Attributes can hold.
 var KnownAttributes = NewBitmap(

@@ -1,0 +1,25 @@
+package nfsserver
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+)
+
+// Once its pages are clean, Linux replaces its size of a file with that in a reply, even if it has
+// written further without a LAYOUTCOMMIT. Its next append then overwrites saved data. Most replies
+// get a current size from Layouts.RefreshAttributes, and the following ones get none.
+
+// isSizeTrustedByLinux reports whether Linux would apply the size from the current GETATTR even after
+// an append that ends while the reply is in transit. It recognizes other replies as outdated then.
+func (c *compound) isSizeTrustedByLinux(inode *namespace.Inode) bool {
+	return c.isCachedByLinux(inode) && (c.hasExecuted(nfs4.OpLayoutCommit) || c.hasExecuted(nfs4.OpSetXattr))
+}
+
+// selectEntryAttributes omits a size that may lack a Linux host's own writes from a directory entry.
+// A refresh would make the listing wait for a data server for each such file.
+func (c *compound) selectEntryAttributes(mask nfs4.Bitmap, inode *namespace.Inode) nfs4.Bitmap {
+	if mask.Has(nfs4.AttrSize) && c.isCachedByLinux(inode) && c.layouts.HasUnfinishedWrites(inode.ID) {
+		return mask.Subtract(contentAttributes)
+	}
+	return mask
+}
