@@ -33,6 +33,7 @@ type Client struct {
 
 	session     *nfs4client.Session
 	dataServers *mirrorio.Pool
+	name        string
 	root        Handle
 	credential  *rpc.Credential
 	trace       Trace
@@ -64,6 +65,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	}
 	c := &Client{
 		dataServers:     mirrorio.NewPool(options.DialContext),
+		name:            options.Name,
 		credential:      options.Credentials.toWire(),
 		trace:           options.Trace,
 		logger:          options.Logger,

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 )
 
 const (
@@ -90,7 +91,7 @@ func decodeLayout(result *nfs4.LayoutGetResult) (*layout, error) {
 		decoded.mirrors[index].Handle = mirror.DataServers[0].FileHandles[0]
 	}
 	// Closing the client closes the connections, so ctx needs no parent.
-	decoded.ctx, decoded.cancel = context.WithCancel(context.Background())
+	decoded.ctx, decoded.cancel = context.WithCancel(usage.WithAccount(context.Background(), usage.ParseGroup(first.Group)))
 	return decoded, nil
 }
 

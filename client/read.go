@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 )
 
 const (
@@ -162,7 +163,7 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 		if current == nil {
 			return f.readThroughMetadataServer(ctx, buffer, offset)
 		}
-		count, err := s.readFromMirrors(ctx, current, buffer, offset)
+		count, err := f.readFromMirrors(ctx, current, buffer, offset)
 		switch {
 		case err == nil:
 			return count, nil
@@ -195,11 +196,13 @@ func (f *File) awaitReadLayout(ctx context.Context, end uint64) (*layout, error)
 
 // readFromMirrors runs without the mutex. After any failure it reports the
 // error and gives up the layout, so that later reads get one without that mirror.
-func (s *fileState) readFromMirrors(ctx context.Context, current *layout, buffer []byte, offset uint64) (int, error) {
-	readCtx := current.ctx
+func (f *File) readFromMirrors(ctx context.Context, current *layout, buffer []byte, offset uint64) (int, error) {
+	s := f.state
+	// All users of this client share the layout, whose account is that of the first.
+	readCtx := usage.WithAccount(current.ctx, usage.ComputeAccount(s.client.name, f.credential.UID))
 	if ctx.Done() != nil {
 		var cancel context.CancelFunc
-		readCtx, cancel = context.WithCancel(current.ctx)
+		readCtx, cancel = context.WithCancel(readCtx)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
 	}

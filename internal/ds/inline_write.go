@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -51,7 +52,7 @@ func (c *nfsConnection) tryWriteInline(ctx context.Context, request *rpc.Request
 
 // CompleteSync implements objectstore.SyncWaiter.
 func (w *unsyncedWrite) CompleteSync(err error) {
-	w.server.endClientIO(&w.server.latencies.write, w.startTime)
+	w.server.endClientIO(&w.server.latencies.write, w.startTime, &usage.Operation{Account: getAccount(w.request), BytesWritten: w.byteCount})
 	w.server.sendWriteReply(w.request, w.byteCount, nfs3.FileSync, err)
 	*w = unsyncedWrite{}
 	unsyncedWritePool.Put(w)

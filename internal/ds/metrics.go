@@ -7,6 +7,9 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/monitoring"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 )
 
 // readinessProbeTimeout is how long a server stays ready after its last probe.
@@ -16,8 +19,20 @@ const readinessProbeTimeout = 5 * time.Second
 type clientLatencies struct{ read, write, commit latency.Histogram }
 
 // endClientIO accounts for a request that throttle.BeginClientIO started.
-func (s *server) endClientIO(histogram *latency.Histogram, startTime time.Time) {
-	histogram.Record(s.throttle.EndClientIO(startTime))
+func (s *server) endClientIO(histogram *latency.Histogram, startTime time.Time, operation *usage.Operation) {
+	duration := s.throttle.EndClientIO(startTime)
+	histogram.Record(duration)
+	s.usage.RecordOperation(*operation, duration)
+}
+
+// getAccount returns the client and user that request states.
+func getAccount(request *rpc.Request) usage.Account { return usage.Account(request.Credential.GID) }
+
+func (s controlService) TakeUsage(_ context.Context, header control.Header) (usage.Report, error) {
+	if err := s.admission.checkHeader(header); err != nil {
+		return usage.Report{}, err
+	}
+	return s.usage.TakeReport(), nil
 }
 
 // getCombinedLatency returns the counts of all procedures together.

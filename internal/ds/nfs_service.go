@@ -14,6 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -93,15 +94,16 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 			request.Drop()
 			return
 		}
-		result, err = c.readObject(handle, args.Offset, buffer)
+		result, err = c.readObject(getAccount(request), handle, args.Offset, buffer)
 	}
 	result.Status = convertToStatus(err)
 	result.CodeXDR(request.BeginReply())
 	request.SendReply()
 }
 
-func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
-	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO())
+func (c *nfsConnection) readObject(account usage.Account, handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
+	operation := usage.Operation{Account: account}
+	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO(), &operation)
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
 	// info follows the read, so it covers every write and fence that the data shows.
 	info, infoErr := c.store.GetInfo(handle.Object)
@@ -116,6 +118,7 @@ func (c *nfsConnection) readObject(handle filehandle.Handle, offset uint64, buff
 		return result, err
 	}
 	c.bytesRead.Add(uint64(count))
+	operation.BytesRead = count
 	length = max(length, handle.FileSize)
 	result.Data = buffer[:min(uint64(len(buffer)), length-min(length, offset))]
 	clear(result.Data[count:])
@@ -179,7 +182,8 @@ func (s *server) sendWriteReply(request *rpc.Request, byteCount int, stability n
 }
 
 func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, handle filehandle.Handle, extents []nfs3.Extent, stability nfs3.Stability) (err error) {
-	defer c.endClientIO(&c.latencies.write, c.throttle.BeginClientIO())
+	operation := usage.Operation{Account: getAccount(request)}
+	defer c.endClientIO(&c.latencies.write, c.throttle.BeginClientIO(), &operation)
 	access, isDuplicate := convertToAccess(handle), false
 	byteCount := nfs3.CountBytes(extents)
 	if byteCount > 0 {
@@ -196,6 +200,7 @@ func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, h
 		_, err = c.store.CheckAccess(handle.Object, access)
 	} else if err == nil {
 		c.bytesWritten.Add(uint64(byteCount))
+		operation.BytesWritten = byteCount
 	}
 	if err != nil || stability == nfs3.Unstable {
 		return err
@@ -216,7 +221,7 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
 		err = c.flushes.trackCommit(request, handle, func() error {
-			if err := c.commitObject(handle); err != nil {
+			if err := c.commitObject(getAccount(request), handle); err != nil {
 				return err
 			}
 			return c.awaitWitnesses(ctx, request)
@@ -231,8 +236,8 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 	request.SendReply()
 }
 
-func (s *server) commitObject(handle filehandle.Handle) error {
-	defer s.endClientIO(&s.latencies.commit, s.throttle.BeginClientIO())
+func (s *server) commitObject(account usage.Account, handle filehandle.Handle) error {
+	defer s.endClientIO(&s.latencies.commit, s.throttle.BeginClientIO(), &usage.Operation{Account: account})
 	return s.store.Commit(handle.Object, convertToAccess(handle))
 }
 

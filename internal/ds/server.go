@@ -26,6 +26,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 )
 
 const (
@@ -63,6 +64,7 @@ type server struct {
 	// bytesRead and bytesWritten count client I/O.
 	bytesRead, bytesWritten atomic.Uint64
 	latencies               clientLatencies
+	usage                   usage.Table
 	startTime               time.Time
 }
 

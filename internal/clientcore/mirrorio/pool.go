@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -261,15 +262,15 @@ func (p *Pool) call(ctx context.Context, address string, procedure uint32, args,
 			return c.dialErr
 		}
 	}
-	call := newCall(procedure, args, result)
+	call := newCall(ctx, procedure, args, result)
 	call.PayloadBuffer = payload
 	return c.recordOutcome(c.rpc.Load().Call(ctx, call))
 }
 
-func newCall(procedure uint32, args, result xdr.Value) rpc.Call {
+func newCall(ctx context.Context, procedure uint32, args, result xdr.Value) rpc.Call {
 	return rpc.Call{
 		Program: nfs3.Program, Version: nfs3.Version, Procedure: procedure,
-		Credential: rpc.Credential{Flavor: rpc.AuthSys}, Args: args, Result: result,
+		Credential: rpc.Credential{Flavor: rpc.AuthSys, GID: uint32(usage.GetAccount(ctx))}, Args: args, Result: result,
 	}
 }
 

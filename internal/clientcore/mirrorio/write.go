@@ -136,7 +136,7 @@ func (m *mirrorWrite) tryStartCall() bool {
 	if c == nil || c.rpc.Load() == nil {
 		return false
 	}
-	call := newCall(nfs3.ProcedureWrite, &m.args, &m.result)
+	call := newCall(m.write.ctx, nfs3.ProcedureWrite, &m.args, &m.result)
 	call.BorrowsReply = true
 	m.connection = c
 	c.pendingCount.Add(1)

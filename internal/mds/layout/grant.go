@@ -19,11 +19,10 @@ import (
 )
 
 // Data servers check the signed filehandle and ignore these synthetic IDs
-// (RFC 8435 section 2.2), but clients need values to send.
+// (RFC 8435 section 2.2), but clients need values to send. The caller of GetLayout sets the group.
 const (
 	writerUser    = "19452"
 	readerUser    = "19453"
-	layoutGroup   = "28418"
 	maxDeviceIO   = 1 << 20
 	topEfficiency = 255
 )
@@ -255,7 +254,6 @@ func (m *Manager) describeLayout(file object.FileID, locations []recovery.Locati
 			Efficiency:  topEfficiency - uint32(index),
 			FileHandles: []nfs4.FileHandle{m.signFileHandle(location, epoch, access, inode.Size)},
 			User:        user,
-			Group:       layoutGroup,
 		}}
 	}
 	return nfs4.FlexFilesLayout{Mirrors: mirrors}, nil

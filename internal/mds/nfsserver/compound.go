@@ -72,6 +72,7 @@ type compound struct {
 	typeVerified fileCursor
 	watch        cacheWatch
 	revealed     replyScope
+	usage        compoundUsage
 
 	reply          nfs4.ReplyEncoder
 	replyLimit     int
@@ -212,6 +213,7 @@ func (c *compound) executeSequence() {
 	}
 	c.connection.conn.MarkAuthenticated()
 	c.hasRequest, c.client = true, c.request.GetClient()
+	c.beginUsage()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()
 	if !c.request.IsRetry {
 		c.selectView()
@@ -246,6 +248,7 @@ func (c *compound) executeFrom(firstIndex int) {
 		status := op.status
 		if status == nfs4.OK {
 			var err error
+			c.attributeOperation(op.args)
 			result, err = c.executeOperation(op.args)
 			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
 			c.extendScope(op, status)

@@ -51,7 +51,7 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	if args.Offset >= object.MaxLength {
 		return &nfs4.ReadResult{EOF: true}, nil
 	}
-	data, eof, err := c.layouts.Read(c.ctx, c.client, file, args.Offset, min(args.Count, maxIOSize))
+	data, eof, err := c.layouts.Read(c.newIOContext(), c.client, file, args.Offset, min(args.Count, maxIOSize))
 	return &nfs4.ReadResult{EOF: eof, Data: data}, err
 }
 
@@ -85,12 +85,12 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 		return nil, nfs4.ErrFBig
 	}
 	if isLayoutStateID(args.StateID) {
-		return result, c.layouts.RelayWrite(c.ctx, c.client, file, args.StateID, args.Offset, data)
+		return result, c.layouts.RelayWrite(c.newIOContext(), c.client, file, args.StateID, args.Offset, data)
 	}
 	if err := c.namespace.ClearSetIDBits(c.credentials, file); err != nil {
 		return nil, err
 	}
-	return result, c.layouts.Write(c.ctx, c.client, file, args.Offset, data)
+	return result, c.layouts.Write(c.newIOContext(), c.client, file, args.Offset, data)
 }
 
 // commitData has nothing to flush, because writeData leaves nothing unstable.

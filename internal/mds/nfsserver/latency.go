@@ -12,7 +12,9 @@ import (
 type requestLatencies struct{ open, layoutGet, layoutCommit, other latency.Histogram }
 
 func (c *compound) recordLatency() {
-	c.latencies.selectHistogram(c.operations).Record(time.Since(c.startTime))
+	duration := time.Since(c.startTime)
+	c.latencies.selectHistogram(c.operations).Record(duration)
+	c.recordUsage(duration)
 }
 
 func (l *requestLatencies) selectHistogram(operations []operation) *latency.Histogram {

@@ -44,7 +44,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 		return nil, err
 	}
 	o := opening{compound: c, args: args, result: newOpenResult(args)}
-	o.request = openstate.OpenRequest{Client: c.client, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
+	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
 	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/usergroups"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -52,6 +53,7 @@ type Server struct {
 	scope              string
 	logger             *slog.Logger
 	latencies          requestLatencies
+	ledger             *accounting.Ledger
 	groups             usergroups.Resolver
 }
 
@@ -69,6 +71,7 @@ func New(config Config) (*Server, error) {
 		layouts:            config.Layouts,
 		cacheLeases:        cachelease.NewManager(config.StartTime, config.Sessions),
 		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},
+		ledger:             accounting.NewLedger(config.Sessions),
 		scope:              config.ServerScope,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
@@ -99,6 +102,7 @@ func (s *Server) Run(ctx context.Context) {
 	})
 	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.removeExpiredCreates) })
 	tasks.Go(func() { runPeriodically(ctx, cachelease.SweepInterval, s.cacheLeases.RemoveExpired) })
+	tasks.Go(func() { runPeriodically(ctx, accounting.SweepInterval, s.ledger.RemoveFormerClients) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }
 

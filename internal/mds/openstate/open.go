@@ -24,6 +24,7 @@ type open struct {
 	stateID      nfs4.StateID
 	owner        string
 	access, deny Share
+	uid          uint32
 }
 
 // OpenRequest describes an OPEN of an existing regular file. The caller has
@@ -36,6 +37,8 @@ type OpenRequest struct {
 	IsReclaim    bool
 	// IsCreator permits opening a file that has no link.
 	IsCreator bool
+	// UID is only reported to operators.
+	UID uint32
 }
 
 // Open creates or upgrades an open and returns its stateid. It fails with
@@ -55,7 +58,7 @@ func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
 			return nfs4.StateID{}, err
 		}
 		index = len(h.opens)
-		h.opens = append(h.opens, &open{stateID: stateID, owner: request.Owner})
+		h.opens = append(h.opens, &open{stateID: stateID, owner: request.Owner, uid: request.UID})
 		f.openCount++
 	}
 	o := h.opens[index]

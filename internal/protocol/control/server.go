@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/release"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -37,6 +38,8 @@ const (
 	procedureGetVersion
 	procedureAssignWitnesses
 	procedureMergeSequence
+	procedureTakeUsage
+	procedureDescribeDisk
 )
 
 const (
@@ -60,6 +63,8 @@ type Service interface {
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 	AssignWitnesses(context.Context, WitnessAssignment) (AssignmentReply, error)
 	MergeSequence(context.Context, SequenceRecord) (SequenceRecord, error)
+	TakeUsage(context.Context, Header) (usage.Report, error)
+	DescribeDisk(context.Context, Header) (Disk, error)
 
 	BeginCopy(context.Context, CopyNotice) (object.Status, error)
 	EndCopy(context.Context, CopyNotice) (object.Status, error)
@@ -126,6 +131,10 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.AssignWitnesses)
 	case procedureMergeSequence:
 		serveCall(ctx, call, service.MergeSequence)
+	case procedureTakeUsage:
+		serveCall(ctx, call, service.TakeUsage)
+	case procedureDescribeDisk:
+		serveCall(ctx, call, service.DescribeDisk)
 	case procedureQueryFlush:
 		serveCall(ctx, call, func(ctx context.Context, query FlushQuery) (flushReply, error) {
 			state, err := service.QueryFlush(ctx, query)
