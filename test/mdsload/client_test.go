@@ -35,7 +35,7 @@ func (i *receiptIssuer) encodeReceipts(devices []nfs4.DeviceID) []byte {
 		boot := object.BootID(binary.BigEndian.Uint64(device[8:]))
 		receipts[index] = nfs4.Receipt{Device: device, Sequence: i.signer.SignSequence(store, boot, i.sequence.Add(1))}
 	}
-	return xdr.Marshal(&nfs4.CommitBody{Receipts: receipts})
+	return xdr.Marshal(&nfs4.CommitBody{Receipts: receipts, LastWrite: object.WritePosition{Epoch: 1, Count: i.sequence.Load()}})
 }
 
 // loadClient is one session with its own directory.
