@@ -187,8 +187,9 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 func (f *File) awaitReadLayout(ctx context.Context, end uint64) (*layout, error) {
 	current, err := f.awaitLayout(ctx, nfs4.IOModeRead)
 	if err == nil && current != nil && !current.isWritable && end > current.fileSize {
-		// The layout may be the older of the two.
+		// The layout may be the older of the two. Other reads that wait for it need a new request.
 		f.state.dropReadLayout()
+		f.state.advance()
 		return nil, errSizeOutdated
 	}
 	return current, err

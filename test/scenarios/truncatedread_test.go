@@ -99,3 +99,23 @@ func TestReadDuringManyTruncatesReturnsNoUncommittedAppend(t *testing.T) {
 	dialer.Restore(addresses...)
 	require.Equal(t, content[:size], <-result)
 }
+
+// The read and its read-ahead wait for one layout. The read-ahead drops it, because it exceeds the new size.
+func TestReadFinishesAfterTruncateOfItsReadAheadRange(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	readingClient := c.NewClient(client.Options{})
+	files := generateFiles("file", 1, 20, 64*kibibyte)
+	c.saveFiles(files)
+	for path, content := range files {
+		reader, err := readingClient.Open(c.newContext(), path)
+		require.NoError(t, err)
+		buffer := make([]byte, kibibyte)
+		_, err = reader.ReadAtContext(c.newContext(), buffer, 0)
+		require.NoError(t, err)
+		require.NoError(t, c.client.Truncate(c.newContext(), path, 3*kibibyte))
+		_, err = reader.ReadAtContext(c.newContext(), buffer, kibibyte)
+		require.NoError(t, err)
+		require.Equal(t, content[kibibyte:2*kibibyte], buffer)
+	}
+}
