@@ -104,18 +104,23 @@ func TestReadDuringManyTruncatesReturnsNoUncommittedAppend(t *testing.T) {
 func TestReadFinishesAfterTruncateOfItsReadAheadRange(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
-	readingClient := c.NewClient(client.Options{})
-	files := generateFiles("file", 1, 20, 64*kibibyte)
+	var hasLayout atomic.Bool
+	readingClient := c.NewClient(client.Options{Trace: client.Trace{
+		LayoutGranted:  func(client.LayoutEvent) { hasLayout.Store(true) },
+		LayoutReleased: func(client.LayoutEvent) { hasLayout.Store(false) },
+	}})
+	files := generateFiles("file", 1, 20, 4*mebibyte)
 	c.saveFiles(files)
 	for path, content := range files {
 		reader, err := readingClient.Open(c.newContext(), path)
 		require.NoError(t, err)
-		buffer := make([]byte, kibibyte)
+		buffer := make([]byte, mebibyte)
 		_, err = reader.ReadAtContext(c.newContext(), buffer, 0)
 		require.NoError(t, err)
-		require.NoError(t, c.client.Truncate(c.newContext(), path, 3*kibibyte))
-		_, err = reader.ReadAtContext(c.newContext(), buffer, kibibyte)
+		require.NoError(t, c.client.Truncate(c.newContext(), path, mebibyte+kibibyte))
+		harness.WaitUntil(t, "the layout is recalled", func() bool { return !hasLayout.Load() })
+		_, err = reader.ReadAtContext(c.newContext(), buffer[:kibibyte], mebibyte)
 		require.NoError(t, err)
-		require.Equal(t, content[kibibyte:2*kibibyte], buffer)
+		require.Equal(t, content[mebibyte:][:kibibyte], buffer[:kibibyte])
 	}
 }
