@@ -54,6 +54,9 @@ It could store 48 MiB past the limit, or any hole. Its write layout now ends at 
 | Commits | They do not touch the reservation, so its used part counts twice until it is renewed or recalled | A lock shared by all commits of a quota |
 | Restart | The size is in the intent's record. New reservations wait until the intents are loaded. | In memory only, another writer could take the bytes of accepted writes. |
 
+`bench nightly` with 200 clients and 25,000 open files, alternating at a load average of 70: the restart stalled for 692, 540 and
+365 ms without a quota, and for 749, 727 and 444 ms under a byte limit.
+
 ## Linux
 
 A partial layout makes Linux misdirect mirrored writes, so it gets no reservation.

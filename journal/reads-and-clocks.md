@@ -45,3 +45,26 @@ trust the members' wall clocks again. A machine whose monotonic clock stops whil
 if it also lacks as many of the baseline's.
 
 The simulation's stores now have clocks 5 minutes ahead and behind.
+
+`BenchmarkCommit/batch=16`, alternating at a load average of 60: a commit cost the MDS 22.5, 21.9 and 21.1 µs without
+the position, and 21.9, 22.8 and 23.6 µs with it.
+
+## Checker runs
+
+Each had 48 clients for 60 s, on an overloaded machine.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `591a1c3` | 10351, 10353 (mounts, under a byte limit) | Passed |
+| `591a1c3` | 10350 | **Failed** `availability`. One `namespace` search then timed out. |
+| `6778ccc` | 10352 | Passed |
+| `6778ccc` | 10356 | **Hung** in a read |
+| `8232029` | 10356 to 10358, 10359 (mounts) | Passed |
+
+The hang came from the new size rule. A read-ahead dropped the layout for which its read waited, and nothing asked again.
+`TestReadFinishesAfterTruncateOfItsReadAheadRange` hangs without `8232029`. Its first version, with one segment, did not.
+
+In seed 10350 the MDS outlived three data servers by 200 ms in the kill of all servers. The cause is inferred from that: a repair
+chose the mirror that then stayed down as its source, and `recordAdoptedWrites` marked the others as unwitnessed. That order blocked
+a read in 2 of 2 trials, on `9503875` too. With the MDS killed first, 12 of 12 passed. The mark is unnecessary if the source's last
+write equals `Inode.CommittedWrite`.
