@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Health",
 		newStatusCommand(global),
+		newTopCommand(global),
 		newDashboardCommand(global),
 		newWaitCommand(global),
 		newOKToStopCommand(global),

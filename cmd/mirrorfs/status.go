@@ -14,13 +14,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
 
-const (
-	watchInterval = time.Second
-	// clearScreen is the ANSI sequence that homes the cursor and erases the display.
-	clearScreen = "\x1b[H\x1b[2J"
-	// maxListedClientCount limits the missing clients in text output.
-	maxListedClientCount = 10
-)
+// maxListedClientCount limits the missing clients in text output.
+const maxListedClientCount = 10
 
 // runWithAdmin returns a RunE function that gives run a client of the operator API.
 func (g *globalFlags) runWithAdmin(run func(*cobra.Command, *admin.Client, []string) error) func(*cobra.Command, []string) error {
@@ -43,46 +38,17 @@ func newStatusCommand(global *globalFlags) *cobra.Command {
   mirrorfs status --admin-address 192.0.2.1:7401 --key-file cluster.key --json`,
 		Args: cobra.NoArgs,
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {
-			if isWatching {
-				return watchStatus(global, command, operator)
-			}
-			status, err := operator.GetStatus(command.Context())
-			if err != nil {
-				return err
-			}
-			return global.printResult(command, status, func(output io.Writer) { printStatus(output, status) })
+			return printOrWatch(global, command, isWatching, operator.GetStatus, printStatus)
 		}),
 	}
 	command.Flags().BoolVarP(&isWatching, "watch", "w", false, "print the status every second until interrupted")
 	return command
 }
 
-func watchStatus(global *globalFlags, command *cobra.Command, operator *admin.Client) error {
-	ctx := command.Context()
-	for {
-		status, err := operator.GetStatus(ctx)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if isOutputTerminal && !global.isJSON {
-			fmt.Fprint(command.OutOrStdout(), clearScreen)
-		}
-		if err != nil {
-			printError(err)
-		} else if err := global.printResult(command, status, func(output io.Writer) { printStatus(output, status) }); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(watchInterval):
-		}
-	}
-}
-
 func printStatus(output io.Writer, status admin.Status) {
 	var summary table
-	summary.addRow("Metadata server:", fmt.Sprintf("%s (member %d, term %d)", status.MDSAddress, status.LeaderID, status.Term))
+	summary.addRow("Health:", cmp.Or(status.Health.String(), "unknown"))
+	summary.addRow("Metadata server:", fmt.Sprintf("%s (%s, member %d, term %d)", status.MDSAddress, status.GetLeaderName(), status.LeaderID, status.Term))
 	for _, member := range status.Members {
 		summary.addRow(fmt.Sprintf("Member %d:", member.ID),
 			fmt.Sprintf("%s, %s, name %s, version %s", member.NFSAddress, member.State, member.Name, cmp.Or(member.Version, "unknown")))
@@ -107,7 +73,10 @@ func printStatus(output io.Writer, status admin.Status) {
 	if status.Rebalance.IsActive {
 		summary.addRow("Rebalance:", fmt.Sprintf("%s moved, %s", formatCount(status.Rebalance.MovedCount, "mirror"), humanize.IBytes(status.Rebalance.MovedBytes)))
 	}
-	summary.addRow("Data servers:", fmt.Sprintf("%d of %d online", status.CountOnlineServers(), len(status.DataServers)))
+	summary.addRow("Data servers:", fmt.Sprintf("%d of %d online, %d writable", status.CountOnlineServers(), len(status.DataServers), status.CountWritableServers()))
+	if status.CapacityBytes > 0 {
+		summary.addRow("Raw capacity:", fmt.Sprintf("%s, %s free", humanize.IBytes(status.CapacityBytes), humanize.IBytes(status.FreeBytes)))
+	}
 	summary.print(output)
 
 	if len(status.BlockedRepairs) > 0 {
@@ -124,7 +93,7 @@ func printStatus(output io.Writer, status admin.Status) {
 
 	var servers table
 	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK", "VERSION")
-	for _, server := range status.DataServers {
+	for _, server := range status.ListServersByUrgency() {
 		online := "no"
 		if server.IsOnline {
 			online = "yes"
@@ -164,7 +133,7 @@ func formatBacklog(status admin.Status) string {
 	progress := status.Repair
 	backlog := fmt.Sprintf("%s, %s", formatCount(status.PendingRepairCount, "file"), humanize.IBytes(progress.BacklogBytes))
 	if progress.RemainingMS == 0 {
-		return backlog + ", no recent progress"
+		return fmt.Sprintf("%s at %s/s, time remaining unknown", backlog, humanize.IBytes(uint64(progress.BytesPerSecond)))
 	}
 	remaining := max(time.Second, (time.Duration(progress.RemainingMS) * time.Millisecond).Round(time.Second))
 	return fmt.Sprintf("%s at %s/s and %.0f files/s, %s remaining",

@@ -23,6 +23,8 @@ type Backend interface {
 	GetStatus(ctx context.Context) (Status, error)
 	// GetActivity returns the traffic counters and the head of the repair queue.
 	GetActivity(ctx context.Context) (Activity, error)
+	// GetUsage measures the load by client and by user, which takes up to a second, and lists locks.
+	GetUsage(ctx context.Context) (Usage, error)
 	// SetQuota sets the limit of the directory tree at path. A nil limit removes the quota.
 	SetQuota(ctx context.Context, path string, limit *QuotaUpdate) error
 	// ListQuotas returns all quotas, ordered by path.

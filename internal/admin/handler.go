@@ -25,6 +25,9 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, getActivityPath, func(ctx context.Context, _ request) (Activity, error) {
 		return backend.GetActivity(ctx)
 	})
+	registerCall(mux, getUsagePath, func(ctx context.Context, _ request) (Usage, error) {
+		return backend.GetUsage(ctx)
+	})
 	registerCall(mux, setQuotaPath, func(ctx context.Context, r setQuotaRequest) (emptyReply, error) {
 		return emptyReply{}, backend.SetQuota(ctx, string(r.Path), r.Limit)
 	})

@@ -9,6 +9,7 @@ import (
 
 // Status is the health of a cluster, as its active MDS member sees it.
 type Status struct {
+	Health Health `json:"health"`
 	// MDSAddress is the host:port at which the active member serves NFS.
 	MDSAddress string `json:"mds_address"`
 	// LeaderID is the member ID of the active member.
@@ -16,6 +17,9 @@ type Status struct {
 	Term        uint64      `json:"term"`
 	Grace       GraceStatus `json:"grace"`
 	ClientCount int         `json:"client_count"`
+	// CapacityBytes and FreeBytes cover the data servers that are not dead. A disk that several share counts once.
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	FreeBytes     uint64 `json:"free_bytes"`
 
 	WriteIntentCount         int    `json:"write_intent_count"`
 	PendingVerificationCount int    `json:"pending_verification_count"`
@@ -44,7 +48,7 @@ type Status struct {
 	// InterruptedFlushes lists some files of both kinds, the lost ones first.
 	InterruptedFlushes []InterruptedFlush `json:"interrupted_flushes"`
 
-	// BlockedRepairs lists some of the pending repairs that cannot proceed.
+	// BlockedRepairs lists the most urgent of the pending repairs that cannot proceed.
 	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`
 	DataServers    []DataServer    `json:"data_servers"`
 }
@@ -85,7 +89,7 @@ type RepairProgress struct {
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	FilesPerSecond float64 `json:"files_per_second"`
 	// RemainingMS estimates the time until the backlog is empty. It is 0 if there
-	// is no backlog, or no recent progress to estimate from.
+	// is no backlog, no recent progress to estimate from, or a repair that cannot finish.
 	RemainingMS int64 `json:"remaining_ms"`
 	// AtRiskFileCount is the number of files, queued or not, with at most one
 	// reachable, complete and undamaged mirror. A queued file counts until it is repaired.

@@ -52,7 +52,7 @@ func checkSafe(status Status) error {
 	}
 	for _, member := range status.Members {
 		if !member.State.isCurrent() {
-			return fmt.Errorf("metadata member %d is %s", member.ID, member.State)
+			return fmt.Errorf("metadata member %d is %s (%s)", member.ID, member.State, member.Name)
 		}
 	}
 	if status.InterruptedFlushCount > 0 {

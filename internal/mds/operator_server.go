@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/operator"
 )
 
@@ -31,7 +32,8 @@ func newOperatorServer(s *service) *operatorServer {
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
 		Members: members, Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash,
-		AwaitInvalidations: s.nfs.AwaitInvalidations,
+		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(),
+		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
 	return &operatorServer{service: s, backend: backend, connections: make(chan net.Conn)}
 }

@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -15,54 +14,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// hostileName would add an element, run a script and reverse the text if it were treated as markup.
-const hostileName = "<img id=injected src=x onerror=\"document.title='injected'\">\u202e&amp;.bam"
-
-// browser is one tab of headless Chromium.
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func startBrowser(t *testing.T, executable string) *browser {
-	// A killed Chromium leaves its socket in TMPDIR. The path of t.TempDir is too long for a socket.
-	temporaryDirectory, err := os.MkdirTemp("", "chromium")
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(temporaryDirectory)) })
-	// chromedp disables the sandbox only for root, as which Chromium does not start otherwise.
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU,
-		chromedp.WindowSize(1440, 1000), chromedp.WSURLReadTimeout(harness.Timeout), chromedp.Env("TMPDIR="+temporaryDirectory),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopAllocator)
-	ctx, closeTab := chromedp.NewContext(allocator)
-	t.Cleanup(closeTab)
-	return &browser{t: t, ctx: ctx}
-}
-
-func (b *browser) evaluateScript(script string) string {
-	b.t.Helper()
-	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+script+")"))
-	require.NoError(b.t, err)
-	return result
-}
-
-func (b *browser) waitForScript(script string) {
-	b.t.Helper()
-	harness.WaitUntil(b.t, script, func() bool { return b.evaluateScript("Boolean("+script+")") == "true" })
-}
-
-func (b *browser) waitForText(id, expected string) {
-	b.t.Helper()
-	harness.WaitUntil(b.t, fmt.Sprintf("element %q shows %q", id, expected), func() bool {
-		return strings.Contains(b.evaluateScript(fmt.Sprintf("document.getElementById(%q)?.textContent", id)), expected)
-	})
-}
-
 func TestDashboardFollowsRestartAndRepair(t *testing.T) {
 	t.Parallel()
-	executable, screenshotPath := findTool(t, "chromium"), os.Getenv("MIRRORFS_DASHBOARD_SCREENSHOT")
+	executable, screenshotPath := findTool(t, "chromium"), os.Getenv(screenshotVariable)
 	extendPlots := func() {
 		if screenshotPath != "" {
 			time.Sleep(15 * time.Second)
@@ -111,7 +65,6 @@ func TestDashboardFollowsRestartAndRepair(t *testing.T) {
 
 	require.NoError(t, cluster.KillNode(lostServer))
 	runCommand(t, cluster, "set-server-state", lostServer, "dead")
-	displayedName := strings.Replace(hostileName, "\u202e", `\u{202e}`, 1)
 	page.waitForText("health", "At risk")
 	page.waitForText("repairs", displayedName)
 	page.waitForText("repairs", `client "analysis-03" holds the write intent`)
@@ -124,11 +77,7 @@ func TestDashboardFollowsRestartAndRepair(t *testing.T) {
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.SendKeys("#file-path", paths[0]+"\r")))
 	page.waitForText("file", paths[0]+"clean")
 	extendPlots()
-	if screenshotPath != "" {
-		image, err := chromedp.Run(page.ctx, chromedp.FullScreenshot(100))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(screenshotPath, image, 0o644))
-	}
+	page.saveScreenshot("")
 
 	runCommand(t, cluster, "evict", "sequencer-07")
 	page.waitForText("grace", "Grace has ended")

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -43,18 +44,25 @@ func runCommand(t *testing.T, cluster *harness.Cluster, arguments ...string) str
 
 // startCommand returns the JSON output of a command, which must exit cleanly after SIGINT at the end of the test.
 func startCommand(t *testing.T, cluster *harness.Cluster, arguments ...string) *json.Decoder {
+	output, _ := startStoppableCommand(t, cluster, arguments...)
+	return output
+}
+
+// startStoppableCommand is startCommand with a function that ends the command earlier.
+func startStoppableCommand(t *testing.T, cluster *harness.Cluster, arguments ...string) (*json.Decoder, func()) {
 	command := exec.Command(clustertest.GetExecutable(t), append(arguments, "--json", "--cluster", cluster.Directory())...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	t.Cleanup(func() {
+	stop := sync.OnceFunc(func() {
 		assert.NoError(t, command.Process.Signal(os.Interrupt))
 		_, err := io.Copy(io.Discard, output)
 		assert.NoError(t, err)
 		assert.NoError(t, command.Wait())
 	})
-	return json.NewDecoder(output)
+	t.Cleanup(stop)
+	return json.NewDecoder(output), stop
 }
 
 // fetchEndpoint returns status 0 if the node does not answer.

@@ -103,6 +103,10 @@ func TestRebuildTakesSingleCopyFilesFirst(t *testing.T) {
 	c.destroyDataServer("ds0")
 	harness.WaitUntil(t, "status shows the rate and the time remaining", func() bool {
 		progress := c.GetStatus().Repair
+		if progress.RemainingMS > 0 {
+			copiedBytes := progress.BytesPerSecond * (time.Duration(progress.RemainingMS+1) * time.Millisecond).Seconds()
+			require.GreaterOrEqual(t, copiedBytes, float64(progress.BacklogBytes), "the time remaining is too short: %+v", progress)
+		}
 		return progress.BytesPerSecond > 0 && progress.RemainingMS > 0
 	})
 	c.requireIntact(files)

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
@@ -30,6 +31,7 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 type Cluster interface {
 	GetStatus(ctx context.Context) (admin.Status, error)
 	GetActivity(ctx context.Context) (admin.Activity, error)
+	GetUsage(ctx context.Context) (admin.Usage, error)
 	ExplainFile(ctx context.Context, path string) (admin.Explanation, error)
 }
 
@@ -43,18 +45,25 @@ type Handler struct {
 	sampler *sampler
 }
 
-// Start returns a Handler with a new token, which polls cluster until ctx ends.
-func Start(ctx context.Context, cluster Cluster) *Handler {
-	h := &Handler{token: rand.Text(), cluster: cluster, sampler: &sampler{cluster: cluster}}
+// New returns a Handler with a new token, which continues the history in the file at historyPath.
+func New(cluster Cluster, historyPath string) (*Handler, error) {
+	loaded, err := loadHistory(historyPath)
+	if err != nil {
+		return nil, err
+	}
+	h := &Handler{token: rand.Text(), cluster: cluster, sampler: &sampler{cluster: cluster, historyPath: historyPath, history: loaded}}
 	h.mux.Handle("GET /assets/", http.FileServerFS(assets))
 	h.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, assets, "assets/index.html")
 	})
 	h.registerCall("state", func(*http.Request) (any, error) { return h.sampler.getState(), nil })
 	h.registerCall("explanation", h.explainFile)
-	go h.sampler.run(ctx)
-	return h
+	h.registerCall("history", h.getPeriod)
+	return h, h.sampler.saveHistory()
 }
+
+// Run polls the cluster until ctx ends, and then saves the history.
+func (h *Handler) Run(ctx context.Context) error { return h.sampler.run(ctx) }
 
 // FormatURL returns the URL of the page at address. A browser never sends the fragment, which holds the token.
 func (h *Handler) FormatURL(address net.Addr) string {
@@ -99,4 +108,13 @@ func (h *Handler) explainFile(request *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), callTimeout)
 	defer cancel()
 	return h.cluster.ExplainFile(ctx, string(path))
+}
+
+func (h *Handler) getPeriod(request *http.Request) (any, error) {
+	text := request.URL.Query().Get("span")
+	span, err := time.ParseDuration(text)
+	if err != nil || span <= 0 {
+		return nil, fmt.Errorf("%w: parameter span is %q, expected a positive duration", admin.ErrBadRequest, text)
+	}
+	return h.sampler.getPeriod(span), nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ func (c *fakeCluster) GetActivity(context.Context) (admin.Activity, error) {
 	return admin.Activity{RepairQueue: []admin.QueuedRepair{{Path: []byte(secretPath)}}}, c.err
 }
 
+func (c *fakeCluster) GetUsage(context.Context) (admin.Usage, error) { return admin.Usage{}, c.err }
+
 func (c *fakeCluster) ExplainFile(_ context.Context, path string) (admin.Explanation, error) {
 	if path != secretPath {
 		return admin.Explanation{}, admin.ErrNotFound
@@ -35,8 +38,14 @@ func (c *fakeCluster) ExplainFile(_ context.Context, path string) (admin.Explana
 	return admin.Explanation{State: "clean"}, nil
 }
 
+func newHandler(t *testing.T, cluster Cluster) *Handler {
+	handler, err := New(cluster, filepath.Join(t.TempDir(), "history"))
+	require.NoError(t, err)
+	return handler
+}
+
 func TestDataRequiresToken(t *testing.T) {
-	handler := Start(t.Context(), &fakeCluster{})
+	handler := newHandler(t, &fakeCluster{})
 	sendRequest := func(target, token string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(http.MethodGet, target, nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -45,32 +54,31 @@ func TestDataRequiresToken(t *testing.T) {
 		require.Equal(t, contentSecurityPolicy, response.Header().Get("Content-Security-Policy"))
 		return response
 	}
-	otherToken := Start(t.Context(), &fakeCluster{}).token
-	for _, target := range []string{"/api/state", "/api/explanation?path=" + url.QueryEscape(base64.StdEncoding.EncodeToString([]byte(secretPath)))} {
+	otherToken := newHandler(t, &fakeCluster{}).token
+	for _, target := range []string{"/api/state", "/api/history?span=24h", "/api/explanation?path=" + url.QueryEscape(base64.StdEncoding.EncodeToString([]byte(secretPath)))} {
 		require.Equal(t, http.StatusUnauthorized, sendRequest(target, "").Code)
 		require.Equal(t, http.StatusUnauthorized, sendRequest(target, otherToken).Code)
 		require.Equal(t, http.StatusOK, sendRequest(target, handler.token).Code)
 	}
 	require.Equal(t, http.StatusBadRequest, sendRequest("/api/explanation?path=!", handler.token).Code)
+	require.Equal(t, http.StatusBadRequest, sendRequest("/api/history?span=-1h", handler.token).Code)
 	page := sendRequest("/", "")
 	require.Equal(t, http.StatusOK, page.Code)
 	require.NotContains(t, page.Body.String(), handler.token)
 }
 
-func TestOutageKeepsLastStatusAndHistoryIsBounded(t *testing.T) {
+func TestOutageKeepsLastStatus(t *testing.T) {
 	cluster := &fakeCluster{}
-	s := &sampler{cluster: cluster}
-	var previous *reading
-	for range maxSampleCount + 5 {
-		previous = s.pollCluster(t.Context(), previous)
-	}
+	s := newHandler(t, cluster).sampler
+	previous := s.pollCluster(t.Context(), nil)
 	cluster.err = admin.ErrUnavailable
 	require.Nil(t, s.pollCluster(t.Context(), previous))
 	state := s.getState()
 	require.Equal(t, admin.ErrUnavailable.Error(), state.Error)
 	require.EqualValues(t, 4, state.Status.Term)
-	require.Len(t, state.Samples, maxSampleCount)
-	require.True(t, state.Samples[maxSampleCount-1].IsUnreachable)
+	samples := s.getPeriod(recentSpan).Samples
+	require.Len(t, samples, 2)
+	require.True(t, samples[1].IsUnreachable)
 }
 
 func TestRatesIgnoreCountersThatRestarted(t *testing.T) {

@@ -2,143 +2,164 @@ package dashboard
 
 import (
 	"context"
-	"slices"
+	"encoding/json"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/latency"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
 const (
 	sampleInterval = time.Second
 	callTimeout    = 2 * time.Second
-	maxSampleCount = 300
+	// usageTimeout includes the second that the call measures.
+	usageTimeout = sampleInterval + callTimeout
+	// saveInterval limits the samples that a crash loses. An event is saved within sampleInterval.
+	saveInterval = time.Minute
 )
 
-// state is all that the page shows, but for the timeline of a file.
+// state is the present state of the cluster.
 type state struct {
 	// Error is the failure of the latest poll. The other fields are then those of UpdateTimeMS.
 	Error        string `json:"error"`
 	UpdateTimeMS int64  `json:"update_time_ms"`
-	// Status is nil until a poll has succeeded.
-	Status      *admin.Status        `json:"status"`
-	RepairQueue []admin.QueuedRepair `json:"repair_queue"`
-	Samples     []sample             `json:"samples"`
+	// SaveError is the failure of the latest save of the history.
+	SaveError string `json:"save_error"`
+	// Status is nil until a poll has succeeded. Its data servers are in the order of urgency.
+	Status              *admin.Status        `json:"status"`
+	LeaderName          string               `json:"leader_name"`
+	WritableServerCount int                  `json:"writable_server_count"`
+	RepairQueue         []admin.QueuedRepair `json:"repair_queue"`
+	// Usage is nil if its latest poll has failed.
+	Usage *admin.Usage `json:"usage"`
 }
 
-// sample describes the interval that ends at TimeMS. A nil value is unknown.
-type sample struct {
-	TimeMS        int64 `json:"time_ms"`
-	IsUnreachable bool  `json:"unreachable"`
-
-	ReadBytesPerSecond    *float64 `json:"read_bytes_per_second"`
-	WrittenBytesPerSecond *float64 `json:"written_bytes_per_second"`
-	CopiedBytesPerSecond  *float64 `json:"copied_bytes_per_second"`
-	MDSRequestsPerSecond  *float64 `json:"mds_requests_per_second"`
-	DSRequestsPerSecond   *float64 `json:"ds_requests_per_second"`
-	MDSP50MS              *float64 `json:"mds_p50_ms"`
-	MDSP99MS              *float64 `json:"mds_p99_ms"`
-	DSP50MS               *float64 `json:"ds_p50_ms"`
-	DSP99MS               *float64 `json:"ds_p99_ms"`
-}
-
-// reading is the result of one successful poll.
-type reading struct {
-	time     time.Time
-	activity admin.Activity
-}
-
-// sampler polls the cluster and keeps the recent samples.
+// sampler polls the cluster and maintains the history.
 type sampler struct {
-	cluster Cluster
-	mutex   sync.Mutex
-	state   state
+	cluster     Cluster
+	historyPath string
+
+	mutex        sync.Mutex
+	state        state
+	history      *history
+	nextSaveTime time.Time
 }
 
 func (s *sampler) getState() state {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.state
-	current.Samples = slices.Clone(current.Samples)
-	return current
+	return s.state
 }
 
-func (s *sampler) run(ctx context.Context) {
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
-	for previous := (*reading)(nil); ; {
-		previous = s.pollCluster(ctx, previous)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+func (s *sampler) getPeriod(span time.Duration) period {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history.selectPeriod(time.Now().UnixMilli(), span)
+}
+
+// run returns the result of a last save once ctx has ended.
+func (s *sampler) run(ctx context.Context) error {
+	var previous *reading
+	var tasks sync.WaitGroup
+	for _, step := range []func(){func() { previous = s.pollCluster(ctx, previous) }, func() { s.pollUsage(ctx) }, s.saveIfDue} {
+		tasks.Go(func() {
+			for ticks := time.Tick(sampleInterval); ctx.Err() == nil; {
+				step()
+				select {
+				case <-ticks:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	tasks.Wait()
+	return s.saveHistory()
+}
+
+func (s *sampler) pollUsage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	usage, err := s.cluster.GetUsage(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.Usage = nil
+	if err == nil {
+		s.state.Usage = &usage
 	}
 }
 
 // pollCluster appends one sample. It returns nil after a failure, so that no rate spans an outage.
 func (s *sampler) pollCluster(ctx context.Context, previous *reading) *reading {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	activity, err := s.cluster.GetActivity(ctx)
+	activity, err := s.cluster.GetActivity(callContext)
 	current := &reading{time: time.Now(), activity: activity}
 	var status admin.Status
 	if err == nil {
-		status, err = s.cluster.GetStatus(ctx)
+		status, err = s.cluster.GetStatus(callContext)
+	}
+	if ctx.Err() != nil {
+		return nil // The end of the dashboard is no outage of the cluster.
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	added := sample{TimeMS: current.time.UnixMilli(), IsUnreachable: err != nil}
 	if err != nil {
-		s.state.Error, current = err.Error(), nil
-	} else {
-		s.state = state{UpdateTimeMS: added.TimeMS, Status: &status, RepairQueue: activity.RepairQueue, Samples: s.state.Samples}
-		if previous != nil {
-			added.setRates(previous, current)
-		}
+		s.state.Error = err.Error()
+		s.addSample(added, unreachableConditions)
+		return nil
 	}
-	s.state.Samples = append(s.state.Samples[max(0, len(s.state.Samples)+1-maxSampleCount):], added)
+	status.DataServers = status.ListServersByUrgency()
+	s.state = state{
+		UpdateTimeMS: added.TimeMS, Status: &status, LeaderName: status.GetLeaderName(), WritableServerCount: status.CountWritableServers(),
+		RepairQueue: activity.RepairQueue, Usage: s.state.Usage, SaveError: s.state.SaveError,
+	}
+	if previous != nil {
+		added.setRates(previous, current)
+	}
+	if s.state.Usage != nil {
+		added.Users = selectBusiestUsers(s.state.Usage)
+	}
+	s.addSample(added, listConditions(&status))
 	return current
 }
 
-// setRates compares counters only within one term of the MDS or one run of a data server.
-func (s *sample) setRates(previous, current *reading) {
-	if previous.activity.Term == current.activity.Term {
-		var counts latency.Counts
-		counts.AddIncrease(previous.activity.Latency, current.activity.Latency)
-		s.MDSRequestsPerSecond = new(float64(counts.GetTotal()) / current.time.Sub(previous.time).Seconds())
-		s.MDSP50MS, s.MDSP99MS = estimateMilliseconds(&counts, 0.5), estimateMilliseconds(&counts, 0.99)
+// addSample needs s.mutex.
+func (s *sampler) addSample(added sample, current conditions) {
+	if s.history.addSample(added, current) {
+		s.nextSaveTime = time.Time{}
 	}
-	previousByBoot := map[object.BootID]admin.ServerActivity{}
-	for _, server := range previous.activity.DataServers {
-		previousByBoot[server.Boot] = server
-	}
-	var read, written, copied, requests float64
-	var counts latency.Counts
-	for _, later := range current.activity.DataServers {
-		earlier, found := previousByBoot[later.Boot]
-		seconds := (later.Uptime - earlier.Uptime).Seconds()
-		if !found || seconds <= 0 {
-			continue
-		}
-		getRate := func(earlier, later uint64) float64 { return float64(later-min(earlier, later)) / seconds }
-		read += getRate(earlier.BytesRead, later.BytesRead)
-		written += getRate(earlier.BytesWritten, later.BytesWritten)
-		copied += getRate(earlier.BytesCopied, later.BytesCopied)
-		requests += getRate(earlier.Latency.GetTotal(), later.Latency.GetTotal())
-		counts.AddIncrease(earlier.Latency, later.Latency)
-	}
-	s.ReadBytesPerSecond, s.WrittenBytesPerSecond, s.CopiedBytesPerSecond, s.DSRequestsPerSecond = &read, &written, &copied, &requests
-	s.DSP50MS, s.DSP99MS = estimateMilliseconds(&counts, 0.5), estimateMilliseconds(&counts, 0.99)
 }
 
-func estimateMilliseconds(counts *latency.Counts, fraction float64) *float64 {
-	duration, found := counts.EstimateQuantile(fraction)
-	if !found {
-		return nil
+func (s *sampler) saveIfDue() {
+	s.mutex.Lock()
+	isDue := time.Now().After(s.nextSaveTime)
+	s.mutex.Unlock()
+	if !isDue {
+		return
 	}
-	return new(float64(duration) / float64(time.Millisecond))
+	err := s.saveHistory()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.SaveError = ""
+	if err != nil {
+		s.state.SaveError = err.Error()
+	}
+}
+
+func (s *sampler) saveHistory() error {
+	s.mutex.Lock()
+	s.nextSaveTime = time.Now().Add(saveInterval)
+	content, err := json.Marshal(s.history)
+	s.mutex.Unlock()
+	if err == nil {
+		err = durabledir.ReplaceFile(s.historyPath, 0o600, durabledir.WriteContent(content))
+	}
+	if err != nil {
+		return fmt.Errorf("save the dashboard's history: %w", err)
+	}
+	return nil
 }

@@ -116,6 +116,9 @@ func getPriority(file *recovery.File, stored Priority) Priority {
 // GetPriority returns the priority under which the file is queued.
 func (e *Entry) GetPriority() Priority { return e.stored.priority }
 
+// ComputePriority returns the result of GetPriority after the next Flush.
+func (e *Entry) ComputePriority() Priority { return getPriority(e.File, e.stored.priority) }
+
 // updateIndexes adds to batch the changes of the file's index entries.
 func (t *Table) updateIndexes(batch *metastore.Batch, entry *Entry, size uint64) {
 	old := entry.stored

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
@@ -24,6 +25,9 @@ type compoundUsage struct {
 
 // GetLedger returns the accounts of this term.
 func (s *Server) GetLedger() *accounting.Ledger { return s.ledger }
+
+// GetOpenTable returns the opens and locks of this term.
+func (s *Server) GetOpenTable() *openstate.Table { return s.opens }
 
 func (c *compound) beginUsage() {
 	c.usage.client = c.ledger.GetClient(c.client)

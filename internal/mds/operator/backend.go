@@ -8,10 +8,12 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/repair"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
@@ -37,6 +39,8 @@ type Backend struct {
 	Files        *filestate.Table
 	Repairs      *repair.Scheduler
 	Layouts      *layout.Manager
+	Usage        *accounting.Sampler
+	Opens        *openstate.Table
 	Trash        *trash.Collector
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.
 	AwaitInvalidations func()

@@ -53,6 +53,10 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	for _, file := range slices.Sorted(maps.Keys(blockers)) {
 		path, _ := b.Namespace.FindPath(file) // An unlinked file has no path.
 		status.BlockedRepairs = append(status.BlockedRepairs, admin.BlockedRepair{File: file, Path: path, Reason: b.describeBlocker(blockers[file])})
+		// A recall has a timeout, and only a verification waits for a server for long.
+		if cause := blockers[file].Cause; cause != recovery.BlockedByRecall && cause != recovery.BlockedByServer {
+			status.Repair.RemainingMS = 0
+		}
 	}
 	b.addInterruptedFlushes(&status)
 	var serversErr, membersErr error
@@ -62,6 +66,8 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.Repair.OfflineMirrorFileCount = offline.FileCount
 	status.Repair.AtRiskFileCount = offline.AtRiskCount + max(0, counts.LastCopies-offline.LastCopyCount)
 	status.Members, membersErr = b.listMembers(ctx)
+	status.CapacityBytes, status.FreeBytes = b.Registry.GetSpace()
+	status.Health = status.AssessHealth()
 	return status, b.finishCall(ctx, errors.Join(serversErr, membersErr))
 }
 

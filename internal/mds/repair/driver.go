@@ -54,9 +54,7 @@ func (d *driver) run() {
 			file.PostponePause(d.getStartDelay(source, control.ChunkSize))
 		}
 		action := file.Plan()
-		if file.Evidence != 0 || action.Blocker.Cause == recovery.BlockedByServer {
-			d.setBlocker(file.ID, action.Blocker)
-		}
+		d.recordBlocker(action)
 		if action.Kind != recovery.ActionCopy {
 			d.releaseSlot()
 		}

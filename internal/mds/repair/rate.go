@@ -14,18 +14,19 @@ type Rate struct {
 }
 
 // EstimateDuration returns the time that a backlog needs at this rate, or 0 if
-// it is unknown. It takes the lower of the estimates by files and by bytes: the
-// first is too high for large files, and the second for files that differ little.
+// it is unknown. It takes the higher of the estimates by files and by bytes: small files
+// finish first, so their rate says nothing about the large ones that remain.
 func (r Rate) EstimateDuration(fileCount int, byteCount uint64) time.Duration {
 	const maxSeconds = 365 * 24 * 3600
 	var seconds float64
-	if r.FilesPerSecond > 0 {
-		seconds = float64(fileCount) / r.FilesPerSecond
-	}
-	if r.BytesPerSecond > 0 && byteCount > 0 {
-		if byteSeconds := float64(byteCount) / r.BytesPerSecond; seconds == 0 || byteSeconds < seconds {
-			seconds = byteSeconds
+	if byteCount > 0 {
+		if r.BytesPerSecond == 0 {
+			return 0
 		}
+		seconds = float64(byteCount) / r.BytesPerSecond
+	}
+	if r.FilesPerSecond > 0 {
+		seconds = max(seconds, float64(fileCount)/r.FilesPerSecond)
 	}
 	return time.Duration(min(seconds, maxSeconds) * float64(time.Second))
 }

@@ -24,6 +24,7 @@ func TestRateExcludesIdleTimeAndOldSamples(t *testing.T) {
 func TestEstimateUsesEveryKnownRate(t *testing.T) {
 	require.Zero(t, Rate{}.EstimateDuration(10, 1000))
 	require.Equal(t, 10*time.Second, Rate{BytesPerSecond: 100}.EstimateDuration(1, 1000))
-	require.Equal(t, 2*time.Second, Rate{BytesPerSecond: 100, FilesPerSecond: 5}.EstimateDuration(10, 1000))
+	require.Equal(t, 10*time.Second, Rate{BytesPerSecond: 100, FilesPerSecond: 5}.EstimateDuration(10, 1000))
+	require.Zero(t, Rate{FilesPerSecond: 5}.EstimateDuration(1, 142<<20))
 	require.Equal(t, 2*time.Second, Rate{BytesPerSecond: 100, FilesPerSecond: 5}.EstimateDuration(10, 0))
 }

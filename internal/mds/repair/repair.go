@@ -5,7 +5,6 @@ package repair
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -17,12 +16,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-const (
-	// maxBackgroundFileCount limits the files of one priority from the stored queue that are in progress.
-	maxBackgroundFileCount = 2048
-	// maxBlockerCount limits the blocked files that are remembered for operators.
-	maxBlockerCount = 100
-)
+// maxBackgroundFileCount limits the files of one priority from the stored queue that are in progress.
+const maxBackgroundFileCount = 2048
 
 // Config holds the dependencies of a Scheduler.
 type Config struct {
@@ -47,7 +42,9 @@ type Scheduler struct {
 	mutex     sync.Mutex
 	copySlots map[copyClass]*copySlots
 	pacers    map[object.StoreID]*pacer
-	blockers  map[object.FileID]recovery.Blocker
+	blockers  map[object.FileID]blockedFile
+	// hasOmittedBlockers means that blockers has overflowed.
+	hasOmittedBlockers bool
 	// scanned holds the condition for which each server's files were last scanned.
 	scanned map[object.StoreID]serverCondition
 }
@@ -63,7 +60,7 @@ func New(ctx context.Context, config Config) *Scheduler {
 		},
 		copySlots: map[copyClass]*copySlots{},
 		pacers:    map[object.StoreID]*pacer{},
-		blockers:  map[object.FileID]recovery.Blocker{},
+		blockers:  map[object.FileID]blockedFile{},
 		scanned:   map[object.StoreID]serverCondition{},
 	}
 }
@@ -89,34 +86,6 @@ func (s *Scheduler) Schedule(entry *filestate.Entry) {
 
 // GetBytesCopied returns the number of bytes that repairs have copied in this term.
 func (s *Scheduler) GetBytesCopied() uint64 { return s.bytesCopied.Load() }
-
-// ListBlockers returns some of the files whose pending work makes no progress.
-func (s *Scheduler) ListBlockers() map[object.FileID]recovery.Blocker {
-	s.mutex.Lock()
-	blockers := maps.Clone(s.blockers)
-	s.mutex.Unlock()
-	for id := range blockers {
-		entry, err := s.Files.Lock(id)
-		if err != nil || !entry.File.NeedsWork() {
-			delete(blockers, id)
-			s.setBlocker(id, recovery.Blocker{})
-		}
-		if err == nil {
-			s.Files.Unlock(entry)
-		}
-	}
-	return blockers
-}
-
-func (s *Scheduler) setBlocker(id object.FileID, blocker recovery.Blocker) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, isKnown := s.blockers[id]; blocker.Cause == recovery.NotBlocked {
-		delete(s.blockers, id)
-	} else if isKnown || len(s.blockers) < maxBlockerCount {
-		s.blockers[id] = blocker
-	}
-}
 
 func (s *Scheduler) getCopySlots(planned recovery.Copy) *copySlots {
 	class := copyClass{target: planned.Target.Store, isSmall: planned.Length <= smallCopyBytes}

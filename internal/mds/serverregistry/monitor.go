@@ -99,7 +99,9 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 		s.update(func() { s.version = version })
 	})
 	header := control.Header{Term: s.registry.config.Leader.Term(), Boot: identity.Boot}
-	return s.probeUntilFailure(ctx, address, &connection{Client: client, header: header})
+	admitted := &connection{Client: client, header: header}
+	s.registry.tasks.Go(func() { s.pollDisk(ctx, admitted) })
+	return s.probeUntilFailure(ctx, address, admitted)
 }
 
 // admit checks the server's identity and history, records its run, and lets it serve.

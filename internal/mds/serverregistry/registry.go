@@ -276,17 +276,6 @@ func (r *Registry) FinishRollbackScan(store object.StoreID, epoch object.Epoch) 
 	r.findServer(store).updateRecord(func(record *serverRecord) { record.ScannedRollbackEpoch = epoch })
 }
 
-// GetSpace returns the raw capacity and free space of the servers that are not dead.
-func (r *Registry) GetSpace() (totalBytes, freeBytes uint64) {
-	for _, s := range r.servers.Load().list {
-		if view := s.view.Load(); view.State != recovery.ServerDead {
-			totalBytes += view.Health.CapacityBytes
-			freeBytes += view.Health.FreeBytes
-		}
-	}
-	return totalBytes, freeBytes
-}
-
 // updateStatistics maintains the values that compare servers, and the watermark.
 func (r *Registry) updateStatistics() {
 	// A read handle, or a handle of an object that was never written, lasts at least this long.

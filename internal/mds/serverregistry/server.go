@@ -104,6 +104,8 @@ type View struct {
 	HasSequenceWitnesses bool
 	// Health is the latest probe reply.
 	Health control.ProbeReply
+	// Disk is zero until the server has described it in this term.
+	Disk control.Disk
 
 	// connection is nil unless the server is up.
 	connection *connection
@@ -137,6 +139,7 @@ type server struct {
 	record     serverRecord
 	connection *connection
 	health     control.ProbeReply
+	disk       control.Disk
 	isSlow     bool
 	version    string
 	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
@@ -189,7 +192,7 @@ func (s *server) publish() {
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
 		Policy: record.Policy, IsReplaced: record.IsReplaced,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
-		Health:            s.health, connection: s.connection, Version: s.version,
+		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk,
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	if record.IsPreviousBootConfirmed {

@@ -1,11 +1,12 @@
-// Plots samples as an SVG line chart. An unknown value is a gap, and an outage is shaded.
+// Plots samples as an SVG line chart. An unknown value is a gap, an outage is shaded, and an event is a vertical line.
 import { createElement, setContent } from "./elements.js";
-import { formatClock } from "./format.js";
+import { escapeName, formatClock } from "./format.js";
 
 const height = 160;
 const margin = { left: 72, right: 4, top: 8, bottom: 20 };
 const gridIntervalCount = 4;
 const minimumSpanMs = 30_000;
+const maxPollDurationMs = 3000;
 
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -21,13 +22,15 @@ function chooseGridStep(maximum, base) {
   return magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= leastStep);
 }
 
-// Each series has a key of the samples, a label and a className.
-export function renderChart(id, samples, { series, formatValue, base }) {
+// Each series has a label, a className and a getValue function, which returns null for an unknown value.
+export function renderChart(id, { samples, events, interval_ms: intervalMs }, { series, formatValue, base }) {
   if (samples.length === 0) return;
   const width = document.getElementById(id).clientWidth;
   const latest = samples.at(-1);
-  const spanMs = Math.max(minimumSpanMs, latest.time_ms - samples[0].time_ms);
-  const step = chooseGridStep(Math.max(...samples.flatMap((sample) => series.map(({ key }) => sample[key] ?? 0))), base);
+  const spanMs = Math.max(minimumSpanMs, latest.time_ms - samples[0].time_ms + intervalMs);
+  const step = chooseGridStep(Math.max(0, ...samples.flatMap((sample) => series.map(({ getValue }) => getValue(sample) ?? 0))), base);
+  // No sample exists for the time in which no dashboard ran.
+  const followsPrevious = (index) => index > 0 && samples[index].time_ms - samples[index - 1].time_ms <= intervalMs + maxPollDurationMs;
   const bottom = height - margin.bottom;
   const toX = (timeMs) => width - margin.right - (width - margin.left - margin.right) * (latest.time_ms - timeMs) / spanMs;
   const toY = (value) => bottom - (bottom - margin.top) * value / (step * gridIntervalCount);
@@ -44,20 +47,26 @@ export function renderChart(id, samples, { series, formatValue, base }) {
     chart.append(createShape("text", { x: toX(timeMs), y: height - 4, "text-anchor": anchor }, formatClock(timeMs)));
   });
   samples.forEach((sample, index) => {
-    if (!sample.unreachable || index === 0) return;
-    const x = toX(samples[index - 1].time_ms);
+    if (!sample.unreachable) return;
+    const x = toX(followsPrevious(index) ? samples[index - 1].time_ms : sample.time_ms - intervalMs);
     chart.append(createShape("rect", { x, y: margin.top, width: toX(sample.time_ms) - x, height: bottom - margin.top },
       createShape("title", {}, "The metadata server was unreachable.")));
   });
-  for (const { key, className } of series) {
-    const commands = samples.map((sample, index) => {
-      if (sample[key] === null) return "";
-      const point = `${toX(sample.time_ms).toFixed(1)} ${toY(sample[key]).toFixed(1)}`;
-      return index > 0 && samples[index - 1][key] !== null ? `L${point}` : `M${point}h0`;
+  for (const event of events.filter(({ time_ms: timeMs }) => timeMs >= latest.time_ms - spanMs)) {
+    const x = toX(event.time_ms);
+    chart.append(createShape("line", { class: `event ${event.severity}`, x1: x, x2: x, y1: margin.top, y2: bottom },
+      createShape("title", {}, `${formatClock(event.time_ms)} ${escapeName(event.text)}`)));
+  }
+  for (const { getValue, className } of series) {
+    const values = samples.map(getValue);
+    const commands = values.map((value, index) => {
+      if (value === null) return "";
+      const point = `${toX(samples[index].time_ms).toFixed(1)} ${toY(value).toFixed(1)}`;
+      return followsPrevious(index) && values[index - 1] !== null ? `L${point}` : `M${point}h0`;
     });
     chart.append(createShape("path", { class: className, d: commands.join("") }));
   }
-  const legend = series.map(({ key, label, className }) =>
-    createElement("span", className, `${label} `, createElement("b", "", latest[key] === null ? "–" : formatValue(latest[key]))));
+  const legend = series.map(({ getValue, label, className }) =>
+    createElement("span", className, `${label} `, createElement("b", "", getValue(latest) === null ? "–" : formatValue(getValue(latest)))));
   setContent(id, chart, createElement("div", "legend", ...legend));
 }

@@ -15,6 +15,9 @@ export function formatBytes(byteCount) {
   return `${formatNumber(byteCount / 1024 ** index)} ${units[index]}`;
 }
 
+export const formatRate = (value) => `${formatNumber(value)}/s`;
+export const formatByteRate = (value) => `${formatBytes(value)}/s`;
+
 export function formatDuration(milliseconds) {
   const seconds = Math.ceil(milliseconds / 1000);
   if (seconds < 120) return `${seconds} s`;
@@ -24,6 +27,8 @@ export function formatDuration(milliseconds) {
 
 // Shows control and format characters as escapes, so that a name cannot hide or reorder text.
 export const escapeName = (name) => name.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+
+export const formatUser = (user) => (user.name ? `${escapeName(user.name)} (${user.uid})` : `uid ${user.uid}`);
 
 // A path travels as base64, because it can be invalid UTF-8.
 export const encodePath = (path) => btoa(String.fromCharCode(...new TextEncoder().encode(path)));

@@ -1,39 +1,16 @@
 // Polls the API and refreshes the page.
-import { renderChart } from "./chart.js";
 import { setContent } from "./elements.js";
-import { encodePath, formatBytes, formatClock, formatNumber } from "./format.js";
+import { encodePath, formatClock } from "./format.js";
+import { renderPeriod } from "./history.js";
 import { renderFile, renderFileError, renderStatus, setHealth } from "./panels.js";
+import { renderUsage } from "./usage.js";
 
 const refreshIntervalMs = 1000;
 const requestTimeoutMs = 5000;
+// A long period is large and changes slowly, so it is fetched only this many times for each of its samples.
+const fetchesPerSample = 6;
 
-const chartsById = {
-  throughput: {
-    base: 2, formatValue: (value) => `${formatBytes(value)}/s`,
-    series: [
-      { key: "written_bytes_per_second", label: "Write", className: "blue" },
-      { key: "read_bytes_per_second", label: "Read", className: "teal" },
-      { key: "copied_bytes_per_second", label: "Repair", className: "warning" },
-    ],
-  },
-  requests: {
-    base: 10, formatValue: (value) => `${formatNumber(value)}/s`,
-    series: [
-      { key: "mds_requests_per_second", label: "Metadata", className: "blue" },
-      { key: "ds_requests_per_second", label: "Data", className: "teal" },
-    ],
-  },
-  latency: {
-    base: 10, formatValue: (value) => `${formatNumber(value)} ms`,
-    series: [
-      { key: "mds_p99_ms", label: "Metadata p99", className: "blue" },
-      { key: "ds_p99_ms", label: "Data p99", className: "teal" },
-      { key: "mds_p50_ms", label: "Metadata p50", className: "blue dashed" },
-      { key: "ds_p50_ms", label: "Data p50", className: "teal dashed" },
-    ],
-  },
-};
-
+let nextPeriodTimeMs = 0;
 // The base64 path of the file whose timeline is shown.
 let selectedPath = "";
 
@@ -49,10 +26,23 @@ async function fetchJson(path) {
   return JSON.parse(body, preserveFileId);
 }
 
-function showError(message) {
+function showError(message, isStale) {
   setContent("error", message);
   document.getElementById("error").hidden = !message;
-  document.body.classList.toggle("stale", Boolean(message));
+  document.body.classList.toggle("stale", isStale);
+}
+
+async function refreshPeriod() {
+  const selector = document.getElementById("span");
+  const span = selector.value;
+  const period = await fetchJson(`history?span=${span}`);
+  if (span !== selector.value) return;
+  nextPeriodTimeMs = performance.now() + period.interval_ms / fetchesPerSample;
+  renderPeriod(period);
+}
+
+function expirePeriod() {
+  nextPeriodTimeMs = 0;
 }
 
 async function refreshFile() {
@@ -74,14 +64,15 @@ function selectFile(encodedPath) {
 async function refreshPage() {
   try {
     const state = await fetchJson("state");
-    if (state.status) renderStatus(state.status, state.repair_queue);
-    for (const [id, chart] of Object.entries(chartsById)) renderChart(id, state.samples ?? [], chart);
-    showError(state.error);
+    if (performance.now() >= nextPeriodTimeMs) await refreshPeriod();
+    if (state.status) renderStatus(state);
+    renderUsage(state.usage);
+    showError(state.error || state.save_error, Boolean(state.error));
     if (state.error) setHealth("Unreachable", "critical", state.status ? `Showing the state of ${formatClock(state.update_time_ms)}` : "");
     else await refreshFile();
   } catch (error) {
     setHealth("Disconnected", "critical", "");
-    showError(`No data from mirrorfs dashboard: ${error.message}`);
+    showError(`No data from mirrorfs dashboard: ${error.message}`, true);
   }
   setTimeout(refreshPage, refreshIntervalMs);
 }
@@ -93,4 +84,6 @@ document.getElementById("file-form").addEventListener("submit", (event) => {
 document.getElementById("repairs").addEventListener("click", (event) => {
   if (event.target instanceof HTMLButtonElement) selectFile(event.target.value);
 });
+document.getElementById("span").addEventListener("change", expirePeriod);
+window.addEventListener("resize", expirePeriod);
 refreshPage();

@@ -6,6 +6,7 @@ const usageWarningFraction = 0.85;
 const maxListedClientCount = 200;
 
 const sumValues = (items, key) => items.reduce((total, item) => total + item[key], 0);
+const selectTone = (isCritical, isWarning) => (isCritical && "critical") || (isWarning && "warning") || "";
 const isMemberHealthy = (member) => member.state === "leader" || member.state === "follower";
 
 export function setHealth(text, tone, detail) {
@@ -14,40 +15,23 @@ export function setHealth(text, tone, detail) {
   setContent("health-detail", detail);
 }
 
-function renderHealth(status, servers) {
-  const countServers = (isMatch) => servers.filter((server) => server.state !== "dead" && isMatch(server)).length;
-  const problems = [
-    [status.lost_flush_count, "file", "with a lost flush"],
-    [status.repair.at_risk_file_count, "file", "at risk"],
-    [status.repair.offline_mirror_file_count, "file", "with an offline mirror"],
-    [countServers((server) => !server.online), "data server", "offline"],
-    [countServers((server) => server.full), "disk", "full"],
-    [countServers((server) => server.slow), "disk", "slow"],
-    [(status.members ?? []).filter((member) => !isMemberHealthy(member)).length, "metadata member", "not in sync"],
-    [status.grace.missing_clients?.length ?? 0, "client", "missing"],
-    [status.interrupted_flush_count, "file", "awaiting a flush"],
-    [status.pending_repair_count, "repair", "pending"],
-  ].filter(([count]) => count > 0);
-  const detail = problems.map(([count, noun, condition]) => `${formatCount(count, noun)} ${condition}`).join(" · ");
-  if (servers.filter((server) => server.online).length < 2) setHealth("Cannot write", "critical", "Fewer than 2 data servers are online");
-  else if (status.repair.at_risk_file_count > 0 || status.lost_flush_count > 0) setHealth("At risk", "critical", detail);
-  else if (problems.length > 0) setHealth("Degraded", "warning", detail);
-  else setHealth("Healthy", "good", "");
-  setContent("identity", `${status.mds_address} · member ${status.leader_id} · term ${status.term}`);
+function renderHealth(status, leaderName) {
+  setHealth(status.health.state || "Unknown", status.health.severity, (status.health.problems ?? []).join(" · "));
+  setContent("identity", `${status.mds_address} · ${escapeName(leaderName)} · term ${status.term}`);
 }
 
-function renderSummary(status, servers) {
+function renderSummary(status, servers, writableCount) {
   const createTile = (label, value, detail, tone = "") => createElement("div", `card ${tone}`,
     createElement("div", "secondary", label), createElement("strong", "", value), createElement("div", "secondary", detail));
-  const liveServers = servers.filter((server) => server.state !== "dead");
-  const capacity = sumValues(liveServers, "capacity_bytes");
-  const used = capacity - sumValues(liveServers, "free_bytes");
+  const capacity = status.capacity_bytes;
+  const used = capacity - status.free_bytes;
   const online = servers.filter((server) => server.online);
   const atRiskCount = status.repair.at_risk_file_count;
+  const isFull = status.health.state === "Full";
   setContent("summary",
-    createTile("Raw capacity used", formatBytes(used), `of ${formatBytes(capacity)}`, used > capacity * usageWarningFraction ? "warning" : ""),
-    createTile("Data servers online", `${online.length} / ${servers.length}`, formatCount(sumValues(online, "object_count"), "object"),
-      online.length < liveServers.length ? "warning" : ""),
+    createTile("Raw capacity used", formatBytes(used), `of ${formatBytes(capacity)}`, selectTone(isFull, used > capacity * usageWarningFraction)),
+    createTile("Writable data servers", `${writableCount} / ${servers.length}`, `${online.length} online, ${formatCount(sumValues(online, "object_count"), "object")}`,
+      selectTone(isFull || status.health.state === "Cannot write", writableCount < servers.filter((server) => !server.empty).length)),
     createTile("Clients", formatNumber(status.client_count), formatCount(status.write_intent_count, "write intent")),
     createTile("Pending repairs", formatNumber(status.pending_repair_count), `${formatNumber(status.completed_repair_count)} completed this term`),
     createTile("Files at risk", formatNumber(atRiskCount), "one complete mirror or none", atRiskCount > 0 ? "critical" : ""),
@@ -72,9 +56,7 @@ function renderGrace(status) {
 }
 
 function renderRepairs(status, queue) {
-  const { bytes_per_second: rate, remaining_ms: remainingMs } = status.repair;
-  // The status knows only the verified length of a file that is still open.
-  const backlog = Math.max(status.repair.backlog_bytes, sumValues(queue, "size"));
+  const { backlog_bytes: backlog, bytes_per_second: rate, remaining_ms: remainingMs } = status.repair;
   if (status.pending_repair_count === 0) {
     setContent("repair-progress", `No repair is pending. ${formatBytes(status.repair_bytes_copied)} copied this term.`);
     setContent("repairs");
@@ -89,7 +71,7 @@ function renderRepairs(status, queue) {
   setContent("repairs", createTable(["File", "Size", "Priority", "Blocked by"], queue.map((repair) => [
     createFileButton(repair), formatBytes(repair.size),
     repair.at_risk ? createBadge("at risk", "critical") : createBadge("normal"),
-    escapeName(reasonByFile.get(repair.file_id) ?? "–"),
+    escapeName(reasonByFile.get(repair.file_id) ?? "not blocked"),
   ])));
 }
 
@@ -113,29 +95,28 @@ function renderFlushes(status) {
 function createServerBadge(server) {
   if (server.state !== "active") return createBadge(server.online || server.state === "dead" ? server.state : `${server.state}, offline`, server.state === "dead" ? "critical" : "blue");
   if (!server.online) return createBadge("offline", "critical");
-  if (server.full || server.slow) return createBadge(server.full ? "full" : "slow", "warning");
+  if (server.full || server.slow) return createBadge(server.full ? "full" : "slow", selectTone(server.full, true));
   return createBadge("online", "good");
 }
 
 function renderServers(status, servers) {
   setContent("members", ...(status.members ?? []).flatMap((member) =>
-    [`Metadata member ${member.id} `, createBadge(member.state, isMemberHealthy(member) ? "good" : "warning"), "\u2003"]));
-  const getRank = (server) => Number(server.online && server.state === "active" && !server.full && !server.slow);
-  const rows = servers.toSorted((first, second) => getRank(first) - getRank(second)).map((server) => {
+    [`${escapeName(member.name) || `Member ${member.id}`} `, createBadge(member.state, isMemberHealthy(member) ? "good" : "warning"), "\u2003"]));
+  const rows = servers.map((server) => {
     const used = server.capacity_bytes - server.free_bytes;
     const fraction = used / server.capacity_bytes;
     const usage = server.capacity_bytes === 0 ? ["", "unknown", "unknown"] : [
-      createBar(fraction, fraction > usageWarningFraction ? "warning" : ""),
+      createBar(fraction, selectTone(server.full, fraction > usageWarningFraction)),
       `${formatBytes(used)} / ${formatBytes(server.capacity_bytes)}`, formatNumber(server.object_count)];
     return [escapeName(server.name), createServerBadge(server), escapeName(server.failure_domain), ...usage];
   });
   setContent("servers", createTable(["Data server", "State", "Domain", "Usage", "", "Objects"], rows));
 }
 
-export function renderStatus(status, repairQueue) {
+export function renderStatus({ status, repair_queue: repairQueue, leader_name: leaderName, writable_server_count: writableCount }) {
   const servers = status.data_servers ?? [];
-  renderHealth(status, servers);
-  renderSummary(status, servers);
+  renderHealth(status, leaderName);
+  renderSummary(status, servers, writableCount);
   renderFlushes(status);
   renderGrace(status);
   renderRepairs(status, repairQueue ?? []);
@@ -149,7 +130,7 @@ export function renderFileError(encodedPath, message) {
 }
 
 export function renderFile(encodedPath, explanation) {
-  const toneByState = { clean: "good", repairing: "warning" };
+  const toneByState = { clean: "good", repairing: "warning", degraded: "warning", unavailable: "critical", incomplete: "critical" };
   const toneByKind = { evidence: "critical", verified: "good" };
   const events = (explanation.history ?? []).map((event) => createElement("li", toneByKind[event.kind] ?? "",
     createElement("span", "secondary", formatTimestamp(event.time)), createElement("b", "", event.kind), createElement("span", "", escapeName(event.detail))));
@@ -157,6 +138,6 @@ export function renderFile(encodedPath, explanation) {
     createElement("div", "badges",
       createBadge(explanation.state, toneByState[explanation.state] ?? "blue"), createBadge(formatBytes(explanation.size)),
       ...(explanation.intent_holder ? [createBadge(`writer: ${escapeName(explanation.intent_holder)}`)] : []),
-      ...(explanation.mirrors ?? []).map((mirror) => createBadge(`${escapeName(mirror.server_name)}: ${mirror.role}`))),
+      ...(explanation.mirrors ?? []).map((mirror) => createBadge(`${escapeName(mirror.server_name)}: ${mirror.role}${mirror.offline ? ", offline" : ""}`))),
     events.length > 0 ? createElement("ol", "timeline", ...events) : createElement("div", "secondary", "The file has no repair history."));
 }

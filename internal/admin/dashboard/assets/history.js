@@ -1,0 +1,59 @@
+// Renders the plots, the busiest users and the events of the selected period.
+import { renderChart } from "./chart.js";
+import { createElement, createNote, createTable, setContent } from "./elements.js";
+import { escapeName, formatByteRate, formatClock, formatNumber, formatRate, formatUser } from "./format.js";
+
+const userClassNames = ["blue", "teal", "warning", "purple", "gray"];
+const byteAxis = { base: 2, formatValue: formatByteRate };
+const operationAxis = { base: 10, formatValue: formatRate };
+
+const createSeries = (key, label, className) => ({ label, className, getValue: (sample) => sample[key] });
+
+const chartsById = {
+  throughput: {
+    ...byteAxis,
+    series: [
+      createSeries("written_bytes_per_second", "Write", "blue"),
+      createSeries("read_bytes_per_second", "Read", "teal"),
+      createSeries("copied_bytes_per_second", "Repair", "warning"),
+    ],
+  },
+  requests: {
+    ...operationAxis,
+    series: [createSeries("mds_requests_per_second", "Metadata", "blue"), createSeries("ds_requests_per_second", "Data", "teal")],
+  },
+  latency: {
+    base: 10, formatValue: (value) => `${formatNumber(value)} ms`,
+    series: [
+      createSeries("mds_p99_ms", "Metadata p99", "blue"),
+      createSeries("ds_p99_ms", "Data p99", "teal"),
+      createSeries("mds_p50_ms", "Metadata p50", "blue dashed"),
+      createSeries("ds_p50_ms", "Data p50", "teal dashed"),
+    ],
+  },
+};
+
+function renderUsers(period) {
+  const users = period.users ?? [];
+  const listSeries = (key) => users.map((user, index) => ({
+    label: formatUser(user), className: userClassNames[index],
+    getValue: (sample) => sample.users && (sample.users.find(({ uid }) => uid === user.uid)?.[key] ?? 0),
+  }));
+  renderChart("user-throughput", period, { ...byteAxis, series: listSeries("bytes_per_second") });
+  renderChart("user-operations", period, { ...operationAxis, series: listSeries("operations_per_second") });
+  const rows = users.map((user) => [formatUser(user), formatRate(user.operations_per_second), formatByteRate(user.bytes_per_second), escapeName(user.client)]);
+  setContent("busiest-users", rows.length > 0 ? createTable(["User", "Operations", "Throughput", "Client at peak"], rows) : createNote("No user was active."));
+}
+
+function renderEvents(events) {
+  const items = events.toReversed().map((event) => createElement("li", event.severity,
+    createElement("span", "secondary", formatClock(event.time_ms)),
+    createElement("span", "", escapeName(event.text), " ", createElement("span", "secondary", event.detail ?? ""))));
+  setContent("events", items.length > 0 ? createElement("ol", "timeline", ...items) : createNote("No event in this period."));
+}
+
+export function renderPeriod(period) {
+  for (const [id, chart] of Object.entries(chartsById)) renderChart(id, period, chart);
+  renderUsers(period);
+  renderEvents(period.events);
+}
