@@ -10,6 +10,7 @@ const requestTimeoutMs = 5000;
 // A long period is large and changes slowly, so it is fetched only this many times for each of its samples.
 const fetchesPerSample = 6;
 
+let shownPeriod = null;
 let nextPeriodTimeMs = 0;
 // The base64 path of the file whose timeline is shown.
 let selectedPath = "";
@@ -38,11 +39,8 @@ async function refreshPeriod() {
   const period = await fetchJson(`history?span=${span}`);
   if (span !== selector.value) return;
   nextPeriodTimeMs = performance.now() + period.interval_ms / fetchesPerSample;
+  shownPeriod = period;
   renderPeriod(period);
-}
-
-function expirePeriod() {
-  nextPeriodTimeMs = 0;
 }
 
 async function refreshFile() {
@@ -84,6 +82,10 @@ document.getElementById("file-form").addEventListener("submit", (event) => {
 document.getElementById("repairs").addEventListener("click", (event) => {
   if (event.target instanceof HTMLButtonElement) selectFile(event.target.value);
 });
-document.getElementById("span").addEventListener("change", expirePeriod);
-window.addEventListener("resize", expirePeriod);
+document.getElementById("span").addEventListener("change", () => {
+  nextPeriodTimeMs = 0;
+});
+window.addEventListener("resize", () => {
+  if (shownPeriod) renderPeriod(shownPeriod);
+});
 refreshPage();

@@ -100,8 +100,8 @@ function createServerBadge(server) {
 }
 
 function renderServers(status, servers) {
-  setContent("members", ...(status.members ?? []).flatMap((member) =>
-    [`${escapeName(member.name) || `Member ${member.id}`} `, createBadge(member.state, isMemberHealthy(member) ? "good" : "warning"), "\u2003"]));
+  setContent("members", ...(status.members ?? []).map((member) =>
+    createElement("span", "", `${escapeName(member.name) || `Member ${member.id}`} `, createBadge(member.state, isMemberHealthy(member) ? "good" : "warning"))));
   const rows = servers.map((server) => {
     const used = server.capacity_bytes - server.free_bytes;
     const fraction = used / server.capacity_bytes;
