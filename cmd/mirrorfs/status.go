@@ -132,6 +132,9 @@ func formatBacklog(status admin.Status) string {
 	}
 	progress := status.Repair
 	backlog := fmt.Sprintf("%s, %s", formatCount(status.PendingRepairCount, "file"), humanize.IBytes(progress.BacklogBytes))
+	if progress.RemainingMS == 0 && progress.BytesPerSecond == 0 {
+		return backlog + ", no recent progress"
+	}
 	if progress.RemainingMS == 0 {
 		return fmt.Sprintf("%s at %s/s, time remaining unknown", backlog, humanize.IBytes(uint64(progress.BytesPerSecond)))
 	}

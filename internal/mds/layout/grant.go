@@ -15,11 +15,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // Data servers check the signed filehandle and ignore these synthetic IDs
-// (RFC 8435 section 2.2), but clients need values to send. The caller of GetLayout sets the group.
+// (RFC 8435 section 2.2), but clients need values to send.
 const (
 	writerUser    = "19452"
 	readerUser    = "19453"
@@ -39,6 +40,7 @@ var deviceNotifications = nfs4.NewBitmap(nfs4.NotifyDeviceChange, nfs4.NotifyDev
 
 // GetLayout grants a layout of the whole file, because Linux misdirects writes under a layout
 // of part of a mirrored file. Only for the Go client, a quota can limit its length.
+// I/O under the layout counts for the usage.Account of ctx.
 func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	if err := checkLayoutGetArgs(args); err != nil {
 		return nil, err
@@ -143,6 +145,10 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, toStatus(err, retryStatus)
 	}
 
+	group := usage.GetAccount(ctx).FormatGroup()
+	for _, mirror := range body.Mirrors {
+		mirror.DataServers[0].Group = group
+	}
 	// A layout that does not fit stays on record, like one that its client has forgotten.
 	layouts := []nfs4.Layout{{Length: length, IOMode: args.IOMode, FlexFiles: body}}
 	isTooLarge := exceedsMaxCount(&layouts[0], args.MaxCount)

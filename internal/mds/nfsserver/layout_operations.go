@@ -43,9 +43,8 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		c.request.NoteLayoutGet(inode.ID)
 		c.recordOpenWithGrant(inode.ID)
 	}
-	result, err := c.layouts.GetLayout(c.ctx, c.client, inode.ID, args)
+	result, err := c.layouts.GetLayout(c.newIOContext(), c.client, inode.ID, args)
 	if err == nil {
-		c.attachAccount(result.Layouts)
 		c.current.stateID = result.StateID
 		if args.IOMode == nfs4.IOModeReadWrite && !c.isOpenWithGrant() {
 			c.current.isWritten = true

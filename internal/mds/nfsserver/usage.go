@@ -70,15 +70,5 @@ func (c *compound) recordUsage(duration time.Duration) {
 	}
 }
 
-// attachAccount makes the I/O under layouts count for the caller.
-func (c *compound) attachAccount(layouts []nfs4.Layout) {
-	group := c.usage.caller.FormatGroup()
-	for _, layout := range layouts {
-		for _, mirror := range layout.FlexFiles.Mirrors {
-			mirror.DataServers[0].Group = group
-		}
-	}
-}
-
-// newIOContext makes the I/O that this server performs for the caller count for the caller.
+// newIOContext makes I/O count for the caller, whether this server performs it or grants a layout for it.
 func (c *compound) newIOContext() context.Context { return usage.WithAccount(c.ctx, c.usage.caller) }
