@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,4 +60,23 @@ func TestConnectionHasALimitedRetransmissionTimeout(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.EqualValues(t, maxRetransmissionTimeout.Milliseconds(), milliseconds)
+}
+
+func TestSecondDialAttemptReplacesAnUnansweredOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected, _ := net.Pipe()
+		var attemptCount atomic.Int32
+		startTime := time.Now()
+		actual, err := addDialAttempts(func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if attemptCount.Add(1) == 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return expected, nil
+		})(t.Context(), "tcp", "server")
+		require.NoError(t, err)
+		require.Same(t, expected, actual)
+		require.Equal(t, dialAttemptDelay, time.Since(startTime))
+		require.EqualValues(t, 2, attemptCount.Load())
+	})
 }

@@ -1,7 +1,10 @@
 package mirrorio
 
 import (
+	"context"
 	"net"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -10,6 +13,44 @@ import (
 
 // maxRetransmissionTimeout is the lowest limit that Linux accepts, from 6.15 on. The default is 120 s.
 const maxRetransmissionTimeout = time.Second
+
+// The kernel repeats a lost SYN only after 1 s, so dialAttemptCount attempts start dialAttemptDelay apart.
+const (
+	dialAttemptCount = 3
+	dialAttemptDelay = 200 * time.Millisecond
+)
+
+// addDialAttempts returns a DialFunc with the result of the first of several attempts of dial to end.
+func addDialAttempts(dial DialFunc) DialFunc {
+	return func(ctx context.Context, network, address string) (first net.Conn, firstErr error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var isDecided atomic.Bool
+		attemptDial := func() {
+			transport, err := dial(ctx, network, address)
+			if !isDecided.Swap(true) {
+				first = transport
+				firstErr = err
+				cancel()
+			} else if err == nil {
+				transport.Close()
+			}
+		}
+		var laterAttempts sync.WaitGroup
+		for index := 1; index < dialAttemptCount; index++ {
+			laterAttempts.Go(func() {
+				select {
+				case <-time.After(time.Duration(index) * dialAttemptDelay):
+					attemptDial()
+				case <-ctx.Done():
+				}
+			})
+		}
+		attemptDial()
+		laterAttempts.Wait()
+		return first, firstErr
+	}
+}
 
 // limitLossRecovery shortens the stalls that lost packets cause on a connection to a data server;
 // see journal/overload.md. It ignores errors: an option that the kernel lacks or refuses costs only time.

@@ -8,6 +8,10 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
+// slowDiskPauseDivisor shortens the pause in which a writer leaves a slow disk.
+// That writer has already waited for the detection, which takes about 1.7 s.
+const slowDiskPauseDivisor = 8
+
 // planRepair takes a file with evidence through fence, release, source choice,
 // copy and comparison. An unreachable target is kept, so its progress survives a restart.
 func (f *File) planRepair() Action {
@@ -123,6 +127,11 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 	}
 	action := f.planCopy(object.CopyDifferences, source, target)
 	action.Copy.Budget /= time.Duration(len(targets))
+	if f.findMirror(func(mirror *Mirror) bool {
+		return mirror.ReceivesWrites() && !mirror.isFenced() && f.getServer(mirror).IsSlow
+	}) != nil {
+		action.Copy.Budget /= slowDiskPauseDivisor
+	}
 	action.Copy.IsPause = true
 	return action
 }

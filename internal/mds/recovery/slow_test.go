@@ -45,3 +45,9 @@ func TestSlowMirrorStaysWithoutReplacement(t *testing.T) {
 	f.setState(storeD, ServerDown)
 	require.ElementsMatch(t, []object.StoreID{storeA, storeB}, listStores(f.resumeWriter().Mirrors))
 }
+
+func TestWriterThatLeavesSlowDiskHasAShortPause(t *testing.T) {
+	f := newFileOnSlowDisk(t)
+	f.AddWaiter(writer)
+	require.Equal(t, DefaultTiming.PauseBudget/slowDiskPauseDivisor, f.planPastFences().Copy.Budget)
+}
