@@ -3,6 +3,7 @@ package scenarios
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,4 +110,21 @@ func TestWriterRepeatsUncommittedWriteThatOnlySurvivorLacks(t *testing.T) {
 	dialer.Restore(mdsAddress)
 	require.NoError(t, errors.Join(<-syncResult, file.Close()))
 	c.requireIntact(contentByPath{"file": []byte("saved again")})
+}
+
+func TestRestartedMirrorReplacesSourceThatCrashedJustAfterIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	file, err := c.NewClient(client.Options{}).Create(c.newContext(), "file")
+	require.NoError(t, err)
+	c.writeAndSync(file, "saved")
+	servers := c.listMirrorServers("file")
+	c.setServerState(servers[0], admin.ServerMaintenance)
+	c.applyToNodes(c.KillNode, servers[1])
+	harness.WaitUntil(t, "the repair has chosen a source", func() bool {
+		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
+	})
+	c.applyToNodes(c.KillNode, "mds0", servers[0])
+	c.startNodes("mds0", servers[1])
+	c.requireReadable(contentByPath{"file": []byte("saved")})
 }

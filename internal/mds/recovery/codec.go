@@ -55,6 +55,7 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Bool(c, &r.PendingAppend.MayBeCopied)
 		xdr.Slice(c, &r.RemovedTails, maxRemovedTailCount)
 		xdr.Bool(c, &r.MayHaveSavedTail)
+		r.Adopted.CodeXDR(c)
 		for index := range r.Mirrors {
 			xdr.Uint64(c, &r.Mirrors[index].LinuxWriteBoot)
 		}
@@ -104,4 +105,14 @@ func (e *Event) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &e.Kind)
 	xdr.Uint64(c, &e.Store)
 	xdr.Uint64(c, &e.Value)
+}
+
+// CodeXDR implements xdr.Value.
+func (a *AdoptedContent) CodeXDR(c *xdr.Codec) {
+	if xdr.Uint64(c, &a.GrantEpoch); a.GrantEpoch == 0 {
+		return
+	}
+	xdr.Uint64(c, &a.Length)
+	xdr.Uint64(c, &a.Digest[0])
+	xdr.Uint64(c, &a.Digest[1])
 }

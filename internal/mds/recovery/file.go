@@ -43,6 +43,8 @@ type Record struct {
 	// HasUndecidedWrites is true from the revocation of a writer until the choice of a
 	// source. Meanwhile its writes can still change the content and size that readers see.
 	HasUndecidedWrites bool
+	// Adopted is zero unless the current repair has chosen a source.
+	Adopted AdoptedContent
 	// UncomparedStore is the latest server whose restarted mirror became the source
 	// without a comparison with another mirror, or zero; see witness.go.
 	UncomparedStore object.StoreID

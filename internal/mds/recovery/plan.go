@@ -116,6 +116,7 @@ func (f *File) markVerified(status object.Status) {
 	}
 	f.Length, f.Digest = status.Length, status.Digest
 	f.IsUnverified, f.Evidence = false, 0
+	f.Adopted = AdoptedContent{}
 	f.recoverSize(status.Length)
 	f.resetRound()
 	f.markChanged()

@@ -14,6 +14,7 @@ func (f *File) establishSource() Action {
 	if len(candidates) == 0 {
 		return f.planComposite((*Mirror).canSupplyData)
 	}
+	f.confirmAdoptedWrites(candidates)
 	source := slices.MaxFunc(candidates, f.compareSources)
 	if source.isDamaged() {
 		if action := f.planHealing(source, candidates); action.Kind == ActionCopy {
@@ -37,7 +38,7 @@ func (f *File) establishSource() Action {
 	source = f.avoidSlowSource(source)
 	f.designateSource(source)
 	f.recordBaseline(source)
-	f.recordAdoptedWrites()
+	f.recordAdoptedWrites(source)
 	f.recoverSize(source.round.status.Length)
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
 	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize

@@ -63,10 +63,39 @@ func (f *File) RecordUnconfirmedReceipt(store object.StoreID) bool {
 
 // recordAdoptedWrites follows the choice of a source, whose uncommitted writes thereby become
 // part of the file. No receipt covers them. A fence does, unless a restart came before it.
-func (f *File) recordAdoptedWrites() {
+func (f *File) recordAdoptedWrites(source *Mirror) {
+	var adopted AdoptedContent
+	if status := source.round.status; !source.isDamaged() {
+		adopted = AdoptedContent{GrantEpoch: f.GrantEpoch, Length: status.Length, Digest: status.Digest}
+	}
+	if f.Adopted != adopted {
+		f.Adopted = adopted
+		f.markChanged()
+	}
 	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
 		if mirror.IsSuspect || !mirror.isFenced() {
 			f.markUnwitnessed(mirror)
+		}
+	}
+}
+
+// AdoptedContent is the content of a source at its choice. It is the whole file for as long as GrantEpoch is the latest grant.
+type AdoptedContent struct {
+	GrantEpoch object.Epoch
+	Length     uint64
+	Digest     object.Digest
+}
+
+// confirmAdoptedWrites finds the fenced mirrors that have the content of the latest source. They
+// need no comparison with that source, whose server may have lost power just after theirs.
+func (f *File) confirmAdoptedWrites(mirrors []*Mirror) {
+	if f.Adopted.GrantEpoch == 0 || f.Adopted.GrantEpoch != f.GrantEpoch {
+		return
+	}
+	for _, mirror := range mirrors {
+		if mirror.mayHideRollback() && mirror.round.status.HasSameContent(object.Status{Length: f.Adopted.Length, Digest: f.Adopted.Digest}) {
+			mirror.clearUnwitnessedWrites()
+			f.markChanged()
 		}
 	}
 }
