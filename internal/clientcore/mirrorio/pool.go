@@ -88,7 +88,7 @@ type connection struct {
 // NewPool returns an empty pool. A nil dial uses eventloop.Dial.
 func NewPool(dial DialFunc) *Pool {
 	if dial == nil {
-		dial = eventloop.Dial
+		dial = addDialAttempts(eventloop.Dial)
 	}
 	p := &Pool{dial: dial, connectionByAddress: make(map[string]*connection), isSilentByAddress: make(map[string]bool)}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
