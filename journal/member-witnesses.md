@@ -83,3 +83,12 @@ and one mount lost power, with their unsynced writes. One member and one data se
 |---|---|
 | Intact; the leader was the lost member | The MDS served after 0.9 s, and the last writer continued after 2.4 s. All 1,427 saved files were read without a wrong byte; the 510 of the dead mount within 3.0 s. |
 | The former leader and one data server had disks that were about 10 s old | The MDS served after 0.8 s. 867 files were right, 54 waited for the silent data server, and none was wrong. When it returned, all 921 were right. No writer saw an error. |
+
+The runs were repeated with sequence witnesses, six data servers and three client hosts: two mounts and 32 Go clients.
+The lost member was the leader. Each case ran once, and no Linux mount took part.
+
+| Power loss | Result, from the start of the survivors |
+|---|---|
+| Every node, all clients included | All 650 saved files were right within 1.7 s. New mounts saved within 2.1 s. |
+| Every server | The last writer continued after 1.7 s, without an error. All 4,794 files were right. |
+| Every node; one member and one data server return with disks that are a few seconds old | 783 files were right within 1.7 s, 15 waited, and none was wrong. With the lost servers, all 798 were right. |

@@ -43,7 +43,7 @@ Virtual machines with tunneled networking, 2 cores and 8 GiB for each DS, disks 
 | The 84 writers on one host | | 10.8 s, with a timeout on a healthy server |
 
 One host loses over a tenth of its packets at 480 flows. Its connections were in retransmission backoff while the
-server's buffers were nearly empty. The last row was not examined in that way.
+server's buffers were nearly empty. [Lost packets](#lost-packets) explains the last row.
 
 1,200 streams of 3 MiB on each of two servers, with an MDS restart:
 
@@ -60,7 +60,6 @@ server's buffers were nearly empty. The last row was not examined in that way.
 
 ## Left open
 
-- The last two timeouts. The kernel still dropped a few packets; the likely cause is their sender's backoff.
 - A buffer that had grown before the overload shrinks only once it is full.
 - Under overload a small buffer cannot hold a whole call, so a peer that stalls then holds 1 MiB for 10 s.
 - The Go client abandons a read after 1 s, and the server still serves it. In the simulated queue below, 288 reads cost
@@ -79,3 +78,38 @@ result now counts. The run with 1,200 readers was not repeated.
 
 **A copy's source** takes its buffers from one pool of 64 MiB, after the throttle's delay. Before that delay, throttled
 copies would hold the memory of urgent ones for up to a minute. A target that reads nothing for 10 s loses its connection.
+
+## Lost packets
+
+Both the stall of 10.8 s and the last write timeouts were TCP's exponential backoff, as `ss` showed once a second.
+
+**One host.** 60 Go clients that sync each 1 MiB and 24 that sync each 16 KiB saturate its link, and under BBR a fifth of
+one connection's bytes were retransmissions. The last packet of a call to a healthy server was lost five times, which took 7.9 s.
+
+| Change, cumulative | Longest stall of each run when one disk of six falls to 20 IOPS |
+|---|---|
+| None | 7.9 s. Without a slow disk, 2.3 s in a run of 10 s. |
+| `TCP_THIN_LINEAR_TIMEOUTS` | The output was lost. Connections in their first slow start still doubled their timeout four times. |
+| `TCP_RTO_MAX_MS` of 1 s, and CUBIC instead of BBR, which alone saves 44% of the retransmissions | 4.1, 4.7, 2.9, 4.5, 3.9, 3.3 s |
+| A further dial after 200 ms, and a first pause of 50 ms | 2.9, 2.5, 2.7 s |
+
+In the third row, the detection took 1.7 s, the recall and the pause 0.45 s, and the first write to the new mirror over
+1.1 s even with 16 KiB, which suggests a lost SYN. The next pause then canceled that write. The last two changes were
+measured only together.
+
+**1,200 streams.** The kernel of an overloaded server drops a few packets as their windows close. The sender backs off
+during the whole round of 24 s, and a reopened window does not end that: one resumed 14 s later. Meanwhile the server
+had begun to read and sent no keepalives. Both ends now add the preceding wait to their timeout of 10 s.
+
+Each run had 1,200 clients on six hosts, two disks of 50 MiB/s, three MDS restarts or failovers, and about 800 fences
+from truncates. The times are those of the MDS's calls, from a build that logs each one.
+
+| Change, cumulative | Repairs | Longest probe | Longest fence | Longest admission | Process | Kernel |
+|---|---|---|---|---|---|---|
+| None | 2, 2 | 138 ms | 420 ms | 395 ms | 223 MiB | 362 MiB |
+| Linear timeouts and the longer timeout | 0, 9 | 108 ms | 409 ms | 376 ms | 232 MiB | 505 MiB |
+| The limit of 1 s, and CUBIC | 0, 0 | 158 ms | 462 ms | 255 ms | 222 MiB | 308 MiB |
+
+The median probe took 2 to 5 ms and the median fence about 185 ms, which is the log's queue, while data waited for 24 s.
+The nine repairs followed 33 s of silence, probably a backoff that outlasted two rounds. Kernels before 6.15 lack the limit,
+so their clients correspond to the second row.

@@ -43,3 +43,7 @@ one is old, or [sequence witnesses](sequence-witnesses.md). The number is signed
 Seed 5108776 of workload 3 lost saved data. A server restarted with sequence 28, and the MDS recorded that run. The server was then rolled back
 to 25 before any probe. A commit with receipts of the run before passed against the boot sequence 28, but the recorded sequence was still
 below 25, so the next admission saw no rollback. A new run's boot sequence now becomes the recorded sequence. Four million earlier schedules had missed it.
+- The checker (seed 10350) found that those marks block a file when the servers lose power 200 ms apart: the MDS chooses
+  the last one as the source, and that one stays down. The record now keeps the source's length and digest, and a fenced
+  mirror with the same content loses its mark. Comparing the source with the last committed write would miss an
+  uncommitted write that reached both. A mirror that lacks an adopted write, or that a later layout omitted, still waits.
