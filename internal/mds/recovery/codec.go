@@ -40,9 +40,6 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	}
 	if hasSuccession {
 		xdr.Bool(c, &r.Intent.IsClosed)
-		if r.HasIntent() {
-			xdr.Uint64(c, &r.Intent.SizeLimit)
-		}
 		xdr.Uint64(c, &r.Succession.LastWriter)
 		xdr.Uint64(c, &r.Succession.OtherWriterEpoch)
 		xdr.Uint64(c, &r.Succession.TruncateEpoch)
@@ -56,6 +53,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Slice(c, &r.RemovedTails, maxRemovedTailCount)
 		xdr.Bool(c, &r.MayHaveSavedTail)
 		r.Adopted.CodeXDR(c)
+		if r.HasIntent() {
+			xdr.Uint64(c, &r.Intent.SizeLimit)
+		}
 		for index := range r.Mirrors {
 			xdr.Uint64(c, &r.Mirrors[index].LinuxWriteBoot)
 		}
