@@ -27,6 +27,10 @@ const guestClusterScript = `
 		kill -KILL "$(<"mds$1.pid")"
 		while ss -Hlnt "sport = :2000$1" | grep -q .; do sleep 0.01; done
 	}
+	# A follower that misses heartbeats closes its connections, and an idle mount opens no new one.
+	print_connection() {
+		until stat -f mount >/dev/null && ss -Hnt state established "dport = :2000$1" | grep .; do ((SECONDS < 60)); done
+	}
 	find_leader() {
 		./mirrorfs status --json --connect-timeout 1m --key-file cluster.key "${operator[@]}" |
 			sed -n 's/.*"mds_address": *"[^"]*\(.\)".*/\1/p'
@@ -65,7 +69,7 @@ func TestMountReconnectsFromPrivilegedPort(t *testing.T) {
 			{"failover", fmt.Sprintf("until (($(grep -c role=follower mds%d.log) > 1)); do sleep 0.1; done; kill_member %d", follower, leader)},
 		} {
 			t.Log(fault.name, "stall in seconds:", runScript(fmt.Sprintf("%s; TIMEFORMAT=%%R; time timeout -s KILL 60 mkdir mount/%s", fault.script, fault.name)))
-			sockets := strings.Fields(runScript(fmt.Sprintf("ss -Hnt state established 'dport = :2000%d'", follower)))
+			sockets := strings.Fields(runScript(fmt.Sprintf("print_connection %d", follower)))
 			require.Contains(t, sockets, "127.255.255.15:"+sourcePort, fault.name)
 		}
 		require.Equal(t, "failover first restart", runScript("ls mount | xargs; umount mount"))
