@@ -204,3 +204,10 @@ The remaining long calls are truncates behind the host's own mark.
 | Count blocking attempts too | Linux repeats them without a flush. A host that waits in `F_SETLKW` therefore still needs the timer. |
 | One period instead of two on 6.12 | Its periodic pass also starts where a background pass stopped (`mm/page-writeback.c:2619`). |
 | Let a host truncate to 0 behind its own mark | The write-back can run between the SETATTR and the removal of the pages. |
+
+### A retransmission looked like an unfinished flush
+
+With 120 s of the `lock` load, seed 10112 still exceeded the 3 minutes, and seeds 10113 and 10114 had calls of 37 s. In the two traces
+that were read, Linux had closed a DS connection during the holder's last WRITE, as `ff_layout_cancel_io` (`flexfilelayout.c:2253`) does
+for the recall of any file. We infer that one mirror counted the retransmission. Unequal counts mean an unfinished flush, so the recall
+waited for its limit of 30 s, and the lock attempts ended no mark. A DS now counts each XID of a grant once.

@@ -30,6 +30,15 @@ var (
 type flushTable struct {
 	mutex   sync.Mutex
 	flushes *recentMap[flushKey, *flush]
+	// countedWrites keeps a retransmission out of WriteCount. A recall of any file makes Linux reconnect
+	// and retransmit, and mirrors with different counts would show an unfinished flush for the rest of the grant.
+	countedWrites *recentMap[flushWrite, struct{}]
+}
+
+// flushWrite is equal for a WRITE and its retransmissions.
+type flushWrite struct {
+	flushKey
+	xid uint32
 }
 
 type flushKey struct {
@@ -53,6 +62,7 @@ func (t *flushTable) updateFlush(key flushKey, update func(*flush)) {
 	defer t.mutex.Unlock()
 	if t.flushes == nil {
 		t.flushes = newRecentMap[flushKey, *flush](flushTableCapacity)
+		t.countedWrites = newRecentMap[flushWrite, struct{}](rememberedWriteCount)
 	}
 	f, found := t.flushes.loadValue(key)
 	if !found {
@@ -68,10 +78,13 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle) 
 	if !isLinuxWriter {
 		return nil
 	}
-	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+	key := flushKey{handle.Object, handle.Epoch}
+	t.updateFlush(key, func(f *flush) {
 		f.policy = max(f.policy, policy)
 		f.requestCount++
-		f.state.WriteCount++
+		if isRetransmission := t.countedWrites.storeValue(flushWrite{key, request.XID}, struct{}{}); !isRetransmission {
+			f.state.WriteCount++
+		}
 		if f.policy == object.FailAllWrites {
 			err = errWriteFailed
 		}
