@@ -45,6 +45,8 @@ type metadataCache struct {
 	records         *leasecache.Cache[any]
 	isRenewing      bool
 	idleOpensByFile *lru.Map[object.FileID, []*idleOpen]
+	// observer may be nil.
+	observer CacheObserver
 }
 
 // cachedAttributes is the record of an attributes subject.
@@ -121,6 +123,11 @@ func (m *metadataCache) getAttributesByHandle(handle Handle) *cachedAttributes {
 		return record
 	}
 	return nil
+}
+
+func (m *metadataCache) getEntry(subject coherence.Subject) *cachedEntry {
+	record, _ := m.records.Get(subject).(*cachedEntry)
+	return record
 }
 
 func (m *metadataCache) getDirectory(handle Handle) *cachedDirectory {
@@ -208,7 +215,7 @@ func (m *metadataCache) findEntry(parent Handle, name string, caller *rpc.Creden
 	if directory == nil {
 		return Attributes{}, false
 	}
-	entry, _ := m.records.Get(coherence.NewEntrySubject(parent.getFileID(), name)).(*cachedEntry)
+	entry := m.getEntry(coherence.NewEntrySubject(parent.getFileID(), name))
 	if entry == nil || entry.name != name {
 		record := m.getAttributesByHandle(parent)
 		return Attributes{}, record != nil && directory.names.excludesName(name, record.Change)

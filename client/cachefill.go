@@ -81,6 +81,9 @@ func (f *cacheFill) addLookup(parent Handle, entry cachedEntry) {
 
 func (f *cacheFill) addEntry(parent Handle, entry cachedEntry) {
 	if subject := coherence.NewEntrySubject(parent.getFileID(), entry.name); f.records.IsUnchangedSince(subject, f.watchStart) {
+		if replaced := f.getEntry(subject); replaced != nil && *replaced != entry {
+			f.handleRemoval(subject, replaced)
+		}
 		f.records.Put(subject, &entry, entryBytes+len(entry.name))
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -152,13 +151,6 @@ func (m *metadataCache) closeIdleOpens(file object.FileID) {
 	opens, _ := m.idleOpensByFile.Remove(file)
 	for _, idle := range opens {
 		m.client.session.Submit(idle)
-	}
-}
-
-// handleRemoval ends all that depends on the record of subject. It requires the mutex.
-func (m *metadataCache) handleRemoval(subject coherence.Subject) {
-	if subject == coherence.NewAttributesSubject(subject.File) {
-		m.closeIdleOpens(subject.File)
 	}
 }
 

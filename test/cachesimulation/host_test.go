@@ -11,6 +11,8 @@ import (
 type host struct {
 	*simulation
 	key clientstate.Key
+	// mount is nil unless startMount has run.
+	mount *mount
 	// cache is nil on a host with the Linux NFS client.
 	cache                  *leasecache.Cache[*versions]
 	clockRate              float64
@@ -35,15 +37,26 @@ type request struct {
 func newHost(s *simulation, index int) *host {
 	h := &host{simulation: s, key: clientstate.Key(index), clockRate: []float64{0.91, 1, 1.1}[s.random.IntN(3)]}
 	if index > 0 {
-		h.cache = leasecache.New[*versions](subjectCount-s.random.IntN(2), func(coherence.Subject) {})
+		h.cache = leasecache.New[*versions](subjectCount-s.random.IntN(2), func(coherence.Subject, *versions) {})
 	}
 	return h
 }
 
 func (h *host) readClock() time.Time { return toTime(time.Duration(float64(h.elapsed) * h.clockRate)) }
 
+func (h *host) isCacheLocked() bool { return h.mount != nil && h.mount.isInvalidating }
+
+// runWithCache runs step once the cache is not locked.
+func (h *host) runWithCache(step func()) {
+	if h.isCacheLocked() {
+		h.scheduleEvent(time.Millisecond, func() { h.runWithCache(step) })
+	} else {
+		step()
+	}
+}
+
 func (h *host) startCall() {
-	if h.elapsed < h.pauseEnd {
+	if h.elapsed < h.pauseEnd || h.isCacheLocked() {
 		return
 	}
 	r := &request{host: h, key: h.key, readIndex: h.random.IntN(subjectCount)}

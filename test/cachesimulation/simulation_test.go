@@ -50,7 +50,7 @@ type event struct {
 
 // coverage counts the cases that the runs must reach.
 type coverage struct {
-	hitCount, acknowledgedWaitCount, expiredWaitCount, overtakenValueCount int
+	hitCount, acknowledgedWaitCount, expiredWaitCount, overtakenValueCount, kernelEntryHitCount int
 }
 
 type simulation struct {
@@ -86,6 +86,12 @@ func (s *simulation) scheduleEvent(delay time.Duration, run func()) {
 	s.events.Set(event{s.elapsed + delay, s.eventCount, run})
 }
 
+func (s *simulation) runNextEvent() {
+	next, _ := s.events.PopMin()
+	s.elapsed = next.time
+	next.run()
+}
+
 func (s *simulation) repeatEvent(maxInterval time.Duration, run func()) {
 	s.scheduleEvent(s.drawDuration(maxInterval), func() {
 		run()
@@ -102,7 +108,7 @@ func (s *simulation) sendMessage(h *host, receive func()) {
 	if s.drawChance(12) {
 		delay = s.drawDuration(3 * coherence.LeaseDuration)
 	}
-	s.scheduleEvent(delay+max(h.pauseEnd-s.elapsed, 0), receive)
+	s.scheduleEvent(delay+max(h.pauseEnd-s.elapsed, 0), func() { h.runWithCache(receive) })
 }
 
 func (s *simulation) injectFault() {
@@ -124,7 +130,7 @@ func (s *simulation) injectFault() {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64, reached *coverage) {
+func runSeed(t *testing.T, seed uint64, hasMount bool, reached *coverage) {
 	s := &simulation{
 		coverage: reached, t: t, seed: seed,
 		random:        rand.New(rand.NewPCG(seed, 0)),
@@ -139,21 +145,31 @@ func runSeed(t *testing.T, seed uint64, reached *coverage) {
 		s.hosts = append(s.hosts, h)
 		s.repeatEvent(10*time.Millisecond, h.startCall)
 	}
+	if hasMount {
+		startMount(s.hosts[1])
+	}
 	// Frequent faults give short terms, whose streams have similar sequence numbers.
 	s.repeatEvent(time.Duration(1+s.random.IntN(5))*coherence.LeaseDuration, s.injectFault)
 	s.repeatEvent(100*time.Millisecond, func() { s.leader.removeExpired() })
 	for s.elapsed < runDuration {
-		next, _ := s.events.PopMin()
-		s.elapsed = next.time
-		next.run()
+		s.runNextEvent()
 	}
 }
 
 func TestCacheIsExactUnderFaults(t *testing.T) {
 	var reached coverage
 	for offset := range *seedCount {
-		runSeed(t, *firstSeed+offset, &reached)
+		runSeed(t, *firstSeed+offset, false, &reached)
 	}
 	t.Logf("%+v", reached)
 	require.Positive(t, min(reached.hitCount, reached.acknowledgedWaitCount, reached.expiredWaitCount, reached.overtakenValueCount))
+}
+
+func TestKernelCacheIsExactUnderFaults(t *testing.T) {
+	var reached coverage
+	for offset := range *seedCount {
+		runSeed(t, *firstSeed+offset, true, &reached)
+	}
+	t.Logf("%+v", reached)
+	require.Positive(t, reached.kernelEntryHitCount)
 }

@@ -17,8 +17,8 @@ const usableLeaseDuration = coherence.LeaseDuration * 9 / 10
 // anyone. The values outlive the lease, so one renewal makes all of them usable again.
 type Cache[V any] struct {
 	values *lru.Map[coherence.Subject, V]
-	// onRemoval receives each subject that leaves the cache.
-	onRemoval func(coherence.Subject)
+	// onRemoval receives each value that leaves the cache, unless Put replaces it.
+	onRemoval func(coherence.Subject, V)
 	applied   coherence.Position
 	// leaseStart is the time at which the latest answered renewal was sent.
 	leaseStart time.Time
@@ -36,7 +36,7 @@ type Renewal struct {
 }
 
 // New returns an empty cache whose values have at most maxSize in total.
-func New[V any](maxSize int, onRemoval func(coherence.Subject)) *Cache[V] {
+func New[V any](maxSize int, onRemoval func(coherence.Subject, V)) *Cache[V] {
 	return &Cache[V]{
 		values:                lru.NewMap[coherence.Subject, V](maxSize),
 		onRemoval:             onRemoval,
@@ -50,11 +50,17 @@ func (c *Cache[V]) getLeaseAge(now time.Time) time.Duration {
 }
 
 // HasLease reports whether the values may answer a call that began before now.
-func (c *Cache[V]) HasLease(now time.Time) bool { return c.getLeaseAge(now) < usableLeaseDuration }
+func (c *Cache[V]) HasLease(now time.Time) bool { return c.GetRemainingLease(now) > 0 }
+
+// GetRemainingLease returns the time for which HasLease stays true without a renewal.
+func (c *Cache[V]) GetRemainingLease(now time.Time) time.Duration {
+	return max(usableLeaseDuration-c.getLeaseAge(now), 0)
+}
 
 // IsRenewalDue reports whether a client that uses the cache should renew its lease in advance.
+// That is early, because the kernel takes a record only while a third of the lease remains.
 func (c *Cache[V]) IsRenewalDue(now time.Time) bool {
-	return c.getLeaseAge(now) >= coherence.LeaseDuration/2
+	return c.getLeaseAge(now) >= coherence.LeaseDuration/3
 }
 
 // BeginRenewal precedes the first transmission of a request. The lease counts from then, because
@@ -110,8 +116,8 @@ func (c *Cache[V]) Clear() { c.restartAt(c.applied) }
 
 // restartAt discards every value, because the invalidations before position are unknown.
 func (c *Cache[V]) restartAt(position coherence.Position) {
-	for subject := range c.values.All {
-		c.onRemoval(subject)
+	for subject, value := range c.values.All {
+		c.onRemoval(subject, value)
 	}
 	c.values.Clear()
 	c.applied = position
@@ -124,8 +130,8 @@ func (c *Cache[V]) clearHistory() {
 }
 
 func (c *Cache[V]) removeSubject(subject coherence.Subject) {
-	if _, found := c.values.Remove(subject); found {
-		c.onRemoval(subject)
+	if value, found := c.values.Remove(subject); found {
+		c.onRemoval(subject, value)
 	}
 }
 

@@ -40,9 +40,11 @@ type Connection struct {
 	raw      syscall.RawConn
 	reader   deviceReader
 	protocol *fuse.ProtocolServer
-	// syncer may be nil.
-	syncer Syncer
-	logger *log.Logger
+	// syncer and observer may be nil.
+	syncer    Syncer
+	observer  ThreadObserver
+	deadlines deadlineTimer
+	logger    *log.Logger
 	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
 	readBuffers sync.Pool
 	// inlineID is the ID of the request that the reader is serving, or 0.
@@ -122,7 +124,7 @@ func (c *Connection) Serve() error {
 }
 
 func (c *Connection) closeFiles() error {
-	return errors.Join(c.reader.poller.Close(), c.device.Close())
+	return errors.Join(c.reader.poller.Close(), c.device.Close(), c.deadlines.close())
 }
 
 // PrepareToWait lets other requests be read while the one with this ID waits.

@@ -35,6 +35,7 @@ const (
 	opIoctl       = 39
 	opBatchForget = 42
 	opReadDirPlus = 44
+	opRename2     = 45
 	opSyncFS      = 50
 )
 
@@ -59,6 +60,8 @@ func (r request) getOpcode() uint32 { return r.getUint32(unsafe.Offsetof(fuse.In
 func (r request) getID() uint64 {
 	return binary.NativeEndian.Uint64(r[unsafe.Offsetof(fuse.InHeader{}.Unique):])
 }
+
+func (r request) getThreadID() uint32 { return r.getUint32(unsafe.Offsetof(fuse.InHeader{}.Pid)) }
 
 // getMaxReplySize excludes the header.
 func (r request) getMaxReplySize() int {
@@ -87,10 +90,46 @@ func (r request) isChange() bool {
 	}
 }
 
+// isObserved selects the requests of a ThreadObserver. The kernel sends a READ, a WRITE or a RELEASE in the background too.
+func (r request) isObserved() bool {
+	switch r.getOpcode() {
+	case opOpen, opOpenDir, opReadDir, opGetXattr, opRename2:
+		return true
+	case opWrite:
+		return false
+	default:
+		return r.mayGetTimeouts() || r.isChange()
+	}
+}
+
+func (r request) mayGetTimeouts() bool {
+	opcode := r.getOpcode()
+	return opcode == opLookup || opcode == opGetAttr || opcode == opReadDirPlus
+}
+
+// clearTimeouts changes the body of a successful reply to r.
+func (r request) clearTimeouts(body []byte) {
+	// struct fuse_direntplus is an EntryOut and a struct fuse_dirent, whose name is padded to 8 bytes.
+	const nameLengthOffset, nameOffset = unsafe.Sizeof(fuse.EntryOut{}) + 16, unsafe.Sizeof(fuse.EntryOut{}) + 24
+	if r.getOpcode() == opGetAttr {
+		(*fuse.AttrOut)(unsafe.Pointer(&body[0])).SetTimeout(0)
+		return
+	}
+	for len(body) > 0 {
+		entry := (*fuse.EntryOut)(unsafe.Pointer(&body[0]))
+		entry.SetEntryTimeout(0)
+		entry.SetAttrTimeout(0)
+		if r.getOpcode() == opLookup {
+			return
+		}
+		body = body[(nameOffset+uintptr(binary.NativeEndian.Uint32(body[nameLengthOffset:]))+7)&^7:]
+	}
+}
+
 // startsInline reports whether the request usually needs no wait; see Connection.
 func (r request) startsInline() bool {
 	switch r.getOpcode() {
-	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opGetXattr:
+	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opReadDirPlus, opGetXattr:
 		return true
 	case opOpen:
 		return r.getUint32(unsafe.Offsetof(fuse.OpenIn{}.Flags))&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
@@ -115,10 +154,13 @@ func readDevice(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	}
 }
 
-func writeReply(descriptor uintptr, header *[replyHeaderSize]byte, body []byte) syscall.Errno {
-	vectors := [2]syscall.Iovec{{Base: &header[0]}, {Base: unsafe.SliceData(body)}}
-	vectors[0].SetLen(len(header))
-	vectors[1].SetLen(len(body))
-	_, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+// writeReply takes at most 4 parts.
+func writeReply(descriptor uintptr, parts ...[]byte) syscall.Errno {
+	var vectors [4]syscall.Iovec
+	for index, part := range parts {
+		vectors[index].Base = unsafe.SliceData(part)
+		vectors[index].SetLen(len(part))
+	}
+	_, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(parts)))
 	return errno
 }

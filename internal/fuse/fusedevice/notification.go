@@ -16,6 +16,12 @@ func (c *Connection) InvalidateInode(nodeID uint64, offset, length int64) error 
 	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, &fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}, nil)
 }
 
+// InvalidateAttributes makes the kernel drop the attributes of a node, and ignore those in the
+// replies to earlier requests. It has the errors of InvalidateInode, but waits for no page.
+func (c *Connection) InvalidateAttributes(nodeID uint64) error {
+	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, &fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, nil)
+}
+
 // StoreData copies data into the kernel's pages of a node, and raises the size that the
 // kernel knows to the end of data. It has the errors of InvalidateInode, and includes PrepareToWait.
 func (c *Connection) StoreData(nodeID, offset uint64, data []byte) error {

@@ -18,8 +18,7 @@ const (
 	statFSBlockSize    = 4096
 )
 
-// fillAttributes prepares a reply whose timeout must stay 0. No lookup precedes fstat or a stat
-// of ".", so the kernel would answer those from its copy; see journal/client-cache.md.
+// fillAttributes prepares a reply. Only a grantDecision may give it a timeout.
 func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	n.observeChange(attributes.Change)
 	*out = fuse.Attr{
@@ -54,12 +53,12 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	n := fs.nodes.get(in.NodeId)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil {
-		err = fs.dropOverwrittenPages(&attributes)
+		err = errors.Join(fs.dropOverwrittenPages(&attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
 	} else if known := n.getAttributes(); known.IsDir() && errors.Is(err, unix.ESTALE) {
 		// The server keeps no removed directory, but a process can still have it open.
 		out.Attr = known
 		out.Nlink = 0
-		return fuse.OK
+		return fs.toStatus(fs.setGetAttrTimeout(ctx, &in.InHeader, new(client.Attributes), out))
 	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }

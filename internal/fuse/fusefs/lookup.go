@@ -126,6 +126,9 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 	if err := fs.dropOverwrittenPages(&attributes); err != nil {
 		return err
 	}
+	if err := fs.setLookupTimeouts(ctx, header, name, &attributes, out); err != nil {
+		return err
+	}
 	if n := fs.fillEntry(out, header, name, &attributes); target != "" {
 		n.symlinkTarget.Store(new(target))
 	}

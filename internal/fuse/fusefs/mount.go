@@ -45,13 +45,15 @@ type Options struct {
 // to the rest, which the kernel emulates or reports as unsupported.
 type fileSystem struct {
 	fuse.RawFileSystem
-	client        *client.Client
-	connection    *fusedevice.Connection
-	mountPoint    string
-	logger        *slog.Logger
-	nodes         nodeTable
-	releasedFiles closeQueue
-	credentials   credentialCache
+	client          *client.Client
+	connection      *fusedevice.Connection
+	kernelCache     *kernelCache
+	hasSeveralUsers bool
+	mountPoint      string
+	logger          *slog.Logger
+	nodes           nodeTable
+	releasedFiles   closeQueue
+	credentials     credentialCache
 	// openByID holds an *openFile or an *openDirectory for each FUSE file handle.
 	openByID   sync.Map
 	lastOpenID atomic.Uint64
@@ -78,12 +80,15 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	}
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, mountPoint: mountPoint,
-		logger: options.Logger,
+		logger: options.Logger, hasSeveralUsers: options.AllowOther,
 	}
 	fs.nodes.acquire(&client.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: files.Root()})
 	fs.connection, err = fusedevice.Mount(fs, mountPoint, options.toMountOptions())
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", mountPoint, err)
+	}
+	if fs.kernelCache, err = newKernelCache(files, fs.connection); err != nil {
+		fs.logger.Warn("path lookups are slow, because the kernel cannot cache names", "error", err)
 	}
 	if err := raiseKernelReadAhead(mountPoint); err != nil {
 		fs.logger.Debug("keeping the kernel's read-ahead size", "error", err)
@@ -120,11 +125,9 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 		MaxBackground:        maxBackgroundRequests,
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,
-		// The kernel keeps no name, so a lookup would fetch the listed attributes again.
-		DisableReadDirPlus: true,
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO |
-			fusedevice.CapabilitySyncFS,
+			fuse.CAP_READDIRPLUS_AUTO | fusedevice.CapabilitySyncFS,
 		// With AUTO_INVAL_DATA, a read after a write costs a GETATTR and the whole page cache.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
 		Debug:                o.LogRequests,

@@ -19,8 +19,6 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, header *fuse.InHeader, name 
 	}
 	out.NodeId = n.id
 	fillAttributes(&out.Attr, n, attributes)
-	// The entry's timeout stays 0. The kernel would start it only when the caller wakes, so after a
-	// pause it could outlast the lease of the client's cache; see journal/client-cache.md.
 	return n
 }
 
@@ -77,17 +75,24 @@ func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name st
 	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }
 
+func (fs *fileSystem) replyRemoval(header *fuse.InHeader, name string, err error) fuse.Status {
+	if err == nil {
+		fs.kernelCache.recordRemoval(header, name)
+	}
+	return fs.toDirectoryStatus(header, err)
+}
+
 func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.toDirectoryStatus(header, fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
+	return fs.replyRemoval(header, name, fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 // Rmdir does not rely on the kernel's check of the type: another host may have replaced the name since.
 func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.toDirectoryStatus(header, fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name))
+	return fs.replyRemoval(header, name, fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -98,6 +103,9 @@ func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, old
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	err := fs.client.RenameAt(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
+	if err == nil {
+		fs.kernelCache.recordRename(in, oldName, newName)
+	}
 	if directory := fs.nodes.get(fs.findDirectoryID(entryName{in.NodeId, oldName})); directory != nil && err == nil {
 		fs.recordDirectoryName(directory, entryName{in.Newdir, newName}, in.Caller)
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/kernelcache"
 )
 
 const nodeShardCount = 64
@@ -26,10 +27,11 @@ type node struct {
 	// symlinkTarget is set by lookupAndPin.
 	symlinkTarget atomic.Pointer[string]
 
-	// mutex guards attributes, which the kernel was last given, and names.
-	mutex      sync.Mutex
-	attributes fuse.Attr
-	names      directoryNames
+	// mutex guards attributes, which the kernel was last given, names and permissionBackoffEnd.
+	mutex                sync.Mutex
+	attributes           fuse.Attr
+	names                directoryNames
+	permissionBackoffEnd kernelcache.Time
 
 	// cacheMutex is held during a revalidation, so that none overtakes another.
 	cacheMutex   sync.Mutex
@@ -64,6 +66,8 @@ func (n *node) getAttributes() fuse.Attr {
 	defer n.mutex.Unlock()
 	return n.attributes
 }
+
+func (n *node) isOpen() bool { return n.readerCount.Load() > 0 || n.writerCount.Load() > 0 }
 
 // raiseSize records that the kernel knows the file to have at least size bytes.
 func (n *node) raiseSize(size uint64) {

@@ -26,12 +26,11 @@ func isBeingKilled(threadID uint32, interrupted <-chan struct{}) bool {
 // do, because a normal exit ends the other threads of the process with a signal.
 func isExitingBySignal(stat string) bool {
 	const (
-		// The indexes count from the field after the command name, which can contain spaces.
 		flagsIndex      = 6
 		exitStatusIndex = 49
 		exitingFlag     = 0x4 // PF_EXITING
 	)
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	fields := splitThreadStat(stat)
 	if len(fields) <= exitStatusIndex {
 		return false
 	}
@@ -39,6 +38,11 @@ func isExitingBySignal(stat string) bool {
 	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
 	exitStatus, _ := strconv.ParseUint(fields[exitStatusIndex], 10, 32)
 	return flags&exitingFlag != 0 && syscall.WaitStatus(exitStatus).Signaled()
+}
+
+// splitThreadStat returns the fields of /proc/ID/stat after the command name, which can contain spaces.
+func splitThreadStat(stat string) []string {
+	return strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
 }
 
 // readThreadFile returns "" for a kernel request, and for a thread that has
