@@ -129,7 +129,7 @@ func (r request) clearTimeouts(body []byte) {
 // startsInline reports whether the request usually needs no wait; see Connection.
 func (r request) startsInline() bool {
 	switch r.getOpcode() {
-	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opReadDirPlus, opGetXattr:
+	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opReadDirPlus, opGetXattr, opIoctl:
 		return true
 	case opOpen:
 		return r.getUint32(unsafe.Offsetof(fuse.OpenIn{}.Flags))&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
