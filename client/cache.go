@@ -55,6 +55,7 @@ type cachedAttributes struct {
 	// pageByCookie holds the listed parts of a directory, which need pageBytes.
 	pageByCookie map[uint64]cachedPage
 	pageBytes    int
+	prefetch     listingPrefetch
 }
 
 type cachedPage struct {

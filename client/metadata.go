@@ -20,6 +20,9 @@ func (c *Client) Root() Handle { return c.root }
 // Lookup returns the attributes of the entry name in parent. name may be "." or "..".
 func (c *Client) Lookup(ctx context.Context, parent Handle, name string) (Attributes, error) {
 	attributes, isCached := c.cache.findEntry(parent, name, c.getCredential(ctx))
+	if !isCached && c.cache.prefetchListing(ctx, parent, name) {
+		attributes, isCached = c.cache.findEntry(parent, name, c.getCredential(ctx))
+	}
 	switch {
 	case !isCached:
 		return c.lookup(ctx, location{base: parent}, name)
