@@ -24,6 +24,8 @@ client makes all records usable. The alternatives below were rejected on paper u
 
 ## What the kernel can cache exactly
 
+This section is superseded by [kernel-cache.md](kernel-cache.md).
+
 Pages and symbolic links, as before. Names cannot be. The kernel starts an entry's timeout when the caller wakes, so a
 mount or a caller that stops just then extends it past any lease, and a stopped mount sends no notification.
 `FUSE_NOTIFY_INVAL_ENTRY` also needs the parent's lock, which the host's own create holds while it waits for the MDS.
