@@ -2,6 +2,7 @@ package observe
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -85,4 +87,27 @@ func TestFullClusterIsCritical(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	page.waitForScript(`health.textContent === "Full" && health.matches(".critical") && summary.firstChild.matches(".critical")`)
 	require.Regexp(t, `Health: +Full: `, runCommand(t, cluster, "status"))
+}
+
+func TestBlockedRepairKeepsReasonWhileWriterContinues(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{DataServerCount: 3, MirrorCount: 3})
+	load := startLoad(t, cluster, 1)
+	load.waitForProgress()
+	require.NoError(t, cluster.KillNode("ds2"))
+	runCommand(t, cluster, "set-server-state", "ds2", "dead")
+	const openPath = "/run-0/log"
+	// The reason is found during a short pause of the writer, and must outlast it.
+	consecutiveCount := 0
+	harness.WaitUntil(t, openPath+" has a reason after each of several writes", func() bool {
+		load.waitForProgress()
+		consecutiveCount++
+		if !slices.ContainsFunc(cluster.GetStatus().BlockedRepairs, func(blocked admin.BlockedRepair) bool {
+			return blocked.Path == openPath && blocked.Reason == "no data server can take another mirror"
+		}) {
+			consecutiveCount = 0
+		}
+		return consecutiveCount == 10
+	})
+	load.stop()
 }

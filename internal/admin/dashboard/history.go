@@ -34,8 +34,8 @@ type period struct {
 	IntervalMS int64    `json:"interval_ms"`
 	Samples    []sample `json:"samples"`
 	Events     []event  `json:"events"`
-	// Users holds the mean loads of the busiest users.
-	Users []userSample `json:"users"`
+	// Users is ranked by peak, because the mean of a day would hide the cause of ten slow minutes.
+	Users []userPeak `json:"users"`
 }
 
 // loadHistory refuses a file with other content, which the next save would destroy.
@@ -84,5 +84,5 @@ func (h *history) selectPeriod(endMS int64, span time.Duration) period {
 		samples = h.Minutes
 	}
 	samples = selectSpan(samples, endMS, span)
-	return period{IntervalMS: interval.Milliseconds(), Samples: samples, Events: selectSpan(h.Events, endMS, span), Users: averageUsers(samples)}
+	return period{IntervalMS: interval.Milliseconds(), Samples: samples, Events: selectSpan(h.Events, endMS, span), Users: rankUsers(findPeaks(samples))}
 }

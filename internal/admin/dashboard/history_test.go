@@ -43,7 +43,7 @@ func TestHistoryKeeps24HoursAcrossRestart(t *testing.T) {
 	require.Equal(t, 900.0, *peak.DSP99MS)
 	require.Nil(t, peak.MDSP99MS)
 	require.Equal(t, []userSample{{User: admin.User{UID: 7}, Client: "host", OperationsPerSecond: 25}}, peak.Users)
-	require.EqualValues(t, 7, day.Users[0].UID)
+	require.Equal(t, []userPeak{{peak.Users[0], peak.TimeMS}}, day.Users)
 }
 
 func TestOtherFileIsNotReplacedByHistory(t *testing.T) {

@@ -39,25 +39,48 @@ func averageUsers(samples []sample) []userSample {
 		return nil
 	}
 	meanByUID := map[uint32]userSample{}
-	peakByUID := map[uint32]float64{}
+	for uid, peak := range findPeaks(known) {
+		meanByUID[uid] = userSample{User: peak.User, Client: peak.Client}
+	}
 	for _, s := range known {
 		for _, user := range s.Users {
 			mean := meanByUID[user.UID]
-			mean.User = user.User
 			mean.OperationsPerSecond += user.OperationsPerSecond / float32(len(known))
 			mean.BytesPerSecond += user.BytesPerSecond / float32(len(known))
-			if user.getWeight() > peakByUID[user.UID] {
-				peakByUID[user.UID] = user.getWeight()
-				mean.Client = user.Client
-			}
 			meanByUID[user.UID] = mean
 		}
 	}
-	users := slices.AppendSeq([]userSample{}, maps.Values(meanByUID))
-	slices.SortFunc(users, func(a, b userSample) int {
-		return cmp.Or(cmp.Compare(b.getWeight(), a.getWeight()), cmp.Compare(a.UID, b.UID))
+	return rankUsers(meanByUID)
+}
+
+// userPeak is the sample in which a user was busiest.
+type userPeak struct {
+	userSample
+	TimeMS int64 `json:"time_ms"`
+}
+
+func findPeaks(samples []sample) map[uint32]userPeak {
+	peakByUID := map[uint32]userPeak{}
+	for _, s := range samples {
+		for _, user := range s.Users {
+			if user.getWeight() >= peakByUID[user.UID].getWeight() {
+				peakByUID[user.UID] = userPeak{user, s.TimeMS}
+			}
+		}
+	}
+	return peakByUID
+}
+
+// rankUsers returns up to maxSampleUserCount loads, the highest first.
+func rankUsers[Load interface{ getWeight() float64 }](loadByUID map[uint32]Load) []Load {
+	uids := slices.SortedFunc(maps.Keys(loadByUID), func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(loadByUID[b].getWeight(), loadByUID[a].getWeight()), cmp.Compare(a, b))
 	})
-	return slices.Clone(takeFirst(users, maxSampleUserCount))
+	loads := []Load{}
+	for _, uid := range takeFirst(uids, maxSampleUserCount) {
+		loads = append(loads, loadByUID[uid])
+	}
+	return loads
 }
 
 func takeFirst[Item any](items []Item, count int) []Item { return items[:min(len(items), count)] }

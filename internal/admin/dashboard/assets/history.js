@@ -34,15 +34,17 @@ const chartsById = {
 };
 
 function renderUsers(period) {
-  const users = period.users ?? [];
+  const { users } = period;
   const listSeries = (key) => users.map((user, index) => ({
     label: formatUser(user), className: userClassNames[index],
     getValue: (sample) => sample.users && (sample.users.find(({ uid }) => uid === user.uid)?.[key] ?? 0),
   }));
   renderChart("user-throughput", period, { ...byteAxis, series: listSeries("bytes_per_second") });
   renderChart("user-operations", period, { ...operationAxis, series: listSeries("operations_per_second") });
-  const rows = users.map((user) => [formatUser(user), formatRate(user.operations_per_second), formatByteRate(user.bytes_per_second), escapeName(user.client)]);
-  setContent("busiest-users", rows.length > 0 ? createTable(["User", "Operations", "Throughput", "Client at peak"], rows) : createNote("No user was active."));
+  const rows = users.map((user) => [
+    formatUser(user), formatClock(user.time_ms), formatRate(user.operations_per_second), formatByteRate(user.bytes_per_second), escapeName(user.client),
+  ]);
+  setContent("busiest-users", rows.length > 0 ? createTable(["User", "Time", "Operations", "Bytes", "Client"], rows) : createNote("No user was active."));
 }
 
 function renderEvents(events) {
