@@ -79,10 +79,12 @@ func (w *worker) readRequests() {
 		}
 		order := w.writeBacks.addRequest(current)
 		if wasInline = current.startsInline() && order.previousDone == nil; !wasInline {
-			other := w.takeWorker()
-			other.order = order
-			other.tasks <- other.adoptRequest(current, w)
+			w.passToWorker(current, order)
 			continue
+		}
+		if w.reader.backlogCount >= backlogRequestCount {
+			w.reader.backlogCount = 0
+			w.startExtraReader()
 		}
 		// No request that the kernel sends has the ID 0.
 		id := current.getID()
@@ -92,6 +94,12 @@ func (w *worker) readRequests() {
 			return
 		}
 	}
+}
+
+func (w *worker) passToWorker(current request, order requestOrder) {
+	other := w.takeWorker()
+	other.order = order
+	other.tasks <- other.adoptRequest(current, w)
 }
 
 func (w *worker) readRequest(isExpectedSoon bool) (request, error) {
