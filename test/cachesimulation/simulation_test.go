@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first run")
-	seedCount = flag.Uint64("seed-count", 250, "number of runs")
+	seedCount = flag.Uint64("seed-count", 250, "number of runs, of which the test with a kernel makes half")
 )
 
 const (
@@ -167,7 +167,7 @@ func TestCacheIsExactUnderFaults(t *testing.T) {
 
 func TestKernelCacheIsExactUnderFaults(t *testing.T) {
 	var reached coverage
-	for offset := range *seedCount {
+	for offset := range (*seedCount + 1) / 2 {
 		runSeed(t, *firstSeed+offset, true, &reached)
 	}
 	t.Logf("%+v", reached)

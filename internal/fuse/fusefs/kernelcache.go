@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -52,7 +53,8 @@ func newKernelCache(files *client.Client, connection *fusedevice.Connection) (*k
 
 func readClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(clockID, &now) // It fails only for an unknown clock.
+	// unix.ClockGettime would wake the runtime's monitor thread. The call fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }
 
