@@ -34,7 +34,7 @@ type Syncer interface {
 // Invariant: exactly one worker is the reader. It passes each request to another
 // worker, except those that usually need no wait; see request.startsInline. It serves
 // them inline. If one does wait, the file system must call PrepareToWait, which
-// passes the reader's role on. During a backlog, startExtraReader adds readers without that role.
+// passes the reader's role on.
 type Connection struct {
 	device   *os.File
 	raw      syscall.RawConn
@@ -48,9 +48,8 @@ type Connection struct {
 	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
 	readBuffers sync.Pool
 	// inlineID is the ID of the request that the reader is serving, or 0.
-	inlineID         atomic.Uint64
-	extraReaderCount atomic.Int32
-	writeBacks       writeBackOrder
+	inlineID   atomic.Uint64
+	writeBacks writeBackOrder
 	// kernel is the kernel's INIT request.
 	kernel fuse.InitIn
 

@@ -13,8 +13,6 @@ import (
 const (
 	// spinDuration covers the wake-up of a caller and its next system call.
 	spinDuration = 100 * time.Microsecond
-	// backlogSpinDuration covers the gaps between the requests of several busy callers.
-	backlogSpinDuration = 30 * time.Microsecond
 	// maxSpinPenalty is the most spins that one failed spin suppresses.
 	maxSpinPenalty = 64
 )
@@ -29,8 +27,6 @@ type deviceReader struct {
 	rawPoller  syscall.RawConn
 	// spinPenalty doubles after a failed spin, and halves after a successful one.
 	spinPenalty, suppressedSpinCount int
-	// backlogCount is the number of reads in a row that found a request.
-	backlogCount int
 }
 
 func (r *deviceReader) initialize(descriptor int) error {
@@ -52,9 +48,6 @@ func (r *deviceReader) initialize(descriptor int) error {
 // just got a reply. Polling for its next request then saves a wake-up of this thread.
 func (r *deviceReader) read(buffer []byte, isExpectedSoon bool) (int, error) {
 	size, errno := readDevice(r.descriptor, buffer)
-	if r.backlogCount++; errno == syscall.EAGAIN {
-		r.backlogCount = 0
-	}
 	if errno == syscall.EAGAIN && isExpectedSoon {
 		size, errno = r.spin(buffer)
 	}
@@ -75,21 +68,14 @@ func (r *deviceReader) spin(buffer []byte) (size int, errno syscall.Errno) {
 		r.suppressedSpinCount--
 		return 0, syscall.EAGAIN
 	}
-	if size, errno = pollDevice(r.descriptor, buffer, spinDuration); errno != syscall.EAGAIN {
-		r.spinPenalty /= 2
-		return size, errno
-	}
-	r.suppressedSpinCount, r.spinPenalty = r.spinPenalty, min(2*r.spinPenalty+1, maxSpinPenalty)
-	return 0, syscall.EAGAIN
-}
-
-// pollDevice returns EAGAIN if no request arrives within timeout.
-func pollDevice(descriptor uintptr, buffer []byte, timeout time.Duration) (size int, errno syscall.Errno) {
-	for start := time.Now(); ; {
-		if size, errno = readDevice(descriptor, buffer); errno != syscall.EAGAIN || time.Since(start) >= timeout {
+	for start := time.Now(); time.Since(start) < spinDuration; {
+		if size, errno = readDevice(r.descriptor, buffer); errno != syscall.EAGAIN {
+			r.spinPenalty /= 2
 			return size, errno
 		}
 	}
+	r.suppressedSpinCount, r.spinPenalty = r.spinPenalty, min(2*r.spinPenalty+1, maxSpinPenalty)
+	return 0, syscall.EAGAIN
 }
 
 func (r *deviceReader) waitUntilReadable() error {

@@ -79,12 +79,10 @@ func (w *worker) readRequests() {
 		}
 		order := w.writeBacks.addRequest(current)
 		if wasInline = current.startsInline() && order.previousDone == nil; !wasInline {
-			w.passToWorker(current, order)
+			other := w.takeWorker()
+			other.order = order
+			other.tasks <- other.adoptRequest(current, w)
 			continue
-		}
-		if w.reader.backlogCount >= backlogRequestCount {
-			w.reader.backlogCount = 0
-			w.startExtraReader()
 		}
 		// No request that the kernel sends has the ID 0.
 		id := current.getID()
@@ -94,12 +92,6 @@ func (w *worker) readRequests() {
 			return
 		}
 	}
-}
-
-func (w *worker) passToWorker(current request, order requestOrder) {
-	other := w.takeWorker()
-	other.order = order
-	other.tasks <- other.adoptRequest(current, w)
 }
 
 func (w *worker) readRequest(isExpectedSoon bool) (request, error) {
