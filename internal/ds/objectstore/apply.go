@@ -20,9 +20,6 @@ func (s *Store) commitRecord(entry objectEntry, r *record, parts ...[]byte) (obj
 	}
 	s.changeGate.RLock()
 	defer s.changeGate.RUnlock()
-	if len(r.checksums) > 0 {
-		s.log.awaitQueueSpace()
-	}
 	return s.appendAndApply(entry, r, parts)
 }
 

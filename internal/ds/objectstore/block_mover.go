@@ -212,6 +212,7 @@ func (s *Store) commitMove(move pageMove) error {
 			r.checksums = append(r.checksums, live[0].pointer.checksum)
 			parts = append(parts, live[0].content)
 		}
+		o.store.log.awaitQueueSpace()
 		if _, err := o.commitRecord(r, parts...); err != nil {
 			return err
 		}

@@ -137,7 +137,7 @@ func (s *Store) measureDisk() (vfs.DiskUsage, error) {
 func (s *Store) refreshDiskUsage() error {
 	allocatedBytes := s.space.getAllocatedBytes()
 	// The file system does not yet know of the queued data.
-	queuedBytes := uint64(s.log.queue.GetUsedBytes())
+	queuedBytes := uint64(s.log.queue.getUsedBytes())
 	disk, err := s.measureDisk()
 	if err == nil {
 		disk.AvailBytes = subtractSaturating(disk.AvailBytes, queuedBytes)

@@ -21,7 +21,7 @@ func (s *Store) TryWrite(id object.ID, access fencing.Access, offset uint64, dat
 		return ErrWouldWait
 	}
 	queuedBytes := int(blocks.end-blocks.start) * blockSize
-	if s.space.getTotals().isFull() || s.requestDueCheckpoint() || !s.log.queue.TryAcquire(queuedBytes, 0) {
+	if s.space.getTotals().isFull() || s.requestDueCheckpoint() || !s.log.queue.getBudget(queuedBytes).TryAcquire(queuedBytes, 0) {
 		return ErrWouldWait
 	}
 	defer s.finishData(queuedBytes)

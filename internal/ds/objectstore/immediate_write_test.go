@@ -2,11 +2,16 @@ package objectstore
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestImmediateWritesSurviveCheckpointsAndACrash(t *testing.T) {
@@ -52,6 +57,17 @@ func TestImmediateWriteNeverWaitsForASaturatedDisk(t *testing.T) {
 		data := generateData(1, blockSize)
 		writeStable(t, store, objectA, 0, data)
 		startTime := time.Now()
+		require.ErrorIs(t, store.TryWrite(objectA, makeWriteAccess(1), 0, generateData(2, 2*maxSmallWriteBytes)), ErrWouldWait)
+		require.NoError(t, store.TryWrite(objectA, makeWriteAccess(1), 0, data), "a small write beside streams")
+
+		var smallWrites sync.WaitGroup
+		defer smallWrites.Wait()
+		for index := range object.FileID(maxQueueBytes / maxSmallWriteBytes) {
+			smallWrites.Go(func() {
+				assert.NoError(t, store.Write(object.ID{File: 2000 + index}, makeWriteAccess(1), 0, make([]byte, maxSmallWriteBytes), false))
+			})
+		}
+		synctest.Wait()
 		require.ErrorIs(t, store.TryWrite(objectA, makeWriteAccess(1), 0, data), ErrWouldWait)
 		require.Zero(t, time.Since(startTime), "simulated time")
 	})

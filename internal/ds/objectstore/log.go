@@ -14,6 +14,8 @@ type logBuffer struct {
 	data   *frameBuffer
 	length int
 	start  location
+	// largeWriteBytes is the part of length that dataQueue.largeWrites counts.
+	largeWriteBytes int
 }
 
 func (b *logBuffer) getEnd() location { return b.start + location(b.length/blockSize) }
@@ -113,6 +115,9 @@ func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 	for _, part := range parts {
 		l.open.length += copy(l.open.data[l.open.length:], part)
 	}
+	if !isSmallWrite(blockCount * blockSize) {
+		l.open.largeWriteBytes += blockCount * blockSize
+	}
 	dataStart := l.head
 	l.head = l.open.getEnd()
 	l.space.extendSegment(l.head)
@@ -166,7 +171,7 @@ func (l *writeLog) queueOpenBuffer() {
 	}
 	l.finishFrame()
 	l.queued = append(l.queued, l.open)
-	l.queue.Charge(l.open.length)
+	l.queue.chargeBuffer(l.open)
 	l.open = nil
 	l.hasWork.Signal()
 }
@@ -299,12 +304,11 @@ func (l *writeLog) writeQueue() {
 	for _, buffer := range buffers {
 		frameBufferPool.Put(buffer.data)
 	}
-	l.queued = slices.Delete(l.queued, 0, len(buffers))
-	l.hasQueueSpace.Broadcast()
 	// A late batch counts against the disk until finishBatch has measured it.
 	l.syncLatency = l.computeSyncLatency()
-	l.queue.adaptLimit(byteCount, time.Since(l.currentBatch.startTime))
-	l.queue.Release(byteCount)
+	l.queue.releaseBuffers(buffers, time.Since(l.currentBatch.startTime), l.syncLatency)
+	l.queued = slices.Delete(l.queued, 0, len(buffers))
+	l.hasQueueSpace.Broadcast()
 }
 
 // readUnwritten copies blocks of one frame from memory. It returns false if they are in the files.
