@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -26,6 +27,9 @@ type peer struct {
 	access export.Access
 	// pendingReplies counts the compounds that wait for durability.
 	pendingReplies *sync.WaitGroup
+	// compoundsByUser runs the compounds that cannot run inline. Each user of each client thus gets
+	// an equal share of a saturated server, whatever the number of its requests.
+	compoundsByUser *goroutine.FairQueue[uint32]
 }
 
 // ServeConnection serves transport until it or ctx ends, closes it, and waits
@@ -33,8 +37,9 @@ type peer struct {
 // be nil; it learns when the connection is first used for a session.
 // otherPrograms are served beside NFS.
 func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
-	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup)}
+	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup), compoundsByUser: new(goroutine.FairQueue[uint32])}
 	defer client.pendingReplies.Wait()
+	defer client.compoundsByUser.WaitForTasks()
 	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request, false) }
 	inlineHandler := func(_ context.Context, request *rpc.Request) bool {
 		// A full list of groups leads to a query of the user database.

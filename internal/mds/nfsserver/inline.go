@@ -33,7 +33,7 @@ func (c *compound) replyOrContinue() {
 		return
 	}
 	c.isInline = false
-	c.rpcRequest.ContinueInGoroutine(func() {
+	c.peer.compoundsByUser.StartTask(c.principal, func() {
 		if c.nextIndex == 0 {
 			c.executeOperations()
 		} else {

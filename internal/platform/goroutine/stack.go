@@ -1,4 +1,4 @@
-// Package goroutine lowers the cost of short-lived goroutines on the request path.
+// Package goroutine starts the short-lived goroutines of the request path, cheaply and in a fair order.
 package goroutine
 
 // reservedStackBytes makes the runtime allocate a stack of 8 KiB.

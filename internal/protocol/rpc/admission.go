@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 )
 
 // maxBacklogCount limits the calls that are read beyond the in-flight limits.
@@ -119,7 +121,8 @@ func (c *Conn) startBacklog() {
 	for len(a.backlog) > 0 && c.reserveCall(a.backlog[0]) {
 		request := a.backlog[0]
 		a.backlogBytes -= len(request.record)
-		request.ContinueInGoroutine(func() {
+		c.handlers.Go(func() {
+			goroutine.GrowStack()
 			if program := c.selectProgram(request); program != nil {
 				program.Handler(c.ctx, request)
 			}

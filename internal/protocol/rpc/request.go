@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -36,16 +35,6 @@ type Request struct {
 }
 
 var requestPool = sync.Pool{New: func() any { return new(Request) }}
-
-// ContinueInGoroutine lets an InlineHandler that has accepted the request do the
-// remaining work, which may block, in a goroutine for which Conn.Serve waits. It must
-// be called before the handler returns.
-func (r *Request) ContinueInGoroutine(work func()) {
-	r.conn.handlers.Go(func() {
-		goroutine.GrowStack()
-		work()
-	})
-}
 
 // Conn returns the connection that received the request.
 func (r *Request) Conn() *Conn { return r.conn }
