@@ -5,19 +5,38 @@ import (
 	"sync/atomic"
 )
 
+const (
+	// Only files with at most maxSmallFileBytes of unsaved data may use the last 1/reserveDivisor
+	// of a memoryBudget. Streams keep the rest full, and would make each small write wait for their commits.
+	maxSmallFileBytes = 128 << 10
+	reserveDivisor    = 8
+)
+
 // memoryBudget counts the memory of a client's unsaved writes.
 type memoryBudget struct {
 	limit int64
 	used  atomic.Int64
 
 	mutex sync.Mutex
-	// available, if not nil, is closed when used falls below limit.
+	// available, if not nil, is closed when used falls below a result of getLimit.
 	available chan struct{}
 }
 
+// getLimit returns the usage from which a write waits, if its file would then have fileBytes of unsaved data.
+func (b *memoryBudget) getLimit(fileBytes int64) int64 {
+	if fileBytes <= maxSmallFileBytes {
+		return b.limit
+	}
+	return b.getStreamLimit()
+}
+
+func (b *memoryBudget) getStreamLimit() int64 { return b.limit - b.limit/reserveDivisor }
+
 // add changes the usage by byteCount, which is negative for a release.
 func (b *memoryBudget) add(byteCount int64) {
-	if used := b.used.Add(byteCount); used >= b.limit || used-byteCount < b.limit {
+	used := b.used.Add(byteCount)
+	hasFallenBelow := func(limit int64) bool { return used < limit && used-byteCount >= limit }
+	if !hasFallenBelow(b.limit) && !hasFallenBelow(b.getStreamLimit()) {
 		return
 	}
 	b.mutex.Lock()
@@ -28,15 +47,16 @@ func (b *memoryBudget) add(byteCount int64) {
 	}
 }
 
-// checkExhausted returns nil if there is room. Otherwise it returns a channel
-// that is closed when there is, and whether the caller is the first to wait for it.
-func (b *memoryBudget) checkExhausted() (available <-chan struct{}, isFirstWaiter bool) {
-	if b.used.Load() < b.limit {
+// checkExhausted returns nil if the usage is below getLimit(fileBytes). Otherwise it returns a channel
+// that is closed when it may be, and whether the caller is the first to wait for it.
+func (b *memoryBudget) checkExhausted(fileBytes int64) (available <-chan struct{}, isFirstWaiter bool) {
+	limit := b.getLimit(fileBytes)
+	if b.used.Load() < limit {
 		return nil, false
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.used.Load() < b.limit {
+	if b.used.Load() < limit {
 		return nil, false
 	}
 	if isFirstWaiter = b.available == nil; isFirstWaiter {

@@ -86,7 +86,7 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		appendPieceSize = writeback.MaxRecordSize
 	}
 	for {
-		if err := s.awaitMemory(ctx); err != nil {
+		if err := s.awaitMemory(ctx, len(data)-count); err != nil {
 			return offset, count, err
 		}
 		if err := f.awaitWriteGrant(ctx, isAppend || mode.requiresEnd); err != nil {
@@ -144,8 +144,8 @@ func (f *File) awaitWriteGrant(ctx context.Context, needsSize bool) error {
 	}
 }
 
-// awaitMemory applies backpressure. It may release the mutex.
-func (s *fileState) awaitMemory(ctx context.Context) error {
+// awaitMemory applies backpressure to a write of byteCount bytes. It may release the mutex.
+func (s *fileState) awaitMemory(ctx context.Context, byteCount int) error {
 	budget, log := &s.client.unsavedMemory, &s.writes.log
 	hasRoom := func() bool {
 		return log.GetMemorySize() <= min(maxUnsavedBytesPerFile, budget.limit/2) && log.GetRecordCount() < maxUnsavedRecordsPerFile
@@ -160,7 +160,7 @@ func (s *fileState) awaitMemory(ctx context.Context) error {
 			}
 			continue
 		}
-		available, isFirstWaiter := budget.checkExhausted()
+		available, isFirstWaiter := budget.checkExhausted(log.GetMemorySize() + int64(byteCount))
 		if available == nil {
 			return nil
 		}

@@ -45,7 +45,7 @@ func TestConnectionHasALimitedRetransmissionTimeout(t *testing.T) {
 	require.NoError(t, err)
 	pool := NewPool(func(context.Context, string, string) (net.Conn, error) { return transport, nil })
 	defer pool.Close()
-	c, err := pool.getConnection("server")
+	c, err := pool.getConnection("server", 0)
 	require.NoError(t, err)
 	<-c.dialed
 

@@ -39,6 +39,9 @@ const (
 	redialTimeout = 2 * time.Second
 )
 
+// maxSmallCallSize is the most data in a call that can use a bypass; see connectionKey.
+const maxSmallCallSize = 64 << 10
+
 var (
 	// ErrClosed is the cause of failures after Pool.Close.
 	ErrClosed = errors.New("data server pool is closed")
@@ -51,18 +54,28 @@ var nullCall = rpc.Call{Program: nfs3.Program, Version: nfs3.Version}
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Pool holds one connection to each data server in use. It is safe for concurrent use.
+// Pool holds the connections to the data servers in use. It is safe for concurrent use.
 type Pool struct {
 	dial     DialFunc
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	mutex               sync.RWMutex
-	connectionByAddress map[string]*connection
+	mutex           sync.RWMutex
+	connectionByKey map[connectionKey]*connection
 	// isSilentByAddress holds the servers that have not answered since a timeout.
 	isSilentByAddress map[string]bool
 	// watchdog is nil while there is no connection.
 	watchdog *time.Timer
+}
+
+// connectionKey identifies one of the two connections to a data server.
+//
+// A small call would wait for all stream data ahead of it in the sockets, and the server stops
+// reading a connection at its memory limit. So it uses the bypass while the main connection has a
+// large call. A client that never mixes the two kinds opens no bypass.
+type connectionKey struct {
+	address  string
+	isBypass bool
 }
 
 type connection struct {
@@ -71,7 +84,8 @@ type connection struct {
 	rpc     atomic.Pointer[rpc.Conn]
 	dialErr error
 
-	pendingCount atomic.Int64
+	// largeCallCount is the part of pendingCount with more than maxSmallCallSize bytes.
+	pendingCount, largeCallCount atomic.Int64
 	// hasAbandonedCall means that a call has ended without a reply since the latest tick. It counts as
 	// pending, or the gaps between the canceled writes of a contended file would restart the timeouts.
 	hasAbandonedCall atomic.Bool
@@ -90,7 +104,7 @@ func NewPool(dial DialFunc) *Pool {
 	if dial == nil {
 		dial = addDialAttempts(eventloop.Dial)
 	}
-	p := &Pool{dial: dial, connectionByAddress: make(map[string]*connection), isSilentByAddress: make(map[string]bool)}
+	p := &Pool{dial: dial, connectionByKey: make(map[connectionKey]*connection), isSilentByAddress: make(map[string]bool)}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -100,12 +114,12 @@ func (p *Pool) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.cancel()
-	for _, c := range p.connectionByAddress {
+	for _, c := range p.connectionByKey {
 		if conn := c.rpc.Load(); conn != nil {
 			conn.Close()
 		}
 	}
-	clear(p.connectionByAddress)
+	clear(p.connectionByKey)
 }
 
 func (c *connection) hasEnded() bool {
@@ -113,15 +127,29 @@ func (c *connection) hasEnded() bool {
 	return conn != nil && conn.Err() != nil
 }
 
+// findConnection returns the main connection to address, or nil.
 func (p *Pool) findConnection(address string) *connection {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.connectionByAddress[address]
+	_, c := p.selectConnection(address, MaxTransferSize)
+	return c
 }
 
-// getConnection returns a connection that may still be dialing.
-func (p *Pool) getConnection(address string) (*connection, error) {
-	if c := p.findConnection(address); c != nil && !c.hasEnded() {
+// selectConnection returns the connection for a call with byteCount bytes of data. c is nil if it does not exist.
+func (p *Pool) selectConnection(address string, byteCount int) (key connectionKey, c *connection) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	key.address = address
+	c = p.connectionByKey[key]
+	if c != nil && byteCount <= maxSmallCallSize && c.largeCallCount.Load() > 0 {
+		key.isBypass = true
+		c = p.connectionByKey[key]
+	}
+	return key, c
+}
+
+// getConnection is selectConnection, but returns a connection that may still be dialing instead of none.
+func (p *Pool) getConnection(address string, byteCount int) (*connection, error) {
+	key, c := p.selectConnection(address, byteCount)
+	if c != nil && !c.hasEnded() {
 		return c, nil
 	}
 	p.mutex.Lock()
@@ -129,11 +157,11 @@ func (p *Pool) getConnection(address string) (*connection, error) {
 	if p.lifetime.Err() != nil {
 		return nil, ErrClosed
 	}
-	c := p.connectionByAddress[address]
+	c = p.connectionByKey[key]
 	if c == nil || c.hasEnded() {
 		c = &connection{dialed: make(chan struct{})}
-		p.connectionByAddress[address] = c
-		go p.connect(address, c, p.isSilentByAddress[address])
+		p.connectionByKey[key] = c
+		go p.connect(key, c, p.isSilentByAddress[address])
 	}
 	if p.watchdog == nil {
 		p.watchdog = time.AfterFunc(watchdogTick, p.checkProgress)
@@ -141,8 +169,9 @@ func (p *Pool) getConnection(address string) (*connection, error) {
 	return c, nil
 }
 
-func (p *Pool) connect(address string, c *connection, wasSilent bool) {
+func (p *Pool) connect(key connectionKey, c *connection, wasSilent bool) {
 	defer close(c.dialed)
+	address := key.address
 	timeout := dialTimeout
 	if wasSilent {
 		timeout = redialTimeout
@@ -172,7 +201,7 @@ func (p *Pool) connect(address string, c *connection, wasSilent bool) {
 		err = fmt.Errorf("%w: no connection within %v", ErrNoProgress, timeout)
 	}
 	c.dialErr = err
-	delete(p.connectionByAddress, address)
+	delete(p.connectionByKey, key)
 	if conn != nil {
 		conn.Close()
 	}
@@ -181,22 +210,22 @@ func (p *Pool) connect(address string, c *connection, wasSilent bool) {
 func (p *Pool) checkProgress() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for address, c := range p.connectionByAddress {
+	for key, c := range p.connectionByKey {
 		if c.slowTickCount.Load() > 0 {
 			c.slowTickCount.Add(-1)
 		}
 		switch {
 		case c.hasEnded():
-			delete(p.connectionByAddress, address)
+			delete(p.connectionByKey, key)
 		case c.hasAbandonedCall.Swap(false) || c.pendingCount.Load() > 0:
 			if c.countSilentTick(); c.hasTimedOut.Load() {
-				p.isSilentByAddress[address] = true
+				p.isSilentByAddress[key.address] = true
 			}
 		default:
 			c.recordProgress()
 		}
 	}
-	if len(p.connectionByAddress) == 0 {
+	if len(p.connectionByKey) == 0 {
 		p.watchdog = nil
 	} else {
 		p.watchdog.Reset(watchdogTick)
@@ -244,14 +273,32 @@ func (p *Pool) isSlow(address string) bool {
 	return c != nil && c.slowTickCount.Load() > 0
 }
 
+// countDataBytes returns the size of the data that a call with args transfers.
+func countDataBytes(args xdr.Value) int {
+	switch args := args.(type) {
+	case *nfs3.ReadArgs:
+		return int(args.Count)
+	case *nfs3.WriteArgs:
+		return len(args.Data)
+	case *nfs3.WriteVectorArgs:
+		return nfs3.CountBytes(args.Extents)
+	}
+	return 0
+}
+
 // call makes one call to a data server. payload may be nil.
 func (p *Pool) call(ctx context.Context, address string, procedure uint32, args, result xdr.Value, payload []byte) error {
-	c, err := p.getConnection(address)
+	byteCount := countDataBytes(args)
+	c, err := p.getConnection(address, byteCount)
 	if err != nil {
 		return err
 	}
 	c.pendingCount.Add(1)
 	defer c.pendingCount.Add(-1)
+	if byteCount > maxSmallCallSize {
+		c.largeCallCount.Add(1)
+		defer c.largeCallCount.Add(-1)
+	}
 	if c.rpc.Load() == nil {
 		select {
 		case <-c.dialed:

@@ -132,7 +132,7 @@ func (m *mirrorWrite) selectData(writtenCount int) {
 
 // tryStartCall returns false, and sends nothing, unless there is an established connection.
 func (m *mirrorWrite) tryStartCall() bool {
-	c := m.write.pool.findConnection(m.address)
+	_, c := m.write.pool.selectConnection(m.address, len(m.args.Data))
 	if c == nil || c.rpc.Load() == nil {
 		return false
 	}

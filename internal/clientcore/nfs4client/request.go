@@ -147,7 +147,7 @@ func (s *Session) sendOn(ctx context.Context, table *slotTable, request *Request
 		if _, err := s.connector.await(ctx); err != nil {
 			return nil, err
 		}
-		acquired, err := table.acquire(ctx, request.isUrgent)
+		acquired, err := table.acquire(ctx, request.isUrgent, cmp.Or(request.Credential, s.config.Credential).UID)
 		if err != nil {
 			return nil, err
 		}

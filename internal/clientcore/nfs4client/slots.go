@@ -29,6 +29,8 @@ type slot struct {
 	id, sequenceID uint32
 	// tokens is the semaphore through which the slot was acquired.
 	tokens chan struct{}
+	// userTokens is the semaphore of its user, or nil for an urgent request.
+	userTokens chan struct{}
 }
 
 // slotTable is the fore channel of one NFS session.
@@ -44,6 +46,7 @@ type slotTable struct {
 
 	// Each holder of a slot has put one token into one of these.
 	ordinaryTokens, urgentTokens chan struct{}
+	userShares                   userShares
 
 	mutex sync.Mutex
 	// free is a stack, so that few slots are used and the server caches few replies.
@@ -67,23 +70,45 @@ func newSlotTable(ctx context.Context, clientID nfs4.ClientID, result *nfs4.Crea
 
 func (t *slotTable) isLost() bool { return t.lost.Err() != nil }
 
-func (t *slotTable) acquire(ctx context.Context, isUrgent bool) (*slot, error) {
-	tokens := t.ordinaryTokens
+func (t *slotTable) acquire(ctx context.Context, isUrgent bool, user uint32) (*slot, error) {
 	if isUrgent {
-		tokens = t.urgentTokens
+		return t.acquireThrough(ctx, t.urgentTokens)
+	}
+	userTokens := t.userShares.getTokens(user, cap(t.ordinaryTokens))
+	if err := t.putToken(ctx, userTokens); err != nil {
+		return nil, err
+	}
+	acquired, err := t.acquireThrough(ctx, t.ordinaryTokens)
+	if err != nil {
+		<-userTokens
+		return nil, err
+	}
+	acquired.userTokens = userTokens
+	return acquired, nil
+}
+
+func (t *slotTable) acquireThrough(ctx context.Context, tokens chan struct{}) (*slot, error) {
+	if err := t.putToken(ctx, tokens); err != nil {
+		return nil, err
+	}
+	return t.takeSlot(tokens)
+}
+
+// putToken avoids ctx.Done unless it must wait.
+func (t *slotTable) putToken(ctx context.Context, tokens chan struct{}) error {
+	select {
+	case tokens <- struct{}{}:
+		return nil
+	default:
 	}
 	select {
 	case tokens <- struct{}{}:
-	default:
-		select {
-		case tokens <- struct{}{}:
-		case <-t.lost.Done():
-			return nil, errSessionLost
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+		return nil
+	case <-t.lost.Done():
+		return errSessionLost
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return t.takeSlot(tokens)
 }
 
 // tryAcquireUrgent returns nil if acquire would wait or fail.
@@ -116,6 +141,10 @@ func (t *slotTable) takeSlot(tokens chan struct{}) (*slot, error) {
 
 func (t *slotTable) release(released *slot) {
 	tokens := released.tokens
+	if released.userTokens != nil {
+		<-released.userTokens
+		released.userTokens = nil
+	}
 	t.mutex.Lock()
 	t.free = append(t.free, released)
 	t.mutex.Unlock()
