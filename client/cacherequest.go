@@ -27,15 +27,21 @@ func (c *Client) callSession(ctx context.Context, request nfs4client.Request) er
 	if c.cache == nil {
 		return c.session.Call(ctx, request)
 	}
-	extended := &cacheRequest{cache: c.cache, inner: request, caller: cmp.Or(request.Credential, c.credential)}
-	request.Build = extended.buildCompound
-	request.Apply = extended.applyReply
+	extended := c.cache.extendRequest(&request)
 	err := c.session.Call(ctx, request)
 	if !nfs4client.IsAbandoned(err) && extended.hasChangeSucceeded {
 		// The refresh can fail, as when another client has removed the directory since.
 		return nil
 	}
 	return err
+}
+
+// extendRequest makes request run through the returned cacheRequest.
+func (m *metadataCache) extendRequest(request *nfs4client.Request) *cacheRequest {
+	extended := &cacheRequest{cache: m, inner: *request, caller: cmp.Or(request.Credential, m.client.credential)}
+	request.Build = extended.buildCompound
+	request.Apply = extended.applyReply
+	return extended
 }
 
 // cacheRequest adds two RENEW_CACHE operations to a request. The first makes the server watch what
@@ -46,6 +52,8 @@ type cacheRequest struct {
 	cache  *metadataCache
 	inner  nfs4client.Request
 	caller *rpc.Credential
+	// isFileUpdate means that inner starts with a fileUpdate, which the renewals must follow.
+	isFileUpdate bool
 
 	renewal     leasecache.Renewal
 	args        nfs4.RenewCacheArgs
@@ -112,7 +120,7 @@ func (r *cacheRequest) buildCompound(compound *nfs4client.Compound) {
 	defer r.cache.mutex.Unlock()
 	r.renewal = r.cache.records.BeginRenewal(time.Now())
 	r.args.Applied = r.renewal.Applied
-	if lastIndex := len(compound.Operations) - 1; len(r.changes) > 0 {
+	if lastIndex := len(compound.Operations) - 1; len(r.changes) > 0 || r.isFileUpdate && !slices.ContainsFunc(compound.Operations, isSetAttr) {
 		r.firstIndex = lastIndex + 1
 	} else if index := slices.IndexFunc(compound.Operations, isSetAttr); index >= 0 {
 		// A watch from before the SETATTR would be invalidated by it, and the new attributes not be cached.
@@ -127,6 +135,10 @@ func (r *cacheRequest) buildCompound(compound *nfs4client.Compound) {
 			r.appendRefresh(compound, change)
 		}
 	}
+	r.appendLastRenewal(compound)
+}
+
+func (r *cacheRequest) appendLastRenewal(compound *nfs4client.Compound) {
 	if len(compound.Operations) > r.firstIndex+1 {
 		compound.Add(&r.args, &r.last)
 	}
@@ -143,6 +155,8 @@ func (r *cacheRequest) appendRefresh(compound *nfs4client.Compound, change direc
 			directory.names = newNameSet(0)
 			compound.Add(nameListingArgs, new(nfs4.ReadDirResult))
 		}
+		appendLookup(compound, args.Name)
+		compound.Add(getAttributesArgs, new(nfs4.GetAttrResult))
 	case *nfs4.CreateArgs:
 		appendLookup(compound, args.Name)
 		compound.Add(getAttributesArgs, new(nfs4.GetAttrResult))

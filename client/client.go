@@ -85,6 +85,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	if options.CachesDirectories {
 		c.cache = newMetadataCache(c)
 		config.InvalidateCache = c.cache.applyInvalidations
+		config.ExtendBatch = c.cache.extendBatch
 	}
 	c.session = nfs4client.NewSession(config)
 	root, err := c.session.Start(ctx)

@@ -31,6 +31,8 @@ type fileState struct {
 	// of the last report, and zero if the next read must ask again.
 	version     fileVersion
 	validatedAt time.Time
+	// wereAttributesRead means that an open or a stat has followed the latest commit.
+	wereAttributesRead bool
 	// dataGeneration increases whenever data that was read ahead may be out of date.
 	dataGeneration uint64
 	// truncateCount increases whenever a version reports a size below version.size.
@@ -146,6 +148,7 @@ func (s *fileState) mergeAttributes(attributes *Attributes) {
 	if s.id == 0 {
 		s.id = attributes.FileID
 	}
+	s.wereAttributesRead = true
 	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime})
 	attributes.Size, attributes.ModifyTime = s.getSize(), s.version.modifyTime
 	if writeTime := s.writes.log.GetWriteTime(); writeTime != 0 {
@@ -161,9 +164,14 @@ func (s *fileState) invalidate() {
 
 // revalidate fetches the file's attributes. It releases the mutex meanwhile.
 func (s *fileState) revalidate(ctx context.Context) error {
+	getAttributes := s.client.GetAttributes
+	if s.layouts.write != nil && !s.layouts.write.isSizeKnown {
+		// The offset of an append must not depend on the clocks, as the cache's lease does.
+		getAttributes = s.client.fetchAttributes
+	}
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
-	_, err := s.client.GetAttributes(ctx, s.handle)
+	_, err := getAttributes(ctx, s.handle)
 	return err
 }
 

@@ -67,7 +67,10 @@ func (m *metadataCache) openForReading(ctx context.Context, request openRequest)
 func (m *metadataCache) reuseOpen(handle Handle, caller *rpc.Credential) *File {
 	// The state is locked first, so that a recovery either discards the idle open or reclaims the File.
 	s := m.client.files.lockState(m.client, handle)
-	idle := m.takeIdleOpen(handle, caller)
+	var idle *idleOpen
+	if !s.writes.isInDoubt { // Otherwise the attributes of the open must wait for the next grant.
+		idle = m.takeIdleOpen(handle, caller)
+	}
 	if idle == nil {
 		s.unlockUnchanged()
 		return nil

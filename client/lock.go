@@ -319,7 +319,9 @@ func (f *File) GetAttributesAtLock(ctx context.Context) (Attributes, error) {
 	f.attributesAtLock = nil
 	f.state.mutex.Unlock()
 	if received == nil {
-		return f.GetAttributes(ctx)
+		// The server has delayed the attributes, so the cache must not answer in its stead.
+		attributes, err := f.state.client.fetchAttributes(ctx, f.state.handle)
+		return attributes, f.wrapError("stat", err)
 	}
 	err := f.state.client.mergeValidLog(ctx, received)
 	return *received, f.wrapError("stat", err)

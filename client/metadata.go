@@ -19,9 +19,11 @@ func (c *Client) Root() Handle { return c.root }
 
 // Lookup returns the attributes of the entry name in parent. name may be "." or "..".
 func (c *Client) Lookup(ctx context.Context, parent Handle, name string) (Attributes, error) {
-	attributes, isCached := c.cache.findEntry(parent, name, c.getCredential(ctx))
+	caller := c.getCredential(ctx)
+	findEntry := func() (Attributes, bool) { return c.cache.findEntry(parent, name, caller) }
+	attributes, isCached, err := c.findAndMerge(ctx, findEntry)
 	if !isCached && c.cache.prefetchListing(ctx, parent, name) {
-		attributes, isCached = c.cache.findEntry(parent, name, c.getCredential(ctx))
+		attributes, isCached, err = c.findAndMerge(ctx, findEntry)
 	}
 	switch {
 	case !isCached:
@@ -29,18 +31,30 @@ func (c *Client) Lookup(ctx context.Context, parent Handle, name string) (Attrib
 	case attributes.Handle == "":
 		return Attributes{}, syscall.ENOENT
 	}
-	err := c.mergeValidLog(ctx, &attributes)
 	return attributes, err
 }
 
 // GetAttributes returns the current attributes of a node.
 func (c *Client) GetAttributes(ctx context.Context, handle Handle) (Attributes, error) {
-	attributes, isCached := c.cache.findAttributes(handle)
+	attributes, isCached, err := c.findAndMerge(ctx, func() (Attributes, bool) { return c.cache.findAttributes(handle) })
 	if !isCached {
 		return c.fetchAttributes(ctx, handle)
 	}
-	err := c.mergeValidLog(ctx, &attributes)
 	return attributes, err
+}
+
+// findAndMerge returns the result of findCached, amended with the unsaved writes.
+func (c *Client) findAndMerge(ctx context.Context, findCached func() (Attributes, bool)) (attributes Attributes, isCached bool, err error) {
+	for {
+		releaseClock := c.files.getReleaseClock()
+		if attributes, isCached = findCached(); !isCached || !attributes.isRegular() {
+			return attributes, isCached, nil
+		}
+		// After a commit and a close in between, neither the record nor the file's state has the writes.
+		if err = c.mergeValidLog(ctx, &attributes); err != nil || !c.files.wasReleasedSince(attributes.Handle, releaseClock) {
+			return attributes, true, err
+		}
+	}
 }
 
 // fetchAttributes is GetAttributes without the cache, so it also shows a change that has not returned yet.

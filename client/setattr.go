@@ -135,8 +135,12 @@ func (s *fileState) startAttachedChange() bool {
 func (a *attachedChange) sendCompound() {
 	goroutine.GrowStack()
 	s := a.state
+	request := nfs4client.Request{Credential: a.caller, Build: a.buildCompound, Apply: a.applyReply}
+	if cache := s.client.cache; cache != nil {
+		cache.extendRequest(&request).isFileUpdate = true
+	}
 	// applyReply records every result.
-	err := s.client.session.Send(s.client.lifetime, nfs4client.Request{Credential: a.caller, Build: a.buildCompound, Apply: a.applyReply})
+	err := s.client.session.Send(s.client.lifetime, request)
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	a.isFinished = true
@@ -190,7 +194,7 @@ func (a *attachedChange) applyReply(compound *nfs4client.Compound) {
 	for operation, status := range compound.SelectResults(a.updateEnd, len(compound.Operations)).All() {
 		if operation.Args == getAttributesArgs {
 			a.hasAttributes = status == nfs4.OK
-		} else {
+		} else if isSetAttr(operation) {
 			a.wasExecuted = !nfs4client.IsTemporary(status)
 			a.status = status
 		}

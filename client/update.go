@@ -9,8 +9,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// maxClosesPerUpdate keeps an update within nfs4client.MaxTaskOperations.
-const maxClosesPerUpdate = 4
+// maxClosesPerUpdate leaves room for the 5 other operations of an update, and for its refresh.
+const maxClosesPerUpdate = nfs4client.MaxTaskOperations - 5 - refreshOperationCount
 
 // fileUpdate tells the metadata server whatever is due for one file, in this
 // order: an error report, the layout commit, an announcement or the layout return, and
@@ -23,6 +23,8 @@ type fileUpdate struct {
 	isUnprivileged bool
 	// change, if not nil, waits to be sent with the update that commits the last write.
 	change *attachedChange
+	// needsRefresh asks the cache to fetch the attributes after the commit.
+	needsRefresh bool
 
 	// receipts outlive their layout, because a refused commit is repeated under the
 	// next one without its writes.
@@ -147,6 +149,9 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		compound.Add(&report, nil)
 	}
 	if u.committed.Count > 0 {
+		// After a layout return, the GETATTR could wait for the next writer, and with it the whole batch.
+		u.needsRefresh = s.wereAttributesRead && !s.layouts.isReleasing
+		s.wereAttributesRead = false
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
 		u.commitBody.Receipts = append(u.commitBody.Receipts[:0], u.receipts...)
 		u.commitBody.LastWrite = u.committed.LastWrite

@@ -80,7 +80,7 @@ var cacheMutations = []mutation{
 	newCacheClusterMutation("cache: keep the attributes of a file that is opened for writing", "TestAttributesOfFileWithWriterAreNotCached", "answered from the cache",
 		patch{cacheWaitPath, "open.Access&openstate.ShareWrite != 0", "open.Access&openstate.ShareWrite != 0 && false"}),
 	newCacheClusterMutation("cache: watch a file that is open for writing", "TestAttributesOfFileWithWriterAreNotCached", "answered from the cache",
-		patch{cacheWatchPath, "c.opens.HasWriter(file) || ", ""}),
+		patch{cacheWatchPath, "return !c.cacheLeases.HasStream(writer)", "return false"}),
 	newCacheClusterMutation("cache: reuse another user's open", "TestIdleOpenIsReusedOnlyIfOpenWouldHaveSameResult", "permission denied",
 		patch{"client/idleopen.go", " && isSameIdentity(idle.credential, caller)", ""}),
 	newCacheClusterMutation("cache: retain an open that has locks", "TestCloseOfReusedOpenReleasesItsLocks", "Should be false",

@@ -20,6 +20,8 @@ type Cache[V any] struct {
 	// onRemoval receives each value that leaves the cache, unless Put replaces it.
 	onRemoval func(coherence.Subject, V)
 	applied   coherence.Position
+	// acknowledged is Renewal.Applied of the latest answered renewal.
+	acknowledged coherence.Position
 	// leaseStart is the time at which the latest answered renewal was sent.
 	leaseStart time.Time
 	// sequenceByInvalidated holds the invalidations after historyStart. One of them can
@@ -63,6 +65,9 @@ func (c *Cache[V]) IsRenewalDue(now time.Time) bool {
 	return c.getLeaseAge(now) >= coherence.LeaseDuration/3
 }
 
+// HasUnacknowledged reports whether the server may still await the acknowledgment of an applied invalidation.
+func (c *Cache[V]) HasUnacknowledged() bool { return c.acknowledged != c.applied }
+
 // BeginRenewal precedes the first transmission of a request. The lease counts from then, because
 // the reply can be delayed for any time.
 func (c *Cache[V]) BeginRenewal(now time.Time) Renewal {
@@ -86,6 +91,7 @@ func (c *Cache[V]) ApplyRenewal(renewal Renewal, answer coherence.Invalidations)
 	c.ApplyInvalidations(answer)
 	if renewal.sentAt.After(c.leaseStart) {
 		c.leaseStart = renewal.sentAt
+		c.acknowledged = renewal.Applied
 	}
 	return renewal.Applied.StreamID == answer.End.StreamID
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// MaxTaskOperations is the most operations that one Task may append.
 	MaxTaskOperations = 9
+	// batchExtensionOperations is the room that each batch leaves to Config.ExtendBatch.
+	batchExtensionOperations = 2
 	// maxBatchesInFlight is the number of tasks that are sent without delay, unless pacing
 	// lowers it. Further ones accumulate until a reply arrives, and then share a compound.
 	maxBatchesInFlight = 4

@@ -18,6 +18,8 @@ type batchSender struct {
 	// request builds and applies batch.
 	request  Request
 	exchange exchange
+	// applyExtension is the result of Config.ExtendBatch for batch.
+	applyExtension func(*Compound)
 	// connection is that of pending.
 	connection *connection
 	pending    rpc.PendingCall
@@ -25,8 +27,22 @@ type batchSender struct {
 
 func newBatchSender(b *batcher) *batchSender {
 	s := &batchSender{batcher: b}
-	s.request = Request{Credential: b.credential, Build: s.batch.build, Apply: s.batch.apply, isUrgent: true}
+	s.request = Request{Credential: b.credential, Build: s.buildCompound, Apply: s.applyReply, isUrgent: true}
 	return s
+}
+
+func (s *batchSender) buildCompound(compound *Compound) {
+	s.batch.build(compound)
+	if extendBatch := s.batcher.session.config.ExtendBatch; extendBatch != nil {
+		s.applyExtension = extendBatch(compound, s.batch.tasks)
+	}
+}
+
+func (s *batchSender) applyReply(compound *Compound) {
+	if s.applyExtension != nil {
+		s.applyExtension(compound)
+	}
+	s.batch.apply(compound)
 }
 
 // sendNextBatch waits for no I/O.

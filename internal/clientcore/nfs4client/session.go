@@ -25,7 +25,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only InvalidateCache and NotifyLock are optional.
+// Config configures a Session. Only InvalidateCache, ExtendBatch and NotifyLock are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -36,6 +36,9 @@ type Config struct {
 	Logger      *slog.Logger
 	// InvalidateCache applies invalidations, and returns the position to acknowledge.
 	InvalidateCache func(coherence.Invalidations) coherence.Position
+	// ExtendBatch may append batchExtensionOperations operations after those of submitted tasks, and
+	// those that the tasks have left of MaxTaskOperations. Its result, if not nil, receives the reply before the tasks.
+	ExtendBatch func(*Compound, []Task) (apply func(*Compound))
 	// NotifyLock reports that a lock of file, which was denied, may now be granted.
 	NotifyLock func(file nfs4.FileHandle)
 }

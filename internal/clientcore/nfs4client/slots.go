@@ -60,7 +60,7 @@ func newSlotTable(ctx context.Context, clientID nfs4.ClientID, result *nfs4.Crea
 		sessionID:      result.SessionID,
 		clientID:       clientID,
 		slotCount:      min(limits.MaxRequests, requestedSlotCount),
-		tasksPerBatch:  int(limits.MaxOperations-1) / MaxTaskOperations,
+		tasksPerBatch:  int(limits.MaxOperations-1-batchExtensionOperations) / MaxTaskOperations,
 		urgentTokens:   make(chan struct{}, reservedSlotCount),
 		ordinaryTokens: make(chan struct{}, min(limits.MaxRequests, requestedSlotCount)-reservedSlotCount),
 	}

@@ -65,6 +65,13 @@ func (m *Manager) RenewLease(client clientstate.Key, applied coherence.Position)
 	return m.table.RenewLease(now, client, applied)
 }
 
+// HasStream reports whether client has renewed a lease in this term.
+func (m *Manager) HasStream(client clientstate.Key) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.table.holderByClient[client] != nil
+}
+
 // Watch is Table.Watch.
 func (m *Manager) Watch(client clientstate.Key, subjects ...coherence.Subject) {
 	now := m.lockTable()

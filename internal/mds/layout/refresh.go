@@ -57,15 +57,15 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	return m.recordWriterStatus(entry, status)
 }
 
-// HasUnfinishedWrites reports whether file has a write intent or an interrupted flush. Otherwise
-// RefreshAttributes has no effect until a client opens the file for writing.
+// HasUnfinishedWrites reports whether file has a Linux host's write intent or an interrupted flush.
+// Otherwise RefreshAttributes changes nothing until such a host opens the file for writing.
 func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return false
 	}
 	defer m.Files.Unlock(entry)
-	return entry.File.HasIntent() || len(entry.Barrier.Marks) > 0
+	return entry.File.Intent.SavesWithoutCommit || len(entry.Barrier.Marks) > 0
 }
 
 func (m *Manager) awaitKnownSize(ctx context.Context, entry *filestate.Entry) error {

@@ -83,7 +83,7 @@ func isRecoveryOperation(arguments nfs4.Args) bool {
 	return false
 }
 
-// invalidateForOpen follows an open. One that writes or denies access ends the caching of its file.
+// invalidateForOpen follows an open. One that writes or denies access ends the reuse of other opens of its file.
 func (c *compound) invalidateForOpen(open *openstate.OpenRequest) {
 	if open.Access&openstate.ShareWrite != 0 || open.Deny != 0 {
 		c.cacheLeases.Invalidate([]object.FileID{open.File}, []coherence.Subject{coherence.NewAttributesSubject(open.File)})

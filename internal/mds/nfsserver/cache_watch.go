@@ -1,6 +1,9 @@
 package nfsserver
 
 import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -58,20 +61,24 @@ func (c *compound) watchSubjects(arguments nfs4.Args) {
 	}
 }
 
-// watchAttributes refuses a file that is being written. Its commits would otherwise wait for
-// callbacks, and a Linux host changes it without telling the server; see Layouts.RefreshAttributes.
+// watchAttributes refuses a file that a client without a cache is writing. That can be a Linux host,
+// which changes the file without telling the server; see Layouts.RefreshAttributes.
+//
+// A client with a cache changes a file only by its commits, which invalidate like any other change.
+// A watch ends with its first invalidation, so it costs them at most one callback.
 func (c *compound) watchAttributes(file object.FileID) (isWatched bool) {
-	if c.isBeingWritten(file) {
+	if c.hasWriterWithoutCache(file) {
 		return false
 	}
 	c.cacheLeases.Watch(c.client, coherence.NewAttributesSubject(file))
 	// An open for writing since the first check may have found no watch to invalidate.
-	return !c.isBeingWritten(file)
+	return !c.hasWriterWithoutCache(file)
 }
 
-// isBeingWritten checks the opens first, because a write intent begins under one and can outlast it.
-func (c *compound) isBeingWritten(file object.FileID) bool {
-	return c.opens.HasWriter(file) || c.layouts.HasUnfinishedWrites(file)
+// hasWriterWithoutCache checks the opens first, because a write intent begins under one and can outlast it.
+func (c *compound) hasWriterWithoutCache(file object.FileID) bool {
+	lacksCache := func(writer clientstate.Key) bool { return !c.cacheLeases.HasStream(writer) }
+	return slices.ContainsFunc(c.opens.ListOtherWriters(c.client, file), lacksCache) || c.layouts.HasUnfinishedWrites(file)
 }
 
 // readDirectoryInodes is Namespace.ReadDirectoryInodes, and watches the entries if the compound asks for that.

@@ -19,6 +19,8 @@ func (c *compound) canRunInline(arguments nfs4.Args) bool {
 		return err != nil || c.namespace.IsInodeIdle(file)
 	case *nfs4.LayoutCommitArgs:
 		return c.leader.HasSpareCapacity() && c.layouts.CanCommitWithoutWait(c.client, c.current.file)
+	case *nfs4.RenewCacheArgs:
+		return true
 	case *nfs4.GetAttrArgs:
 		// Any other GETATTR may ask a data server; see Layouts.RefreshAttributes.
 		return c.current.isWritten

@@ -54,7 +54,7 @@ type Layouts interface {
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that a Linux host has flushed without a LAYOUTCOMMIT.
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error
-	// HasUnfinishedWrites reports whether RefreshAttributes can have an effect without a new open for writing.
+	// HasUnfinishedWrites reports whether RefreshAttributes can change file without a new open for writing by a Linux host.
 	HasUnfinishedWrites(file object.FileID) bool
 	// RecordLockAttempt reports that a nonblocking LOCK was granted or denied. Linux flushes the file before each one.
 	RecordLockAttempt(client clientstate.Key, file object.FileID)

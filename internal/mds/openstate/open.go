@@ -235,9 +235,20 @@ func (t *Table) HasOtherReadWriter(client clientstate.Key, id object.FileID) boo
 	return f.hadWriter && f.collectAccess(func(h *holder, o *open) bool { return h.client != client && o.access == ShareBoth }) != 0
 }
 
-// HasWriter reports whether any client has a file open for writing.
-func (t *Table) HasWriter(id object.FileID) bool {
+// ListOtherWriters returns the clients other than client that have a file open for writing.
+func (t *Table) ListOtherWriters(client clientstate.Key, id object.FileID) (writers []clientstate.Key) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
-	return f.hadWriter && f.collectAccess(func(*holder, *open) bool { return true })&ShareWrite != 0
+	if !f.hadWriter {
+		return nil
+	}
+	for _, h := range f.holderByClient {
+		for _, o := range h.opens {
+			if h.client != client && o.access&ShareWrite != 0 {
+				writers = append(writers, h.client)
+				break
+			}
+		}
+	}
+	return writers
 }

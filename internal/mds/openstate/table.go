@@ -102,7 +102,7 @@ type file struct {
 	openCount int
 	// waiters is in the order of arrival. Each belongs to a holder with an open.
 	waiters []*lockWaiter
-	// hadWriter spares a file that is only read the searches of HasWriter and HasOtherReadWriter.
+	// hadWriter spares a file that is only read the searches of ListOtherWriters and HasOtherReadWriter.
 	hadWriter bool
 }
 
