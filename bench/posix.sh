@@ -4,7 +4,7 @@
 #
 # Usage: bench/posix.sh SYSTEM DIRECTORY [WORKLOAD...]
 #   SYSTEM     mirrorfs, or a peer with a script in PEERS: gluster, ceph, moosefs, seaweedfs
-#   WORKLOAD   stream, append_4k, append_64k, create, metadata (the default, in this order), tasks, tools, ordered_writes
+#   WORKLOAD   stream, append_4k, append_64k, create, metadata (the default, in this order), tasks, tools, ordered_writes, fair_share
 # Environment: MIRRORFS and POSIXLOAD (programs; default: on PATH), PEERS (directory of the
 # peer scripts; default ../shared/peers), RUNS (3), METADATA_RUNS (1 to 2; default 1), DURATION (10s).
 set -euo pipefail
@@ -47,6 +47,8 @@ measure_metadata() {
 }
 
 measure_tasks() { "${MIRRORFS:-mirrorfs}" bench tasks --workers 32 --duration "${DURATION:-10s}" "$directory"/mount/* | tr -s ' '; }
+
+measure_fair_share() { "$(dirname "$0")/fair_share.sh" "$directory/mount/0" "$directory/mount/0"; }
 
 # time_command NAME COMMAND... prints the seconds that COMMAND takes.
 time_command() {
