@@ -1,10 +1,9 @@
 package fusefs
 
 import (
+	"slices"
 	"sync"
 	"time"
-
-	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
 const (
@@ -18,18 +17,21 @@ const (
 // it. The zero value is ready for use.
 type closeQueue struct {
 	mutex sync.Mutex
-	files []*client.File
+	files []*openFile
+	// hasTimer is separate from files, which closeReader can empty many times in one closeDelay.
+	hasTimer bool
 }
 
-func (q *closeQueue) addFile(file *client.File) {
+func (q *closeQueue) addFile(open *openFile) {
 	q.mutex.Lock()
-	q.files = append(q.files, file)
+	q.files = append(q.files, open)
 	fileCount := len(q.files)
-	q.mutex.Unlock()
-	switch fileCount {
-	case 1:
+	if !q.hasTimer {
+		q.hasTimer = true
 		time.AfterFunc(closeDelay, q.closeFiles)
-	case maxQueuedFileCount:
+	}
+	q.mutex.Unlock()
+	if fileCount == maxQueuedFileCount {
 		q.closeFiles()
 	}
 }
@@ -38,8 +40,19 @@ func (q *closeQueue) closeFiles() {
 	q.mutex.Lock()
 	files := q.files
 	q.files = nil
+	q.hasTimer = false
 	q.mutex.Unlock()
-	for _, file := range files {
-		file.CloseInBackground()
+	for _, open := range files {
+		open.file.CloseInBackground()
+	}
+}
+
+// closeReader closes one queued read-only open of n, so that the next open can reuse it without a request.
+func (q *closeQueue) closeReader(n *node) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.IndexFunc(q.files, func(open *openFile) bool { return open.node == n && !open.isWritable }); index >= 0 {
+		q.files[index].file.CloseInBackground()
+		q.files = slices.Delete(q.files, index, index+1)
 	}
 }

@@ -64,6 +64,9 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	n := fs.nodes.get(in.NodeId)
+	if in.Flags&syscall.O_ACCMODE == syscall.O_RDONLY {
+		fs.releasedFiles.closeReader(n)
+	}
 	file, err := fs.openNode(ctx, n, toClientFlags(in.Flags))
 	if err != nil {
 		return fs.toWalkStatus(&in.InHeader, err)
@@ -221,7 +224,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	fs.openByID.Delete(in.Fh)
 	open.adjustOpenCounts(-1)
 	if hasLockOwners := open.node.locks.recordClose(open, true); !hasLockOwners {
-		fs.releasedFiles.addFile(open.file)
+		fs.releasedFiles.addFile(open)
 		return
 	}
 	fs.connection.PrepareToWait(in.Unique)
