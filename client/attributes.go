@@ -25,7 +25,8 @@ type Attributes struct {
 	LinkCount, UID, GID      uint32
 	DeviceMajor, DeviceMinor uint32
 	// Size includes this client's unsaved writes.
-	Size      uint64
+	Size uint64
+	// SpaceUsed estimates the bytes outside holes. It is 0 only for an empty file.
 	SpaceUsed uint64
 	// Change increases whenever data or attributes change at the server.
 	Change                             uint64

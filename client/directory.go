@@ -155,15 +155,20 @@ func (c *Client) remove(ctx context.Context, parent location, name string) error
 
 // RenameAt moves an entry atomically, replacing any entry at the destination.
 func (c *Client) RenameAt(ctx context.Context, oldParent Handle, oldName string, newParent Handle, newName string) error {
-	return c.rename(ctx, location{base: oldParent}, oldName, location{base: newParent}, newName)
+	return c.rename(ctx, location{base: oldParent}, location{base: newParent}, &nfs4.RenameArgs{OldName: oldName, NewName: newName})
 }
 
-func (c *Client) rename(ctx context.Context, oldParent location, oldName string, newParent location, newName string) error {
+// RenameNoReplaceAt is RenameAt, but fails with EEXIST if the destination exists.
+func (c *Client) RenameNoReplaceAt(ctx context.Context, oldParent Handle, oldName string, newParent Handle, newName string) error {
+	return c.rename(ctx, location{base: oldParent}, location{base: newParent}, &nfs4.RenameArgs{OldName: oldName, NewName: newName, IsExclusive: true})
+}
+
+func (c *Client) rename(ctx context.Context, oldParent, newParent location, args *nfs4.RenameArgs) error {
 	return c.call(ctx, func(compound *nfs4client.Compound) {
 		oldParent.appendTo(compound)
 		compound.Add(&nfs4.SaveFHArgs{}, nil)
 		newParent.appendTo(compound)
-		compound.Add(&nfs4.RenameArgs{OldName: oldName, NewName: newName}, &nfs4.RenameResult{})
+		compound.Add(args, &nfs4.RenameResult{})
 	})
 }
 

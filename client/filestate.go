@@ -150,7 +150,9 @@ func (s *fileState) mergeAttributes(attributes *Attributes) {
 	}
 	s.wereAttributesRead = true
 	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime})
+	holeBytes := attributes.Size - min(attributes.SpaceUsed, attributes.Size)
 	attributes.Size, attributes.ModifyTime = s.getSize(), s.version.modifyTime
+	attributes.SpaceUsed = max(attributes.SpaceUsed, attributes.Size-min(holeBytes, attributes.Size))
 	if writeTime := s.writes.log.GetWriteTime(); writeTime != 0 {
 		attributes.ModifyTime = time.Unix(0, writeTime)
 	}

@@ -131,6 +131,15 @@ func TestInterruptedTruncateSparesLaterWrites(t *testing.T) {
 	requireContents(t, f.peer, "file", []byte("saved"))
 }
 
+func TestInterruptedAllocationIsNotRepeated(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	file := createFile(t, f.files, "file")
+	require.NoError(t, file.Truncate(1))
+	f.loseReply("", func() error { return f.peer.WriteFile(ctx, "file", []byte("saved"), 0o644) })
+	require.NoError(t, file.Allocate(ctx, 0, 100))
+	requireContents(t, f.peer, "file", []byte("saved"))
+}
+
 func TestInterruptedCommitSparesLaterWrites(t *testing.T) {
 	for name, flag := range map[string]int{"write": 0, "append": os.O_APPEND} {
 		t.Run(name, func(t *testing.T) {

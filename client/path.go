@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // removalConcurrency is the number of one directory's files that RemoveAll removes at a time.
@@ -237,7 +239,7 @@ func (c *Client) Rename(ctx context.Context, oldName, newName string) error {
 		if err != nil {
 			return err
 		}
-		return c.rename(ctx, oldParent, oldLeaf, newParent, newLeaf)
+		return c.rename(ctx, oldParent, newParent, &nfs4.RenameArgs{OldName: oldLeaf, NewName: newLeaf})
 	}))
 }
 

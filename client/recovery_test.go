@@ -82,7 +82,10 @@ func TestChangeWithALostReplyIsExecutedOnce(t *testing.T) {
 		for _, change := range []func() error{
 			func() error { return files.Mkdir(ctx, "marker-directory", 0o755) },
 			func() error { return files.Rename(ctx, "marker-directory", "marker-renamed") },
-			func() error { return files.Remove(ctx, "marker-renamed") },
+			func() error {
+				return files.RenameNoReplaceAt(ctx, files.Root(), "marker-renamed", files.Root(), "marker-exclusive")
+			},
+			func() error { return files.Remove(ctx, "marker-exclusive") },
 			func() error {
 				file, err := files.OpenFile(ctx, "marker-file", os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o644)
 				if err != nil {

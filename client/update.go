@@ -164,6 +164,9 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		}
 		if u.committed.End > 0 {
 			u.lastWriteOffset, u.commitArgs.LastWriteOffset = u.committed.End-1, &u.lastWriteOffset
+			// The server estimates the file's holes from the length.
+			u.commitArgs.Length = min(uint64(u.committed.ByteCount), u.committed.End)
+			u.commitArgs.Offset = u.committed.End - u.commitArgs.Length
 		}
 		compound.Add(&u.commitArgs, &u.commitResult)
 	}

@@ -64,6 +64,8 @@ func (c *nfsConnection) dispatchCall(ctx context.Context, request *rpc.Request) 
 		c.serveWrite(ctx, request)
 	case nfs3.ProcedureWriteVector:
 		c.serveWriteVector(ctx, request)
+	case nfs3.ProcedureSeek:
+		c.serveSeek(request)
 	case nfs3.ProcedureCommit:
 		c.serveCommit(ctx, request)
 	default:

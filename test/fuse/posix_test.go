@@ -20,7 +20,6 @@ import (
 func TestPassesPosixTestSuite(t *testing.T) {
 	cluster := startCluster(t, clustertest.Options{})
 	skipReasonByName := map[string]string{
-		"Fallocate":           "space cannot be reserved",
 		"FallocateKeepSize":   "space cannot be reserved",
 		"Tmpfile":             "NFS cannot create a file without a name",
 		"FcntlFlockLocksFile": "it expects a process's lock to conflict with its own, which POSIX rules out",

@@ -23,7 +23,7 @@ const (
 // omittedPosixtestChecks gives the reason for each check of package posixtest that does not run.
 var omittedPosixtestChecks = map[string]string{
 	"DirSeek":             "it expects a file type in every directory entry, which Linux 6.1 does not always request",
-	"Fallocate":           "mirrorfs does not reserve space",
+	"Fallocate":           "NFSv4.1 lacks it; checkAllocateAndSeek covers both versions",
 	"FallocateKeepSize":   "mirrorfs does not reserve space",
 	"FcntlFlockLocksFile": "it expects two POSIX locks of one process to conflict",
 	"NlinkZero":           "Linux keeps an open file that a rename replaces under a .nfs name",

@@ -26,6 +26,7 @@ var posixChecks = map[string]func(*testing.T){
 	"Append":                checkAppend,
 	"Truncate":              checkTruncate,
 	"SparseFile":            checkSparseFile,
+	"AllocateAndSeek":       checkAllocateAndSeek,
 	"MemoryMap":             checkMemoryMap,
 	"OpenUnlinkedFile":      checkOpenUnlinkedFile,
 	"FileSystemStatus":      checkFileSystemStatus,
@@ -230,6 +231,31 @@ func checkSparseFile(t *testing.T) {
 	require.Equal(t, "\x00\x00\x00end", string(data))
 	// The verification after the checks would read the whole hole.
 	require.NoError(t, os.Remove("sparse"))
+}
+
+func checkAllocateAndSeek(t *testing.T) {
+	const dataOffset, size = 2 << 20, 4 << 20
+	file := openTestFile(t, "allocated", os.O_RDWR|os.O_CREATE)
+	writeAt(t, file, 0, "start")
+	err := unix.Fallocate(int(file.Fd()), 0, 0, size)
+	if os.Getenv(protocolVariable) == "4.1" {
+		require.ErrorIs(t, err, unix.EOPNOTSUPP)
+		return
+	}
+	require.NoError(t, err)
+	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, 1))
+	require.EqualValues(t, size, getServerAttributes(t, "allocated").Size)
+	holeOffset, err := file.Seek(0, unix.SEEK_HOLE)
+	require.NoError(t, err)
+	require.EqualValues(t, 4096, holeOffset)
+
+	// Neither write is flushed or committed.
+	for _, offset := range []int64{dataOffset, size} {
+		writeAt(t, file, offset, "data")
+		foundOffset, err := file.Seek(offset, unix.SEEK_DATA)
+		require.NoError(t, err)
+		require.Equal(t, offset, foundOffset)
+	}
 }
 
 func checkMemoryMap(t *testing.T) {

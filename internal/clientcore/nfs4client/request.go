@@ -66,13 +66,8 @@ func (c *Compound) SelectResults(start, end int) Results {
 
 // needsReplayRecord reports whether only the server's record keeps operation from running again on a new session.
 func needsReplayRecord(operation nfs4.Operation) bool {
-	switch operation.Args.Opcode() {
-	case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
-		return true
-	default:
-		open, isOpen := operation.Args.(*nfs4.OpenArgs)
-		return isOpen && open.Create
-	}
+	open, isOpen := operation.Args.(*nfs4.OpenArgs)
+	return isOpen && open.Create || operation.Args.Opcode().HasReplayRecord()
 }
 
 // isUnrepeatable reports whether a second execution of operation could differ from one.

@@ -40,7 +40,8 @@ type Connection struct {
 	raw      syscall.RawConn
 	reader   deviceReader
 	protocol *fuse.ProtocolServer
-	// syncer and observer may be nil.
+	// refresher, syncer and observer may be nil.
+	refresher CredentialRefresher
 	syncer    Syncer
 	observer  ThreadObserver
 	deadlines deadlineTimer
@@ -72,6 +73,7 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 		device: os.NewFile(uintptr(descriptor), "/dev/fuse"), protocol: fuse.NewProtocolServer(fileSystem, options),
 		logger: options.Logger, ended: make(chan error, 1),
 	}
+	c.refresher, _ = fileSystem.(CredentialRefresher)
 	c.syncer, _ = fileSystem.(Syncer)
 	c.readBuffers.New = func() any { return new(make([]byte, options.MaxWrite+requestOverhead)) }
 	if c.raw, err = c.device.SyscallConn(); err == nil {

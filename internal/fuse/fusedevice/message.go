@@ -34,6 +34,7 @@ const (
 	opCreate      = 35
 	opIoctl       = 39
 	opBatchForget = 42
+	opFallocate   = 43
 	opReadDirPlus = 44
 	opRename2     = 45
 	opSyncFS      = 50
@@ -83,7 +84,7 @@ func (r request) isWriteBack() bool {
 // isChange reports whether other hosts can see an effect of the request.
 func (r request) isChange() bool {
 	switch r.getOpcode() {
-	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opLink, opWrite, opCreate:
+	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opRename2, opLink, opWrite, opCreate, opFallocate:
 		return true
 	default:
 		return false
@@ -93,7 +94,7 @@ func (r request) isChange() bool {
 // isObserved selects the requests of a ThreadObserver. The kernel sends a READ, a WRITE or a RELEASE in the background too.
 func (r request) isObserved() bool {
 	switch r.getOpcode() {
-	case opOpen, opOpenDir, opReadDir, opGetXattr, opRename2:
+	case opOpen, opOpenDir, opReadDir, opGetXattr:
 		return true
 	case opWrite:
 		return false

@@ -132,6 +132,9 @@ func (w *worker) serveRequest(current request) {
 	if size == 0 {
 		return
 	}
+	if w.isRefusalOutdated(current) {
+		size = w.buildReply(current, body)
+	}
 	var errno syscall.Errno
 	// Control fails, like a write with ENOENT, if nobody waits for the reply any more.
 	_ = w.raw.Control(func(descriptor uintptr) { errno = w.sendReply(descriptor, current, body[:size-replyHeaderSize]) })

@@ -24,7 +24,7 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	*out = fuse.Attr{
 		Ino:     attributes.FileID,
 		Size:    attributes.Size,
-		Blocks:  (max(attributes.SpaceUsed, attributes.Size) + statBlockSize - 1) / statBlockSize,
+		Blocks:  (attributes.SpaceUsed + statBlockSize - 1) / statBlockSize,
 		Mode:    attributes.Mode,
 		Nlink:   attributes.LinkCount,
 		Owner:   fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},

@@ -82,6 +82,7 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, mountPoint: mountPoint,
 		logger: options.Logger, hasSeveralUsers: options.AllowOther,
 	}
+	fs.credentials.client = files
 	fs.nodes.acquire(&client.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: files.Root()})
 	fs.connection, err = fusedevice.Mount(fs, mountPoint, options.toMountOptions())
 	if err != nil {

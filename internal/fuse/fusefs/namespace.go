@@ -96,13 +96,15 @@ func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, 
 }
 
 func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	if in.Flags != 0 {
-		// NFS has no atomic RENAME_NOREPLACE or RENAME_EXCHANGE.
+	rename := fs.client.RenameAt
+	if in.Flags == unix.RENAME_NOREPLACE {
+		rename = fs.client.RenameNoReplaceAt
+	} else if in.Flags != 0 {
 		return fuse.EINVAL
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	err := fs.client.RenameAt(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
+	err := rename(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
 	if err == nil {
 		fs.kernelCache.recordRename(in, oldName, newName)
 	}

@@ -8,16 +8,11 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
 
-const (
-	// killPollInterval is how often a blocked request checks whether its caller was killed.
-	killPollInterval = 200 * time.Millisecond
-	// credentialLifetime is how long a thread's supplementary groups are cached.
-	credentialLifetime = time.Second
-)
+// killPollInterval is how often a blocked request checks whether its caller was killed.
+const killPollInterval = 200 * time.Millisecond
 
 // beginRequest returns a context with the caller's credentials. Call end before replying.
 //
@@ -95,41 +90,4 @@ func runWithTimeout(timeout time.Duration, work func()) {
 		work()
 	}()
 	<-ctx.Done()
-}
-
-// callerContext is a context with a caller's credentials.
-type callerContext struct {
-	context.Context
-	client.Credentials
-}
-
-// credentialCache holds the credentials of recent callers, because FUSE requests
-// lack supplementary groups. A revoked group grants nothing meanwhile: the kernel
-// checks permissions first. The zero value is ready for use.
-type credentialCache struct {
-	generation atomic.Pointer[credentialGeneration]
-}
-
-type credentialGeneration struct {
-	expiresAt       time.Time
-	contextByCaller sync.Map
-}
-
-func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
-	generation := c.generation.Load()
-	if now := time.Now(); generation == nil || now.After(generation.expiresAt) {
-		generation = &credentialGeneration{expiresAt: now.Add(credentialLifetime)}
-		c.generation.Store(generation)
-	}
-	if caller.Uid == 0 {
-		// Groups add nothing to the rights of root, so its threads share an entry.
-		caller.Pid = 0
-	}
-	if cached, found := generation.contextByCaller.Load(caller); found {
-		return cached.(*callerContext)
-	}
-	credentials := client.Credentials{UID: caller.Uid, GID: caller.Gid, Groups: readThreadStatus(caller.Pid).getGroups()}
-	ctx := &callerContext{client.WithCredentials(context.Background(), credentials), credentials}
-	generation.contextByCaller.Store(caller, ctx)
-	return ctx
 }

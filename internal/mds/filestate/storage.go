@@ -98,6 +98,12 @@ func (t *Table) Flush(entry *Entry) {
 	} else {
 		t.leader.Submit(&batch)
 	}
+	if effects.HasBecomeVerified {
+		if err := t.namespace.RecordDataBytes(entry.id, effects.DataBytes); err != nil {
+			t.failTerm(entry, err)
+			return
+		}
+	}
 	t.finishEffects(entry, effects)
 }
 

@@ -62,7 +62,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
 	}
-	hasGrown, err := m.recordWrite(entry.File, end, writeTime, lastWrite)
+	hasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, lastWrite)
 	if err != nil {
 		return nil, err
 	}
@@ -95,12 +95,12 @@ func (m *Manager) announceAppend(file *recovery.File, offset, length uint64) err
 	return err
 }
 
-// recordWrite updates the inode for saved writes that end at end. writeTime is the
+// recordWrite updates the inode for saved writes of at most byteCount bytes that end at end. writeTime is the
 // client's time of the last one, in Unix nanoseconds, or zero.
-func (m *Manager) recordWrite(file *recovery.File, end uint64, writeTime int64, lastWrite object.WritePosition) (hasGrown bool, err error) {
+func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeTime int64, lastWrite object.WritePosition) (hasGrown bool, err error) {
 	_, err = m.Namespace.Update(file.ID, nil, func(inode *namespace.Inode) error {
 		hasGrown = end > inode.Size
-		inode.Size = max(inode.Size, end)
+		inode.SetSize(max(inode.Size, end), byteCount)
 		if lastWrite.Compare(inode.CommittedWrite) > 0 {
 			inode.CommittedWrite = lastWrite
 		}
@@ -117,27 +117,15 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 	if size != nil && *size > object.MaxLength {
 		return inode, nfs4.ErrFBig
 	}
-	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		return m.awaitChange(ctx, entry, client, recovery.AttributeWaiter, func() (err error) {
-			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
-				return err
-			}
-			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error {
-				if err := change(inode); err != nil || size == nil {
-					return err
-				}
-				if err := m.Namespace.ReserveQuotaGrowth(inode, *size); err != nil {
-					return err
-				}
-				if *size > inode.Size && !entry.File.CanExtend() {
-					return recovery.ErrMustWait
-				}
-				entry.File.Truncate(*size)
-				inode.Size = *size
-				return nil
-			})
+	inode, err = m.changeWithoutWriter(ctx, client, file, hook, func(state *recovery.File, inode *namespace.Inode) error {
+		if err := change(inode); err != nil || size == nil {
 			return err
-		})
+		}
+		if err := m.resizeInode(state, inode, *size); err != nil {
+			return err
+		}
+		state.Truncate(*size)
+		return nil
 	})
 	if err == nil && size != nil {
 		if *size == 0 {
@@ -145,7 +133,33 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		}
 		m.awaitRecall(ctx, client, file)
 	}
+	return inode, err
+}
+
+// changeWithoutWriter recalls the writer of file, and then runs change under the locks of the file and its inode.
+func (m *Manager) changeWithoutWriter(ctx context.Context, client clientstate.Key, file object.FileID, hook namespace.BatchHook, change func(*recovery.File, *namespace.Inode) error) (inode namespace.Inode, err error) {
+	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
+		return m.awaitChange(ctx, entry, client, recovery.AttributeWaiter, func() (err error) {
+			if err := layoutstate.AdmitAttributeChange(entry.File, client); err != nil {
+				return err
+			}
+			inode, err = m.Files.UpdateInode(entry, hook, func(inode *namespace.Inode) error { return change(entry.File, inode) })
+			return err
+		})
+	})
 	return inode, toStatus(err, nfs4.ErrDelay)
+}
+
+// resizeInode sets the size if the quota and the state of the mirrors allow it.
+func (m *Manager) resizeInode(file *recovery.File, inode *namespace.Inode, size uint64) error {
+	if err := m.Namespace.ReserveQuotaGrowth(inode, size); err != nil {
+		return err
+	}
+	if size > inode.Size && !file.CanExtend() {
+		return recovery.ErrMustWait
+	}
+	inode.SetSize(size, 0)
+	return nil
 }
 
 // awaitRecall waits up to holdTimeout until client has no recalled layout of file,

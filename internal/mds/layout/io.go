@@ -131,7 +131,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err
 	}
-	_, err = m.recordWrite(file, offset+uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
+	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
 	return err
 }
 

@@ -50,8 +50,8 @@ func (c Credentials) CheckAttributes(inode *Inode, changes Attributes) error {
 		return syscall.EINVAL
 	case changes.IsTruncation && !canWrite:
 		return syscall.EACCES
-	case changes.UID != nil && (!isOwner || *changes.UID != inode.UID && !c.isSuperuser()),
-		changes.GID != nil && (!isOwner || *changes.GID != inode.GID && !c.canActAsGroup(*changes.GID)),
+	case changes.UID != nil && !c.canChangeOwner(inode, *changes.UID, inode.GID),
+		changes.GID != nil && !c.canChangeOwner(inode, inode.UID, *changes.GID),
 		changes.Mode != nil && !isOwner && (!canWrite || !c.isSetIDRemoval(inode, *changes.Mode)),
 		(changes.AccessTime.isExplicit() || changes.ModifyTime.isExplicit()) && !isOwner:
 		return syscall.EPERM
@@ -84,7 +84,7 @@ func (n *Namespace) ApplyAttributes(caller Credentials, inode *Inode, changes At
 		inode.Mode &^= caller.getSetIDBits(inode)
 	}
 	changes.assignTo(inode, now)
-	if changes.Mode != nil && !caller.canActAsGroup(inode.GID) {
+	if changes.Mode != nil && !caller.canKeepSetGID(inode) {
 		inode.Mode &^= ModeSetGID
 	}
 	return nil
@@ -131,20 +131,28 @@ func (n *Namespace) ClearSetIDBits(caller Credentials, id object.FileID) error {
 // to one metadata write for each file and day.
 const accessTimeResolution = 24 * time.Hour
 
-// RecordAccess updates the atime of inode id if it is older than accessTimeResolution. Change stays
-// the same, because clients would otherwise discard the file's cached data.
+// RecordAccess updates the atime of inode id if it is older than accessTimeResolution.
 func (n *Namespace) RecordAccess(id object.FileID) error {
 	current, err := n.GetInode(id)
 	if err != nil || current.AccessTime > n.clock.readClock().Add(-accessTimeResolution).UnixNano() {
 		return err
 	}
+	return n.amendInode(id, func(inode *Inode) {
+		if inode.AccessTime == current.AccessTime {
+			inode.AccessTime = n.Now()
+		}
+	})
+}
+
+// amendInode is Update without a new Change, which would make clients discard the file's cached data.
+func (n *Namespace) amendInode(id object.FileID, amend func(*Inode)) error {
 	t, inode, err := n.lockInode(id)
 	if err != nil {
 		return err
 	}
 	defer t.release()
-	if inode.AccessTime == current.AccessTime {
-		inode.AccessTime = n.Now()
+	previous := *inode
+	if amend(inode); *inode != previous {
 		t.getMember(id).isChanged = true
 		t.commit(nil, id)
 	}

@@ -116,7 +116,7 @@ func setInitialAttributes(caller Credentials, directory, inode *Inode, attribute
 		return err
 	}
 	attributes.assignTo(inode, now)
-	if !caller.canActAsGroup(inode.GID) {
+	if !caller.canKeepSetGID(inode) {
 		inode.Mode &^= ModeSetGID
 	}
 	if inheritsGroup && inode.Type == TypeDirectory {

@@ -86,16 +86,19 @@ type Inode struct {
 	quota      quotaCharge
 	// trashCount is the number of trash entries that retain a regular file.
 	trashCount uint32
+	// holeBytes estimates the part of Size that is holes; see GetSpaceUsed.
+	holeBytes uint64
 }
 
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// These flags in the stored type announce the optional fields quota, trashCount and CommittedWrite.
+// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite and holeBytes.
 const (
 	hasQuotaFlag          FileType = 1 << 31
 	hasTrashFlag          FileType = 1 << 30
 	hasCommittedWriteFlag FileType = 1 << 29
+	hasHolesFlag          FileType = 1 << 28
 )
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
@@ -109,8 +112,12 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if r.CommittedWrite.Count != 0 {
 		storedType |= hasCommittedWriteFlag
 	}
+	if r.holeBytes != 0 {
+		storedType |= hasHolesFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag)
+		r.holeBytes = 0
 		r.quota = quotaCharge{}
 		r.trashCount = 0
 		r.CommittedWrite = object.WritePosition{}
@@ -121,6 +128,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if storedType&hasCommittedWriteFlag != 0 {
 		xdr.Uint64(c, &r.CommittedWrite.Epoch)
 		xdr.Uint64(c, &r.CommittedWrite.Count)
+	}
+	if storedType&hasHolesFlag != 0 {
+		xdr.Uint64(c, &r.holeBytes)
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)

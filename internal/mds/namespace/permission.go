@@ -3,6 +3,8 @@ package namespace
 import (
 	"slices"
 	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
 )
 
 // Credentials identify the caller. UID 0 is the superuser.
@@ -12,6 +14,8 @@ type Credentials struct {
 	Groups []uint32
 	// HasUnknownGroups means that the caller may belong to groups that Groups lacks.
 	HasUnknownGroups bool
+	// Capabilities are those of a user namespace, or nil. The checks that use them follow Linux.
+	Capabilities *capability.Set
 }
 
 // Permission is a set of the permission bits of one user class.
@@ -26,22 +30,52 @@ const (
 
 func (c Credentials) isSuperuser() bool { return c.UID == 0 }
 
-func (c Credentials) canActAsOwner(inode *Inode) bool { return c.isSuperuser() || c.UID == inode.UID }
+func (c Credentials) hasCapability(required capability.Mask, inode *Inode) bool {
+	return c.isSuperuser() || c.Capabilities.CoversFile(required, inode.UID, inode.GID)
+}
+
+// canActAsOwner is the one check for which Linux does not require a mapped group.
+func (c Credentials) canActAsOwner(inode *Inode) bool {
+	return c.isSuperuser() || c.UID == inode.UID || c.Capabilities.CoversUser(capability.ActAsOwner, inode.UID)
+}
+
+// canChangeOwner reports whether c may give inode the owner uid and the group gid.
+func (c Credentials) canChangeOwner(inode *Inode, uid, gid uint32) bool {
+	if c.isSuperuser() || c.hasCapability(capability.ChangeOwner, inode) && c.Capabilities.CoversFile(capability.ChangeOwner, uid, gid) {
+		return true
+	}
+	return c.UID == inode.UID && uid == inode.UID && (gid == inode.GID || c.isInGroup(gid))
+}
 
 func (c Credentials) isInGroup(gid uint32) bool {
 	return c.GID == gid || slices.Contains(c.Groups, gid)
 }
 
-func (c Credentials) canActAsGroup(gid uint32) bool { return c.isSuperuser() || c.isInGroup(gid) }
+func (c Credentials) canKeepSetGID(inode *Inode) bool {
+	return c.hasCapability(capability.KeepSetID, inode) || c.isInGroup(inode.GID)
+}
 
 // GetPermissions returns all permissions that c has on inode.
 func (c Credentials) GetPermissions(inode *Inode) Permission {
+	overridesMode := c.hasCapability(capability.OverrideMode, inode)
+	switch {
+	case overridesMode && inode.Type != TypeDirectory && inode.Mode&modeAnyExecute == 0:
+		return PermissionRead | PermissionWrite
+	case overridesMode:
+		return PermissionRead | PermissionWrite | PermissionExecute
+	case !c.hasCapability(capability.ReadAndSearch, inode):
+		return c.getModePermissions(inode)
+	case inode.Type == TypeDirectory:
+		return c.getModePermissions(inode) | PermissionRead | PermissionExecute
+	default:
+		return c.getModePermissions(inode) | PermissionRead
+	}
+}
+
+// getModePermissions returns the bits of inode.Mode for the user class of c.
+func (c Credentials) getModePermissions(inode *Inode) Permission {
 	const all = PermissionRead | PermissionWrite | PermissionExecute
 	switch {
-	case c.isSuperuser() && inode.Type != TypeDirectory && inode.Mode&modeAnyExecute == 0:
-		return PermissionRead | PermissionWrite
-	case c.isSuperuser():
-		return all
 	case c.UID == inode.UID:
 		return Permission(inode.Mode>>6) & all
 	case c.isInGroup(inode.GID):
@@ -80,7 +114,7 @@ func (c Credentials) checkUnlink(directory, file *Inode) error {
 	if err := c.CheckPermission(directory, PermissionWrite); err != nil {
 		return err
 	}
-	if directory.Mode&ModeSticky != 0 && !c.canActAsOwner(directory) && !c.canActAsOwner(file) {
+	if directory.Mode&ModeSticky != 0 && c.UID != directory.UID && c.UID != file.UID && !c.hasCapability(capability.ActAsOwner, file) {
 		return syscall.EPERM
 	}
 	return nil
@@ -92,7 +126,7 @@ func (c Credentials) getSetIDBits(inode *Inode) uint32 {
 	if inode.Type == TypeDirectory {
 		return 0
 	}
-	if inode.Mode&modeGroupExecute == 0 && c.canActAsGroup(inode.GID) {
+	if inode.Mode&modeGroupExecute == 0 && c.canKeepSetGID(inode) {
 		return inode.Mode & ModeSetUID
 	}
 	return inode.Mode & (ModeSetUID | ModeSetGID)

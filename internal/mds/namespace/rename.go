@@ -26,7 +26,16 @@ var errAncestorsRequired = errors.New("rename requires the ancestors of the targ
 // Rename atomically moves the file at source to target and replaces any file there. It does nothing
 // if both names refer to one file.
 func (n *Namespace) Rename(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
-	result, err := n.tryRename(caller, source, target, nil, hook)
+	return n.moveEntry(caller, source, target, false, hook)
+}
+
+// RenameExclusive is Rename, but returns EEXIST if target exists, even as a name of the same file.
+func (n *Namespace) RenameExclusive(caller Credentials, source, target Location, hook BatchHook) (RenameResult, error) {
+	return n.moveEntry(caller, source, target, true, hook)
+}
+
+func (n *Namespace) moveEntry(caller Credentials, source, target Location, isExclusive bool, hook BatchHook) (RenameResult, error) {
+	result, err := n.tryRename(caller, source, target, isExclusive, nil, hook)
 	if !errors.Is(err, errAncestorsRequired) {
 		return result, err
 	}
@@ -36,7 +45,7 @@ func (n *Namespace) Rename(caller Credentials, source, target Location, hook Bat
 	if err != nil {
 		return RenameResult{}, err
 	}
-	return n.tryRename(caller, source, target, ancestors, hook)
+	return n.tryRename(caller, source, target, isExclusive, ancestors, hook)
 }
 
 // listAncestors returns directory and all directories above it. The caller holds directoryMoveMutex.
@@ -55,7 +64,7 @@ func (n *Namespace) listAncestors(directory object.FileID) ([]object.FileID, err
 
 // tryRename returns errAncestorsRequired if it needs targetAncestors and that is nil.
 func (n *Namespace) tryRename(
-	caller Credentials, from, to Location, targetAncestors []object.FileID, hook BatchHook,
+	caller Credentials, from, to Location, isExclusive bool, targetAncestors []object.FileID, hook BatchHook,
 ) (result RenameResult, err error) {
 	destination, err := n.findTrashDestination(to)
 	if err != nil {
@@ -69,6 +78,9 @@ func (n *Namespace) tryRename(
 	defer t.release()
 	if source.file == nil {
 		return RenameResult{}, syscall.ENOENT
+	}
+	if isExclusive && target.file != nil {
+		return RenameResult{}, syscall.EEXIST
 	}
 	if source.fileID == target.fileID {
 		t.commit(hook, source.fileID)

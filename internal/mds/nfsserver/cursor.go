@@ -45,7 +45,7 @@ func (c *compound) setCurrentNamedFile(inode *namespace.Inode) {
 // explainStaleName converts the error of an operation on a file that was removed
 // after the compound looked it up. The client used a name, not a stale handle.
 func (c *compound) explainStaleName(opcode nfs4.Opcode, status nfs4.Status) nfs4.Status {
-	usesSavedFile := opcode == nfs4.OpRename || opcode == nfs4.OpLink
+	usesSavedFile := opcode == nfs4.OpRename || opcode == nfs4.OpRenameExclusive || opcode == nfs4.OpLink
 	if status == nfs4.ErrStale && opcode != nfs4.OpPutFH && (c.current.named != nil || usesSavedFile && c.saved.named != nil) {
 		return nfs4.ErrNoEnt
 	}

@@ -161,7 +161,11 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 			Target: c.getReplayedChangeInfo(target.Directory),
 		}, nil
 	}
-	result, err := c.namespace.Rename(c.credentials, source, target, c.addReplayRecord)
+	rename := c.namespace.Rename
+	if args.IsExclusive {
+		rename = c.namespace.RenameExclusive
+	}
+	result, err := rename(c.credentials, source, target, c.addReplayRecord)
 	if errors.Is(err, namespace.ErrTypeMismatch) {
 		return nil, nfs4.ErrExist // RFC 8881 section 18.26.3
 	} else if err != nil {

@@ -63,6 +63,10 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 		return c.writeData(args)
 	case *nfs4.CommitArgs:
 		return c.commitData(args)
+	case *nfs4.AllocateArgs:
+		return nil, c.allocateRange(args)
+	case *nfs4.SeekArgs:
+		return c.seekContent(args)
 
 	case *nfs4.LayoutGetArgs:
 		return c.getLayout(args)

@@ -19,7 +19,7 @@ const writeAccessBits = nfs4.AccessModify | nfs4.AccessExtend | nfs4.AccessDelet
 func (c *compound) setCaller(credential *rpc.Credential) {
 	c.credentials = namespace.Credentials{UID: nobodyID, GID: nobodyID}
 	if credential.Flavor == rpc.AuthSys {
-		c.credentials = namespace.Credentials{UID: credential.UID, GID: credential.GID, Groups: credential.Groups}
+		c.credentials = namespace.Credentials{UID: credential.UID, GID: credential.GID, Groups: credential.Groups, Capabilities: credential.Capabilities}
 	}
 	c.principal = c.credentials.UID
 	if len(c.credentials.Groups) == rpc.MaxGroupCount {
@@ -28,6 +28,9 @@ func (c *compound) setCaller(credential *rpc.Credential) {
 	if !c.peer.access.TrustsRoot {
 		c.credentials.UID, c.credentials.GID = squashID(c.credentials.UID), squashID(c.credentials.GID)
 		c.credentials.Groups = slices.DeleteFunc(c.credentials.Groups, func(group uint32) bool { return group == 0 })
+		if c.credentials.Capabilities != nil {
+			c.credentials.Capabilities.ExcludesRoot = true
+		}
 	}
 }
 
@@ -74,7 +77,7 @@ func (c *compound) checkReadOnly(arguments nfs4.Args) error {
 func needsWritableExport(arguments nfs4.Args) bool {
 	switch args := arguments.(type) {
 	case *nfs4.CreateArgs, *nfs4.LinkArgs, *nfs4.RemoveArgs, *nfs4.RenameArgs, *nfs4.SetAttrArgs,
-		*nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs, *nfs4.WriteArgs, *nfs4.LayoutCommitArgs:
+		*nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs, *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.LayoutCommitArgs:
 		return true
 	case *nfs4.OpenArgs:
 		return args.Create || args.ShareAccess&nfs4.ShareAccessWrite != 0 || args.ShareDeny != 0

@@ -97,8 +97,7 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 	attributes.FileID, attributes.MountedOnFileID = uint64(inode.ID), uint64(inode.ID)
 	attributes.Mode, attributes.LinkCount = inode.Mode, inode.LinkCount
 	attributes.RawDevice = nfs4.DeviceNumber(inode.Device)
-	// Holes count as used, because only the data servers know them.
-	attributes.SpaceUsed = (inode.Size + object.BlockSize - 1) / object.BlockSize * object.BlockSize
+	attributes.SpaceUsed = inode.GetSpaceUsed()
 	attributes.TimeAccess = nfs4.NewTime(inode.AccessTime)
 	attributes.TimeMetadata = nfs4.NewTime(inode.ChangeTime)
 	attributes.TimeModify = nfs4.NewTime(inode.ModifyTime)

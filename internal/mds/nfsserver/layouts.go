@@ -51,6 +51,10 @@ type Layouts interface {
 	// SetAttributes changes the size or sets an explicit modification time. It
 	// sets Size itself, after change has run. hook adds to the batch of the change.
 	SetAttributes(ctx context.Context, client clientstate.Key, file object.FileID, size *uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) (namespace.Inode, error)
+	// ExtendFile is SetAttributes with the larger of minimumSize and the file's size.
+	ExtendFile(ctx context.Context, client clientstate.Key, file object.FileID, minimumSize uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) error
+	// SeekContent finds the next data or hole. It may report a hole as data, but never data as a hole.
+	SeekContent(ctx context.Context, file object.FileID, offset uint64, seeksHole bool) (*nfs4.SeekResult, error)
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that a Linux host has flushed without a LAYOUTCOMMIT.
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error

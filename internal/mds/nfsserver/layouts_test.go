@@ -26,6 +26,8 @@ type layoutCall struct {
 
 // fakeLayouts records its calls. Files read as zeros.
 type fakeLayouts struct {
+	// Layouts is nil. It supplies the methods that only cluster tests call.
+	Layouts
 	namespace *namespace.Namespace
 	// attributeError is the result of CheckAttributeAccess.
 	attributeError error

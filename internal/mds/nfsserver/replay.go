@@ -53,15 +53,15 @@ func (c *compound) isReplayable() bool {
 	changeCount := 0
 	for _, op := range c.operations[1:] {
 		switch op.opcode {
-		case nfs4.OpCreate, nfs4.OpLink, nfs4.OpRemove, nfs4.OpRename, nfs4.OpSetAttr, nfs4.OpSetXattr, nfs4.OpRemoveXattr:
-			changeCount++
 		case nfs4.OpVerify, nfs4.OpNVerify, nfs4.OpLayoutCommit, nfs4.OpLayoutReturn:
 			// The record proves only that the operations before the change succeeded.
 			if changeCount > 0 {
 				return false
 			}
 		default:
-			if !isViewOperation(op.opcode) {
+			if op.opcode.HasReplayRecord() {
+				changeCount++
+			} else if !isViewOperation(op.opcode) {
 				return false
 			}
 		}

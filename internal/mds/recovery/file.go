@@ -66,6 +66,9 @@ type Effects struct {
 	Released []Mirror
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
+	// HasBecomeVerified means that the mirrors were found identical, with DataBytes outside holes.
+	HasBecomeVerified bool
+	DataBytes         uint64
 	// LastWrite is set when an intent is revoked, because the layout commit of that write may be lost.
 	LastWrite LastWrite
 	// IsContentChanged requires a new change attribute.

@@ -120,6 +120,8 @@ func (f *File) markVerified(status object.Status) {
 	f.recoverSize(status.Length)
 	f.resetRound()
 	f.markChanged()
+	f.effects.HasBecomeVerified = true
+	f.effects.DataBytes = status.DataBlockCount * object.BlockSize
 }
 
 // recoverSize makes the inode cover writes whose layout commit was lost.

@@ -21,6 +21,7 @@ var (
 	privateOperationTypeByOpcode = map[Opcode]operationType{
 		OpDelegateDirectory: {"DELEGATE_DIRECTORY", newArgs[DelegateDirectoryArgs]},
 		OpRenewCache:        {"RENEW_CACHE", newArgs[RenewCacheArgs]},
+		OpRenameExclusive:   {"RENAME_EXCLUSIVE", func() Args { return &RenameArgs{IsExclusive: true} }},
 	}
 	privateCallbackTypeByOpcode = map[Opcode]operationType{
 		OpCallbackInvalidateCache: {"CB_INVALIDATE_CACHE", newArgs[CallbackInvalidateCacheArgs]},

@@ -85,10 +85,20 @@ func (v *RemoveResult) CodeXDR(c *xdr.Codec) { v.ChangeInfo.CodeXDR(c) }
 type RenameArgs struct {
 	OldName string
 	NewName string
+	// IsExclusive selects OpRenameExclusive, which fails with ErrExist if NewName exists.
+	IsExclusive bool
 }
 
+// OpRenameExclusive is a private operation of minor version 2, with the arguments and the result of RENAME.
+const OpRenameExclusive Opcode = 0x4d460020
+
 // Opcode implements Args.
-func (*RenameArgs) Opcode() Opcode { return OpRename }
+func (v *RenameArgs) Opcode() Opcode {
+	if v.IsExclusive {
+		return OpRenameExclusive
+	}
+	return OpRename
+}
 
 // CodeXDR implements xdr.Value.
 func (v *RenameArgs) CodeXDR(c *xdr.Codec) {

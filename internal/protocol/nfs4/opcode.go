@@ -55,8 +55,10 @@ const (
 	OpTestStateID        Opcode = 55
 	OpDestroyClientID    Opcode = 57
 	OpReclaimComplete    Opcode = 58
+	OpAllocate           Opcode = 59
 	OpLayoutError        Opcode = 64
 	OpLayoutStats        Opcode = 65
+	OpSeek               Opcode = 69
 	OpGetXattr           Opcode = 72
 	OpSetXattr           Opcode = 73
 	OpListXattrs         Opcode = 74
@@ -143,8 +145,10 @@ var operationTypeByOpcode = [lastOpcode42 + 1]operationType{
 	OpTestStateID:        {"TEST_STATEID", newArgs[TestStateIDArgs]},
 	OpDestroyClientID:    {"DESTROY_CLIENTID", newArgs[DestroyClientIDArgs]},
 	OpReclaimComplete:    {"RECLAIM_COMPLETE", newArgs[ReclaimCompleteArgs]},
+	OpAllocate:           {"ALLOCATE", newArgs[AllocateArgs]},
 	OpLayoutError:        {"LAYOUTERROR", newArgs[LayoutErrorArgs]},
 	OpLayoutStats:        {"LAYOUTSTATS", newArgs[LayoutStatsArgs]},
+	OpSeek:               {"SEEK", newArgs[SeekArgs]},
 	OpGetXattr:           {"GETXATTR", newArgs[GetXattrArgs]},
 	OpSetXattr:           {"SETXATTR", newArgs[SetXattrArgs]},
 	OpListXattrs:         {"LISTXATTRS", newArgs[ListXattrsArgs]},

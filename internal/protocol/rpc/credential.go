@@ -1,6 +1,9 @@
 package rpc
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
 
 // AuthFlavor identifies an authentication scheme (RFC 5531 section 8.2).
 type AuthFlavor uint32
@@ -27,10 +30,16 @@ const (
 	maxLongAuthBodyLength            = maxAuthBodyLength + 4*MaxLongGroupCount
 )
 
+// authSysCapable is a private flavor: authSysLong, followed by Credential.Capabilities.
+const authSysCapable AuthFlavor = 0x4d460002
+
 // getLimits returns the limits of a credential that has flavor f on the wire.
 func (f AuthFlavor) getLimits() (maxBodyLength, maxGroupCount int) {
-	if f == authSysLong {
+	switch f {
+	case authSysLong:
 		return maxLongAuthBodyLength, MaxLongGroupCount
+	case authSysCapable:
+		return maxLongAuthBodyLength + capability.MaxEncodedLength, MaxLongGroupCount
 	}
 	return maxAuthBodyLength, MaxGroupCount
 }
@@ -44,6 +53,8 @@ type Credential struct {
 	UID         uint32
 	GID         uint32
 	Groups      []uint32
+	// Capabilities is nil unless the caller has some in a user namespace.
+	Capabilities *capability.Set
 }
 
 // CodeAuthSys codes the fields after Flavor as authsys_parms.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"fmt"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -90,7 +91,9 @@ func decodeAuth(c *xdr.Codec) (flavor AuthFlavor, body []byte) {
 // encodeCallHeader encodes everything between the XID and the arguments.
 func encodeCallHeader(c *xdr.Codec, call *Call) {
 	flavor := call.Credential.Flavor
-	if flavor == AuthSys && len(call.Credential.Groups) > MaxGroupCount {
+	if flavor == AuthSys && call.Credential.Capabilities != nil {
+		flavor = authSysCapable
+	} else if flavor == AuthSys && len(call.Credential.Groups) > MaxGroupCount {
 		flavor = authSysLong
 	}
 	maxBodyLength, maxGroupCount := flavor.getLimits()
@@ -98,6 +101,9 @@ func encodeCallHeader(c *xdr.Codec, call *Call) {
 	xdr.Nested(c, maxBodyLength, func(c *xdr.Codec) {
 		if call.Credential.Flavor == AuthSys {
 			call.Credential.codeParameters(c, maxGroupCount)
+		}
+		if flavor == authSysCapable {
+			call.Credential.Capabilities.CodeXDR(c)
 		}
 	})
 	encodeWords(c, uint32(AuthNone), 0)
@@ -108,10 +114,12 @@ func encodeCallHeader(c *xdr.Codec, call *Call) {
 func decodeCredential(c *xdr.Codec, credential *Credential) AuthStatus {
 	flavor, body := decodeAuth(c)
 	_, maxGroupCount := flavor.getLimits()
-	if flavor == authSysLong {
+	hasCapabilities := flavor == authSysCapable
+	if flavor == authSysLong || hasCapabilities {
 		flavor = AuthSys
 	}
 	credential.Flavor = flavor
+	credential.Capabilities = nil
 	if c.Err() != nil || (flavor != AuthNone && flavor != AuthSys) {
 		return ErrBadCredential
 	}
@@ -119,6 +127,13 @@ func decodeCredential(c *xdr.Codec, credential *Credential) AuthStatus {
 		bodyDecoder := xdr.NewDecoder(body)
 		if credential.codeParameters(bodyDecoder, maxGroupCount); bodyDecoder.Err() != nil {
 			return ErrBadCredential
+		}
+		if hasCapabilities {
+			// Decoding a slice of structures would move bodyDecoder to the heap in every call.
+			credential.Capabilities = new(capability.Set)
+			if xdr.Unmarshal(bodyDecoder.Remaining(), credential.Capabilities) != nil {
+				return ErrBadCredential
+			}
 		}
 	}
 	if verifierFlavor, _ := decodeAuth(c); c.Err() != nil || verifierFlavor != AuthNone {

@@ -109,6 +109,7 @@ func (r *run) generateCall() call {
 	return choose(r,
 		r.generateOpen, r.generateOpen, r.generateClose, r.generateFlagChange, r.generateSync,
 		r.generateWrite, r.generateWrite, r.generateWrite, r.generateRead, r.generateRead, r.generateResize,
+		r.generateAllocation, r.generateSparseRead,
 		r.generateDescriptorStat, r.generateRangeLock, r.generateFileLock,
 		r.generateMap, r.generateLoad, r.generateStore, r.generateStore,
 		r.generateCreation, r.generateRemoval, r.generateRenameOrLink, r.generateAttributeChange,

@@ -50,7 +50,10 @@ func (r *run) generateRenameOrLink() call {
 	makeCall := func(description string, change func(oldPath, newPath string) error) call {
 		return call{oldName + ": " + description + newName, func(t *target) (any, error) { return nil, change(t.getPath(oldName), t.getPath(newName)) }}
 	}
-	return choose(r, makeCall("rename to ", unix.Rename), makeCall("link as ", unix.Link))
+	renameNoReplace := func(oldPath, newPath string) error {
+		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	}
+	return choose(r, makeCall("rename to ", unix.Rename), makeCall("rename with RENAME_NOREPLACE to ", renameNoReplace), makeCall("link as ", unix.Link))
 }
 
 func (r *run) generateAttributeChange() call {

@@ -1,0 +1,86 @@
+package fusefs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
+)
+
+// credentialLifetime is how long a thread's supplementary groups and capabilities are cached.
+const credentialLifetime = time.Second
+
+// callerContext is a context with a caller's credentials.
+type callerContext struct {
+	context.Context
+	client.Credentials
+	capabilities *capability.Set
+}
+
+// credentialCache holds the credentials of recent callers, because FUSE requests
+// lack supplementary groups and capabilities. A revoked one grants nothing meanwhile: the
+// kernel checks permissions first. RefreshCredentials finds a new one.
+type credentialCache struct {
+	client     *client.Client
+	generation atomic.Pointer[credentialGeneration]
+}
+
+type credentialGeneration struct {
+	expiresAt       time.Time
+	contextByCaller sync.Map
+}
+
+func (c *credentialCache) getGeneration() *credentialGeneration {
+	generation := c.generation.Load()
+	if now := time.Now(); generation == nil || now.After(generation.expiresAt) {
+		generation = &credentialGeneration{expiresAt: now.Add(credentialLifetime)}
+		c.generation.Store(generation)
+	}
+	return generation
+}
+
+func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
+	generation := c.getGeneration()
+	if caller.Uid == 0 {
+		// Groups add nothing to the rights of root, so its threads share an entry.
+		caller.Pid = 0
+	}
+	if cached, found := generation.contextByCaller.Load(caller); found {
+		return cached.(*callerContext)
+	}
+	ctx := c.readContext(caller)
+	generation.contextByCaller.Store(caller, ctx)
+	return ctx
+}
+
+func (c *credentialCache) readContext(caller fuse.Caller) *callerContext {
+	status := readThreadStatus(caller.Pid)
+	credentials := client.Credentials{UID: caller.Uid, GID: caller.Gid, Groups: status.getGroups()}
+	ctx := client.WithCredentials(context.Background(), credentials)
+	capabilities := readNamespaceCapabilities(caller.Pid, status)
+	if capabilities != nil {
+		ctx = c.client.WithCapabilities(ctx, uint64(capabilities.Mask), capabilities.Users, capabilities.Groups)
+	}
+	return &callerContext{ctx, credentials, capabilities}
+}
+
+var _ fusedevice.CredentialRefresher = (*fileSystem)(nil)
+
+// RefreshCredentials implements fusedevice.CredentialRefresher.
+func (fs *fileSystem) RefreshCredentials(caller fuse.Caller) (hasChanged bool) {
+	if caller.Uid == 0 {
+		return false
+	}
+	current := fs.credentials.readContext(caller)
+	value, _ := fs.credentials.getGeneration().contextByCaller.Swap(caller, current)
+	// Without an entry, the credentials of the request have expired since, and may differ.
+	previous, found := value.(*callerContext)
+	return !found || !slices.Equal(previous.Groups, current.Groups) || !previous.capabilities.Equal(current.capabilities)
+}

@@ -1,0 +1,46 @@
+package fusefs
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Fallocate supports only mode 0. FALLOC_FL_KEEP_SIZE would have no effect, because no disk space is reserved.
+func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	if in.Mode != 0 {
+		return fuse.Status(unix.EOPNOTSUPP)
+	}
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	open := getOpen[openFile](fs, in.Fh)
+	if err := open.file.Allocate(ctx, int64(in.Offset), int64(in.Length)); err != nil {
+		return fs.toStatus(err)
+	}
+	open.node.raiseSize(in.Offset + in.Length)
+	return fuse.OK
+}
+
+// Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other values of whence.
+func (fs *fileSystem) Lseek(interrupted <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	defer end()
+	open := getOpen[openFile](fs, in.Fh)
+	// A store through a mapping can fill a hole, and the kernel does not write its page back before this request.
+	if n := open.node; n.readWriterCount.Load() > 0 && n.wasCached.Load() {
+		if err := fs.invalidate(n, 0, 0); err != nil {
+			return fs.toStatus(err)
+		}
+		if n.hasUnsavedPages.Swap(false) {
+			if err := open.file.SyncContext(ctx); err != nil {
+				return fs.toStatus(err)
+			}
+		}
+	}
+	findOffset := open.file.FindData
+	if in.Whence == unix.SEEK_HOLE {
+		findOffset = open.file.FindHole
+	}
+	offset, err := findOffset(ctx, int64(in.Offset))
+	out.Offset = uint64(offset)
+	return fs.toStatus(err)
+}
