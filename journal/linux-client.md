@@ -156,3 +156,13 @@ A name without a package is a test or subtest in `test/kernel`.
 | 18 | Repair source | Chosen among mirrors that were in every layout | `TestErrorDuringOutageIsRepairedFromTheOtherMirror` |
 | 19 | Layouts that Linux discards | Recalled after the last CLOSE; referring calls | `discarded_layout`, session `TestCallbacks` |
 | 20 | Replay | Reply cache, durable replay records and create verifiers | `namespace_changes_run_once` |
+
+## Two failures of the harness
+
+**A guest panicked in its first mount,** once in several hundred boots on loaded machines. The instruction pointer was one byte into a
+two-byte no-op in `secure_tcp_seq_and_ts_off`, where the first TCP connection patches a static key. We infer that multithreaded emulation
+kept a translation of the temporary `int3`. A guest now makes two connections to itself before it reports to the test, so that this panic
+repeats the boot. The panic is too rare to confirm the effect. `-accel tcg,thread=single` should also cover other keys, but was not tried.
+
+**`TestMountReconnectsFromPrivilegedPort` found no socket** in 4 of 20 runs at a load average of 60. In the three with logs, the emulated
+followers kept losing the leader for up to 0.4 s, which closes the forwarded connection. The test now sends requests until it sees a socket.

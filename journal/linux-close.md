@@ -211,3 +211,6 @@ With 120 s of the `lock` load, seed 10112 still exceeded the 3 minutes, and seed
 that were read, Linux had closed a DS connection during the holder's last WRITE, as `ff_layout_cancel_io` (`flexfilelayout.c:2253`) does
 for the recall of any file. We infer that one mirror counted the retransmission. Unequal counts mean an unfinished flush, so the recall
 waited for its limit of 30 s, and the lock attempts ended no mark. A DS now counts each XID of a grant once.
+
+Afterwards the longest calls of seeds 10112 to 10115 took 3.9 to 4.4 s. At fc5138e, the unchanged checker passed seeds 10120 to 10129
+with 120 s of faults, whose longest calls were truncates of 80 to 98 s, and 24 runs of seed 1 with 20 s.

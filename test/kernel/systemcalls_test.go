@@ -42,6 +42,9 @@ type Reply struct {
 
 // serveSystemCalls connects to the test, because the host cannot connect to a guest.
 func serveSystemCalls(hostAddress string) error {
+	if err := warmUpTCP(); err != nil {
+		return err
+	}
 	if err := enableTracepoints(); err != nil {
 		return err
 	}
