@@ -169,6 +169,8 @@ func TestOwnChangesLeaveTheirDirectoryCached(t *testing.T) {
 	}, func(ctx context.Context) {
 		_, err := h.Lookup(ctx, h.Root(), name)
 		require.NoError(t, err)
+		_, err = h.Lookup(ctx, directory.Handle, "renamed")
+		require.NoError(t, err)
 		_, err = h.Lookup(ctx, directory.Handle, "missing")
 		require.ErrorIs(t, err, syscall.ENOENT)
 	})

@@ -148,21 +148,18 @@ func (r *cacheRequest) appendLastRenewal(compound *nfs4client.Compound) {
 func (r *cacheRequest) appendRefresh(compound *nfs4client.Compound, change directoryChange) {
 	location{base: change.directory}.appendTo(compound)
 	compound.Add(getAttributesArgs, new(nfs4.GetAttrResult))
-	switch args := change.args.(type) {
-	case *nfs4.OpenArgs:
-		// After any other change, READDIR would rule out the replay by a restarted server.
-		if directory := r.cache.getDirectory(change.directory); directory != nil && directory.names == nil {
-			directory.names = newNameSet(0)
-			compound.Add(nameListingArgs, new(nfs4.ReadDirResult))
-		}
-		appendLookup(compound, args.Name)
+	// After any other change than an OPEN, READDIR would rule out the replay by a restarted server.
+	directory := r.cache.getDirectory(change.directory)
+	if change.args.Opcode() == nfs4.OpOpen && directory != nil && directory.names == nil {
+		directory.names = newNameSet(0)
+		compound.Add(nameListingArgs, new(nfs4.ReadDirResult))
+	}
+	if change.addedName != "" {
+		appendLookup(compound, change.addedName)
 		compound.Add(getAttributesArgs, new(nfs4.GetAttrResult))
-	case *nfs4.CreateArgs:
-		appendLookup(compound, args.Name)
-		compound.Add(getAttributesArgs, new(nfs4.GetAttrResult))
-		if args.Type == nfs4.TypeDirectory {
-			compound.Add(directoryAccessArgs, new(nfs4.AccessResult))
-		}
+	}
+	if args, isCreate := change.args.(*nfs4.CreateArgs); isCreate && args.Type == nfs4.TypeDirectory {
+		compound.Add(directoryAccessArgs, new(nfs4.AccessResult))
 	}
 }
 
