@@ -229,6 +229,7 @@ SIGHUP reloads the cluster key and starts the disks that have stopped.`,
 	config.MinimumCopyBytesPerSecond = ds.DefaultMinimumCopyBytesPerSecond
 	flags.Var((*byteSize)(&config.MinimumCopyBytesPerSecond), "minimum-copy-rate", "bytes per second that repair copies get, whatever the client latency")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", ds.DefaultScrubPeriod, "time in which the scrub checks every stored block")
+	flags.DurationVar(&config.SyncInterval, "sync-interval", 0, "least time between two small syncs, for servers that share a disk (default adaptive)")
 	return command
 }
 

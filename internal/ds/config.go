@@ -25,6 +25,9 @@ const (
 	DefaultScrubPeriod               = 14 * 24 * time.Hour
 )
 
+// MaxSyncInterval is far below the timeout of a probe, which a server with one thread does not answer between syncs.
+const MaxSyncInterval = 50 * time.Millisecond
+
 // Config configures a DS.
 type Config struct {
 	Name          string
@@ -44,6 +47,8 @@ type Config struct {
 	// ScrubPeriod is the longest time in which the scrub should check all stored
 	// blocks. Zero selects the default.
 	ScrubPeriod time.Duration
+	// SyncInterval is objectstore.Config.SyncInterval, and at most MaxSyncInterval.
+	SyncInterval time.Duration
 	// MaxHostConnectionCount limits the NFS connections of one address. Zero selects the default.
 	MaxHostConnectionCount int
 	// Announce asks the MDS to connect to the control address. It is called at
@@ -80,6 +85,8 @@ func (c Config) checkValues() error {
 		return errors.New("cluster key is missing")
 	case c.ScrubPeriod < 0:
 		return fmt.Errorf("scrub period %v is negative", c.ScrubPeriod)
+	case c.SyncInterval < 0 || c.SyncInterval > MaxSyncInterval:
+		return fmt.Errorf("sync interval %v is not between 0 and %v", c.SyncInterval, MaxSyncInterval)
 	}
 	for _, text := range []string{c.Name, c.FailureDomain, c.AdvertisedNFSAddress, c.AdvertisedControlAddress} {
 		if len(text) > control.MaxTextLength {

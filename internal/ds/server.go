@@ -92,7 +92,7 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 	}
 	store, err := objectstore.Open(objectstore.Config{
 		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
-		ClockSkew: config.ClockSkew,
+		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval,
 	})
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ type writeLog struct {
 	salt     uint64
 	space    *spaceMap
 	writer   segmentWriter
+	pacer    syncPacer
 	queue    dataQueue
 	running  sync.WaitGroup
 
@@ -61,6 +62,7 @@ func startWriteLog(s *Store, head location, sequence uint64) *writeLog {
 	l := &writeLog{
 		lifetime: s.lifetime, stop: s.stop, salt: s.superblock.salt, space: s.space,
 		writer: segmentWriter{files: s.files, space: s.space},
+		pacer:  syncPacer{interval: s.config.SyncInterval},
 		queue:  newDataQueue(),
 		head:   head, sequence: sequence, isConfirmed: true,
 	}
@@ -224,7 +226,6 @@ func (l *writeLog) confirmTail() error {
 func (l *writeLog) runWriter() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var pacer syncPacer
 	for l.lifetime.Err() == nil {
 		if l.nextSync == nil && len(l.queued) == 0 {
 			l.hasWork.Wait()
@@ -243,7 +244,7 @@ func (l *writeLog) runWriter() {
 		if group == nil {
 			continue
 		}
-		pause := pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
+		pause := l.pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
 		// A single writer has nothing to share a sync with.
 		isShared := len(group.waiters) > 1 || l.nextSync != nil
 		if !isLarge {

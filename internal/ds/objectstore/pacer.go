@@ -16,12 +16,17 @@ const (
 	congestionFactor = 3
 	// socketPollDuration is long enough for the scheduler to poll the sockets before the timer expires.
 	socketPollDuration = 30 * time.Microsecond
+	// defaultTimerSlack is that of Linux.
+	defaultTimerSlack = 50 * time.Microsecond
 )
 
 // syncPacer spaces out small syncs on a congested disk. Stores that share a disk
 // and sync back to back only queue behind each other; with a pause, each sync
 // carries more writes and all of them finish sooner (journal/nightly-speed.md).
 type syncPacer struct {
+	// interval is Config.SyncInterval. Without it the pause follows each store's own estimate of the congestion.
+	// Many stores on one disk then get unequal shares of its syncs, and a write waits for its slower mirror.
+	interval time.Duration
 	// fastest is the shortest sync so far. It drifts up, so that it follows a disk that slows down.
 	fastest time.Duration
 }
@@ -33,6 +38,9 @@ func (p *syncPacer) computePause(duration time.Duration, blockCount uint64) time
 	}
 	if blockCount > maxPacedBlockCount {
 		return 0
+	}
+	if p.interval > 0 {
+		return max(0, p.interval-duration)
 	}
 	return min(2*max(0, duration-congestionFactor*p.fastest), maxSyncPause)
 }
@@ -48,6 +56,8 @@ func collectWrites(pause time.Duration) {
 		return
 	}
 	runtime.Gosched() // The waiters of the last sync send their replies.
+	// The timer slack of a local cluster is meant for the runtime's monitor thread, and would extend the pause.
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(defaultTimerSlack), 0)
 	duration := unix.NsecToTimespec(int64(pause))
 	// A signal only shortens the pause.
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)

@@ -23,6 +23,14 @@ func TestOnlySmallSyncsOnACongestedDiskArePaced(t *testing.T) {
 	require.Zero(t, pacer.computePause(time.Second, maxPacedBlockCount+1), "a large group")
 }
 
+func TestSyncIntervalIncludesTheSyncAndSparesLargeGroups(t *testing.T) {
+	pacer := syncPacer{interval: 9 * time.Millisecond}
+	require.Equal(t, 8*time.Millisecond, pacer.computePause(time.Millisecond, 1))
+	require.Equal(t, 2*time.Millisecond, pacer.computePause(7*time.Millisecond, 1))
+	require.Zero(t, pacer.computePause(time.Second, 1))
+	require.Zero(t, pacer.computePause(time.Millisecond, maxPacedBlockCount+1))
+}
+
 func TestRunnableWritersShareASyncOnOneThread(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const writerCount = 32

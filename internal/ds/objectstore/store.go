@@ -59,6 +59,9 @@ type Config struct {
 	Directory string
 	// CapacityBytes limits the store's size. Zero means the size of the disk.
 	CapacityBytes uint64
+	// SyncInterval is the least time between the starts of two small syncs while several writers
+	// are active. Zero selects a pause that follows the disk's latency.
+	SyncInterval time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// FileSystem replaces the operating system's, if not nil.

@@ -22,6 +22,9 @@ const (
 	KindMount NodeKind = "mount"
 )
 
+// diskSyncsPerSecond is shared equally by the data servers of an oversubscribed machine; see journal/sync-interval.md.
+const diskSyncsPerSecond = 10_000
+
 // The number of ports of one server, including that of the pprof listener.
 const (
 	mdsPortCount        = 5
@@ -136,6 +139,9 @@ func (c *Cluster) buildArguments(node Node) []string {
 		addFlag("name", node.Name)
 		addFlag("control-listen", node.ControlAddress)
 		addFlag("capacity", config.DataServerCapacityBytes)
+		if c.isOversubscribed() {
+			addFlag("sync-interval", min(time.Duration(config.DataServerCount)*time.Second/diskSyncsPerSecond, ds.MaxSyncInterval))
+		}
 		if config.DataServerCount > maxFullRateServerCount {
 			addFlag("minimum-copy-rate", ds.DefaultMinimumCopyBytesPerSecond*maxFullRateServerCount/config.DataServerCount)
 		}
