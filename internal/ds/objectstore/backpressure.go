@@ -66,7 +66,7 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 		return false, err
 	}
 	if s.space.getTotals().isFull() {
-		if err := s.writeCheckpointIf(s.hasDeadSegment); err != nil {
+		if err := s.writeCheckpointIf(s.hasFreeableSpace); err != nil {
 			return false, err
 		}
 	}

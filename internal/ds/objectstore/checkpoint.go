@@ -66,10 +66,14 @@ func (s *Store) stageCheckpoint(head location, sequence uint64) []segmentID {
 	usageBySegment, deadSegments := s.space.takeChanges(head.getSegment())
 	for segment, usage := range usageBySegment {
 		s.index.setValue(makeUsageKey(segment), usage)
+		if usage.holeCount > 0 {
+			s.index.setValue(makeHoleKey(segment), usage.holeCount)
+		}
 	}
 	for _, segment := range deadSegments {
 		s.index.setValue(makeUsageKey(segment), nil)
 		s.index.setValue(makePageListKey(segment), nil)
+		s.index.setValue(makeHoleKey(segment), nil)
 	}
 	s.closePageLists(head.getSegment())
 	s.index.setValue(indexKey{table: checkpointTable}, checkpointState{
@@ -82,6 +86,7 @@ func (s *Store) stageCheckpoint(head location, sequence uint64) []segmentID {
 // advanceCheckpoint makes the index durable as of now, and frees the dead segments.
 func (s *Store) advanceCheckpoint() error {
 	s.changeGate.Lock()
+	plannedHoles := s.space.listPlannedHoles()
 	head, sequence := s.log.markBoundary()
 	deadSegments := s.stageCheckpoint(head, sequence)
 	snapshot := s.index.takeSnapshot()
@@ -105,9 +110,11 @@ func (s *Store) advanceCheckpoint() error {
 	if err := writeSuperblock(s.config.FileSystem, s.config.Directory, next); err != nil {
 		return err
 	}
+	s.punchHoles(plannedHoles)
 	mayRecycle := !s.needsCompactFiles()
 	for _, segment := range deadSegments {
-		if err := s.files.removeFile(segment, mayRecycle); err != nil {
+		usage, _ := s.space.getUsage(segment)
+		if err := s.files.removeFile(segment, mayRecycle && usage.holeCount == 0); err != nil {
 			return err
 		}
 		s.space.removeSegment(segment)
@@ -115,9 +122,9 @@ func (s *Store) advanceCheckpoint() error {
 	return s.refreshDiskUsage()
 }
 
-func (s *Store) hasDeadSegment() bool {
+func (s *Store) hasFreeableSpace() bool {
 	head, _ := s.log.getPosition()
-	return s.space.hasDeadSegment(head.getSegment())
+	return s.space.hasFreeableSpace(head.getSegment())
 }
 
 // needsCompactFiles reports whether returning space matters more than write speed.
@@ -170,7 +177,7 @@ func (s *Store) runCheckpoints(ctx context.Context) error {
 				return err
 			}
 		}
-		err := s.writeCheckpointIf(func() bool { return s.getBacklog() > 0 || s.hasDeadSegment() })
+		err := s.writeCheckpointIf(func() bool { return s.getBacklog() > 0 || s.hasFreeableSpace() })
 		if err != nil {
 			return err
 		}

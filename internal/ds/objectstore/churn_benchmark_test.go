@@ -68,7 +68,7 @@ func measureChurn(b *testing.B, fillPercent int, segmentCount uint64, objectByte
 				var err error
 				hasMoreWork, err = store.reclaimForWriters(b.Context(), newCleaner(store))
 				require.NoError(b, err)
-				require.NoError(b, store.writeCheckpointIf(store.hasDeadSegment))
+				require.NoError(b, store.writeCheckpointIf(store.hasFreeableSpace))
 			}
 		}
 	}

@@ -41,6 +41,7 @@ func (s *Store) copyIndexToBackup(backup *index) error {
 	var incompletePages []indexKey
 	err := errors.Join(
 		copyTable(s.index, backup, checkpointTable, decodeCheckpointState),
+		copyTable(s.index, backup, holeTable, decodeHoleCount),
 		copyTable(s.index, backup, objectTable, decodeObjectEntry),
 		copyTable(s.index, backup, summaryTable, decodeSummary),
 		copyTable(s.index, backup, usageTable, decodeSegmentUsage),

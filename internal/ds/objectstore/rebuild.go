@@ -62,6 +62,8 @@ func (r *rebuilder) fillIndex(segments []segmentID) (checkpointState, error) {
 	if err := r.reconcileObjects(); err != nil {
 		return checkpoint, err
 	}
+	// Damage here only makes some holes count as dead blocks.
+	_ = s.loadHoleCounts(r.reference)
 	// An error other than damage, such as a lack of descriptors, may have hidden intact keys.
 	if err := r.reference.getError(); err != nil && !errors.Is(err, ErrIndexDamaged) {
 		return checkpoint, err

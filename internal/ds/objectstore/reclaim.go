@@ -243,6 +243,9 @@ func selectCleaningPause(totals spaceTotals, isIdle bool, workDuration time.Dura
 
 func (c *cleaner) cleanSegment(ctx context.Context, segment segmentID) error {
 	s := c.store
+	if s.planHoles(segment) {
+		return s.writeCheckpointIf(s.space.getTotals().isFull)
+	}
 	moveError := s.emptySegment(ctx, segment)
 	if err := s.Err(); err != nil || ctx.Err() != nil {
 		return err

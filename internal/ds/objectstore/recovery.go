@@ -99,11 +99,12 @@ func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState
 	s.RaiseWatermark(checkpoint.watermark)
 	s.serviceState.Store(&checkpoint.serviceState)
 
-	return checkpoint, scanTable(s.index, usageTable, decodeSegmentUsage,
+	err = scanTable(s.index, usageTable, decodeSegmentUsage,
 		func(key indexKey, usage segmentUsage) bool {
 			s.space.loadSegment(segmentID(key.fields[0]), usage)
 			return true
 		})
+	return checkpoint, errors.Join(err, s.loadHoleCounts(s.index))
 }
 
 // openIndexes opens the index and its backup, and replaces each that is unusable.

@@ -20,6 +20,8 @@ const (
 	fragmentedTable table = 'f'
 	// garbageTable: object -> marker, for deleted objects that still have pages.
 	garbageTable table = 'g'
+	// holeTable: segment -> holeCount.
+	holeTable table = 'h'
 	// pageListTable: segment -> pageList.
 	pageListTable table = 'l'
 	// objectTable: object -> objectEntry.
@@ -51,6 +53,10 @@ func makeKey(t table, id object.ID, position uint64) indexKey {
 
 func makeUsageKey(segment segmentID) indexKey {
 	return indexKey{usageTable, [3]uint64{uint64(segment)}}
+}
+
+func makeHoleKey(segment segmentID) indexKey {
+	return indexKey{holeTable, [3]uint64{uint64(segment)}}
 }
 
 func makePageListKey(segment segmentID) indexKey {

@@ -119,6 +119,23 @@ func (f *segmentFiles) trimFile(end location) error {
 	return errors.Join(err, file.Close())
 }
 
+// punchHoles durably returns the space of holes to the file system. They then read as zeros.
+func (f *segmentFiles) punchHoles(segment segmentID, holes holeList) (err error) {
+	file, err := f.openForWrite(segment)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	for _, hole := range holes {
+		bytes := hole.scaleUp(blockSize)
+		if err := changeAllocation(file, mode, int64(bytes.start), int64(bytes.end-bytes.start)); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
 func (f *segmentFiles) takeRecycled() (segmentID, bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -179,15 +196,20 @@ func (directOption) Apply(file vfs.File) {
 
 // preallocate reserves and extends the file over a byte range, where the file system can.
 func preallocate(file vfs.File, offset, length int64) error {
+	if err := changeAllocation(file, 0, offset, length); !errors.Is(err, unix.EOPNOTSUPP) {
+		return err
+	}
+	return nil
+}
+
+// changeAllocation is fallocate(2). It returns EOPNOTSUPP for a file without a descriptor.
+func changeAllocation(file vfs.File, mode uint32, offset, length int64) error {
 	for file.Fd() != vfs.InvalidFd {
-		switch err := unix.Fallocate(int(file.Fd()), 0, offset, length); {
-		case errors.Is(err, unix.EOPNOTSUPP):
-			return nil
-		case !errors.Is(err, unix.EINTR):
+		if err := unix.Fallocate(int(file.Fd()), mode, offset, length); !errors.Is(err, unix.EINTR) {
 			return err
 		}
 	}
-	return nil
+	return unix.EOPNOTSUPP
 }
 
 // readPadded fills buffer from start, with zeros beyond the end of the file.

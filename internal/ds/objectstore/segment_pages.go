@@ -22,6 +22,17 @@ func (l pageList) sortUnique() pageList {
 	return slices.Compact(l)
 }
 
+// appendFrame adds the pages that received the data blocks of a frame.
+func (l pageList) appendFrame(header *frameHeader) pageList {
+	for _, r := range header.records {
+		pages := span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}.scaleDown(pageBlocks)
+		for number := pages.start; number < pages.end; number++ {
+			l = append(l, pageReference{r.object, number})
+		}
+	}
+	return l
+}
+
 func (l pageList) appendEncoding(buffer []byte) []byte {
 	for _, reference := range l {
 		buffer = appendIntegers(buffer, uint64(reference.object.File), uint64(reference.object.Serial), reference.page)
@@ -86,12 +97,7 @@ func (s *Store) readPageList(segment segmentID) (list pageList, err error) {
 // scanPageList is readPageList from the frame headers. After an error it returns the pages found so far.
 func (s *Store) scanPageList(segment segmentID, yield func() error) (list pageList, err error) {
 	err = scanFrames(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader, _ []byte) error {
-		for _, r := range header.records {
-			pages := span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}.scaleDown(pageBlocks)
-			for number := pages.start; number < pages.end; number++ {
-				list = append(list, pageReference{r.object, number})
-			}
-		}
+		list = list.appendFrame(header)
 		return yield()
 	})
 	return list, err

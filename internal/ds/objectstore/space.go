@@ -16,11 +16,23 @@ const (
 	maxDiskReserveBytes = 1 << 30
 )
 
-// segmentUsage counts the appended blocks of a segment, and those that objects reference.
-type segmentUsage struct{ blockCount, liveCount uint32 }
+// segmentUsage counts the appended blocks of a segment, those that objects reference, and those in holes.
+type segmentUsage struct {
+	blockCount, liveCount uint32
+	// holeCount is stored in holeTable, and is not part of the encoding.
+	holeCount holeCount
+}
+
+// countAllocatedBlocks returns the number of blocks that take disk space.
+func (u segmentUsage) countAllocatedBlocks() uint32 { return u.blockCount - uint32(u.holeCount) }
+
+// isAlmostEmpty reports whether the segment is cleaned even if its dead blocks are in holes. That bounds the number of files.
+func (u segmentUsage) isAlmostEmpty() bool {
+	return float64(u.liveCount) < ampleSpaceCleaningThreshold*float64(u.blockCount)
+}
 
 func (u segmentUsage) getUtilization() float64 {
-	return float64(u.liveCount) / float64(max(1, u.blockCount))
+	return float64(u.liveCount) / float64(max(1, u.countAllocatedBlocks()))
 }
 
 func (u segmentUsage) appendEncoding(buffer []byte) []byte {
@@ -43,7 +55,10 @@ type spaceMap struct {
 	// headerCountBySegment counts the frame headers that were written since Open.
 	headerCountBySegment map[segmentID]uint32
 	// changed holds the segments that the next checkpoint must store or free.
-	changed               map[segmentID]struct{}
+	changed map[segmentID]struct{}
+	// plannedHoles holds what the next checkpoint must punch.
+	plannedHoles map[segmentID]holeList
+	// blockCount excludes holes.
 	blockCount, liveCount int64
 	freedSegmentCount     uint64
 	indexBytes            uint64
@@ -65,13 +80,13 @@ func newSpaceMap(capacityBytes uint64, disk vfs.DiskUsage) *spaceMap {
 	return &spaceMap{
 		capacityBytes: capacityBytes, segmentBlocks: frameCount * maxFrameBlocks, disk: disk,
 		usageBySegment: map[segmentID]segmentUsage{}, changed: map[segmentID]struct{}{},
-		headerCountBySegment: map[segmentID]uint32{},
+		headerCountBySegment: map[segmentID]uint32{}, plannedHoles: map[segmentID]holeList{},
 	}
 }
 
 // setUsage requires m.mutex.
 func (m *spaceMap) setUsage(segment segmentID, previous, usage segmentUsage) {
-	m.blockCount += int64(usage.blockCount) - int64(previous.blockCount)
+	m.blockCount += int64(usage.countAllocatedBlocks()) - int64(previous.countAllocatedBlocks())
 	m.liveCount += int64(usage.liveCount) - int64(previous.liveCount)
 	m.usageBySegment[segment] = usage
 }
@@ -108,7 +123,9 @@ func (m *spaceMap) addLiveBlocks(segment segmentID, delta int) {
 		m.headerCountBySegment[segment] -= uint32(delta)
 	}
 	previous := m.usageBySegment[segment]
-	m.setUsage(segment, previous, segmentUsage{blockCount: previous.blockCount, liveCount: uint32(int(previous.liveCount) + delta)})
+	usage := previous
+	usage.liveCount = uint32(int(previous.liveCount) + delta)
+	m.setUsage(segment, previous, usage)
 	m.changed[segment] = struct{}{}
 }
 
@@ -117,6 +134,12 @@ func (m *spaceMap) getUsage(segment segmentID) (usage segmentUsage, isFound bool
 	defer m.mutex.Unlock()
 	usage, isFound = m.usageBySegment[segment]
 	return usage, isFound
+}
+
+func (m *spaceMap) getHeaderCount(segment segmentID) uint32 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.headerCountBySegment[segment]
 }
 
 // takeChanges returns what a checkpoint in segment head must store, and the
@@ -139,7 +162,8 @@ func (m *spaceMap) takeChanges(head segmentID) (usageBySegment map[segmentID]seg
 	return usageBySegment, dead
 }
 
-func (m *spaceMap) hasDeadSegment(head segmentID) bool {
+// hasFreeableSpace reports whether a checkpoint would remove a segment or punch a hole.
+func (m *spaceMap) hasFreeableSpace(head segmentID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for segment := range m.changed {
@@ -147,15 +171,16 @@ func (m *spaceMap) hasDeadSegment(head segmentID) bool {
 			return true
 		}
 	}
-	return false
+	return len(m.plannedHoles) > 0
 }
 
 func (m *spaceMap) removeSegment(segment segmentID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.blockCount -= int64(m.usageBySegment[segment].blockCount)
+	m.blockCount -= int64(m.usageBySegment[segment].countAllocatedBlocks())
 	delete(m.usageBySegment, segment)
 	delete(m.headerCountBySegment, segment)
+	delete(m.changed, segment)
 	m.freedSegmentCount++
 }
 
@@ -163,7 +188,7 @@ func (m *spaceMap) removeSegment(segment segmentID) {
 // excludes the headers, because moved blocks need new ones: counting them would make the
 // cleaner move the same blocks forever. It requires m.mutex.
 func (m *spaceMap) getDeadFraction(segment segmentID, usage segmentUsage) float64 {
-	return 1 - float64(usage.liveCount+m.headerCountBySegment[segment])/float64(usage.blockCount)
+	return 1 - float64(usage.liveCount+m.headerCountBySegment[segment])/float64(usage.countAllocatedBlocks())
 }
 
 type sparseSegment struct {
@@ -180,7 +205,8 @@ func (m *spaceMap) listSparseSegments(end segmentID, threshold, maxDeadFraction 
 	m.mutex.Lock()
 	var sparse []sparseSegment
 	for segment, usage := range m.usageBySegment {
-		if segment < end && usage.liveCount > 0 && (usage.getUtilization() < threshold || m.getDeadFraction(segment, usage) > maxDeadFraction) {
+		isSparse := usage.getUtilization() < threshold || usage.isAlmostEmpty() || m.getDeadFraction(segment, usage) > maxDeadFraction
+		if segment < end && usage.liveCount > 0 && isSparse && m.plannedHoles[segment] == nil {
 			sparse = append(sparse, sparseSegment{segment, (1/usage.getUtilization() - 1) * float64(end-segment)})
 		}
 	}
@@ -226,7 +252,7 @@ type spaceTotals struct {
 	freeBytes, diskFreeBytes uint64
 	// diskUsedBytes includes the files of other stores and programs.
 	diskUsedBytes uint64
-	// freedSegmentCount counts the segments freed since Open.
+	// freedSegmentCount counts the segments freed, in whole or by holes, since Open.
 	freedSegmentCount uint64
 }
 
@@ -248,7 +274,7 @@ func (t spaceTotals) getBusyHeadroom() float64 { return min(1, 16*t.getHeadroom(
 
 // getWritableBytes adds the space that the cleaner is certain to free when writes need it.
 func (t spaceTotals) getWritableBytes() uint64 {
-	return t.freeBytes + subtractSaturating(t.logBytes, uint64(float64(t.liveBytes)/lowSpaceCleaningThreshold))
+	return t.freeBytes + subtractSaturating(min(t.logBytes, t.capacityBytes), uint64(float64(t.liveBytes)/lowSpaceCleaningThreshold))
 }
 
 // getSurplus rises from 0, where getHeadroom reaches 1, to 1 at three free bytes for

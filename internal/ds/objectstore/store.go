@@ -9,7 +9,7 @@
 //
 // There is one crash-ordering path: the log is durable up to a position, then
 // the backup and the index as of that position, then the superblock, and only
-// then are the segments that this index does not reference removed.
+// then are the segments and blocks that this index does not reference removed.
 //
 // Lock order: one object lock, Store.checkpointMutex, Store.changeGate, then
 // the internal locks of the log, the index and the space map.
@@ -92,6 +92,8 @@ type Store struct {
 	backup *index
 	// isRolledBack is true while the file rollbackMarkerName exists.
 	isRolledBack atomic.Bool
+	// hasPunchFailed ends the use of holes, which the file system may not support.
+	hasPunchFailed atomic.Bool
 	// reserveBytes is the size of the reserve file. After Open, only runCheckpoints uses it.
 	reserveBytes uint64
 
