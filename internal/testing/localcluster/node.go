@@ -23,7 +23,7 @@ const (
 )
 
 // diskSyncsPerSecond is shared equally by the data servers of an oversubscribed machine; see journal/sync-interval.md.
-const diskSyncsPerSecond = 10_000
+const diskSyncsPerSecond = 12_000
 
 // The number of ports of one server, including that of the pprof listener.
 const (
@@ -166,18 +166,29 @@ func (c *Cluster) buildArguments(node Node) []string {
 // buildEnvironment returns the environment of a node. The data servers share
 // the machine, so each gets a part of its cores unless GOMAXPROCS is set.
 func (c *Cluster) buildEnvironment(node Node) []string {
-	const minThreadCount, maxThreadCount = 1, 8
 	var environment []string
-	if node.Kind == KindDS {
-		threadCount := 2 * runtime.NumCPU() / c.description.Config.DataServerCount
-		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", min(max(threadCount, minThreadCount), maxThreadCount)))
-	}
-	if node.Kind == KindMDS && c.isOversubscribed() {
-		// Idle threads of a busy machine cost wake-ups, and a descheduled one can hold a runtime lock.
-		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", min(runtime.NumCPU(), maxThreadCount)))
+	if threadCount := c.selectThreadCount(node); threadCount > 0 {
+		environment = append(environment, fmt.Sprintf("GOMAXPROCS=%d", threadCount))
 	}
 	// Of several entries with one key, os/exec keeps the last.
 	return append(append(environment, os.Environ()...), c.options.Environment...)
+}
+
+// selectThreadCount returns the GOMAXPROCS of a node, or 0 for the default. Idle threads
+// of a busy machine cost wake-ups, and a descheduled one can hold a runtime lock.
+func (c *Cluster) selectThreadCount(node Node) int {
+	const maxThreadCount, singleMemberThreadCount = 8, 12
+	switch config := c.description.Config; {
+	case node.Kind == KindDS && c.isOversubscribed():
+		return 1
+	case node.Kind == KindDS:
+		return min(2*runtime.NumCPU()/config.DataServerCount, maxThreadCount)
+	case node.Kind != KindMDS || !c.isOversubscribed():
+		return 0
+	case config.MDSMemberCount == 1:
+		return min(runtime.NumCPU(), singleMemberThreadCount)
+	}
+	return min(runtime.NumCPU(), maxThreadCount)
 }
 
 // getTimerSlack returns how late the kernel may wake a node from a sleep. The Go
@@ -191,7 +202,7 @@ func (c *Cluster) getTimerSlack(node Node) time.Duration {
 	return 0
 }
 
-// isOversubscribed reports whether the data servers outnumber the cores.
+// isOversubscribed reports whether the data servers outnumber the cores that the MDS and the clients leave to them.
 func (c *Cluster) isOversubscribed() bool {
-	return c.description.Config.DataServerCount > runtime.NumCPU()
+	return c.description.Config.DataServerCount > runtime.NumCPU()-runtime.NumCPU()/4
 }

@@ -42,6 +42,9 @@ func Start(ctx context.Context, commandLine []string, config workload.Config) (_
 	// Many runtimes that each expect the whole machine spend their time on idle threads.
 	coreCount := runtime.GOMAXPROCS(0)
 	threadCount := min(coreCount, max(2, coreCount*3/4/processCount))
+	if processCount > coreCount {
+		threadCount = 1
+	}
 	for index := range processCount {
 		started, err := startProcess(commandLine, threadCount)
 		if err != nil {
