@@ -22,8 +22,11 @@ const (
 	KindMount NodeKind = "mount"
 )
 
-// diskSyncsPerSecond is shared equally by the data servers of an oversubscribed machine; see journal/sync-interval.md.
-const diskSyncsPerSecond = 12_000
+// The sync interval on an oversubscribed machine grows with the number of data servers; see journal/sync-interval.md.
+const (
+	syncIntervalPerServer = 250 * time.Microsecond
+	maxSyncInterval       = 8 * time.Millisecond
+)
 
 // The number of ports of one server, including that of the pprof listener.
 const (
@@ -140,7 +143,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 		addFlag("control-listen", node.ControlAddress)
 		addFlag("capacity", config.DataServerCapacityBytes)
 		if c.isOversubscribed() {
-			addFlag("sync-interval", min(time.Duration(config.DataServerCount)*time.Second/diskSyncsPerSecond, ds.MaxSyncInterval))
+			addFlag("sync-interval", min(time.Duration(config.DataServerCount)*syncIntervalPerServer, maxSyncInterval))
 		}
 		if config.DataServerCount > maxFullRateServerCount {
 			addFlag("minimum-copy-rate", ds.DefaultMinimumCopyBytesPerSecond*maxFullRateServerCount/config.DataServerCount)
