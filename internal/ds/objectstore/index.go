@@ -275,7 +275,7 @@ type valueFilter func(indexValue) indexValue
 func (snapshot *indexSnapshot) addToBatch(batch *pebble.Batch, filter valueFilter) (err error) {
 	var encoded []byte
 	for i := 0; i < len(snapshot) && err == nil; i++ {
-		snapshot[i].Scan(func(change indexChange) bool {
+		snapshot[i].Scan(func(change *indexChange) bool {
 			if value := filter(change.value); value == nil {
 				err = batch.Delete(change.key.encode(), nil)
 			} else {

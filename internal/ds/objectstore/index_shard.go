@@ -16,7 +16,8 @@ const (
 
 type indexValue interface{ appendEncoding(buffer []byte) []byte }
 
-// indexChange overrides the database. A nil value is a deletion.
+// indexChange overrides the database. A nil value is a deletion. The value is replaced
+// in place, under the mutex of its shard, until the next snapshot.
 type indexChange struct {
 	key   indexKey
 	value indexValue
@@ -24,22 +25,25 @@ type indexChange struct {
 	generation uint64
 }
 
-type changeTree = btree.BTreeG[indexChange]
+type changeTree = btree.BTreeG[*indexChange]
 
 // indexShard is the part of the index that is in memory, for some objects.
 type indexShard struct {
-	mutex      sync.Mutex
-	changes    *changeTree
-	generation uint64
+	mutex   sync.Mutex
+	changes *changeTree
+	// changeByKey has the same elements, and finds one with fewer cache misses.
+	changeByKey map[indexKey]*indexChange
+	generation  uint64
 	// cached holds immutable values that equal the database's, unless changes overrides them.
 	cached map[indexKey]indexValue
 }
 
 func newIndexShard() *indexShard {
-	isLess := func(a, b indexChange) bool { return a.key.isLess(b.key) }
+	isLess := func(a, b *indexChange) bool { return a.key.isLess(b.key) }
 	return &indexShard{
-		changes: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true, Degree: 8}),
-		cached:  map[indexKey]indexValue{},
+		changes:     btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true, Degree: 8}),
+		changeByKey: map[indexKey]*indexChange{},
+		cached:      map[indexKey]indexValue{},
 	}
 }
 
@@ -47,7 +51,7 @@ func newIndexShard() *indexShard {
 func (h *indexShard) findValue(key indexKey) (value indexValue, isMutable, isFound bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if change, isChanged := h.changes.Get(indexChange{key: key}); isChanged {
+	if change, isChanged := h.changeByKey[key]; isChanged {
 		return change.value, change.value != nil && change.generation == h.generation, true
 	}
 	value, isFound = h.cached[key]
@@ -58,8 +62,14 @@ func (h *indexShard) findValue(key indexKey) (value indexValue, isMutable, isFou
 func (h *indexShard) setValue(key indexKey, value indexValue) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	previous, isReplaced := h.changes.Set(indexChange{key: key, value: value, generation: h.generation})
-	return !isReplaced || previous.generation != h.generation
+	if previous := h.changeByKey[key]; previous != nil && previous.generation == h.generation {
+		previous.value = value
+		return false
+	}
+	change := &indexChange{key: key, value: value, generation: h.generation}
+	h.changes.Set(change)
+	h.changeByKey[key] = change
+	return true
 }
 
 func (h *indexShard) cacheValue(key indexKey, value indexValue) {
@@ -87,11 +97,12 @@ func (h *indexShard) copyChanges(isSnapshot bool) *changeTree {
 
 // dropSnapshot forgets the changes of the latest snapshot, which the database now holds.
 func (h *indexShard) dropSnapshot(snapshot *changeTree) {
-	snapshot.Scan(func(stored indexChange) bool {
+	snapshot.Scan(func(stored *indexChange) bool {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		delete(h.cached, stored.key)
-		if current, isFound := h.changes.Get(stored); isFound && current.generation != h.generation {
+		if h.changeByKey[stored.key] == stored {
+			delete(h.changeByKey, stored.key)
 			h.changes.Delete(stored)
 		}
 		return true
@@ -102,7 +113,12 @@ func (h *indexShard) dropSnapshot(snapshot *changeTree) {
 type changeIterator struct {
 	upper indexKey
 	// cursors are positioned on a key below upper. The first has the lowest.
-	cursors []*btree.IterG[indexChange]
+	cursors []*changeCursor
+}
+
+type changeCursor struct {
+	btree.IterG[*indexChange]
+	shard *indexShard
 }
 
 func newChangeIterator(shards []*indexShard, lower, upper indexKey) *changeIterator {
@@ -111,8 +127,8 @@ func newChangeIterator(shards []*indexShard, lower, upper indexKey) *changeItera
 		if !shard.hasChange(lower, upper) {
 			continue
 		}
-		if cursor := shard.copyChanges(false).Iter(); cursor.Seek(indexChange{key: lower}) && cursor.Item().key.isLess(upper) {
-			it.cursors = append(it.cursors, &cursor)
+		if cursor := shard.copyChanges(false).Iter(); cursor.Seek(&indexChange{key: lower}) && cursor.Item().key.isLess(upper) {
+			it.cursors = append(it.cursors, &changeCursor{cursor, shard})
 		}
 	}
 	it.selectLowest()
@@ -122,7 +138,7 @@ func newChangeIterator(shards []*indexShard, lower, upper indexKey) *changeItera
 func (h *indexShard) hasChange(lower, upper indexKey) (isFound bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.changes.Ascend(indexChange{key: lower}, func(change indexChange) bool {
+	h.changes.Ascend(&indexChange{key: lower}, func(change *indexChange) bool {
 		isFound = change.key.isLess(upper)
 		return false
 	})
@@ -143,7 +159,9 @@ func (it *changeIterator) takeUpTo(limit indexKey) (change indexChange, isFound 
 		return change, false
 	}
 	cursor := it.cursors[0]
-	change = cursor.Item()
+	cursor.shard.mutex.Lock()
+	change = *cursor.Item()
+	cursor.shard.mutex.Unlock()
 	if !cursor.Next() || !cursor.Item().key.isLess(it.upper) {
 		it.cursors = it.cursors[1:]
 	}
