@@ -143,6 +143,11 @@ func (f *fakeLayouts) SetAttributes(_ context.Context, client clientstate.Key, f
 	})
 }
 
+func (f *fakeLayouts) ExtendFile(ctx context.Context, client clientstate.Key, file object.FileID, _ uint64, hook namespace.BatchHook, change func(*namespace.Inode) error) error {
+	_, err := f.SetAttributes(ctx, client, file, nil, hook, change)
+	return err
+}
+
 func (f *fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object.FileID) error {
 	if f.refreshAttributes == nil {
 		return nil

@@ -13,9 +13,11 @@ func TestOnlyLinuxSeesAnotherChangeAfterItsWrite(t *testing.T) {
 		client := newTestServer(t).connect(name)
 		opened := client.createFile("name")
 		args := &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange)}
-		var written, next nfs4.GetAttrResult
-		client.mustCall(putFile(opened.file), newWriteOperation(opened.stateID), newOperation(args, &written))
-		client.mustCall(putFile(opened.file), newOperation(args, &next))
-		require.Equal(t, written.Attributes.Change+expectedIncrement, next.Attributes.Change, name)
+		for _, change := range []nfs4.Operation{newWriteOperation(opened.stateID), {Args: &nfs4.AllocateArgs{StateID: opened.stateID, Length: 1}}} {
+			var written, next nfs4.GetAttrResult
+			client.mustCall(putFile(opened.file), change, newOperation(args, &written))
+			client.mustCall(putFile(opened.file), newOperation(args, &next))
+			require.Equal(t, written.Attributes.Change+expectedIncrement, next.Attributes.Change, "%s, %v", name, change.Args.Opcode())
+		}
 	}
 }

@@ -90,7 +90,7 @@ type RenameArgs struct {
 }
 
 // OpRenameExclusive is a private operation of minor version 2, with the arguments and the result of RENAME.
-const OpRenameExclusive Opcode = 0x4d460020
+const OpRenameExclusive Opcode = 0x4d460021
 
 // Opcode implements Args.
 func (v *RenameArgs) Opcode() Opcode {
