@@ -157,7 +157,7 @@ A name without a package is a test or subtest in `test/kernel`.
 | 19 | Layouts that Linux discards | Recalled after the last CLOSE; referring calls | `discarded_layout`, session `TestCallbacks` |
 | 20 | Replay | Reply cache, durable replay records and create verifiers | `namespace_changes_run_once` |
 
-## Two failures of the harness
+## Failures of the harness
 
 **A guest panicked in its first mount,** once in several hundred boots on loaded machines. The instruction pointer was one byte into a
 two-byte no-op in `secure_tcp_seq_and_ts_off`, where the first TCP connection patches a static key. We infer that multithreaded emulation
@@ -166,3 +166,6 @@ repeats the boot. The panic is too rare to confirm the effect. `-accel tcg,threa
 
 **`TestMountReconnectsFromPrivilegedPort` found no socket** in 4 of 20 runs at a load average of 60. In the three with logs, the emulated
 followers kept losing the leader for up to 0.4 s, which closes the forwarded connection. The test now sends requests until it sees a socket.
+
+**`interruptFlush` waited for a successful WRITE that never came,** at a load average above 100. The recall had canceled all of them, and
+that test disables the write-back. It now accepts a canceled WRITE too.

@@ -158,7 +158,8 @@ func interruptFlush(m *mount, flush func(guestFile) error, injectFault func(serv
 	require.NoError(t, file.Write(0, content))
 	require.NoError(t, m.cluster.PauseNode(server))
 	flushed := startCall(func() error { return flush(file) })
-	m.waitForWrite()
+	// On a slow guest, the recall for the paused server cancels the WRITEs before the other mirror has replied.
+	waitUntil(t, "a WRITE has ended", func() bool { return len(m.guest.readTrace(t).selectEvents(`nfs4_pnfs_write:`)) > 0 })
 	require.NoError(t, injectFault(server))
 	require.NoError(t, <-flushed)
 	require.NotEmpty(t, m.guest.readTrace(t).selectEvents(failedWritePattern))
