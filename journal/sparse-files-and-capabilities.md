@@ -15,6 +15,9 @@ replay record, because a repetition after another host's truncate would extend t
 A log-structured store cannot reserve space for overwrites, and the emulation's writes reserved none either. Linux
 therefore gets ALLOCATE too. `FALLOC_FL_KEEP_SIZE` would do nothing, so it fails.
 
+Two mistakes were found afterwards. Linux takes the change attribute after its ALLOCATE as its own change, so it needs the
+same increment as after a WRITE. And the first fsx runs proved nothing: without `HAVE_LINUX_FALLOC_H`, fsx silently omits `fallocate`.
+
 ## Holes
 
 `cp` and `tar -S` seek only if `st_blocks` is below the size, and tar reads nothing if it is 0. Asking a DS in `stat`
