@@ -2,6 +2,7 @@ package observe
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,23 @@ func TestRestoredNameIsVisibleThroughCacheAtOnce(t *testing.T) {
 		_, err = files.Lookup(ctx, files.Root(), "file")
 		require.NoError(t, err)
 	}
+}
+
+// Linux looks a cached name up again only after ESTALE. Its chmod or truncate would otherwise miss the new file.
+func TestHandleOfReplacedFileInTrashIsStale(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	ctx := harness.NewContext(t)
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, files.WriteFile(ctx, "file", []byte("old"), 0o644))
+	require.NoError(t, files.WriteFile(ctx, "replacement", []byte("new"), 0o644))
+	replaced, err := files.Lookup(ctx, files.Root(), "file")
+	require.NoError(t, err)
+	require.NoError(t, files.Rename(ctx, "replacement", "file"))
+
+	_, err = files.SetAttributes(ctx, replaced.Handle, client.AttributeUpdate{Size: new(uint64(0))})
+	require.ErrorIs(t, err, syscall.ESTALE)
+	_, err = files.GetAttributes(ctx, replaced.Handle)
+	require.ErrorIs(t, err, syscall.ESTALE)
 }

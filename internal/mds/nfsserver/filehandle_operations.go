@@ -2,6 +2,7 @@ package nfsserver
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -66,10 +67,20 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 		return err
 	}
 	c.setCurrentFile(file)
-	if _, err := c.view.GetInode(file); err != nil && c.replayed == nil {
+	switch inode, err := c.view.GetInode(file); {
+	case c.replayed != nil:
+		return nil
+	case err != nil || inode.LinkCount > 0 || c.isLayoutUpdateNext():
 		return err
 	}
-	return nil
+	// The trash keeps the inode of a deleted file, but only ESTALE makes Linux look up a cached name again.
+	return c.opens.CheckInUse(file)
+}
+
+// isLayoutUpdateNext reports whether the next operation concerns a layout, which can outlast the last open of a deleted file.
+func (c *compound) isLayoutUpdateNext() bool {
+	following := c.operations[c.nextIndex+1:]
+	return len(following) > 0 && slices.Contains([]nfs4.Opcode{nfs4.OpLayoutCommit, nfs4.OpLayoutError, nfs4.OpLayoutReturn}, following[0].opcode)
 }
 
 func (c *compound) executeGetFH() (*nfs4.GetFHResult, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -264,6 +265,17 @@ func (t *Table) isUnused(f *file) (bool, error) {
 		return false, err
 	}
 	return inode.LinkCount == 0 && !t.mayHaveUnreclaimedOpen(f), nil
+}
+
+// CheckInUse returns nfs4.ErrStale for a file that has no link and no open.
+func (t *Table) CheckInUse(id object.FileID) error {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	isUnused, err := t.isUnused(f)
+	if isUnused {
+		return nfs4.ErrStale
+	}
+	return err
 }
 
 func (t *Table) deleteIfUnused(f *file) error {
