@@ -57,6 +57,10 @@ It could store 48 MiB past the limit, or any hole. Its write layout now ends at 
 `bench nightly` with 200 clients and 25,000 open files, alternating at a load average of 70: the restart stalled for 692, 540 and
 365 ms without a quota, and for 749, 727 and 444 ms under a byte limit.
 
+The size first lived in the intent, and ended with it. A repair could then add a revoked writer's tail after others had used its bytes:
+24 MiB in a quota of 16, with or without a restart. It now stays in the file's record while the size can grow, and an index leads a new term
+to the few such files without an intent. A request that needs those bytes removes the unsaved tail instead of waiting for the repair.
+
 ## Linux
 
 A partial layout makes Linux misdirect mirrored writes, so it gets no reservation.

@@ -105,13 +105,24 @@ func (f *ScriptedFile) GetReadLayout() {
 	WaitUntil(f.cluster.t, "a read layout is granted", func() bool { return f.requestLayout(nfs4.IOModeRead) == nil })
 }
 
+// GetLayoutWithSizeLimit is GetLayout as the Go client sends it, which reserves size in the file's quota.
+func (f *ScriptedFile) GetLayoutWithSizeLimit(size uint64) {
+	f.cluster.t.Helper()
+	WaitUntil(f.cluster.t, "a write layout is granted", func() bool { return f.requestRange(nfs4.IOModeReadWrite, size, 1) == nil })
+}
+
 func (f *ScriptedFile) requestLayout(mode nfs4.IOMode) error {
+	f.cluster.t.Helper()
+	return f.requestRange(mode, nfs4.LengthToEOF, 0)
+}
+
+func (f *ScriptedFile) requestRange(mode nfs4.IOMode, length, minimumLength uint64) error {
 	t := f.cluster.t
 	t.Helper()
 	var result nfs4.LayoutGetResult
 	if err := f.call(NewContext(t), newOperation(&nfs4.LayoutGetArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode,
-		Length: nfs4.LengthToEOF, StateID: f.openStateID, MaxCount: maxLayoutBytes,
+		Length: length, MinimumLength: minimumLength, StateID: f.openStateID, MaxCount: maxLayoutBytes,
 	}, &result)); err != nil {
 		require.True(t, IsTemporary(err), "LAYOUTGET of file %d: %v", f.ID, err)
 		return err

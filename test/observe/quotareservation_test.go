@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -141,4 +143,53 @@ func TestAcceptedWriteKeepsItsQuotaAcrossRestart(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EDQUOT)
 	require.NoError(t, first.Close())
 	require.EqualValues(t, byteLimit/2+1, getUsedBytes(t, cluster))
+}
+
+// One mirror is down, so the size does not cover the evicted writer's last write. The repair could still add it.
+func TestWriteOfRevokedWriterStaysWithinQuota(t *testing.T) {
+	t.Parallel()
+	for name, restartsMDS := range map[string]bool{"one term": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.Start(t, clustertest.Options{DataServerCount: 2})
+			setByteLimit(t, cluster)
+			require.Zero(t, getUsedBytes(t, cluster))
+			first := cluster.NewScriptedClient("first").CreateFile("first", []byte{1})
+			first.ReturnLayout()
+			first.GetLayoutWithSizeLimit(byteLimit / 2)
+			cluster.WriteMirrors(first.Mirrors, byteLimit/2-1, []byte{1})
+			require.NoError(t, cluster.KillNode("ds1"))
+			require.NoError(t, cluster.Admin().EvictClient(harness.NewContext(t), "first"))
+			harness.WaitUntil(t, "the repair has chosen a source", func() bool {
+				return slices.ContainsFunc(cluster.ExplainFile("first").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
+			})
+			if restartsMDS {
+				cluster.RestartMDS()
+			}
+
+			require.NoError(t, openWithNewClient(t, cluster, client.Options{}, "second", 0).Truncate(byteLimit-1))
+			require.NoError(t, cluster.StartNode("ds1"))
+			harness.WaitUntil(t, "the file is repaired", func() bool { return cluster.ExplainFile("first").State == "clean" })
+			require.EqualValues(t, byteLimit, getUsedBytes(t, cluster))
+		})
+	}
+}
+
+func TestNewLimitRecallsWriterFromBeforeRestart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	var isRecalled atomic.Bool
+	trace := client.Trace{LayoutReleased: func(client.LayoutEvent) { isRecalled.Store(true) }}
+	file := openWithNewClient(t, cluster, client.Options{Trace: trace}, "file", os.O_SYNC)
+	cluster.RestartMDS()
+	// The first write can precede the reclaim.
+	for range 2 {
+		_, err := file.Write([]byte{1})
+		require.NoError(t, err)
+	}
+	isRecalled.Store(false)
+	setByteLimit(t, cluster)
+	harness.WaitUntil(t, "the layout from before the quota is recalled", isRecalled.Load)
+	_, err := file.WriteAt([]byte{1}, byteLimit)
+	require.ErrorIs(t, err, syscall.EDQUOT)
 }

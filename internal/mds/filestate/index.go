@@ -30,12 +30,15 @@ type indexState struct {
 	// repairBytes is the file's share of the repair backlog, and the value of its pending entry.
 	repairBytes uint64
 	hasExtras   bool
+	// hasSizeLimit is false during an intent, whose own entry leads a new term to the file.
+	hasSizeLimit bool
 }
 
 func (p Priority) isRepair() bool { return p == PriorityLastCopy || p == PriorityRepair }
 
 func makeIndexState(record *recovery.Record, priority Priority, size uint64) indexState {
 	state := indexState{holder: record.Intent.Client, priority: priority, hasExtras: len(record.Extras) > 0}
+	state.hasSizeLimit = !record.HasIntent() && record.GetSizeLimit() != 0
 	if priority.isRepair() {
 		state.repairBytes = size
 	}
@@ -141,10 +144,16 @@ func changeIndexEntries(batch *metastore.Batch, file object.FileID, old, current
 	if old.holder != 0 && old.holder != current.holder {
 		batch.Delete(records.MakeKey(records.PrefixIntent, id, uint64(old.holder)))
 	}
-	if current.hasExtras && !old.hasExtras {
-		batch.Set(records.MakeKey(records.PrefixExtras, id), nil)
-	} else if old.hasExtras && !current.hasExtras {
-		batch.Delete(records.MakeKey(records.PrefixExtras, id))
+	changeMembership(batch, records.PrefixExtras, file, old.hasExtras, current.hasExtras)
+	changeMembership(batch, records.PrefixSizeLimit, file, old.hasSizeLimit, current.hasSizeLimit)
+}
+
+// changeMembership updates an index whose keys are prefix and a file.
+func changeMembership(batch *metastore.Batch, prefix records.Prefix, file object.FileID, wasMember, isMember bool) {
+	if isMember && !wasMember {
+		batch.Set(records.MakeKey(prefix, uint64(file)), nil)
+	} else if wasMember && !isMember {
+		batch.Delete(records.MakeKey(prefix, uint64(file)))
 	}
 }
 
@@ -203,6 +212,11 @@ func (t *Table) ScanStore(store object.StoreID, visit func(object.FileID) bool) 
 // ScanFilesWithExtras visits the files that have extra mirrors until visit returns false.
 func (t *Table) ScanFilesWithExtras(visit func(object.FileID) bool) error {
 	return t.scanFiles(records.MakeKey(records.PrefixExtras), visit)
+}
+
+// ScanFilesWithSizeLimit visits the files that have a size limit but no intent, until visit returns false.
+func (t *Table) ScanFilesWithSizeLimit(visit func(object.FileID) bool) error {
+	return t.scanFiles(records.MakeKey(records.PrefixSizeLimit), visit)
 }
 
 // IsStoreEmpty reports whether no file has a mirror on store.

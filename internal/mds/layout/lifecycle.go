@@ -17,12 +17,12 @@ const returnAfterCloseTimeout = time.Second
 // loadIntents tells the files with stored intents of server failures, and
 // revokes the intents whose client has no record and so cannot reclaim.
 func (m *Manager) loadIntents(intents map[clientstate.Key][]object.FileID) {
-	defer m.Namespace.SetRestoringReservations(false)
+	defer m.restoreRemainingReservations()
 	for client, files := range intents {
 		isLost := !m.Sessions.HasClient(client)
 		for _, file := range files {
 			m.notifyFile(file, func(entry *filestate.Entry) {
-				m.Namespace.RestoreReservation(file, entry.File.Intent.SizeLimit)
+				m.restoreReservation(entry)
 				entry.File.ObserveServers()
 				// The server's own layout, if there is one, is from this term.
 				if isLost && entry.Layouts[client] == nil {

@@ -27,7 +27,7 @@ const (
 
 // applyEffects sends the recalls that a change of a locked file requires.
 func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects) {
-	if !entry.File.MayGrow() {
+	if entry.File.GetSizeLimit() == 0 {
 		m.Namespace.ReleaseQuota(entry.File.ID)
 	}
 	if entry.IsDeleted() {

@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Under a byte limit, a write layout of the Go client ends at a size whose bytes are reserved
@@ -28,8 +29,6 @@ func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent
 		m.startRecall(entry, intent.Client, entry.Layouts[intent.Client])
 		return 0, nfs4.ErrRecallConflict
 	}
-	// loadIntents may not have reached the file yet.
-	m.Namespace.RestoreReservation(file.ID, file.Intent.SizeLimit)
 	sizeLimit, err := m.Namespace.ReserveQuota(file.ID, desiredSize)
 	if errors.Is(err, syscall.EAGAIN) {
 		return 0, nfs4.ErrLayoutTryLater
@@ -37,8 +36,26 @@ func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent
 	return sizeLimit, err
 }
 
+func (m *Manager) restoreReservation(entry *filestate.Entry) {
+	m.Namespace.RestoreReservation(entry.File.ID, entry.File.GetSizeLimit())
+}
+
+// restoreRemainingReservations follows the restoration of those of the stored intents, and admits new ones.
+func (m *Manager) restoreRemainingReservations() {
+	err := m.Files.ScanFilesWithSizeLimit(func(file object.FileID) bool {
+		m.notifyFile(file, m.restoreReservation)
+		return m.ctx.Err() == nil
+	})
+	if err != nil && m.ctx.Err() == nil {
+		m.Logger.Error("quota reservations cannot be read", "error", err)
+	}
+	m.Namespace.SetRestoringReservations(false)
+}
+
 // needsSizeLimit reports whether a Go client has a write layout from before the file's byte limit applied to it.
 func (m *Manager) needsSizeLimit(entry *filestate.Entry) bool {
+	// loadIntents may not have reached the file yet.
+	m.restoreReservation(entry)
 	intent := &entry.File.Intent
 	return intent.UsesWriteBack && m.Namespace.LacksReservation(entry.File.ID) &&
 		entry.Layouts[intent.Client] != nil && entry.Layouts[intent.Client].HasWrite
@@ -68,7 +85,13 @@ func (m *Manager) endCurrentGrant(entry *filestate.Entry) {
 	epoch := entry.File.GrantEpoch
 	// After a timeout, the next attempt of the request that needs the bytes starts another wait.
 	_ = m.awaitGrant(m.ctx, entry, recovery.AttributeWaiter, func() error {
-		if entry.File.Intent.SizeLimit != namespace.NoSizeLimit && entry.File.GrantEpoch == epoch {
+		file := entry.File
+		if file.CanSetAttributes() {
+			// A repair that could keep the unsaved tail may be waiting for a server.
+			file.ObserveServers()
+			file.RemoveTornAppend()
+		}
+		if file.GetSizeLimit() != namespace.NoSizeLimit && file.GrantEpoch == epoch {
 			return recovery.ErrMustWait
 		}
 		return nil

@@ -29,6 +29,7 @@ const (
 	PrefixInterruptedCreate Prefix = 'j' // client identity hash, request hash, file: a creating OPEN that must be resumed
 	PrefixStoreMirror       Prefix = 'x' // store, file: index of the mirrors on each store
 	PrefixExtras            Prefix = 'a' // file: index of the files with extra mirrors
+	PrefixSizeLimit         Prefix = 'Q' // file: index of the files that have a quota reservation but no intent
 	PrefixInterruptedFlush  Prefix = 'F' // file, client: a Linux host must repeat a flush
 	PrefixLostFlush         Prefix = 'G' // file: a Linux host could not repeat a flush
 )

@@ -34,7 +34,7 @@ func (f *File) AnnounceAppend(offset, end, fileSize uint64) {
 	}
 }
 
-func (f *File) hasPendingAppend() bool { return f.PendingAppend.End != 0 }
+func (r *Record) hasPendingAppend() bool { return r.PendingAppend.End != 0 }
 
 // HasAbandonedAppend reports whether there is a pending append that no client will complete.
 func (f *File) HasAbandonedAppend() bool {

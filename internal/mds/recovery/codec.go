@@ -54,7 +54,10 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Bool(c, &r.MayHaveSavedTail)
 		r.Adopted.CodeXDR(c)
 		if r.HasIntent() {
-			xdr.Uint64(c, &r.Intent.SizeLimit)
+			xdr.Bool(c, &r.Intent.UsesWriteBack)
+		}
+		if r.mayGrow() {
+			xdr.Uint64(c, &r.sizeLimit)
 		}
 		for index := range r.Mirrors {
 			xdr.Uint64(c, &r.Mirrors[index].LinuxWriteBoot)

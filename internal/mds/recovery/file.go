@@ -30,6 +30,8 @@ type Record struct {
 	GrantEpoch    object.Epoch
 	Succession    Succession
 	PendingAppend PendingAppend
+	// sizeLimit outlasts the intent, because the size can yet come to cover its writes; see GetSizeLimit.
+	sizeLimit uint64
 	// RemovedTails lists the grants, oldest first, whose uncommitted writes were removed although every
 	// mirror may have acknowledged them. Under a consecutive grant, their writer sees that from the size
 	// and repeats them. After another client's change it cannot, so its commit of them is refused.

@@ -87,6 +87,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	f.resetRound()
 	if !isHolder {
 		f.Intent = intent
+		f.sizeLimit = 0
 	}
 	if !isHolder && f.InterruptedWriter != intent.Client {
 		f.earliestWriteTime = now.UnixNano()

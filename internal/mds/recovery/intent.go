@@ -21,13 +21,11 @@ type Intent struct {
 	// layout commit, as Linux does. Other clients repeat the writes of a lost commit.
 	SavesWithoutCommit bool
 	// UsesWriteBack means that the client runs package writeback: it follows the rules of Record.RemovedTails,
-	// and relays its writes through the server if it cannot reach a mirror. It is not stored.
+	// and relays its writes through the server if it cannot reach a mirror.
 	UsesWriteBack bool
 	// IsClosed means that the client has closed its last open since the latest grant, without
 	// returning the layout. It ignores a grant that races with an earlier return, for example.
 	IsClosed bool
-	// SizeLimit is the size up to which the file's quota lets the client write, or zero for any size.
-	SizeLimit uint64
 }
 
 // holderState is the state of the client that holds the intent.
@@ -56,17 +54,25 @@ func (r *Record) IsHeldBy(client clientstate.Key) bool {
 	return r.HasIntent() && r.Intent.Client == client
 }
 
-// SetSizeLimit sets Intent.SizeLimit.
+// SetSizeLimit follows a grant. It sets the size up to which the file's quota lets the holder write, or zero for any size.
 func (f *File) SetSizeLimit(sizeLimit uint64) {
-	if f.Intent.SizeLimit != sizeLimit {
-		f.Intent.SizeLimit = sizeLimit
+	if f.sizeLimit != sizeLimit {
+		f.sizeLimit = sizeLimit
 		f.markChanged()
 	}
 }
 
-// MayGrow reports whether a commit, or the recovery of an uncommitted size, can still raise the size.
-func (r *Record) MayGrow() bool {
-	return r.HasIntent() || r.HasUndecidedWrites || r.InterruptedWriter != 0 && r.IsUnverified
+// GetSizeLimit returns the argument of SetSizeLimit for as long as the file may grow, and then zero.
+func (r *Record) GetSizeLimit() uint64 {
+	if !r.mayGrow() {
+		return 0
+	}
+	return r.sizeLimit
+}
+
+// mayGrow reports whether a commit, or the recovery of an uncommitted size, can still raise the size.
+func (r *Record) mayGrow() bool {
+	return r.HasIntent() || r.HasUndecidedWrites || r.IsUnverified && (r.InterruptedWriter != 0 || r.hasPendingAppend())
 }
 
 // ReclaimOpen records that client reclaimed an open for writing. The verdict
