@@ -44,7 +44,8 @@ mirror takes no further step. After a failed write, its writer waits for one mor
   dropped data that the repair could keep.
 - Seed 3173069 of workload 3 found an older fault. After a rollback, the client sent two overlapping overwrites again, was cut
   off between them, and left the older one in the file. A repeated record now takes the bytes of the later ones. That also replaced the first
-  version's trimming and skipping of records. The commit in that schedule was refused needlessly, because `UncomparedStore` is never cleared.
+  version's trimming and skipping of records. The commit in that schedule was refused needlessly, because the record named an uncompared source without its run.
+  It now has both, for each server: with only the latest, a second such repair let a commit of lost writes succeed.
 - `TestHostsKeepInvariantsWhenSourceOfTailFails` orders the faults and copies in both directions. With the old rule, 4 of its 4,000 schedules tear an append.
 
 ## What the oracle still allows

@@ -190,7 +190,7 @@ func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64,
 		file.RecordWritesWithoutReceipts()
 	}
 	for _, received := range receipts {
-		if !m.recordReceipt(received) && !file.RecordUnconfirmedReceipt(received.Store) {
+		if !m.recordReceipt(received) && !file.RecordUnconfirmedReceipt(received.Store, received.Boot) {
 			m.count("commits refused after a rollback")
 			return errRolledBack
 		}

@@ -34,7 +34,7 @@ func (m *metadataServer) GetRegistryVersion() uint64 { return m.registryVersion 
 func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 	view, record := m.servers[id-1], &m.state.servers[id-1]
 	return recovery.Server{
-		State: view.state, Boot: record.boot, ConfirmedBoot: record.confirmedBoot, RollbackEpoch: record.rollbackEpoch,
+		State: view.state, Boot: record.boot, PreviousBoot: record.previousBoot, ConfirmedBoot: record.confirmedBoot, RollbackEpoch: record.rollbackEpoch,
 		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining,
 	}
 }

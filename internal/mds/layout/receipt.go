@@ -30,7 +30,7 @@ func (m *Manager) recordReceipts(entry *filestate.Entry, receipts nfs4.Receipts)
 		if m.Signer.IsValidSequence(store, boot, receipt.Sequence) && m.Registry.RecordReceipt(store, boot, receipt.Sequence.Number) {
 			continue
 		}
-		if !entry.File.RecordUnconfirmedReceipt(store) {
+		if !entry.File.RecordUnconfirmedReceipt(store, boot) {
 			return nfs4.ErrIO
 		}
 		m.Files.Flush(entry)

@@ -45,7 +45,12 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &r.Succession.TruncateEpoch)
 		xdr.Uint64(c, &r.PendingAppend.Offset)
 		xdr.Uint64(c, &r.PendingAppend.End)
-		xdr.Uint64(c, &r.UncomparedStore)
+	}
+	if c.FormatVersion == successionVersion {
+		var only UncomparedSource
+		if xdr.Uint64(c, &only.Store); only.Store != 0 {
+			r.UncomparedSources = []UncomparedSource{only}
+		}
 	}
 	if c.FormatVersion == 0 || c.FormatVersion >= removedTailVersion {
 		xdr.Bool(c, &r.PendingAppend.MayBeAcknowledged)
@@ -53,6 +58,7 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		xdr.Slice(c, &r.RemovedTails, maxRemovedTailCount)
 		xdr.Bool(c, &r.MayHaveSavedTail)
 		r.Adopted.CodeXDR(c)
+		xdr.Slice(c, &r.UncomparedSources, maxUncomparedSourceCount)
 		if r.HasIntent() {
 			xdr.Bool(c, &r.Intent.UsesWriteBack)
 		}
@@ -118,4 +124,10 @@ func (a *AdoptedContent) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &a.Length)
 	xdr.Uint64(c, &a.Digest[0])
 	xdr.Uint64(c, &a.Digest[1])
+}
+
+// CodeXDR implements xdr.Value.
+func (s *UncomparedSource) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &s.Store)
+	xdr.Uint64(c, &s.Boot)
 }

@@ -25,8 +25,8 @@ func (s ServerState) String() string { return [...]string{"connecting", "up", "d
 // Server is what recovery knows about one data server.
 type Server struct {
 	State ServerState
-	// Boot is the run that was admitted last.
-	Boot object.BootID
+	// Boot is the run that was admitted last, and PreviousBoot the one that was admitted before it.
+	Boot, PreviousBoot object.BootID
 	// ConfirmedBoot is the run before Boot, if its sequence witnesses have confirmed
 	// that Boot began with every write that it acknowledged to Linux hosts. Otherwise it is zero.
 	ConfirmedBoot object.BootID

@@ -47,9 +47,8 @@ type Record struct {
 	HasUndecidedWrites bool
 	// Adopted is zero unless the current repair has chosen a source.
 	Adopted AdoptedContent
-	// UncomparedStore is the latest server whose restarted mirror became the source
-	// without a comparison with another mirror, or zero; see witness.go.
-	UncomparedStore object.StoreID
+	// UncomparedSources has the latest one of each server, oldest first.
+	UncomparedSources []UncomparedSource
 	// Length is a lower bound of the length of every complete mirror. Unless
 	// IsUnverified, Length and Digest describe their content exactly.
 	Length  uint64

@@ -76,6 +76,7 @@ func (f *fixture) setState(store object.StoreID, state ServerState) {
 }
 
 func (f *fixture) restartServer(store object.StoreID) {
+	f.servers[store].PreviousBoot = f.servers[store].Boot
 	f.servers[store].Boot++
 	f.setState(store, ServerUp)
 }

@@ -31,7 +31,7 @@ func (f *File) establishSource() Action {
 			return action
 		}
 		if !isCompared {
-			f.UncomparedStore = source.Store
+			f.recordUncomparedSource(source)
 		}
 	}
 	f.publish(source)
@@ -160,9 +160,8 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	if awaited := f.findAwaitedMirror(); mayHideRollback && awaited != nil {
 		return blockOnServer(awaited)
 	}
-	if last.IsSuspect && f.UncomparedStore != last.Store {
-		f.UncomparedStore = last.Store
-		f.markChanged()
+	if last.IsSuspect {
+		f.recordUncomparedSource(last)
 	}
 	return f.planCopy(object.CopyWrittenRanges, first, base)
 }

@@ -47,7 +47,7 @@ func TestCompositeOfRestartedMirrorWaitsForCompleteMirror(t *testing.T) {
 	for _, restarted := range []object.StoreID{storeB, storeC} {
 		f := newFileWithPartialMirror(t)
 		f.setState(storeB, ServerUp)
-		require.True(t, f.RecordUnconfirmedReceipt(restarted))
+		require.True(t, f.RecordUnconfirmedReceipt(restarted, f.servers[restarted].Boot))
 		f.restartServer(restarted)
 		f.setState(storeA, ServerDown)
 		require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByServer, Store: storeA}}, f.planPastFences())

@@ -46,21 +46,6 @@ func (f *File) RecordWritesWithoutReceipts() {
 	}
 }
 
-// RecordUnconfirmedReceipt records a commit of writes that the admitted run of store may lack.
-// It returns false if the commit must be refused, because that store has been the only
-// source since, so that no mirror is known to have the writes.
-func (f *File) RecordUnconfirmedReceipt(store object.StoreID) bool {
-	if store == f.UncomparedStore {
-		// The client may discard its writes, so a fence must recover the size before the next grant.
-		f.AbandonIntent(f.Intent.Client)
-		return false
-	}
-	if mirror := f.findMirrorOnStore(store); mirror != nil {
-		f.markUnwitnessed(mirror)
-	}
-	return true
-}
-
 // recordAdoptedWrites follows the choice of a source, whose uncommitted writes thereby become
 // part of the file. No receipt covers them. A fence does, unless a restart came before it.
 func (f *File) recordAdoptedWrites(source *Mirror) {

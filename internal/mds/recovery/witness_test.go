@@ -29,12 +29,12 @@ func TestWitnessedMirrorIsReadDuringGraceAndIsSource(t *testing.T) {
 	f.LoseClient(writer)
 	f.requireCopy(object.CopyDifferences, storeB, storeC)
 	f.restartMetadataServer()
-	require.False(t, f.RecordUnconfirmedReceipt(storeB), "a commit of writes that the only source lacks")
+	require.False(t, f.commitLostWrites(storeB), "a commit of writes that the only source lacks")
 }
 
 func TestOnlyMirrorWithUnwitnessedWritesWaits(t *testing.T) {
 	withLateCommit := newFileAfterPowerLoss(t, 2, false)
-	require.True(t, withLateCommit.RecordUnconfirmedReceipt(storeB))
+	require.True(t, withLateCommit.commitLostWrites(storeB))
 	for _, f := range []*fixture{newFileAfterPowerLoss(t, 2, true), withLateCommit} {
 		f.restartMetadataServer()
 		_, err := f.GrantRead()

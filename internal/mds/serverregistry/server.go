@@ -185,7 +185,7 @@ func (s *server) publish() {
 	record := &s.record
 	view := &View{
 		Server: recovery.Server{
-			State: s.getState(), Boot: record.Boot, RollbackEpoch: record.RollbackEpoch,
+			State: s.getState(), Boot: record.Boot, PreviousBoot: record.PreviousBoot, RollbackEpoch: record.RollbackEpoch,
 			IsFull: s.health.IsFull, IsSlow: s.isSlow, IsDraining: record.Policy != PolicyActive && record.Policy != PolicyMaintenance,
 		},
 		Store: record.Store, Name: record.Name, FailureDomain: record.FailureDomain,

@@ -1,0 +1,45 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// commitLostWrites reports whether a commit is accepted whose writes store has lost in its latest restart.
+func (f *fixture) commitLostWrites(store object.StoreID) bool {
+	return f.RecordUnconfirmedReceipt(store, f.servers[store].PreviousBoot)
+}
+
+// newFileFromUncomparedSource returns a verified file on storeB and storeC, which was repaired from the restarted storeB alone.
+func newFileFromUncomparedSource(t *testing.T) *fixture {
+	f := newFileAfterPowerLoss(t, 2, false)
+	f.LoseClient(writer)
+	f.runToEnd(true)
+	require.True(t, f.IsVerified())
+	return f
+}
+
+func TestUncomparedSourceRefusesNoCommitOfALaterRun(t *testing.T) {
+	f := newFileFromUncomparedSource(t)
+	earlierBoot := f.servers[storeB].PreviousBoot
+	for range 2 {
+		f.restartServer(storeB)
+		require.True(t, f.commitLostWrites(storeB))
+		require.False(t, f.RecordUnconfirmedReceipt(storeB, earlierBoot))
+	}
+}
+
+func TestSecondUncomparedSourceDoesNotHideTheFirst(t *testing.T) {
+	f := newFileFromUncomparedSource(t)
+	f.appendTo(listStores(f.requireGrant(otherWriter).Mirrors)...)
+	f.setState(storeB, ServerDown)
+	f.restartServer(storeC)
+	f.LoseClient(otherWriter)
+	f.requireCopy(object.CopyDifferences, storeC, storeD)
+	f.restartMetadataServer()
+	require.False(t, f.commitLostWrites(storeC))
+	require.False(t, f.commitLostWrites(storeB))
+}
