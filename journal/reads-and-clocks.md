@@ -41,8 +41,12 @@ can shift a recovered time.
 It is now stored by the unfenced server's clock, so the later comparison involves one clock and one run: a handle is valid
 for no other. If the MDS has not reached that server in this term, it has no sample, and any difference from the baseline
 under the revoked epoch counts as a revoked write. Storing the offset would avoid that wait for the operator, but would
-trust the members' wall clocks again. A machine whose monotonic clock stops while it is suspended still hides writes for that long,
-if it also lacks as many of the baseline's.
+trust the members' wall clocks again.
+
+A clock that stops hid revoked writes for as long, if the mirror also lacked as many of the baseline's. The store now adds the time of
+suspensions from `CLOCK_BOOTTIME`, which it reads only after a step of the wall clock. A hypervisor's pause can stop that clock too, so the MDS
+samples a server at each admission and adds the time that it has lost. A real suspension was not tried. What remains needs a pause that
+the guest cannot see, the revocation during it, and a restart of either server before the fence.
 
 The simulation's stores now have clocks 5 minutes ahead and behind.
 

@@ -76,7 +76,7 @@ type Store struct {
 	config        Config
 	superblock    superblock
 	bootSequence  uint64
-	openTime      time.Time
+	clock         *runClock
 	directoryLock io.Closer
 
 	// lifetime is canceled, with the cause, when the store stops.
@@ -146,7 +146,7 @@ func Open(config Config) (*Store, error) {
 }
 
 func recoverStore(config Config) (*Store, error) {
-	s := &Store{config: config, openTime: time.Now(), backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
+	s := &Store{config: config, clock: newRunClock(readSuspendedDuration), backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
 	if err := s.recoverState(); err != nil {
@@ -159,12 +159,6 @@ func recoverStore(config Config) (*Store, error) {
 	s.background.Go(func() { s.stopOnError(s.runReclamation(ctx)) })
 	s.background.Go(func() { s.runNeighborScrubs(ctx) })
 	return s, nil
-}
-
-// ReadClock returns the time that a write would get now. It advances with the monotonic
-// clock, so that a step of the wall clock changes the age of no write of this run.
-func (s *Store) ReadClock() time.Time {
-	return s.openTime.Add(s.config.ClockSkew + time.Since(s.openTime))
 }
 
 // Close makes all changes durable and releases the directory. It returns the

@@ -13,6 +13,21 @@ type ClockSample struct {
 	// ServerTime, in Unix nanoseconds, was read between SendTime and ReceiveTime.
 	ServerTime            int64
 	SendTime, ReceiveTime time.Time
+	// StoppedDuration is the time that the run's clock is known to have lost in this term. No
+	// clock of a virtual machine need advance while its hypervisor pauses it.
+	StoppedDuration time.Duration
+}
+
+// maxDriftDivisor separates a stopped clock from a slow one, which loses up to about 100 ppm.
+const maxDriftDivisor = 1000
+
+// MeasureStoppedDuration sets StoppedDuration from the previous sample of the same run.
+func (s *ClockSample) MeasureStoppedDuration(previous *ClockSample) {
+	s.StoppedDuration = previous.StoppedDuration
+	lostDuration := time.Duration(previous.estimateServerTime(s.SendTime) - s.ServerTime)
+	if lostDuration > s.SendTime.Sub(previous.ReceiveTime)/maxDriftDivisor {
+		s.StoppedDuration += lostDuration
+	}
 }
 
 // estimateServerTime returns a lower bound of the data server's clock at now.

@@ -36,6 +36,7 @@ type fixture struct {
 	servers         [storeLimit]Server
 	statuses        [storeLimit]object.Status
 	size            uint64
+	earlierSample   *ClockSample
 	isClockUnknown  bool
 	clockLag        time.Duration
 	sentFences      []Fence
@@ -250,5 +251,9 @@ func (f *fixture) GetClockSample(store object.StoreID) *ClockSample {
 	if f.isClockUnknown && f.GetServer(store).State != ServerUp {
 		return nil
 	}
-	return &ClockSample{ServerTime: f.now.Add(-f.clockLag).UnixNano(), SendTime: f.now, ReceiveTime: f.now}
+	sample := &ClockSample{ServerTime: f.now.Add(-f.clockLag).UnixNano(), SendTime: f.now, ReceiveTime: f.now}
+	if f.earlierSample != nil {
+		sample.MeasureStoppedDuration(f.earlierSample)
+	}
+	return sample
 }

@@ -71,8 +71,13 @@ func (f *File) recordBaseline(source *Mirror) {
 
 // checkUnfencedState follows the fence of mirror.
 func (f *File) checkUnfencedState(mirror *Mirror) {
+	if !mirror.hasUnfencedState() {
+		return
+	}
 	status := mirror.round.status
-	if mirror.hasUnfencedState() && !mirror.UnfencedState.hasRevokedWrites(status) {
+	// RevokeTime is extrapolated, so it is too high by the time for which the server's clock had stopped.
+	status.WriteTime += f.environment.GetClockSample(mirror.Store).StoppedDuration.Nanoseconds()
+	if !mirror.UnfencedState.hasRevokedWrites(status) {
 		mirror.UnfencedState = UnfencedState{}
 		f.markChanged()
 	}

@@ -47,6 +47,14 @@ func TestRevokedWritesEnterNoCompositeUntilAccepted(t *testing.T) {
 			f.overwriteLate(f.now.Add(-f.clockLag).UnixNano() + 1)
 			return f
 		},
+		"revealed by the time of a clock that had stopped": func() *fixture {
+			f := newFileWithUnfencedMirror(t, storeA)
+			f.earlierSample = f.GetClockSample(storeB)
+			f.now = f.now.Add(time.Second)
+			f.clockLag = time.Minute
+			f.overwriteLate(f.now.Add(-f.clockLag).UnixNano())
+			return f
+		},
 		"not ruled out without a clock sample": func() *fixture {
 			f := newVerifiedFile(t, 2)
 			f.isClockUnknown = true

@@ -20,15 +20,21 @@ func (r *Registry) GetClockSample(store object.StoreID) *recovery.ClockSample {
 	return nil
 }
 
-// refreshClockSample reads the clock of the run boot, unless there is a recent sample of it.
-func (s *server) refreshClockSample(ctx context.Context, client *control.Client, boot object.BootID) error {
+// refreshClockSample reads the clock of the run boot, unless the server has stayed up since a recent sample.
+func (s *server) refreshClockSample(ctx context.Context, client *control.Client, boot object.BootID, hasStayedUp bool) error {
 	sendTime := time.Now()
-	if previous := s.clockSample.Load(); previous != nil && previous.Boot == boot && sendTime.Sub(previous.SendTime) < clockSampleInterval {
+	previous := s.clockSample.Load()
+	if hasStayedUp && sendTime.Sub(previous.SendTime) < clockSampleInterval {
 		return nil
 	}
 	serverTime, err := client.ReadClock(ctx)
-	if err == nil {
-		s.clockSample.Store(&recovery.ClockSample{Boot: boot, ServerTime: serverTime, SendTime: sendTime, ReceiveTime: time.Now()})
+	if err != nil {
+		return err
 	}
-	return err
+	sample := &recovery.ClockSample{Boot: boot, ServerTime: serverTime, SendTime: sendTime, ReceiveTime: time.Now()}
+	if previous != nil && previous.Boot == boot {
+		sample.MeasureStoppedDuration(previous)
+	}
+	s.clockSample.Store(sample)
+	return nil
 }

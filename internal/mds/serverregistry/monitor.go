@@ -170,7 +170,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 				}
 				probeClient = dialed
 			}
-			if err := s.refreshClockSample(ctx, probeClient, admitted.header.Boot); err != nil {
+			if err := s.refreshClockSample(ctx, probeClient, admitted.header.Boot, isPublished); err != nil {
 				return err
 			}
 			health, err = probeClient.Probe(ctx, s.registry.makeProbe(admitted.header))
