@@ -10,9 +10,9 @@ import pathlib
 import re
 import subprocess
 import sys
-import time
 
-MEASURED_SECONDS = 15
+MEASURED_SECONDS = 16
+PROGRESS_PATTERN = r"(\d+) s +(\d+) saved writes/s"
 WRITES_PER_CLIENT_SECOND = 50
 
 
@@ -47,18 +47,22 @@ def main(executable, client_count, server_count):
     rate = int(client_count) * WRITES_PER_CLIENT_SECOND
     arguments = (
         f"bench nightly --faults none --clients {client_count} --open-files {int(client_count) * 25000 // 1200} "
-        f"--data-servers {server_count} --rate {rate} --duration {MEASURED_SECONDS + 7}s"
+        f"--data-servers {server_count} --rate {rate} --duration {MEASURED_SECONDS + 6}s"
     )
     load = subprocess.Popen([executable, *arguments.split()], stderr=subprocess.PIPE, text=True)
     cluster_directory = wait_for_line(load, r"cluster in (\S+):")[1]
-    wait_for_line(load, "saved writes/s")
+    wait_for_line(load, PROGRESS_PATTERN)
     dashboard = subprocess.Popen([executable, "dashboard", "--cluster", cluster_directory], stdout=subprocess.DEVNULL)
-    time.sleep(3)
+    start_second = int(wait_for_line(load, PROGRESS_PATTERN)[1])
     earlier = read_cpu_seconds(os.getpid())
-    start_time = time.monotonic()
-    time.sleep(MEASURED_SECONDS)
+    # A slow disk can keep the saved writes below the offered rate.
+    write_count = 0
+    second = start_second
+    while second < start_second + MEASURED_SECONDS:
+        progress = wait_for_line(load, PROGRESS_PATTERN)
+        write_count += (int(progress[1]) - second) * int(progress[2])
+        second = int(progress[1])
     seconds = read_cpu_seconds(os.getpid()) - earlier
-    write_count = rate * (time.monotonic() - start_time)
     dashboard.terminate()
     load.communicate()
     seconds["total"] = seconds.total()
