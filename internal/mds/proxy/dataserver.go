@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -15,9 +14,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 )
-
-// programOffset is the length of the record mark, XID, message type and RPC version of a call.
-const programOffset = 16
 
 // Interceptor forwards the metadata connections that arrive on the NFS port of a data server.
 // Clients reach that port already, so forwarding needs no address and no firewall rule of its own.
@@ -72,12 +68,12 @@ func startsWithRouteQuery(ctx context.Context, connection net.Conn) bool {
 		return false
 	}
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	var header [programOffset + 4]byte
+	var header [route.CallPrefixLength]byte
 	var length int
 	err = socket.Read(func(descriptor uintptr) (isDone bool) {
 		var peekErr error
 		length, _, peekErr = unix.Recvfrom(int(descriptor), header[:], unix.MSG_PEEK)
 		return !errors.Is(peekErr, unix.EAGAIN)
 	})
-	return err == nil && length == len(header) && binary.BigEndian.Uint32(header[programOffset:]) == route.Program
+	return err == nil && route.StartsWithQuery(header[:length])
 }

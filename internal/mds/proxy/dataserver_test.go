@@ -13,6 +13,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
 )
 
+// programOffset is the length of the record mark, XID, message type and RPC version of a call.
+const programOffset = 16
+
 // acceptInput returns a loopback connection whose peer has sent input and closed it.
 func acceptInput(t *testing.T, input []byte) net.Conn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

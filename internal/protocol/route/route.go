@@ -3,6 +3,7 @@
 package route
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -22,6 +23,18 @@ const QueryInterval = 2 * time.Second
 const MaxForwarderCount = 128
 
 const maxTextLength = 1024
+
+// programOffset is the length of the record mark, XID, message type and RPC version of a call (RFC 5531).
+const programOffset = 16
+
+// CallPrefixLength is the number of bytes that StartsWithQuery examines.
+const CallPrefixLength = programOffset + 4
+
+// StartsWithQuery reports whether stream, the first bytes that a client sends on a connection,
+// starts with a call of Program. A data server forwards such a connection to the metadata server.
+func StartsWithQuery(stream []byte) bool {
+	return len(stream) >= CallPrefixLength && binary.BigEndian.Uint32(stream[programOffset:]) == Program
+}
 
 // Query is the argument of ProcedureGetAdvice.
 type Query struct {

@@ -2,7 +2,6 @@ package crash
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"slices"
@@ -51,9 +50,7 @@ type dataConnection struct {
 }
 
 func (c *dataConnection) Write(record []byte) (int, error) {
-	// The program number follows the record marker, the XID, the message type and the RPC version.
-	const programOffset = 16
-	if !c.hasWritten && len(record) >= programOffset+4 && binary.BigEndian.Uint32(record[programOffset:]) == route.Program {
+	if !c.hasWritten && route.StartsWithQuery(record) {
 		return 0, fmt.Errorf("injected partition from the forwarder %s: %w", c.RemoteAddr(), syscall.EHOSTUNREACH)
 	}
 	c.hasWritten = true

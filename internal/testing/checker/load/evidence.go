@@ -21,8 +21,6 @@ const (
 	reportMargin = 2 * time.Second
 	// replyHeaderSize covers an accepted RPC reply with an empty verifier (RFC 5531) and the NFS status.
 	replyHeaderSize = 28
-	// programOffset is the position of the program number in an RPC call with its record marker.
-	programOffset = 16
 	// successHeader follows the XID in the reply to a call that succeeded.
 	successHeader = "\x00\x00\x00\x01" + "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 )
@@ -121,7 +119,7 @@ func (c *monitoredConnection) isForwarded() bool { return c.Conn.(*connection).i
 
 // detectForwarding examines the first call, whose RPC program decides whether the data server forwards the connection.
 func (c *monitoredConnection) detectForwarding(record []byte) {
-	if len(record) >= programOffset+4 && binary.BigEndian.Uint32(record[programOffset:]) == route.Program {
+	if route.StartsWithQuery(record) {
 		c.Conn.(*connection).isForwarded.Store(true)
 		c.recorder.updateTotals(func(totals *Totals) { totals.ForwardedConnectionCount++ })
 	}
