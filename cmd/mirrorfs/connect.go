@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 )
 
 // shutdownTimeout limits the end of a command's session. Commands save their
@@ -43,6 +44,18 @@ func (g *globalFlags) runWithClient(run func(*cobra.Command, *client.Client, []s
 		// If the session cannot be ended, its lease expires.
 		_ = files.Shutdown(ctx)
 		return err
+	}
+}
+
+// runWithAdmin returns a RunE function that gives run a client of the operator API.
+func (g *globalFlags) runWithAdmin(run func(*cobra.Command, *admin.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		operator, err := g.newAdminClient()
+		if err != nil {
+			return err
+		}
+		defer operator.Close()
+		return run(command, operator, arguments)
 	}
 }
 

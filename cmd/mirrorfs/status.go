@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -16,18 +15,6 @@ import (
 
 // maxListedClientCount limits the missing clients in text output.
 const maxListedClientCount = 10
-
-// runWithAdmin returns a RunE function that gives run a client of the operator API.
-func (g *globalFlags) runWithAdmin(run func(*cobra.Command, *admin.Client, []string) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		operator, err := g.newAdminClient()
-		if err != nil {
-			return err
-		}
-		defer operator.Close()
-		return run(command, operator, arguments)
-	}
-}
 
 func newStatusCommand(global *globalFlags) *cobra.Command {
 	var isWatching bool
@@ -167,78 +154,4 @@ func formatGrace(grace admin.GraceStatus) string {
 	}
 	remaining := (time.Duration(grace.RemainingMS) * time.Millisecond).Round(time.Second)
 	return fmt.Sprintf("%s left, %s missing: %s", remaining, formatCount(len(grace.MissingClients), "client"), names)
-}
-
-func newWaitCommand(global *globalFlags) *cobra.Command {
-	var timeout time.Duration
-	command := &cobra.Command{
-		Use:   "wait",
-		Short: "Wait until every mirror is online and verified",
-		Long: `Wait until grace has ended, no verification or repair is pending, no file has an offline mirror
-or awaits a Linux host's flush, and every metadata member has caught up.
-
-It also waits through a metadata server restart. After --timeout it fails and names what is pending.`,
-		Example: "  mirrorfs wait --cluster demo --timeout 90s",
-		Args:    cobra.NoArgs,
-		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, _ []string) error {
-			if timeout <= 0 {
-				return fmt.Errorf("--timeout %s, expected a positive duration", timeout)
-			}
-			ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the cluster is not verified after %s", timeout))
-			defer cancel()
-			status, err := operator.WaitUntilSafe(ctx)
-			if err != nil {
-				return err
-			}
-			return global.printLine(command, status, "Grace has ended, and no verification or repair is pending.")
-		}),
-	}
-	command.Flags().DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait")
-	return command
-}
-
-func newExplainCommand(global *globalFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:     "explain PATH",
-		Short:   "Show a file's mirrors, write intent and repair history",
-		Example: "  mirrorfs explain --cluster demo /results/sample.bam",
-		Args:    cobra.ExactArgs(1),
-		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
-			path := toRemotePath(arguments[0])
-			explanation, err := operator.ExplainFile(command.Context(), path)
-			if err != nil {
-				return err
-			}
-			return global.printResult(command, explanation, func(output io.Writer) { printExplanation(output, path, explanation) })
-		}),
-	}
-}
-
-func printExplanation(output io.Writer, path string, explanation admin.Explanation) {
-	var summary table
-	summary.addRow("File:", fmt.Sprintf("%s (ID %d)", path, explanation.File))
-	summary.addRow("Size:", formatExactSize(explanation.Size))
-	summary.addRow("State:", explanation.State)
-	summary.addRow("Write intent:", cmp.Or(explanation.IntentHolder, "none"))
-	for _, evidence := range explanation.Evidence {
-		summary.addRow("Evidence:", evidence)
-	}
-	for _, mirror := range explanation.Mirrors {
-		if mirror.IsOffline {
-			mirror.Role += ", offline"
-		}
-		summary.addRow("Mirror:", fmt.Sprintf("%s, object %s, %s", mirror.ServerName, mirror.Object, mirror.Role))
-	}
-	summary.print(output)
-	if len(explanation.History) == 0 {
-		fmt.Fprintln(output, "\nThe file has no repair history.")
-		return
-	}
-	var history table
-	history.addRow("TIME", "EVENT", "DETAIL")
-	for _, event := range explanation.History {
-		history.addRow(event.Time.Local().Format("2006-01-02 15:04:05.000"), event.Kind, event.Detail)
-	}
-	fmt.Fprintln(output)
-	history.print(output)
 }
