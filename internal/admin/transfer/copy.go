@@ -122,7 +122,7 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 		if c.argumentTemporaries == nil {
 			c.argumentTemporaries = c.listTemporaries(ctx, target.getParent())
 		}
-		c.argumentTemporaries.removeFiles(ctx, target)
+		c.recordError(ctx, c.argumentTemporaries.removeFiles(ctx, target))
 	}
 	c.copyEntry(ctx, source, target, nil)
 	return nil
@@ -198,7 +198,7 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 			return err
 		}
 		childTarget := location.join(info.Name())
-		directory.temporaries.removeFiles(ctx, childTarget)
+		c.recordError(ctx, directory.temporaries.removeFiles(ctx, childTarget))
 		c.copyEntry(ctx, entry{Location: source.join(info.Name()), info: info}, childTarget, directory)
 	}
 	return nil

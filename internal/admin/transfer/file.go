@@ -119,6 +119,9 @@ func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, targe
 	if needsAttributes {
 		attributeErr = c.copyAttributes(ctx, source, output.Location)
 	}
+	if output.hasMarker {
+		removeMarker(ctx, output.Location)
+	}
 	return byteCount, errors.Join(attributeErr, output.publish(ctx))
 }
 

@@ -19,6 +19,8 @@ type outputFile struct {
 	targetPath string
 	file       File
 	mode       writeMode
+	// hasMarker means that the target is truncated and overwritten; see markerSuffix.
+	hasMarker bool
 }
 
 func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputFile, error) {
@@ -38,7 +40,14 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 			return output, err
 		}
 	}
-	return openExisting(ctx, target, os.O_TRUNC, writeSparse)
+	isMarkerNew := createMarker(ctx, target.Location)
+	output, err := openExisting(ctx, target, os.O_TRUNC, writeSparse)
+	output.hasMarker = true
+	// An interrupted open may have truncated the file.
+	if err != nil && isMarkerNew && ctx.Err() == nil {
+		removeMarker(ctx, target.Location)
+	}
+	return output, err
 }
 
 // isReplaceable reports whether a new file gives the result that overwriting the regular file target

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,4 +80,20 @@ func TestInterruptedUpdateLeavesNoNewerPartialFile(t *testing.T) {
 	_, err := Copy(ctx, []Location{{Local{}, "source"}}, Location{Local{}, "target"}, options)
 	require.ErrorIs(t, err, context.Canceled)
 	requireContent(t, "target", "stale")
+}
+
+func TestUpdateReplacesFileWhoseOverwriteWasInterrupted(t *testing.T) {
+	createFiles(t, "source/file", "target/file")
+	content := strings.Repeat("x", 8<<20)
+	writeWithAge(t, "source/file", content, time.Hour)
+	require.NoError(t, os.Link("target/file", "other")) // This selects an overwrite in place.
+	ctx, interrupt := context.WithCancel(t.Context())
+	_, err := Copy(ctx, []Location{{Local{}, "source/file"}}, Location{Local{}, "target"}, Options{ReportProgress: func(int) { interrupt() }})
+	require.ErrorIs(t, err, context.Canceled)
+
+	require.Zero(t, updateTarget(t).NewerCount)
+	requireContent(t, "target/file", content)
+	entries, err := os.ReadDir("target")
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
 }
