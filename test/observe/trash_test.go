@@ -117,3 +117,19 @@ func TestTrashRestoresNothingIntoDirectoryOfAnotherUser(t *testing.T) {
 	_, err = other.Stat(t.Context(), "/private/secret")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestTrashRestoresNoFileWhoseDirectoryWasRenamedAndReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	owner := cluster.NewClient(client.Options{Credentials: &client.Credentials{UID: 1001}})
+	other := cluster.NewClient(client.Options{Credentials: &client.Credentials{UID: 1002}})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, owner.Mkdir(t.Context(), "/private", 0o700))
+	require.NoError(t, owner.WriteFile(t.Context(), "/private/secret", []byte("secret"), 0o644))
+	require.NoError(t, owner.Remove(t.Context(), "/private/secret"))
+	require.NoError(t, owner.Rename(t.Context(), "/private", "/renamed"))
+	require.NoError(t, other.Mkdir(t.Context(), "/private", 0o777))
+	_, err := cluster.RunCommand("trash", "restore", "/private/secret")
+	require.ErrorContains(t, err, "belonged to user 1001")
+	runCommand(t, cluster, "trash", "restore", "--to", "/renamed/secret", "/private/secret")
+}

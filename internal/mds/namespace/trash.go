@@ -32,9 +32,10 @@ type TrashEntry struct {
 	TrashKey
 	ExpiryTime int64
 	DeleterUID uint32
-	// Inode is the file before the deletion, and ParentModifyTime the mtime that its directory had then.
+	// Inode is the file before the deletion. ParentModifyTime and ParentUID describe its directory at that time.
 	Inode            Inode
 	ParentModifyTime int64
+	ParentUID        uint32
 
 	symlinkTarget string
 	xattrs        []retainedXattr
@@ -54,6 +55,7 @@ func (r *trashRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Inode.ID)
 	(*inodeRecord)(&r.Inode).CodeXDR(c)
 	xdr.Int64(c, &r.ParentModifyTime)
+	xdr.Uint32(c, &r.ParentUID)
 	if r.Inode.Type == TypeRegular {
 		return
 	}
@@ -99,7 +101,7 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 	entry := TrashEntry{
 		TrashKey:   TrashKey{Path: destination.path, DeletionTime: now},
 		ExpiryTime: now + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
-		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime,
+		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime, ParentUID: r.directory.UID,
 	}
 	if r.file.Type == TypeRegular {
 		r.file.trashCount++

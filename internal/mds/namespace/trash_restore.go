@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -11,6 +12,9 @@ import (
 // TrashRestoration says where and how to restore an entry.
 type TrashRestoration struct {
 	Target Location
+	// RequiresSameOwner refuses a directory that belongs to another user than the one at the deletion
+	// did. That one's mode may have been all that kept this user from the file.
+	RequiresSameOwner bool
 	// KeepsParentTime leaves the mtime of the target directory, which has just been restored itself.
 	KeepsParentTime bool
 	// ModifyTime, unless it is 0, replaces the mtime of a directory, which the removal of its contents had changed.
@@ -48,6 +52,9 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID object.FileID, resto
 	defer t.release()
 	if target.file != nil {
 		return syscall.EEXIST
+	}
+	if restoration.RequiresSameOwner && target.directory.UID != entry.ParentUID {
+		return fmt.Errorf("its directory belongs to user %d, and belonged to user %d at the deletion", target.directory.UID, entry.ParentUID)
 	}
 	file, err := t.removeTrashEntry(entry)
 	switch {

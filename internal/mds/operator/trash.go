@@ -91,6 +91,8 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 	restoreErr := b.Namespace.RestoreTrashEntry(key, namespace.TrashRestoration{
 		Target:          namespace.Location{Directory: directory.ID, Name: name},
 		KeepsParentTime: restoration.KeepsParentTime, ModifyTime: restoration.ModifyTime,
+		// The operator has chosen any other target.
+		RequiresSameOwner: bytes.Equal(restoration.Target, restoration.Path),
 	})
 	if restoreErr == nil {
 		return false, nil
