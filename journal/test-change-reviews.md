@@ -108,3 +108,23 @@ Renames, new parameters and added assertions are not listed.
 | The RPC tests | A timeout closes the transport, and the memory tests use event loops. | No. | Yes. Data servers use that transport. | None. |
 | The data server's `requireContent` (`4b8c2e5`) | It reads with the highest epoch. | Superseded. A handle from before a truncate is now refused. | Yes for the content, and the refusal is asserted. The helper no longer shows that an old read handle passes a fence without a truncate. | None. |
 | The simulation's reader (`4b8c2e5`) | It returns its layout when a read is refused as stale. | No. It follows the product's new rule. | Yes. The oracle is unchanged, and the new case must occur. | None. |
+
+## Review of the changes after `9503875`
+
+Each was judged from the diff of all tests. Renames, new parameters and added assertions are not listed. The checker did not change.
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `TestNextGrantDecidesTheFateOfUnsavedWrites` | The size decides whether a written prefix is repeated. | Superseded. The MDS may now remove that prefix. | Yes. Both inputs are asserted. | None. |
+| The simulation's host oracle | No exemption for an append that was read. | Yes. It hid torn appends. | Stricter. | None. |
+| The simulation's `checkFence` | It allows a truncate at or beyond the size, or beyond the source's length. | Superseded. | Weaker for that check: it no longer needs a pending append. Saved data is still checked against the oracle, and three new mutants of the tail rules must fail. | None. |
+| `TestLongOppositePartitionsLoseNoSavedData` | The partitions stay, and no error is accepted. | Yes. It accepted an error for a connected client. | Stricter. | None. |
+| `TestReadDuringManyTruncatesReturnsNoUncommittedAppend`, `TestWriteHonorsAppendModeOfItsCall` | The first was rewritten; the second has 20 records instead of 1,000. | The first passed without its fix. | Stricter; and weaker only for a rare race. Neither change followed a failure. | None. |
+| `TestRevokedWritesEnterNoCompositeUntilAccepted`, lagging clock; not announced | The lag begins before the revocation instead of after it. | No. A clock that stops loses time after the revocation. | No. The product had lost that case too. | Restored as "a clock that had stopped", and [fixed](reads-and-clocks.md#the-time-of-a-revocation). |
+| The rolling restarts of `test/observe`; not announced | Each waits for `ok-to-stop` first. | No. The documented procedure changed. | Yes for that procedure. The checker still restarts nodes without a wait. | None. |
+| `TestEstimateUsesEveryKnownRate` | It expects the higher estimate. | Yes. The lower one was untrue. | Yes. | None. |
+| `TestOutageKeepsLastStatus` | The bound of the history has its own test. | No. | Yes. | None. |
+| `TestMountReconnectsFromPrivilegedPort` | It sends requests until a socket exists. | Yes. An idle mount need not have one. | Yes. The port is asserted as before, and `mkdir` keeps its limit. | None. |
+| `TestImmediateWriteNeverWaitsForASaturatedDisk` | A small write is refused only beside a full queue of small writes. | Superseded. | Yes. Both queues are covered, in zero simulated time. | None. |
+| Every test in `test/kernel` (`fafa943`) | A guest connects to itself before it reports. | Probably. The cause of the panic is inferred. | Yes. Nothing is mounted by then. | None. |
+| `interruptFlush` (`b86cfe4`) | A canceled WRITE also starts the second fault. | Yes. Nothing promises that a WRITE ends before the recall. | Yes. A failed WRITE and the content are still required. | None. |
