@@ -22,8 +22,6 @@ const (
 	// maxDrainDoublings limits how often drainTimeout doubles after recalls that let no write
 	// finish. Without the doubling, the writers of a slow disk would cancel each other forever.
 	maxDrainDoublings = 4
-	// revocationPollInterval leaves a writer most of the 3 s for which its next grant is reserved.
-	revocationPollInterval = 500 * time.Millisecond
 	// firstUseTimeout is how long a recall waits for a new layout to be put to use.
 	firstUseTimeout = 50 * time.Millisecond
 )
@@ -159,6 +157,9 @@ func (s *fileState) acceptLayout(args *nfs4.LayoutGetArgs, result *nfs4.LayoutGe
 	switch {
 	case err != nil || l.isReleasing:
 		return err
+	case granted.isWritable && s.writes.log.HasEndedGrant(granted.epochs.Grant):
+		s.beginRelease(drainTimeout)
+		return nil
 	case granted.isWritable && l.write == nil && (isSizeKnown || s.writes.log.GetRecordCount() == 0):
 		s.beginGrant(granted.epochs)
 		// An older read layout may list a mirror that this one does not write.
@@ -239,38 +240,6 @@ func (s *fileState) releaseAfterDrain(timeout time.Duration) {
 			s.cancelWrites(held)
 		})
 	}
-}
-
-// releaseAfterRestart is beginRelease without a timeout, because a canceled write is sent
-// again, which would add to the load of a busy disk.
-func (s *fileState) releaseAfterRestart() {
-	s.writes.log.Stop()
-	s.layouts.isReleasing = true
-	s.dropReadLayout()
-	if held := s.layouts.write; held != nil && !s.writes.log.IsDrained() {
-		s.pollForRevocation(held)
-	}
-}
-
-// pollForRevocation cancels the writes in flight under held once the file changes. No recall
-// reaches a layout from before a restart, and a hung write must not outlast the reserved grant.
-func (s *fileState) pollForRevocation(held *layout) {
-	time.AfterFunc(revocationPollInterval, func() {
-		if held.ctx.Err() != nil {
-			return
-		}
-		ctx, cancel := context.WithTimeout(held.ctx, revocationPollInterval)
-		defer cancel()
-		// This times out if the writes are in doubt. The next poll follows any other failure.
-		_, _ = s.client.fetchAttributes(ctx, s.handle)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.writes.isInDoubt {
-			s.cancelWrites(held)
-		} else {
-			s.pollForRevocation(held)
-		}
-	})
 }
 
 // advanceRelease ends a release once nothing is left to tell the server.

@@ -102,13 +102,16 @@ func isSameIdentity(a, b *rpc.Credential) bool {
 }
 
 func collectOpenReclaims(s *fileState, tasks *taskList) {
-	// Layouts are not reclaimed. The writes in flight finish, and are committed with the old stateid.
-	s.layouts.hasStateID = false
-	s.releaseAfterRestart()
+	reclaim := s.beginLayoutReclaim()
 	for _, file := range s.opens {
-		if !file.isStateLost {
-			tasks.add(file.credential, &openTask{file: file, claim: nfs4.ClaimPrevious})
+		if file.isStateLost {
+			continue
 		}
+		task := &openTask{file: file, claim: nfs4.ClaimPrevious}
+		if file == s.findOpen(nfs4.ShareAccessWrite) {
+			task.layout = reclaim
+		}
+		tasks.add(file.credential, task)
 	}
 }
 
@@ -120,6 +123,8 @@ type openTask struct {
 	version *nfs4.GetAttrResult
 	// hasFallback means that another attempt follows if access is denied.
 	hasFallback bool
+	// layout, if not nil, follows the reclaim of the open.
+	layout *layoutReclaim
 }
 
 func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
@@ -131,6 +136,9 @@ func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 		t.version = new(nfs4.GetAttrResult)
 		compound.Add(getVersionArgs, t.version)
 	}
+	if t.layout != nil {
+		compound.Add(&t.layout.args, &t.layout.result)
+	}
 }
 
 func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
@@ -140,6 +148,12 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 	file, s := t.file, t.file.state
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
+	if t.layout != nil && !t.layout.result.IsValid {
+		s.releaseAfterRestart()
+		if results.Status == nfs4.ErrOpIllegal {
+			results.Status = nfs4.OK // An older server has reclaimed the open alone.
+		}
+	}
 	switch {
 	case results.Status == nfs4.ErrStale:
 		s.abandon(translateError(results.Status))

@@ -203,12 +203,23 @@ func (c *client) reclaimState() {
 	c.trace("client %d: reclaims, open %t", c.key, c.isOpen)
 	reports := c.listReports()
 	reportCount := len(c.failedStores)
+	var reclaimed *writeLayout
+	if c.host != nil && c.host.hasStateID {
+		reclaimed = c.host.writeLayout
+	}
 	c.call(func(m *metadataServer, respond func(error)) {
 		if c.isOpen {
 			m.updateFile(func(file *recovery.File) { file.ReclaimOpen(c.key) })
 		}
-		respond(nil)
-	}, func(error) {
+		var err error
+		if reclaimed != nil {
+			err = m.reclaimLayout(c.index, c.key, reclaimed)
+		}
+		respond(err)
+	}, func(layoutErr error) {
+		if layoutErr != nil {
+			c.host.releaseAfterRestart()
+		}
 		c.callAndContinue(func(m *metadataServer) {
 			m.reportErrors(c.key, reports)
 			m.completeReclaim(c.key, c.isOpen)

@@ -95,10 +95,9 @@ func (h *host) startCall() {
 	case h.key == 0:
 		h.register()
 	case h.sessionTerm != h.term:
-		// The writes in flight finish, and are committed with the old stateid.
-		h.hasStateID = false
-		h.isReleasing = true
-		h.writes.Stop()
+		if h.writeLayout == nil || h.isReleasing || len(h.failedStores) > 0 {
+			h.releaseAfterRestart()
+		}
 		h.reclaimState()
 	case isReturnDue || h.writes.IsCommitDue() || h.isAnnouncementDue() || len(h.failedStores) > 0 && !h.hasStateID:
 		h.sendUpdate(isReturnDue)
@@ -108,6 +107,13 @@ func (h *host) startCall() {
 	case h.process.nextCall != nil:
 		h.process.nextCall()
 	}
+}
+
+// releaseAfterRestart lets the writes in flight finish. They are committed with the old stateid.
+func (h *host) releaseAfterRestart() {
+	h.hasStateID = false
+	h.isReleasing = true
+	h.writes.Stop()
 }
 
 func (h *host) requestWriteLayout() {
@@ -138,6 +144,9 @@ var outcomeNames = [...]string{writeback.DataLost: "discarded writes", writeback
 
 func (h *host) beginGrant(granted *writeLayout, size uint64) {
 	h.hasStateID = true
+	if h.writes.HasEndedGrant(granted.Epoch) {
+		h.beginRelease()
+	}
 	if h.isReleasing {
 		return
 	}

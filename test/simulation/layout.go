@@ -274,6 +274,18 @@ func (m *metadataServer) abandonLayout(index int, key clientstate.Key) {
 	})
 }
 
+func (m *metadataServer) reclaimLayout(index int, key clientstate.Key, held *writeLayout) error {
+	file := m.loadFile()
+	defer m.unlockFile()
+	if !file.ReclaimLayout(key, held.id, held.Epoch) {
+		m.count("refused layout reclaims")
+		return errNoLayout
+	}
+	m.count("reclaimed layouts")
+	m.layouts[index] = &layout{State: layoutstate.State{ID: held.id, HasWrite: true}, key: key}
+	return nil
+}
+
 func (m *metadataServer) completeReclaim(key clientstate.Key, hasReclaimedOpen bool) {
 	if !m.grace.RemoveClient(m.Now(), key) || !m.state.record.IsHeldBy(key) {
 		return

@@ -117,7 +117,8 @@ func TestFailingHostsKeepInvariants(t *testing.T) {
 }
 
 func TestHostsKeepInvariantsUnderAllFaults(t *testing.T) {
-	runHostSchedules(t, WorkloadAllFaults, "moved appends", "partial mirrors", "composite sources", "hidden rollbacks")
+	runHostSchedules(t, WorkloadAllFaults, "moved appends", "partial mirrors", "composite sources", "hidden rollbacks",
+		"reclaimed layouts", "refused layout reclaims")
 }
 
 func TestHostsKeepInvariantsWhenSourceOfTailFails(t *testing.T) {

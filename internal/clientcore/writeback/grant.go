@@ -35,6 +35,12 @@ const (
 	AppendInterrupted
 )
 
+// HasEndedGrant reports whether epoch is that of a grant that has ended. The server offers it again if
+// it has missed the end. The caller must return it unused, because an abandoned write could still land under it.
+func (s *State) HasEndedGrant(epoch object.Epoch) bool {
+	return s.phase == phaseNoGrant && epoch == s.epoch
+}
+
 // BeginGrant starts a grant and decides the fate of the writes from earlier ones.
 // Unless there are none, fileSize must have been fetched after the grant.
 func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {

@@ -41,6 +41,21 @@ func (m *Manager) ReclaimOpen(client clientstate.Key, file object.FileID) {
 	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.ReclaimOpen(client) })
 }
 
+// ReclaimLayout restores the state of a read-write layout from before the restart, and reports whether it did.
+func (m *Manager) ReclaimLayout(client clientstate.Key, file object.FileID, args *nfs4.ReclaimLayoutArgs) (isValid bool) {
+	layoutID := parseStateID(args.StateID)
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		isValid = m.checkWriteQuota(entry, client) == nil && entry.File.ReclaimLayout(client, layoutID, args.Epoch)
+		if isValid {
+			layout := m.addLayout(entry, client, layoutID)
+			layout.HasWrite = true
+			layout.Sequence = args.StateID.Sequence
+			layout.GrantSequence = args.StateID.Sequence
+		}
+	})
+	return isValid
+}
+
 // CompleteReclaim gives the verdict on each intent that client had at the restart.
 func (m *Manager) CompleteReclaim(client clientstate.Key) {
 	files := m.getClient(client).storedIntents

@@ -71,7 +71,7 @@ func (c *compound) addCausesOfFailure(arguments nfs4.Args, status nfs4.Status) {
 // isRecoveryOperation reports whether the success of an operation is independent of all that clients cache.
 func isRecoveryOperation(arguments nfs4.Args) bool {
 	switch args := arguments.(type) {
-	case *nfs4.PutFHArgs, *nfs4.PutRootFHArgs, *nfs4.GetFHArgs, *nfs4.ReclaimCompleteArgs:
+	case *nfs4.PutFHArgs, *nfs4.PutRootFHArgs, *nfs4.GetFHArgs, *nfs4.ReclaimLayoutArgs, *nfs4.ReclaimCompleteArgs:
 		return true
 	case *nfs4.GetAttrArgs:
 		return args.Mask.Subtract(sessionAttributes).IsEmpty()

@@ -70,6 +70,8 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 
 	case *nfs4.LayoutGetArgs:
 		return c.getLayout(args)
+	case *nfs4.ReclaimLayoutArgs:
+		return c.reclaimLayout(args)
 	case *nfs4.LayoutCommitArgs:
 		return c.commitLayout(args)
 	case *nfs4.LayoutReturnArgs:

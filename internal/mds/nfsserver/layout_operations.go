@@ -74,6 +74,14 @@ func (c *compound) authorizeLayout(inode *namespace.Inode, args *nfs4.LayoutGetA
 	return nil
 }
 
+func (c *compound) reclaimLayout(args *nfs4.ReclaimLayoutArgs) (*nfs4.ReclaimLayoutResult, error) {
+	inode, err := c.getLayoutFile(nfs4.LayoutTypeFlexFiles)
+	if err != nil {
+		return nil, err
+	}
+	return &nfs4.ReclaimLayoutResult{IsValid: c.layouts.ReclaimLayout(c.client, inode.ID, args)}, nil
+}
+
 func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
 	if c.replayed != nil {
 		c.current.isWritten = true

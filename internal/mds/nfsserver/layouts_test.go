@@ -122,6 +122,10 @@ func (f *fakeLayouts) ReturnUndeliveredGrant(client clientstate.Key, file object
 	f.recordCall(layoutCall{method: "ReturnUndeliveredGrant", client: client, file: file})
 }
 
+func (f *fakeLayouts) ReclaimLayout(clientstate.Key, object.FileID, *nfs4.ReclaimLayoutArgs) bool {
+	return false
+}
+
 func (f *fakeLayouts) CompleteReclaim(client clientstate.Key) {
 	f.recordCall(layoutCall{method: "CompleteReclaim", client: client})
 }

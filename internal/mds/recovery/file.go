@@ -100,6 +100,8 @@ type File struct {
 	version, durableVersion uint64
 
 	holder holderState
+	// hasReclaimedLayout makes holderReclaiming end in holderActive.
+	hasReclaimedLayout bool
 	// hasHolderClosed means that the latest grant was revoked by its holder's close.
 	hasHolderClosed bool
 	// holderTime is the time of the grant, or the deadline of the recall.

@@ -1,6 +1,9 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
 
 // ServerWriter holds the intents of writes that go through the metadata server.
 // It never reclaims, so a restart repairs the files that it was writing.
@@ -83,6 +86,23 @@ func (f *File) ReclaimOpen(client clientstate.Key) {
 	}
 }
 
+// ReclaimLayout reports whether client, which has reclaimed its open, may go on using the layout
+// with layoutID and epoch. That changes no record: the file continues as if there had been no restart.
+//
+// The epoch need not rise, because the client asks only if it has abandoned no write under the
+// layout. Any evidence means that a recall was due or that a fence may exist.
+func (f *File) ReclaimLayout(client clientstate.Key, layoutID uint64, epoch object.Epoch) bool {
+	f.ObserveServers()
+	// The ID of a layout is allocated before its epoch, from the same counter.
+	isLatestGrant := epoch == f.GrantEpoch && layoutID >= f.Intent.LayoutID && layoutID < uint64(epoch)
+	isReclaiming := f.IsHeldBy(client) && f.holder == holderReclaiming && !f.hasReclaimedLayout
+	if !isLatestGrant || !isReclaiming || f.Evidence != 0 || f.InterruptedWriter != 0 || f.Intent.IsClosed || f.Intent.SavesWithoutCommit {
+		return false
+	}
+	f.hasReclaimedLayout = true
+	return true
+}
+
 // CompleteReclaim gives the verdict on client's intent and reports whether the
 // intent was reclaimed. A reclaimed intent continues; any other is evidence.
 func (f *File) CompleteReclaim(client clientstate.Key) bool {
@@ -91,6 +111,9 @@ func (f *File) CompleteReclaim(client clientstate.Key) bool {
 	}
 	if f.holder == holderReclaiming {
 		f.holder = holderReclaimed
+		if f.hasReclaimedLayout {
+			f.holder = holderActive
+		}
 		return true
 	}
 	if f.holder == holderUnreclaimed && f.Intent.IsClosed {

@@ -22,6 +22,7 @@ var (
 		OpDelegateDirectory: {"DELEGATE_DIRECTORY", newArgs[DelegateDirectoryArgs]},
 		OpRenewCache:        {"RENEW_CACHE", newArgs[RenewCacheArgs]},
 		OpRenameExclusive:   {"RENAME_EXCLUSIVE", func() Args { return &RenameArgs{IsExclusive: true} }},
+		OpReclaimLayout:     {"RECLAIM_LAYOUT", newArgs[ReclaimLayoutArgs]},
 	}
 	privateCallbackTypeByOpcode = map[Opcode]operationType{
 		OpCallbackInvalidateCache: {"CB_INVALIDATE_CACHE", newArgs[CallbackInvalidateCacheArgs]},

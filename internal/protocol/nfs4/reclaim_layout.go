@@ -1,0 +1,36 @@
+package nfs4
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// OpReclaimLayout is a private operation of minor version 2. In RFC 8881 a restart ends every
+// layout, so each open file would need a LAYOUTGET and a new durable grant before its next write.
+const OpReclaimLayout Opcode = 0x4d460020
+
+// ReclaimLayoutArgs asks that a read-write layout from before a restart stay valid. It follows the
+// reclaim of an open for writing. No write under the layout may have failed or been canceled.
+type ReclaimLayoutArgs struct {
+	StateID StateID
+	// Epoch is that of the layout's filehandles.
+	Epoch object.Epoch
+}
+
+// Opcode implements Args.
+func (*ReclaimLayoutArgs) Opcode() Opcode { return OpReclaimLayout }
+
+// CodeXDR implements xdr.Value.
+func (v *ReclaimLayoutArgs) CodeXDR(c *xdr.Codec) {
+	v.StateID.CodeXDR(c)
+	xdr.Uint64(c, &v.Epoch)
+}
+
+// ReclaimLayoutResult is the result of RECLAIM_LAYOUT. A refusal is no error, which would end the
+// compound before the reclaims of other files.
+type ReclaimLayoutResult struct {
+	IsValid bool
+}
+
+// CodeXDR implements xdr.Value.
+func (v *ReclaimLayoutResult) CodeXDR(c *xdr.Codec) { xdr.Bool(c, &v.IsValid) }
