@@ -34,6 +34,10 @@ type connection struct {
 	endpoint
 	pendingCount atomic.Int64
 	replyCount   atomic.Uint64
+	// lostTable, if not nil, is a session that the server had lost when this connection began.
+	// newClient is the reply to the EXCHANGE_ID that showed that. It serves only that session's successor.
+	lostTable *slotTable
+	newClient *nfs4.ExchangeIDResult
 }
 
 func (c *connection) call(ctx context.Context, call rpc.Call) error {

@@ -39,8 +39,7 @@ func (s *Session) discardState(ctx context.Context) error {
 	var restarted identity
 	restarted.initialize()
 	var client nfs4.ExchangeIDResult
-	exchangeArgs := &nfs4.ExchangeIDArgs{Verifier: restarted.verifier, OwnerID: s.config.OwnerID, Flags: nfs4.ExchangeUsePNFSMDS}
-	if err := s.callAlone(ctx, exchangeArgs, &client); err != nil {
+	if err := s.callAlone(ctx, s.newExchangeArgs(restarted.verifier), &client); err != nil {
 		return err
 	}
 	var created nfs4.CreateSessionResult

@@ -7,7 +7,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // See journal/restart-speed.md for these values.
@@ -26,21 +25,6 @@ const (
 	// runs, and waits for the new leader. More attempts would only multiply the connections which that must accept.
 	failoverHedgeDelay = time.Second
 )
-
-// admissionProbe is answered by a member that admits the connection, and denied by any
-// other. Both would answer a NULL call.
-var admissionProbe = rpc.Call{Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound, Args: emptyCompound{}}
-
-// emptyCompound is the arguments of a COMPOUND without a tag or operations.
-type emptyCompound struct{}
-
-// CodeXDR implements xdr.Value for encoding.
-func (emptyCompound) CodeXDR(codec *xdr.Codec) {
-	var tagLength, minorVersion, operationCount uint32 = 0, 1, 0
-	xdr.Uint32(codec, &tagLength)
-	xdr.Uint32(codec, &minorVersion)
-	xdr.Uint32(codec, &operationCount)
-}
 
 // dialResult is the outcome of one attempt.
 type dialResult struct {
@@ -142,7 +126,7 @@ func (c *connector) dialUntilAnswered(ctx context.Context, target endpoint, dela
 	}
 }
 
-// dial connects within connectTimeout, and then waits up to replyTimeout for the reply to admissionProbe.
+// dial connects within connectTimeout, and then waits up to replyTimeout for the replies to probeConnection.
 func (c *connector) dial(ctx context.Context, target endpoint, connectTimeout, replyTimeout time.Duration) (*connection, error) {
 	connectCtx, cancelConnect := context.WithTimeout(ctx, connectTimeout)
 	defer cancelConnect()
@@ -154,12 +138,7 @@ func (c *connector) dial(ctx context.Context, target endpoint, connectTimeout, r
 	defer cancelReply()
 	callbacks := rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: c.session.serveCallback}
 	dialed := &connection{Conn: rpc.Start(transport, rpc.Config{Programs: []rpc.Program{callbacks}}), endpoint: target}
-	if target.isForwarder {
-		err = c.probeForwarder(replyCtx, dialed)
-	} else {
-		err = dialed.call(replyCtx, admissionProbe)
-	}
-	if err != nil {
+	if err := c.probeConnection(replyCtx, dialed); err != nil {
 		dialed.Close()
 		return nil, fmt.Errorf("first call to %s: %w", target.address, err)
 	}

@@ -37,10 +37,15 @@ type identity struct {
 
 func (i *identity) initialize() { binary.BigEndian.PutUint64(i.verifier[:], rand.Uint64()) }
 
-// establish returns a session with all state restored, or nil once ctx has ended.
-func (s *Session) establish(ctx context.Context) *slotTable {
+// establish returns a session with all state restored, or nil once ctx has ended. lost is the previous session, or nil.
+func (s *Session) establish(ctx context.Context, lost *slotTable) *slotTable {
 	for attempt := 0; ; attempt++ {
-		table, needsReclaim, err := s.createSession(ctx)
+		table, needsReclaim, err := s.createSession(ctx, lost)
+		// Every reply of the old session must be applied before its state is reclaimed.
+		if lost != nil && lost.awaitIdle(ctx) != nil {
+			return nil
+		}
+		lost = nil
 		if err == nil {
 			if err = s.restoreState(ctx, table, needsReclaim); err == nil {
 				return table
@@ -54,10 +59,27 @@ func (s *Session) establish(ctx context.Context) *slotTable {
 	}
 }
 
-func (s *Session) createSession(ctx context.Context) (table *slotTable, needsReclaim bool, err error) {
-	var client nfs4.ExchangeIDResult
-	exchangeArgs := &nfs4.ExchangeIDArgs{Verifier: s.identity.verifier, OwnerID: s.config.OwnerID, Flags: nfs4.ExchangeUsePNFSMDS}
-	if err := s.callAlone(ctx, exchangeArgs, &client); err != nil {
+func (s *Session) newExchangeArgs(verifier nfs4.Verifier) *nfs4.ExchangeIDArgs {
+	return &nfs4.ExchangeIDArgs{Verifier: verifier, OwnerID: s.config.OwnerID, Flags: nfs4.ExchangeUsePNFSMDS}
+}
+
+// prefetchClientID sets dialed.newClient if the server has lost the session of table.
+// After a failure, createSession makes the call again and reports the error.
+func (s *Session) prefetchClientID(ctx context.Context, dialed *connection, table *slotTable) {
+	result := new(nfs4.ExchangeIDResult)
+	compound := &nfs4.Compound{MinorVersion: minorVersion}
+	compound.Add(s.newExchangeArgs(s.identity.verifier), result)
+	if dialed.Call(ctx, newCompoundCall(s.config.Credential, compound)) == nil && compound.Err() == nil && result.Flags&nfs4.ExchangeConfirmed == 0 {
+		dialed.lostTable = table
+		dialed.newClient = result
+	}
+}
+
+func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *slotTable, needsReclaim bool, err error) {
+	client := new(nfs4.ExchangeIDResult)
+	if current := s.connector.current.Load(); lost != nil && current.lostTable == lost {
+		client = current.newClient
+	} else if err := s.callAlone(ctx, s.newExchangeArgs(s.identity.verifier), client); err != nil {
 		return nil, false, fmt.Errorf("EXCHANGE_ID: %w", err)
 	}
 	if expected := s.identity.serverScope; expected != "" && expected != client.ServerScope {

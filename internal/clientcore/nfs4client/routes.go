@@ -3,7 +3,6 @@ package nfs4client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -62,25 +61,18 @@ func (c *connection) fetchAdvice(ctx context.Context, query route.Query) (*route
 	c.pendingCount.Add(1)
 	defer c.pendingCount.Add(-1)
 	advice := new(route.Advice)
-	return advice, c.Call(ctx, rpc.Call{
-		Program: route.Program, Version: route.Version, Procedure: route.ProcedureGetAdvice, Args: &query, Result: advice,
-	})
+	return advice, c.Call(ctx, newAdviceCall(query, advice))
 }
 
-// probeForwarder makes the first call on a connection to a data server, which that forwards from then on.
-func (c *connector) probeForwarder(ctx context.Context, dialed *connection) error {
-	advice, err := dialed.fetchAdvice(ctx, route.Query{})
-	if expected := c.advice.Load().Identity; err == nil && advice.Identity != expected {
-		return fmt.Errorf("the client has identity %q there, expected %q", advice.Identity, expected)
-	}
-	return err
+func newAdviceCall(query route.Query, advice *route.Advice) rpc.Call {
+	return rpc.Call{Program: route.Program, Version: route.Version, Procedure: route.ProcedureGetAdvice, Args: &query, Result: advice}
 }
 
 // findPreferredEndpoint keeps the advice up to date, until it has sent a
 // connection whose endpoint is preferred to that of current, or ctx has ended.
 func (c *connector) findPreferredEndpoint(ctx context.Context, current *connection, found chan<- *connection) {
 	interval := route.QueryInterval
-	if advice := c.advice.Load(); advice == nil || (len(advice.Forwarders) > 0 && !current.isForwarder) {
+	if advice := c.advice.Load(); advice == nil || (!current.isForwarder && current.endpoint != c.listEndpoints()[0]) {
 		interval = earlyQueryDelay
 	}
 	for previousCount := current.replyCount.Load(); sleepWithJitter(ctx, interval) == nil; interval = route.QueryInterval {

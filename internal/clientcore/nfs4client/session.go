@@ -200,12 +200,12 @@ func (s *Session) waitFor(ctx context.Context, event <-chan struct{}) error {
 
 // maintain establishes a session, and another whenever the server has lost it.
 func (s *Session) maintain(ctx context.Context) {
-	for isRecovery := false; ; isRecovery = true {
-		table := s.establish(ctx)
+	for lost := (*slotTable)(nil); ; {
+		table := s.establish(ctx, lost)
 		if table == nil {
 			return
 		}
-		if isRecovery {
+		if lost != nil {
 			s.config.State.EndRecovery()
 		}
 		s.mutex.Lock()
@@ -221,10 +221,7 @@ func (s *Session) maintain(ctx context.Context) {
 		}
 		s.config.Logger.Info("recovering the session")
 		s.config.State.BeginRecovery()
-		// Every reply of the old session must be applied before its state is reclaimed.
-		if table.awaitIdle(ctx) != nil {
-			return
-		}
+		lost = table
 	}
 }
 
@@ -239,6 +236,10 @@ func (s *Session) keepAlive(ctx context.Context, table *slotTable) {
 		case <-table.lost.Done():
 			return
 		case <-s.needsBinding:
+			if s.connector.current.Load().lostTable == table {
+				table.markLost()
+				return
+			}
 			err = s.callAlone(ctx, &nfs4.BindConnToSessionArgs{SessionID: table.sessionID, Direction: nfs4.ChannelBoth}, &nfs4.BindConnToSessionResult{})
 			if isSessionLost(nfs4.ToStatus(err)) {
 				table.markLost()
