@@ -140,6 +140,21 @@ func TestFollowerWithEmptyOrOldDiskCatchesUpWithoutAnElection(t *testing.T) {
 	}
 }
 
+func TestFollowerWithOldDiskCatchesUpInSeveralMessages(t *testing.T) {
+	c := newTestCluster(t, 1)
+	id, leader := c.startAll()
+	replacedID, _ := getOtherIDs(id)
+	c.waitUntilCaughtUp(leader, replacedID)
+	disk := c.copyDisk(replacedID)
+	commitValue(t, leader, "small", "1")
+	commitValue(t, leader, "large", string(make([]byte, maxAppendBytes)))
+	c.waitUntilCaughtUp(leader, replacedID)
+	c.crashMembers(replacedID)
+	c.members[replacedID].disk = disk
+	c.startMembers(replacedID)
+	c.waitUntilCaughtUp(leader, replacedID)
+}
+
 // loseOneOfTwoCopies commits key "a" on two members, stops all three, and gives one of the two an
 // empty or old disk.
 func loseOneOfTwoCopies(c *testCluster, isEmpty bool) (holderID, damagedID, laggingID uint64) {

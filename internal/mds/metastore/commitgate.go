@@ -22,8 +22,10 @@ const (
 type memberProgress struct {
 	id uint64
 	// durableIndex is the end of the log that the member has acknowledged in this term.
-	durableIndex  uint64
-	lateTickCount int
+	durableIndex uint64
+	// incarnationIndex is durableIndex without the earlier incarnations, after which the disk may have been rolled back.
+	incarnationIndex uint64
+	lateTickCount    int
 }
 
 // commitGate decides how far the leader of three members may commit. It performs no I/O.
@@ -89,6 +91,7 @@ func (g *commitGate) getMajorityIndex() (majorityIndex uint64) {
 func (g *commitGate) recordAcknowledgment(id, index uint64) {
 	member := g.getMember(id)
 	member.durableIndex = max(member.durableIndex, index)
+	member.incarnationIndex = max(member.incarnationIndex, index)
 	g.limitIndex = max(g.limitIndex, g.getCommonIndex(0))
 	if commonIndex := g.getCommonIndex(g.exclusion.MemberID); g.barrierIndex != 0 && commonIndex >= g.barrierIndex {
 		g.limitIndex = max(g.limitIndex, commonIndex)

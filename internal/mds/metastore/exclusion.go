@@ -18,7 +18,7 @@ func (n *node) handleAcknowledgment(message *raftpb.Message) {
 		current.leader.queue.recordMajority(int(min(gate.getMajorityIndex(), current.proposedIndex)) - int(current.finishedIndex))
 	}
 	for _, member := range gate.members {
-		index := min(member.durableIndex, gate.limitIndex)
+		index := min(member.incarnationIndex, gate.limitIndex)
 		if member.id == message.GetFrom() || index > previousLimit {
 			n.stepRaft(&raftpb.Message{Type: message.Type, From: new(member.id), To: message.To, Term: message.Term, Index: new(index)})
 		}

@@ -83,6 +83,7 @@ func (n *node) onMessage(incarnation uint64, message *raftpb.Message) {
 // the intermediate quorum, both other members, is also a quorum of all three.
 func (n *node) resetProgress(peerID uint64) {
 	if n.leadership != nil {
+		n.leadership.gate.getMember(peerID).incarnationIndex = 0
 		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(peerID)})
 		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(peerID)})
 	}
