@@ -24,6 +24,9 @@ const (
 	// failoverHedgeDelay replaces it for a forwarder that has just closed the old connection. That one
 	// runs, and waits for the new leader. More attempts would only multiply the connections which that must accept.
 	failoverHedgeDelay = time.Second
+	// electionHedgeDelay replaces it for the members, which hold a connection until the new leader serves.
+	// It is shorter, because a member may be the one that has failed.
+	electionHedgeDelay = minConnectTimeout
 )
 
 // dialResult is the outcome of one attempt.
@@ -86,7 +89,12 @@ func (r dialResult) closeConnection() {
 }
 
 func getHedgeDelay(target endpoint, old *connection) time.Duration {
-	if target.isForwarder && old != nil && old.endpoint == target && old.Err() != nil {
+	switch {
+	case old == nil || old.Err() == nil:
+		return hedgeDelay
+	case !target.isForwarder:
+		return electionHedgeDelay
+	case target == old.endpoint:
 		return failoverHedgeDelay
 	}
 	return hedgeDelay

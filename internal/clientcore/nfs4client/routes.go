@@ -14,7 +14,7 @@ import (
 const (
 	// triedForwarderCount is the number of advised forwarders that a client tries before its configured addresses.
 	triedForwarderCount = 3
-	// earlyQueryDelay replaces route.QueryInterval once on a connection that is probably not the best.
+	// earlyQueryDelay replaces route.QueryInterval once on a connection to a member, which may not be the leader.
 	earlyQueryDelay = 250 * time.Millisecond
 	// A client is active if it has had a reply for every activeReplyInterval since its previous query.
 	activeReplyInterval = 200 * time.Millisecond
@@ -72,7 +72,7 @@ func newAdviceCall(query route.Query, advice *route.Advice) rpc.Call {
 // connection whose endpoint is preferred to that of current, or ctx has ended.
 func (c *connector) findPreferredEndpoint(ctx context.Context, current *connection, found chan<- *connection) {
 	interval := route.QueryInterval
-	if advice := c.advice.Load(); advice == nil || (!current.isForwarder && current.endpoint != c.listEndpoints()[0]) {
+	if !current.isForwarder {
 		interval = earlyQueryDelay
 	}
 	for previousCount := current.replyCount.Load(); sleepWithJitter(ctx, interval) == nil; interval = route.QueryInterval {
