@@ -11,7 +11,7 @@ import (
 // CheckReadiness implements monitoring.Component. A member is ready if it can
 // serve a client, itself or by forwarding to the leader.
 func (n *node) CheckReadiness(ctx context.Context) error {
-	if current := n.service.Load(); current != nil {
+	if current := n.service.Load(); current != nil && current.awaitFiles() == nil {
 		return current.leader.WaitDurable(ctx)
 	}
 	switch status := n.store.GetStatus(); {
@@ -28,7 +28,7 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 // WriteMetrics implements monitoring.Component.
 func (n *node) WriteMetrics(ctx context.Context, writer monitoring.Writer) {
 	status, current := n.store.GetStatus(), n.service.Load()
-	isActive := current != nil && current.operator.backend.WriteMetrics(ctx, writer) == nil
+	isActive := current != nil && current.awaitFiles() == nil && current.operator.backend.WriteMetrics(ctx, writer) == nil
 	writer.WriteFlag("mds_active", "Whether this member leads and can commit.", isActive)
 	writer.WriteGauge("mds_term", "Raft term.", float64(status.Term))
 	writer.WriteGauge("mds_committed_index", "Highest committed Raft index.", float64(status.CommittedIndex))

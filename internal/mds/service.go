@@ -39,11 +39,13 @@ type service struct {
 	trash     *trash.Collector
 	operator  *operatorServer
 	advisor   *proxy.Advisor
+	// awaitFiles precedes every use of files and layouts. Clients reconnect and create sessions meanwhile.
+	awaitFiles func() error
 	// confirmed is closed once a data server has confirmed that the metadata is current.
 	confirmed chan struct{}
 }
 
-// startService loads the client and intent records. fail ends the term with an error.
+// startService loads the client records, and begins to load the intents. fail ends the term with an error.
 func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
 	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
 	logger, startTime := config.Logger, time.Now()
@@ -70,25 +72,27 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	timing := recovery.DefaultTiming
 	timing.RecallTimeout = config.RecallTimeout
 	timing.GetPausedDuration = func() time.Duration { return s.sessions.GetPausedDuration(time.Now()) }
-	files, intents, err := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
-	if err != nil {
-		return nil, err
-	}
+	files := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	s.files = files
 	s.repairs = repair.New(ctx, repair.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Files: files, Logger: logger})
 	dataServers := mirrorio.NewPool(nil)
 	context.AfterFunc(ctx, dataServers.Close)
-	s.layouts, err = layout.New(ctx, layout.Config{
+	s.layouts = layout.New(ctx, layout.Config{
 		Leader: leader, Namespace: s.namespace, Sessions: s.sessions, Registry: s.registry, Files: files, Scheduler: s.repairs,
 		Signer: filehandle.NewSigner(config.Key), DataServers: dataServers, MirrorCount: config.MirrorCount, Logger: logger,
 		ExtraMirrorTimeout: config.ExtraMirrorTimeout, StartTime: startTime,
-	}, intents)
-	if err != nil {
-		return nil, err
-	}
+	})
+	s.awaitFiles = sync.OnceValue(func() error {
+		err := s.layouts.LoadFiles()
+		if err != nil {
+			fail(err)
+		}
+		return err
+	})
+	go func() { _ = s.awaitFiles() }() // fail has the error.
 	s.nfs, err = nfsserver.New(nfsserver.Config{
 		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts, StartTime: startTime,
-		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.registry.GetClusterID()), Logger: logger,
+		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.registry.GetClusterID()), Logger: logger, AwaitFiles: s.awaitFiles,
 	})
 	if err != nil {
 		return nil, err
@@ -105,14 +109,21 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 
 // run performs the background work until the term ends.
 func (s *service) run() {
+	defer s.registry.Wait()
 	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	tasks.Go(func() {
 		// Until then no client is answered, and no lease or grace period runs out.
 		if s.registry.AwaitConfirmation(s.ctx); s.ctx.Err() == nil {
 			close(s.confirmed)
-			s.nfs.Run(s.ctx)
+			if s.awaitFiles() == nil {
+				s.nfs.Run(s.ctx)
+			}
 		}
 	})
+	if s.awaitFiles() != nil {
+		return
+	}
 	tasks.Go(s.registry.RunWitnessSelection)
 	tasks.Go(s.repairs.Run)
 	tasks.Go(s.layouts.RunExtraMirrors)
@@ -126,8 +137,6 @@ func (s *service) run() {
 			}
 		})
 	}
-	tasks.Wait()
-	s.registry.Wait()
 }
 
 // awaitConfirmation reports whether NFS may be served, after waiting up to proxy.LeaderTimeout for that.

@@ -120,19 +120,23 @@ type Config struct {
 	Fail func(error)
 }
 
-// New returns the table and the stored write intents by client, whose files it loads.
-// Its running time depends on the number of intents, not on the number of files or of pending repairs.
-func New(config Config) (*Table, map[clientstate.Key][]object.FileID, error) {
+// New returns a table that must not be used before Load has returned.
+func New(config Config) *Table {
 	t := &Table{leader: config.Leader, namespace: config.Namespace, registry: config.Registry, timing: config.Timing, fail: config.Fail}
 	for index := range t.shards {
 		t.shards[index].entries = map[object.FileID]*Entry{}
 	}
+	return t
+}
+
+// Load returns the stored write intents by client, whose files it loads. Its running
+// time depends on the number of intents, not on the number of files or of pending repairs.
+func (t *Table) Load() (map[clientstate.Key][]object.FileID, error) {
 	intents, err := t.loadIntents()
-	if err != nil {
-		return nil, nil, err
+	if err == nil {
+		t.startPendingCount()
 	}
-	t.startPendingCount()
-	return t, intents, nil
+	return intents, err
 }
 
 // SetObserver sets the function that receives all effects. Call it before any Lock.

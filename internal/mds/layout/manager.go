@@ -100,10 +100,19 @@ type Counters struct {
 	BytesRead, BytesWritten uint64
 }
 
-// New returns a Manager that knows the stored intents. Its recalls end with ctx.
-func New(ctx context.Context, config Config, intents map[clientstate.Key][]object.FileID) (*Manager, error) {
+// New returns a Manager that must not be used before LoadFiles has returned. Its recalls end with ctx.
+func New(ctx context.Context, config Config) *Manager {
 	m := &Manager{Config: config, ctx: ctx, opensAttached: make(chan struct{}), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
 	config.Files.SetObserver(m.applyEffects)
+	return m
+}
+
+// LoadFiles reads the stored intents and the state of their files.
+func (m *Manager) LoadFiles() error {
+	intents, err := m.Files.Load()
+	if err != nil {
+		return err
+	}
 	for client, files := range intents {
 		state := m.getClient(client)
 		state.storedIntents = files
@@ -111,15 +120,15 @@ func New(ctx context.Context, config Config, intents map[clientstate.Key][]objec
 	}
 	m.undecidedClientCount.Store(int64(len(intents)))
 	if err := m.loadHotFiles(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := m.loadFlushRecords(); err != nil {
-		return nil, err
+		return err
 	}
 	m.Namespace.SetRestoringReservations(true)
 	go m.loadIntents(intents)
 	go m.runQuotaRecalls()
-	return m, nil
+	return nil
 }
 
 // GetCounters returns the current Counters.

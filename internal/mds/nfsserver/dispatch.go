@@ -7,6 +7,9 @@ import (
 
 // executeOperation is dispatchOperation with the steps that precede every operation.
 func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
+	if c.sequence != nil && c.awaitFiles() != nil {
+		return nil, nfs4.ErrDelay
+	}
 	if err := c.checkReadOnly(args); err != nil {
 		return nil, err
 	}

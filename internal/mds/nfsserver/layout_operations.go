@@ -178,6 +178,9 @@ func (c *compound) recordLostReports() (hasReports bool) {
 			continue
 		}
 		hasReports = true
+		if c.awaitFiles() != nil {
+			break
+		}
 		if inode, err := c.getCurrentRegularFile(); err == nil {
 			c.layouts.RecordLostReports(inode.ID, deviceErrors)
 		}

@@ -32,6 +32,8 @@ type Config struct {
 	Sessions  *session.Manager
 	Namespace *namespace.Namespace
 	Layouts   Layouts
+	// AwaitFiles returns once Layouts may be used, or the term has failed. It waits only for the metastore.
+	AwaitFiles func() error
 	// ServerScope identifies the cluster. It must be the same on all members
 	// and across restarts, because clients reclaim only within one scope.
 	ServerScope string
@@ -46,6 +48,7 @@ type Server struct {
 	sessions           *session.Manager
 	namespace          *namespace.Namespace
 	layouts            Layouts
+	awaitFiles         func() error
 	opens              *openstate.Table
 	cacheLeases        *cachelease.Manager
 	interruptedCreates *interruptedCreates
@@ -69,6 +72,7 @@ func New(config Config) (*Server, error) {
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,
 		layouts:            config.Layouts,
+		awaitFiles:         config.AwaitFiles,
 		cacheLeases:        cachelease.NewManager(config.StartTime, config.Sessions),
 		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},
 		ledger:             accounting.NewLedger(config.Sessions),
@@ -137,6 +141,9 @@ func (k stateKeeper) HasState(client clientstate.Key) bool { return k.server.ope
 // ReleaseClient revokes the layouts first, so that Layouts.CheckExclusion delays
 // the next holder of a lock until the previous holder is fenced.
 func (k stateKeeper) ReleaseClient(client clientstate.Key) {
+	if k.server.awaitFiles() != nil {
+		return
+	}
 	k.server.undeliveredGrants.takeFiles(client)
 	k.server.layouts.ReleaseClient(client)
 	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))

@@ -60,7 +60,7 @@ func (s *testServer) start() {
 	names, err := namespace.New(leader, namespace.Config{DefaultMirrorCount: 2, HandleKey: testHandleKey})
 	require.NoError(s.t, err)
 	s.fake = &fakeLayouts{namespace: names}
-	s.Server, err = New(Config{Leader: leader, Sessions: sessions, Namespace: names, Layouts: s.fake, ServerScope: "test"})
+	s.Server, err = New(Config{Leader: leader, Sessions: sessions, Namespace: names, Layouts: s.fake, ServerScope: "test", AwaitFiles: func() error { return nil }})
 	require.NoError(s.t, err)
 	s.now = time.Now()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
