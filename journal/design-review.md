@@ -20,7 +20,7 @@ The most serious is first. Each caveat is stated as it was found.
 | 1 | Leak, loss | Any unprivileged user of an exported host can state another user's ID, and so read or delete that user's files. `privileged-port` is off by default, and excludes the Go and FUSE clients and the recommended `noresvport`. ([security](../docs/security.md)) | Fixed. A connection needs a privileged port, or a local socket of root or the MDS's user, unless the rule has `insecure` ([access control](access-control.md#who-may-state-a-user-id)). |
 | 2 | Leak | MDS filehandles are file numbers, so a directory with mode 0700 does not hide a file with mode 0644. | Fixed. The handle has a MAC under a key in the superblock. |
 | 3 | Leak, loss | Data and DS filehandles cross the network in clear text. A filehandle authorizes whoever presents it, and a read handle outlives a `chmod` by up to two hours, or longer across an MDS restart. | Open. It needs RPC-with-TLS, which Linux 6.1 lacks and 6.12 does not use for data servers. `docs/security.md` states it. |
-| 4 | Loss | A single MDS member whose disk is rolled back by about a second or less is not detected, and its latest saved changes vanish without an error. One member is a supported setup. ([operations](../docs/operations.md#restore-the-metadata)) | Narrowed to about 10 ms; see [metadata-rollback.md](metadata-rollback.md). |
+| 4 | Loss | A single MDS member whose disk is rolled back by about a second or less is not detected, and its latest saved changes vanish without an error. One member is a supported setup. ([operations](../docs/backup.md#restore-the-metadata)) | Narrowed to about 10 ms; see [metadata-rollback.md](metadata-rollback.md). |
 | 5 | Wrong result | `O_APPEND` from several Linux NFS hosts overwrites records without an error. ([Linux client](../docs/linux-client.md)) | No server can fix it: a WRITE carries an offset that Linux has chosen, and no append flag. `docs/linux-client.md` states it. |
 | 6 | Wrong result | If the only complete mirror is lost during a repair, unsaved bytes of a revoked writer can enter the file. | Fixed: the repair waits for the operator; see [revoked-writes.md](revoked-writes.md). |
 | 7 | Wrong result | With the kernel's default options, a Linux host sees another host's new name or size up to 60 s late. The documented mount options fix names, but `actimeo=1` is optional. | The server cannot invalidate that cache without delegations. Both documented mount lines now have `actimeo=1`. |
@@ -28,7 +28,7 @@ The most serious is first. Each caveat is stated as it was found.
 | 9 | Wrong result | On Linux 6.1, an `O_DIRECT` write returns 0 after a DS error. | No server can fix it: the kernel drops the count. The call claims no byte, so nothing unsaved is reported as saved. `docs/linux-client.md` states it. |
 | 10 | Leak | A local cluster gives every user of its host full access, and the root of a new cluster has mode 1777. | Fixed for the cluster, which admits only its owner and root, and whose logs have mode 0600. Mode 1777 stays: IDs are now real and the sticky bit protects each entry, while under root squash nobody could create anything in a root with mode 755. |
 | 11 | Denial | Any admitted client, even a read-only one, can take over another client's name, which releases that client's locks. | Fixed. Another address gets NFS4ERR_DELAY until the holder's lease ends, and NFS4ERR_CLID_INUSE once the holder renews it. |
-| 12 | Wrong result | A writer that commits only at `close` can exceed a byte quota by a whole file. ([quotas](../docs/quotas.md#limits)) | Bounded. The MDS polls the mirrors of Linux writers, so the excess is what is in flight ([quotas](directory-quotas.md#enforcement)). |
+| 12 | Wrong result | A writer that commits only at `close` can exceed a byte quota by a whole file. ([quotas](../docs/quotas.md#limits)) | Bounded. The MDS polls the mirrors of Linux writers, so the excess is what is in flight ([quotas](directory-quotas.md)). |
 | 13 | Loss | `mirrorfs cp` drops owners, xattrs and hard links, as `cp` does without `-a`. | Fixed. `cp -a` keeps them, and fails on an ACL. |
 
 `orphans extract` only warned of an offline data server, so a following `orphans delete --all` could remove objects that
