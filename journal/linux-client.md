@@ -169,3 +169,23 @@ followers kept losing the leader for up to 0.4 s, which closes the forwarded con
 
 **`interruptFlush` waited for a successful WRITE that never came,** at a load average above 100. The recall had canceled all of them, and
 that test disables the write-back. It now accepts a canceled WRITE too.
+
+## Durations of faults under emulation
+
+These figures were in docs/linux-client.md. They were not measured again after the changes to failure detection.
+
+Measured by `MIRRORFS_KERNEL_TESTS=1 go test -v ./test/kernel` on a 32-core machine that other tests kept at a load average
+of 100, with the client under QEMU's software emulation and all servers on one disk. The times include the client's CPU
+time, so they are upper bounds for its timeouts and retries.
+
+| Fault | Call | Duration | Runs |
+|---|---|---|---|
+| `mirrorfs node restart` of the MDS | The slowest synced append of 4 KiB | 0.14 to 0.49 s | 24 |
+| `node kill` and `node start`, which close the NFS socket | The same | 0.15 to 0.69 s | 24 |
+| Leader of three members killed, mounted through a follower | Write 2 MiB and sync | 0.8 to 1.9 s | 8 |
+| DS killed | Read 2 MiB | 0.4 to 1.7 s | 16 |
+| DS paused | Read 2 MiB | 1.7 to 3.2 s | 16 |
+
+Linux waits 3 s after a refused connection, which can happen while the socket is closed, although it did not in those
+24 restarts. A follower accepts connections during a failover, and the socket stays open during a restart by systemd or
+by `mirrorfs node restart`. After a crash, systemd waits 1 s before it restarts.
