@@ -64,6 +64,9 @@ removed directory now give ENOENT. The checker got ESTALE from an open while the
 The pins of a repeated walk ended after 1 s, which a test with `O_PATH` confirms. They now
 last until the open, or for a minute.
 
+Once a new inode's attributes had no timeout, `lstat` of a symbolic link that another host kept replacing got ESTALE in 4 of 2,000 calls. A link, a
+FIFO or an unreadable file cannot be pinned, so the GETATTR of a repeated walk now falls back on the attributes of its LOOKUP.
+
 ## Exit during an outage
 
 An exiting process ignores SIGKILL (`prepare_signal`, `kernel/signal.c`), so nothing shows it. The mount

@@ -32,6 +32,8 @@ const (
 // repeatedWalk is a thread's path walk after ESTALE.
 type repeatedWalk struct {
 	pinCount atomic.Int32
+	// lastNodeID is the result of the latest LOOKUP, until a GETATTR has used it.
+	lastNodeID atomic.Uint64
 	// The pins are released when lifetime ends.
 	lifetime context.Context
 	end      context.CancelFunc
@@ -42,6 +44,13 @@ func (fs *fileSystem) findRepeatedWalk(threadID uint32) *repeatedWalk {
 	value, _ := fs.repeatedWalkByThread.Load(threadID)
 	walk, _ := value.(*repeatedWalk)
 	return walk
+}
+
+// isJustLookedUp reports whether a GETATTR follows the LOOKUP of its node in a repeated walk. Only a readable
+// regular file can be pinned, so for a deleted file of another kind the attributes of that LOOKUP must do.
+func (fs *fileSystem) isJustLookedUp(header *fuse.InHeader) bool {
+	walk := fs.findRepeatedWalk(header.Pid)
+	return walk != nil && walk.lastNodeID.CompareAndSwap(header.NodeId, 0)
 }
 
 // toWalkStatus is toStatus for a request of a path walk.
@@ -122,6 +131,7 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 		if isReplacedError(err) {
 			return err
 		}
+		walk.lastNodeID.Store(attributes.FileID)
 	}
 	if err := fs.dropOverwrittenPages(&attributes); err != nil {
 		return err
