@@ -12,43 +12,11 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 // lockPollInterval limits the wait for a notification, which a restart or a broken connection can lose.
 const lockPollInterval = 200 * time.Millisecond
-
-// LockType is the type of an advisory byte-range lock.
-type LockType int
-
-// Read locks conflict only with write locks.
-const (
-	ReadLock LockType = iota
-	WriteLock
-)
-
-// Lock describes a byte-range lock with the semantics of fcntl(2).
-type Lock struct {
-	// Owner is any number. Locks of different owners conflict, also within one
-	// client. A lock replaces its owner's other locks in the range.
-	Owner uint64
-	Type  LockType
-	// A Length of 0 extends to the end of the file, however it grows.
-	Offset, Length uint64
-}
-
-func (t LockType) toWire() nfs4.LockType {
-	if t == WriteLock {
-		return nfs4.LockWrite
-	}
-	return nfs4.LockRead
-}
-
-func (t LockType) toBlockingWire() nfs4.LockType {
-	if t == WriteLock {
-		return nfs4.LockWriteBlocking
-	}
-	return nfs4.LockReadBlocking
-}
 
 // lockOwner holds the locks of one owner on one file.
 type lockOwner struct {
@@ -56,7 +24,7 @@ type lockOwner struct {
 	file *File
 	// stateID has sequence 0, which stands for the current one.
 	stateID nfs4.StateID
-	ranges  lockRanges
+	ranges  rangelock.Set
 }
 
 // lockState holds a file's locks. Requests that change them run one at a time.
@@ -88,9 +56,9 @@ func (s *fileState) awaitLockNotification(ctx context.Context, previousCount uin
 	return ctx.Err()
 }
 
-// settleBeforeReclaim gives up what the request in progress may already have
+// applyPendingRelease gives up what the request in progress may already have
 // released. Reclaiming that could conflict with the lock of the next holder.
-func (l *lockState) settleBeforeReclaim() {
+func (l *lockState) applyPendingRelease() {
 	if l.weaken != nil {
 		l.weaken()
 		l.weaken = nil
@@ -116,9 +84,9 @@ func encodeLockOwner(clientID nfs4.ClientID, ownerID uint64) nfs4.StateOwner {
 }
 
 // newLockArgs requires state.mutex.
-func (f *File) newLockArgs(clientID nfs4.ClientID, ownerID uint64, locked lockRange) *nfs4.LockArgs {
+func (f *File) newLockArgs(clientID nfs4.ClientID, ownerID uint64, locked rangelock.Lock) *nfs4.LockArgs {
 	return &nfs4.LockArgs{
-		Type: locked.lockType.toWire(), Offset: locked.offset, Length: locked.getWireLength(),
+		Type: getLockType(locked).toWire(), Offset: locked.First, Length: locked.GetLength(),
 		IsNewOwner: true, StateID: f.stateID, Owner: encodeLockOwner(clientID, ownerID),
 	}
 }
@@ -132,7 +100,7 @@ func (f *File) TestLock(ctx context.Context, lock Lock) (conflict Lock, hasConfl
 	err = f.state.client.session.Call(ctx, nfs4client.Request{Credential: f.credential, Build: func(compound *nfs4client.Compound) {
 		compound.Add(&f.state.putFH, nil)
 		compound.Add(&nfs4.LockTestArgs{
-			Type: lock.Type.toWire(), Offset: lock.Offset, Length: newLockRange(lock).getWireLength(),
+			Type: lock.Type.toWire(), Offset: lock.Offset, Length: lock.toRangeLock().GetLength(),
 			Owner: encodeLockOwner(compound.ClientID, lock.Owner),
 		}, &result)
 	}})
@@ -191,7 +159,7 @@ func (f *File) Unlock(ctx context.Context, lock Lock) error {
 // changeLocks runs request exclusively. Once begun, request completes even if ctx
 // ends, so that the client's record of its locks stays equal to the server's. If it
 // then succeeds, undo, which may be nil, receives the owner's earlier ranges.
-func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) error, undo func(Lock, lockRanges) error) error {
+func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) error, undo func(Lock, rangelock.Set) error) error {
 	if lock.Offset == math.MaxUint64 {
 		return syscall.EINVAL
 	}
@@ -210,7 +178,7 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 		return err
 	}
 	s.locks.isBusy = true
-	var earlier lockRanges
+	var earlier rangelock.Set
 	if owner := s.locks.ownerByID[lock.Owner]; owner != nil {
 		earlier = owner.ranges
 	}
@@ -237,17 +205,17 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 
 // undoLock gives up what lock has added to the earlier ranges of its owner. A
 // downgrade stays, because another owner may already share the range.
-func (f *File) undoLock(lock Lock, earlier lockRanges) (err error) {
-	locked := newLockRange(lock)
-	added := lockRanges{locked}
+func (f *File) undoLock(lock Lock, earlier rangelock.Set) (err error) {
+	locked := lock.toRangeLock()
+	added := rangelock.Set{locked}
 	for _, held := range earlier {
-		added = added.remove(held)
-		if held.overlaps(locked) && held.lockType == ReadLock && lock.Type == WriteLock {
-			err = errors.Join(err, f.requestLock(held.toLock(lock.Owner), false))
+		added = added.ReplaceRange(held.Range)
+		if held.Overlaps(locked.Range) && !held.IsExclusive && locked.IsExclusive {
+			err = errors.Join(err, f.requestLock(newLock(lock.Owner, held), false))
 		}
 	}
 	for _, part := range added {
-		err = errors.Join(err, f.requestUnlock(part.toLock(lock.Owner)))
+		err = errors.Join(err, f.requestUnlock(newLock(lock.Owner, part)))
 	}
 	return err
 }
@@ -255,11 +223,12 @@ func (f *File) undoLock(lock Lock, earlier lockRanges) (err error) {
 // isLocked reports whether the owner of lock holds any byte of its range.
 func (s *fileState) isLocked(lock Lock) bool {
 	owner := s.locks.ownerByID[lock.Owner]
-	return owner != nil && owner.ranges.overlaps(newLockRange(lock))
+	return owner != nil && owner.ranges.Overlaps(lock.toRangeLock().Range)
 }
 
 func (f *File) requestLock(lock Lock, isBlocking bool) error {
-	s, locked := f.state, newLockRange(lock)
+	s := f.state
+	locked := lock.toRangeLock()
 	if err := f.lockAndCheckAccess(nfs4.ShareAccessBoth); err != nil {
 		return err
 	}
@@ -279,7 +248,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			compound.Add(args, &result)
 			compound.Add(getAttributesArgs, &attributes)
 			if owner := s.locks.ownerByID[lock.Owner]; owner != nil && lock.Type == ReadLock {
-				s.locks.weaken = func() { owner.ranges = owner.ranges.downgrade(locked) }
+				s.locks.weaken = func() { owner.ranges = owner.ranges.DowngradeRange(locked.Range) }
 			}
 		},
 		Apply: func(compound *nfs4client.Compound) {
@@ -293,7 +262,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			if old := s.locks.ownerByID[lock.Owner]; old != nil && old.stateID.Other == result.StateID.Other {
 				owner.ranges = old.ranges
 			}
-			owner.ranges = owner.ranges.add(locked)
+			owner.ranges = owner.ranges.ReplaceRange(locked.Range, locked)
 			if s.locks.ownerByID == nil {
 				s.locks.ownerByID = make(map[uint64]*lockOwner)
 			}
@@ -328,7 +297,8 @@ func (f *File) GetAttributesAtLock(ctx context.Context) (Attributes, error) {
 }
 
 func (f *File) requestUnlock(lock Lock) error {
-	s, unlocked := f.state, newLockRange(lock)
+	s := f.state
+	unlocked := lock.toRangeLock().Range
 	s.mutex.Lock()
 	isLocked, fileErr := s.isLocked(lock), f.err
 	s.mutex.Unlock()
@@ -345,11 +315,11 @@ func (f *File) requestUnlock(lock Lock) error {
 			if owner = s.locks.ownerByID[lock.Owner]; owner == nil {
 				return
 			}
-			s.locks.weaken = func() { owner.ranges = owner.ranges.remove(unlocked) }
+			s.locks.weaken = func() { owner.ranges = owner.ranges.ReplaceRange(unlocked) }
 			compound.Add(&s.putFH, nil)
-			args := &nfs4.UnlockArgs{Type: nfs4.LockWrite, StateID: owner.stateID, Offset: unlocked.offset, Length: unlocked.getWireLength()}
+			args := &nfs4.UnlockArgs{Type: nfs4.LockWrite, StateID: owner.stateID, Offset: unlocked.First, Length: unlocked.GetLength()}
 			compound.Add(args, &nfs4.UnlockResult{})
-			if len(owner.ranges.remove(unlocked)) == 0 {
+			if len(owner.ranges.ReplaceRange(unlocked)) == 0 {
 				compound.Add(&nfs4.FreeStateIDArgs{StateID: owner.stateID}, nil)
 			}
 		},
@@ -360,7 +330,7 @@ func (f *File) requestUnlock(lock Lock) error {
 			if isUnlocked = compound.HasSucceeded(nfs4.OpUnlock); !isUnlocked {
 				return
 			}
-			if owner.ranges = owner.ranges.remove(unlocked); len(owner.ranges) == 0 {
+			if owner.ranges = owner.ranges.ReplaceRange(unlocked); len(owner.ranges) == 0 {
 				delete(s.locks.ownerByID, lock.Owner)
 			}
 		},

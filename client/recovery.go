@@ -7,6 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
@@ -191,7 +192,7 @@ func (s *fileState) loseOpen(file *File) {
 }
 
 func collectLockReclaims(s *fileState, tasks *taskList) {
-	s.locks.settleBeforeReclaim()
+	s.locks.applyPendingRelease()
 	for ownerID, owner := range s.locks.ownerByID {
 		for _, locked := range owner.ranges {
 			tasks.add(owner.file.credential, &lockReclaim{ownerID: ownerID, owner: owner, locked: locked})
@@ -202,7 +203,7 @@ func collectLockReclaims(s *fileState, tasks *taskList) {
 type lockReclaim struct {
 	ownerID uint64
 	owner   *lockOwner
-	locked  lockRange
+	locked  rangelock.Lock
 	result  nfs4.LockResult
 }
 

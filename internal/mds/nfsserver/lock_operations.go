@@ -6,20 +6,21 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 // resolveLock returns the current file and the lock that the arguments describe.
-func (c *compound) resolveLock(lockType nfs4.LockType, offset, length uint64) (object.FileID, openstate.Lock, error) {
+func (c *compound) resolveLock(lockType nfs4.LockType, offset, length uint64) (object.FileID, rangelock.Lock, error) {
 	inode, err := c.getCurrentRegularFile()
 	if err != nil {
-		return 0, openstate.Lock{}, err
+		return 0, rangelock.Lock{}, err
 	}
 	if lockType < nfs4.LockRead || lockType > nfs4.LockWriteBlocking {
-		return 0, openstate.Lock{}, nfs4.ErrInval
+		return 0, rangelock.Lock{}, nfs4.ErrInval
 	}
-	byteRange, err := openstate.NewRange(offset, length)
+	byteRange, err := rangelock.NewRange(offset, length)
 	isExclusive := lockType == nfs4.LockWrite || lockType == nfs4.LockWriteBlocking
-	return inode.ID, openstate.Lock{Range: byteRange, IsExclusive: isExclusive}, err
+	return inode.ID, rangelock.Lock{Range: byteRange, IsExclusive: isExclusive}, err
 }
 
 // describeConflict converts an *openstate.ConflictError to NFS4ERR_DENIED and

@@ -7,6 +7,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 func TestLocksOfOneClientAreLimited(t *testing.T) {
@@ -19,7 +20,7 @@ func TestLocksOfOneClientAreLimited(t *testing.T) {
 	_, err = lockBytes(table, rivalKey, 20, 20, false)
 	require.NoError(t, err)
 
-	_, err = table.Unlock(holderKey, testFile, stateID, Range{})
+	_, err = table.Unlock(holderKey, testFile, stateID, rangelock.Range{})
 	require.NoError(t, err)
 	_, err = lockBytes(table, holderKey, 10, 10, false)
 	require.NoError(t, err)

@@ -7,11 +7,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 // HeldLock describes a lock for operators.
 type HeldLock struct {
-	Lock
+	rangelock.Lock
 	File   object.FileID
 	Client clientstate.Key
 	UID    uint32
@@ -69,7 +70,7 @@ func (f *file) appendLocks(locks []HeldLock, limit int) []HeldLock {
 			for _, lock := range owner.locks[:min(len(owner.locks), limit-len(locks))] {
 				held := HeldLock{Lock: lock, File: f.id, Client: h.client, UID: owner.open.uid}
 				for _, waiter := range f.waiters {
-					if waiter.lock.conflictsWith(lock) && (waiter.client != h.client || waiter.owner != owner.name) {
+					if waiter.lock.ConflictsWith(lock) && (waiter.client != h.client || waiter.owner != owner.name) {
 						held.WaiterCount++
 					}
 				}

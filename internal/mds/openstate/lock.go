@@ -7,6 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 // lockOwner holds the locks of one lock-owner in one file.
@@ -15,7 +16,7 @@ type lockOwner struct {
 	name    string
 	// open is the open that the owner presented last. Closing it releases the locks.
 	open  *open
-	locks lockSet
+	locks rangelock.Set
 }
 
 // LockRequest describes a LOCK. Locks are advisory, and any open permits both
@@ -23,7 +24,7 @@ type lockOwner struct {
 type LockRequest struct {
 	Client clientstate.Key
 	File   object.FileID
-	Lock   Lock
+	Lock   rangelock.Lock
 	// StateID is an open stateid if IsNewOwner, and otherwise a lock stateid.
 	StateID    nfs4.StateID
 	IsNewOwner bool
@@ -38,7 +39,7 @@ type LockRequest struct {
 type ConflictError struct {
 	Client clientstate.Key
 	Owner  string
-	Lock   Lock
+	Lock   rangelock.Lock
 }
 
 func (e *ConflictError) Error() string {
@@ -66,7 +67,7 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 			return nfs4.StateID{}, err
 		}
 	}
-	locks := owner.locks.replaceRange(request.Lock.Range, request.Lock)
+	locks := owner.locks.ReplaceRange(request.Lock.Range, request.Lock)
 	if t.exceedsLockLimit(h, owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
@@ -104,7 +105,7 @@ func (f *file) resolveLockOwner(request LockRequest) (*holder, *lockOwner, *open
 }
 
 // exceedsLockLimit reports whether h or its client would have too many locks if owner had locks.
-func (t *Table) exceedsLockLimit(h *holder, owner *lockOwner, locks lockSet) bool {
+func (t *Table) exceedsLockLimit(h *holder, owner *lockOwner, locks rangelock.Set) bool {
 	growth := len(locks) - len(owner.locks)
 	return growth > 0 &&
 		(h.countLocks()+growth > MaxLockCount || t.ensureIndex(h.client).lockCount.Load()+int64(growth) > MaxClientLockCount)
@@ -130,7 +131,7 @@ func (t *Table) updateLockCount(h *holder) {
 }
 
 // TestLock returns the error that a lock by owner would get now.
-func (t *Table) TestLock(client clientstate.Key, id object.FileID, owner string, lock Lock) error {
+func (t *Table) TestLock(client clientstate.Key, id object.FileID, owner string, lock rangelock.Lock) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	return f.checkLock(client, owner, lock)
@@ -138,18 +139,18 @@ func (t *Table) TestLock(client clientstate.Key, id object.FileID, owner string,
 
 // checkLock returns a *ConflictError if a held lock conflicts with lock, and
 // otherwise NFS4ERR_GRACE if another client's unreclaimed lock does.
-func (f *file) checkLock(client clientstate.Key, ownerName string, lock Lock) error {
+func (f *file) checkLock(client clientstate.Key, ownerName string, lock rangelock.Lock) error {
 	var err error
 	for _, h := range f.recorded {
 		for _, owner := range h.lockOwners {
 			if h.client == client && owner.name == ownerName {
 				continue
 			}
-			if index := slices.IndexFunc(owner.locks, lock.conflictsWith); index >= 0 {
+			if index := slices.IndexFunc(owner.locks, lock.ConflictsWith); index >= 0 {
 				return &ConflictError{Client: h.client, Owner: owner.name, Lock: owner.locks[index]}
 			}
 		}
-		if h.client != client && h.unreclaimed != nil && slices.ContainsFunc(h.unreclaimed.locks, lock.conflictsWith) {
+		if h.client != client && h.unreclaimed != nil && slices.ContainsFunc(h.unreclaimed.locks, lock.ConflictsWith) {
 			err = nfs4.ErrGrace
 		}
 	}
@@ -157,14 +158,14 @@ func (f *file) checkLock(client clientstate.Key, ownerName string, lock Lock) er
 }
 
 // Unlock releases the locks of a lock stateid in byteRange, and returns the new stateid.
-func (t *Table) Unlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, byteRange Range) (nfs4.StateID, error) {
+func (t *Table) Unlock(client clientstate.Key, id object.FileID, stateID nfs4.StateID, byteRange rangelock.Range) (nfs4.StateID, error) {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	h, owner, err := f.findLockOwner(client, stateID)
 	if err != nil {
 		return nfs4.StateID{}, err
 	}
-	locks := owner.locks.replaceRange(byteRange)
+	locks := owner.locks.ReplaceRange(byteRange)
 	if t.exceedsLockLimit(h, owner, locks) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}

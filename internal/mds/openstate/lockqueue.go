@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 type lockWaiter struct {
 	client clientstate.Key
 	owner  string
-	lock   Lock
+	lock   rangelock.Lock
 	// requestTime is that of its latest request.
 	requestTime time.Time
 	// expiry runs from a notification until the next request, and is otherwise nil.
@@ -46,9 +47,9 @@ func (f *file) findWaiter(request LockRequest, owner string) int {
 }
 
 // checkQueue returns a *ConflictError if a waiter before position has precedence over lock.
-func (f *file) checkQueue(position int, lock Lock) error {
+func (f *file) checkQueue(position int, lock rangelock.Lock) error {
 	for _, earlier := range f.waiters[:position] {
-		if earlier.lock.conflictsWith(lock) && f.isGrantable(earlier) {
+		if earlier.lock.ConflictsWith(lock) && f.isGrantable(earlier) {
 			return &ConflictError{Client: earlier.client, Owner: earlier.owner, Lock: earlier.lock}
 		}
 	}

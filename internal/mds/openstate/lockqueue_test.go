@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 type queueFixture struct {
@@ -27,7 +28,7 @@ func (f *queueFixture) NotifyLock(client clientstate.Key, _ object.FileID, _ str
 func (f *queueFixture) tryLock(client clientstate.Key, last uint64, isBlocking bool) bool {
 	stateID, err := f.table.Open(OpenRequest{Client: client, File: testFile, Access: ShareBoth})
 	require.NoError(f.t, err)
-	lock := Lock{Range: Range{Last: last}, IsExclusive: true}
+	lock := rangelock.Lock{Range: rangelock.Range{Last: last}, IsExclusive: true}
 	_, err = f.table.Lock(LockRequest{Client: client, File: testFile, Lock: lock, StateID: stateID, IsNewOwner: true, IsBlocking: isBlocking})
 	return err == nil
 }

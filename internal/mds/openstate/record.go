@@ -8,6 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -21,13 +22,13 @@ const (
 // conflict with another client's plain open or lock. Its locks may overlap.
 type record struct {
 	deny  Share
-	locks []Lock
+	locks []rangelock.Lock
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
 	records.CodeVersion(c, formatversion.Reclaimable)
 	xdr.Uint32(c, &r.deny)
-	xdr.SliceFunc(c, &r.locks, MaxLockCount, func(c *xdr.Codec, lock *Lock) {
+	xdr.SliceFunc(c, &r.locks, MaxLockCount, func(c *xdr.Codec, lock *rangelock.Lock) {
 		xdr.Uint64(c, &lock.First)
 		xdr.Uint64(c, &lock.Last)
 		xdr.Bool(c, &lock.IsExclusive)
@@ -36,8 +37,8 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 
 // coverLock adds lock unless r covers it, and returns false if r is full. A
 // client reclaims an unrecorded lock when the reply to its LOCKU was lost.
-func (r *record) coverLock(lock Lock) bool {
-	if slices.ContainsFunc(r.locks, func(recorded Lock) bool { return recorded.covers(lock) }) {
+func (r *record) coverLock(lock rangelock.Lock) bool {
+	if slices.ContainsFunc(r.locks, func(recorded rangelock.Lock) bool { return recorded.Covers(lock) }) {
 		return true
 	}
 	if len(r.locks) == MaxLockCount {
@@ -63,7 +64,7 @@ func (h *holder) buildRecord() *record {
 	for _, o := range h.opens {
 		deny |= o.deny
 	}
-	var locks []Lock
+	var locks []rangelock.Lock
 	for _, owner := range h.lockOwners {
 		locks = append(locks, owner.locks...)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -49,7 +50,7 @@ func lockBytes(table *Table, client clientstate.Key, first, last uint64, isRecla
 	if err != nil {
 		return stateID, err
 	}
-	lock := Lock{Range: Range{First: first, Last: last}, IsExclusive: true}
+	lock := rangelock.Lock{Range: rangelock.Range{First: first, Last: last}, IsExclusive: true}
 	return table.Lock(LockRequest{Client: client, File: testFile, Lock: lock, StateID: stateID, IsNewOwner: true, IsReclaim: isReclaim})
 }
 
@@ -117,14 +118,14 @@ func TestLockCountIsLimited(t *testing.T) {
 	f := table.lockFile(testFile)
 	for owner := f.holderByClient[holderKey].lockOwners[0]; len(owner.locks) < MaxLockCount; {
 		offset := uint64(4 * len(owner.locks))
-		owner.locks = append(owner.locks, Lock{Range: Range{First: offset, Last: offset}})
+		owner.locks = append(owner.locks, rangelock.Lock{Range: rangelock.Range{First: offset, Last: offset}})
 	}
 	table.unlockFile(f)
 
 	_, err = lockBytes(table, holderKey, 1<<40, 1<<40, false)
 	require.ErrorIs(t, err, nfs4.ErrNoSpc)
-	_, err = table.Unlock(holderKey, testFile, stateID, Range{First: 1, Last: 1})
+	_, err = table.Unlock(holderKey, testFile, stateID, rangelock.Range{First: 1, Last: 1})
 	require.ErrorIs(t, err, nfs4.ErrNoSpc, "a split adds a lock")
-	_, err = table.Unlock(holderKey, testFile, stateID, Range{First: 0, Last: 2})
+	_, err = table.Unlock(holderKey, testFile, stateID, rangelock.Range{First: 0, Last: 2})
 	require.NoError(t, err)
 }

@@ -1,4 +1,4 @@
-package openstate
+package rangelock
 
 import (
 	"math"
@@ -14,7 +14,7 @@ func TestLockSetMatchesPerByteModel(t *testing.T) {
 	const byteCount = 12
 	rapid.Check(t, func(t *rapid.T) {
 		base := rapid.SampledFrom([]uint64{0, math.MaxUint64 - byteCount + 1}).Draw(t, "base")
-		var locks lockSet
+		var locks Set
 		isExclusiveByIndex := map[uint64]bool{}
 		for range 20 {
 			first := rapid.Uint64Range(0, byteCount-1).Draw(t, "first")
@@ -27,12 +27,12 @@ func TestLockSetMatchesPerByteModel(t *testing.T) {
 				}
 			}
 			if isUnlock {
-				locks = locks.replaceRange(lock.Range)
+				locks = locks.ReplaceRange(lock.Range)
 			} else {
-				locks = locks.replaceRange(lock.Range, lock)
+				locks = locks.ReplaceRange(lock.Range, lock)
 			}
 
-			expected := lockSet{}
+			expected := Set{}
 			for index := range uint64(byteCount) {
 				isExclusive, isLocked := isExclusiveByIndex[index]
 				wasExclusive, wasLocked := isExclusiveByIndex[index-1]

@@ -1,7 +1,10 @@
-package openstate
+// Package rangelock computes the byte ranges that an owner holds after its locks and unlocks.
+// The metadata server and the client share it, so that a client reclaims exactly what it was granted.
+package rangelock
 
 import (
 	"math"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -31,7 +34,8 @@ func (r Range) GetLength() uint64 {
 	return r.Last - r.First + 1
 }
 
-func (r Range) overlaps(other Range) bool { return r.First <= other.Last && other.First <= r.Last }
+// Overlaps reports whether r and other share a byte.
+func (r Range) Overlaps(other Range) bool { return r.First <= other.Last && other.First <= r.Last }
 
 // Lock is a shared or exclusive lock of a byte range.
 type Lock struct {
@@ -39,22 +43,24 @@ type Lock struct {
 	IsExclusive bool
 }
 
-func (l Lock) conflictsWith(other Lock) bool {
-	return (l.IsExclusive || other.IsExclusive) && l.overlaps(other.Range)
+// ConflictsWith reports whether different owners cannot hold l and other together.
+func (l Lock) ConflictsWith(other Lock) bool {
+	return (l.IsExclusive || other.IsExclusive) && l.Overlaps(other.Range)
 }
 
-func (l Lock) covers(other Lock) bool {
+// Covers reports whether l has every byte of other, and is at least as exclusive.
+func (l Lock) Covers(other Lock) bool {
 	return (l.IsExclusive || !other.IsExclusive) && l.First <= other.First && other.Last <= l.Last
 }
 
-// lockSet holds the locks of one owner with POSIX semantics: they are sorted
+// Set holds the locks of one owner with POSIX semantics: they are sorted
 // and disjoint, and adjacent locks differ in type. It is immutable.
-type lockSet []Lock
+type Set []Lock
 
-// replaceRange returns s with the locks in r removed, splitting those that
+// ReplaceRange returns s with the locks in r removed, splitting those that
 // cross its ends, and with the replacement, if any, in their position.
-func (s lockSet) replaceRange(r Range, replacement ...Lock) lockSet {
-	result := make(lockSet, 0, len(s)+2)
+func (s Set) ReplaceRange(r Range, replacement ...Lock) Set {
+	result := make(Set, 0, len(s)+2)
 	for _, lock := range s {
 		if lock.First < r.First {
 			lock.Last = min(lock.Last, r.First-1)
@@ -73,7 +79,24 @@ func (s lockSet) replaceRange(r Range, replacement ...Lock) lockSet {
 	return result
 }
 
-func (s lockSet) appendMerged(lock Lock) lockSet {
+// Overlaps reports whether s holds a byte of r.
+func (s Set) Overlaps(r Range) bool {
+	return slices.ContainsFunc(s, func(held Lock) bool { return held.Overlaps(r) })
+}
+
+// DowngradeRange returns s with shared locks on the bytes of r that it holds.
+func (s Set) DowngradeRange(r Range) Set {
+	result := s
+	for _, held := range s {
+		if held.Overlaps(r) {
+			part := Range{First: max(held.First, r.First), Last: min(held.Last, r.Last)}
+			result = result.ReplaceRange(part, Lock{Range: part})
+		}
+	}
+	return result
+}
+
+func (s Set) appendMerged(lock Lock) Set {
 	if last := len(s) - 1; last >= 0 && s[last].IsExclusive == lock.IsExclusive && s[last].Last+1 == lock.First {
 		s[last].Last = lock.Last
 		return s
