@@ -129,7 +129,7 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 	})
 	if err == nil && size != nil {
 		if *size == 0 {
-			m.clearLostFlush(file)
+			m.FlushRecords.ClearLoss(file)
 		}
 		m.awaitRecall(ctx, client, file)
 	}

@@ -105,7 +105,7 @@ func (m *Manager) watchMark(entry *filestate.Entry, client clientstate.Key, mark
 
 func (m *Manager) removeMark(entry *filestate.Entry, client clientstate.Key) {
 	if entry.Barrier.Marks[client].Suspect == nil {
-		m.deleteStoredMark(entry.File.ID, client)
+		m.FlushRecords.DeleteMark(entry.File.ID, client)
 	}
 	delete(entry.Barrier.Marks, client)
 	entry.WakeWaiters()
@@ -150,7 +150,7 @@ func (m *Manager) examineSuspect(entry *filestate.Entry, client clientstate.Key,
 		}
 	}
 	if isCurrent() && mark.Suspect == nil && (mark.IsWriterLost || !m.Sessions.HasClient(client)) {
-		m.recordLostFlush(entry.File.ID)
+		m.FlushRecords.RecordLoss(entry.File.ID)
 		m.removeMark(entry, client)
 	}
 	return isCurrent()
@@ -185,7 +185,7 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	case isClosed:
 		m.closeMark(entry, client)
 	case mark.HasExceededPauseLimit():
-		m.recordLostFlush(file)
+		m.FlushRecords.RecordLoss(file)
 		m.removeMark(entry, client)
 	case isDue && !isRunning:
 		// A host that resumes needs time to start its write-back.

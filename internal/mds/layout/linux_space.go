@@ -38,7 +38,7 @@ func (m *Manager) recordFlushResult(entry *filestate.Entry, client clientstate.K
 // recordDiscardedPages records a loss if client is marked, because no program may be left to get the error.
 func (m *Manager) recordDiscardedPages(entry *filestate.Entry, client clientstate.Key) {
 	if mark := entry.Barrier.Marks[client]; mark != nil && mark.Suspect == nil {
-		m.recordLostFlush(entry.File.ID)
+		m.FlushRecords.RecordLoss(entry.File.ID)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -76,10 +77,8 @@ type Manager struct {
 	// readRotation spreads the first readers of files over the mirrors.
 	readRotation atomic.Uint32
 	hotFiles     hotFiles
-	// storedMarks holds the layoutKey of each durable flushbarrier.Mark, and
-	// lostFlushes the object.FileID of each file whose mark ended without a write-back.
-	storedMarks sync.Map
-	lostFlushes sync.Map
+	// FlushRecords is changed only by the Manager, with the file's entry locked.
+	FlushRecords *flushrecords.Table
 	// opens is valid once opensAttached is closed.
 	opens         Opens
 	opensAttached chan struct{}
@@ -103,6 +102,7 @@ type Counters struct {
 // New returns a Manager that must not be used before LoadFiles has returned. Its recalls end with ctx.
 func New(ctx context.Context, config Config) *Manager {
 	m := &Manager{Config: config, ctx: ctx, opensAttached: make(chan struct{}), hotFiles: hotFiles{byID: map[object.FileID]*hotFile{}}}
+	m.FlushRecords = flushrecords.NewTable(config.Leader, config.Logger)
 	config.Files.SetObserver(m.applyEffects)
 	return m
 }

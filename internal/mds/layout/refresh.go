@@ -25,7 +25,7 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	var err error
 	entry := m.Files.LockIfActive(file)
 	// A dead writer's file is inactive while its repair waits for a server, and its size may be unknown.
-	if entry == nil && m.HasLostFlush(file) {
+	if entry == nil && m.FlushRecords.HasLoss(file) {
 		entry, err = m.Files.Lock(file)
 	}
 	if err != nil || entry == nil {

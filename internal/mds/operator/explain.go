@@ -58,7 +58,7 @@ func (b *Backend) describeState(entry *filestate.Entry) string {
 		return "intent"
 	case file.IsUnverified:
 		return "unverified"
-	case b.Layouts.HasLostFlush(file.ID):
+	case b.Layouts.FlushRecords.HasLoss(file.ID):
 		return "incomplete"
 	case len(entry.Barrier.Marks) > 0:
 		return "awaiting flush"

@@ -11,7 +11,7 @@ import (
 const maxListedFlushCount = 1000
 
 func (b *Backend) addInterruptedFlushes(status *admin.Status) {
-	pending, lost := b.Layouts.ListInterruptedFlushes()
+	pending, lost := b.Layouts.FlushRecords.ListFiles()
 	status.InterruptedFlushCount = len(pending)
 	status.LostFlushCount = len(lost)
 	files := slices.Concat(lost, pending)

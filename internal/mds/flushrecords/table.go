@@ -1,0 +1,158 @@
+// Package flushrecords stores the interrupted flushes of Linux hosts, so that a restart
+// forgets none. Package flushbarrier decides when one begins and ends.
+package flushrecords
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
+
+// Table holds the confirmed marks, and the losses: the files whose mark ended without a write-back.
+// It is safe for concurrent use, but its user serializes the changes that concern one file.
+//
+// Invariant: after Load, marks and losses have exactly the keys of the submitted records.
+type Table struct {
+	leader *metastore.Leader
+	logger *slog.Logger
+	// marks is a set of markKey, and losses a set of object.FileID.
+	marks  sync.Map
+	losses sync.Map
+}
+
+type markKey struct {
+	file   object.FileID
+	client clientstate.Key
+}
+
+func (k markKey) encode() []byte {
+	return records.MakeKey(records.PrefixInterruptedFlush, uint64(k.file), uint64(k.client))
+}
+
+func makeLossKey(file object.FileID) []byte {
+	return records.MakeKey(records.PrefixLostFlush, uint64(file))
+}
+
+// emptyValue is the value of a record whose key says everything.
+var emptyValue = xdr.Func(func(*xdr.Codec) {})
+
+// NewTable returns a Table that is empty until Load.
+func NewTable(leader *metastore.Leader, logger *slog.Logger) *Table {
+	return &Table{leader: leader, logger: logger}
+}
+
+// StoreMark adds or replaces the record of the mark of client on file.
+func (t *Table) StoreMark(file object.FileID, client clientstate.Key, checkpoint flushbarrier.Checkpoint) {
+	key := markKey{file, client}
+	records.Set(t.leader, key.encode(), &checkpoint)
+	if _, isKnown := t.marks.Swap(key, nil); !isKnown {
+		t.logger.Info("a flush of a Linux host was interrupted", "file", file, "client", client)
+	}
+}
+
+// DeleteMark undoes StoreMark.
+func (t *Table) DeleteMark(file object.FileID, client clientstate.Key) {
+	key := markKey{file, client}
+	records.Delete(t.leader, key.encode())
+	t.marks.Delete(key)
+}
+
+// RecordLoss records that file may lack data for which a close has succeeded.
+func (t *Table) RecordLoss(file object.FileID) {
+	if _, isKnown := t.losses.Swap(file, nil); !isKnown {
+		t.logger.Warn("a Linux host cannot repeat an interrupted flush", "file", file)
+		records.Set(t.leader, makeLossKey(file), emptyValue)
+	}
+}
+
+// HasLoss reports whether RecordLoss applies to file.
+func (t *Table) HasLoss(file object.FileID) bool {
+	_, isLost := t.losses.Load(file)
+	return isLost
+}
+
+// ClearLoss undoes RecordLoss for a file whose content has been discarded.
+func (t *Table) ClearLoss(file object.FileID) {
+	if _, isKnown := t.losses.LoadAndDelete(file); isKnown {
+		records.Delete(t.leader, makeLossKey(file))
+	}
+}
+
+// ListFiles returns the files that wait for the write-back of a Linux
+// host, and those whose write-back will not come. Both lists are sorted.
+func (t *Table) ListFiles() (pending, lost []object.FileID) {
+	for key := range t.marks.Range {
+		pending = append(pending, key.(markKey).file)
+	}
+	for key := range t.losses.Range {
+		lost = append(lost, key.(object.FileID))
+	}
+	slices.Sort(pending)
+	slices.Sort(lost)
+	return slices.Compact(pending), lost
+}
+
+// Load reads the records of earlier terms. It calls checkFile for each loss and restoreMark for each mark.
+// A crash can leave the record of a deleted file. For that they return ESTALE, and the record is removed.
+func (t *Table) Load(checkFile func(object.FileID) error, restoreMark func(object.FileID, clientstate.Key, flushbarrier.Checkpoint) error) error {
+	if err := t.loadLosses(checkFile); err != nil {
+		return err
+	}
+	return t.loadMarks(restoreMark)
+}
+
+func (t *Table) loadLosses(checkFile func(object.FileID) error) error {
+	var files []object.FileID
+	if err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixLostFlush), nil, func(key, _ []byte) bool {
+		files = append(files, object.FileID(records.GetKeyField(key, 0)))
+		return true
+	}); err != nil {
+		return err
+	}
+	for _, file := range files {
+		t.losses.Store(file, nil)
+		if err := checkFile(file); errors.Is(err, syscall.ESTALE) {
+			t.ClearLoss(file)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadMarks cannot use records.ScanValues, because a checkpoint is stored without a version.
+func (t *Table) loadMarks(restoreMark func(object.FileID, clientstate.Key, flushbarrier.Checkpoint) error) error {
+	var keys []markKey
+	var values [][]byte
+	if err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixInterruptedFlush), nil, func(key, value []byte) bool {
+		keys = append(keys, markKey{object.FileID(records.GetKeyField(key, 0)), clientstate.Key(records.GetKeyField(key, 1))})
+		values = append(values, slices.Clone(value))
+		return true
+	}); err != nil {
+		return err
+	}
+	for index, key := range keys {
+		var checkpoint flushbarrier.Checkpoint
+		if err := xdr.Unmarshal(values[index], &checkpoint); err != nil {
+			return fmt.Errorf("mark of client %x on file %d: %w", key.client, key.file, err)
+		}
+		// A restored mark can end at once, so its key must be present before.
+		t.marks.Store(key, nil)
+		if err := restoreMark(key.file, key.client, checkpoint); errors.Is(err, syscall.ESTALE) {
+			t.DeleteMark(key.file, key.client)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
