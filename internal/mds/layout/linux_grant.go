@@ -2,7 +2,6 @@ package layout
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"sync"
 	"time"
@@ -21,9 +20,6 @@ const (
 	// unlimitedHold protects a grant from waiters until watchWriter ends the hold.
 	unlimitedHold = 100 * 365 * 24 * time.Hour
 )
-
-// errFlushInterrupted takes a request out of the queue of waiters, where it would delay the write-back.
-var errFlushInterrupted = errors.New("a flush of the file was interrupted")
 
 // beginLinuxGrant returns the record of a grant to a Linux host, and states its policy in body.
 func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key, granted recovery.Grant, isForFlush bool, body *nfs4.FlexFilesLayout) *flushbarrier.Grant {
@@ -84,129 +80,4 @@ func (m *Manager) queryFlush(entry *filestate.Entry, grant *flushbarrier.Grant) 
 	}
 	queries.Wait()
 	return mirrors
-}
-
-// sleepUnlocked unlocks entry for duration, and reports whether the term and the file still exist.
-func (m *Manager) sleepUnlocked(entry *filestate.Entry, duration time.Duration) bool {
-	m.Files.Suspend(entry)
-	time.Sleep(duration)
-	m.Files.Resume(entry)
-	return m.ctx.Err() == nil && !entry.IsDeleted()
-}
-
-// awaitChange is awaitGrant for a write or a truncate of client. It first waits for interrupted
-// flushes, and avoids causing one. waiter is client, ServerWriter or AttributeWaiter.
-func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
-	isWrite := waiter != recovery.AttributeWaiter
-	if isWrite && entry.Barrier.Marks[client] != nil {
-		entry.Barrier.RecordWriteRequest(time.Now(), client)
-	}
-	err := m.queueChange(ctx, entry, client, waiter, attempt)
-	if err != nil && isWrite {
-		entry.Barrier.PostponeMark(time.Now(), client)
-	}
-	return err
-}
-
-func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
-	barrier := &entry.Barrier
-	// A host's late write would also undo its own truncate.
-	isBehindOwnMark := func() bool { return waiter == recovery.AttributeWaiter && barrier.Marks[client] != nil }
-	// A writer that was admitted before the marks must finish first. After the write-back it would have to discard its writes.
-	isContinuing := func() bool {
-		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
-	}
-	isBlocked := func() bool { return barrier.IsBlocking(client) && !isContinuing() || isBehindOwnMark() }
-	if err := m.awaitMarks(ctx, entry, client, isBlocked); err != nil {
-		return err
-	}
-	entry.ChangeCount++
-	err := m.awaitGrant(ctx, entry, waiter, func() error {
-		if isBlocked() {
-			return errFlushInterrupted
-		}
-		if intent := entry.File.Intent; intent.SavesWithoutCommit && intent.Client != client {
-			m.deferRecall(entry)
-		} else if intent.SavesWithoutCommit && waiter != client {
-			// The holder's own request follows its flush, or is part of it.
-			entry.File.EndExtendedHold()
-			m.Scheduler.Schedule(entry)
-		}
-		return attempt()
-	})
-	entry.ChangeCount--
-	if errors.Is(err, errFlushInterrupted) {
-		return recovery.ErrMustWait
-	}
-	return err
-}
-
-// deferRecall recalls the Linux host that holds the intent when that is least likely to interrupt a flush.
-func (m *Manager) deferRecall(entry *filestate.Entry) {
-	writer := entry.File.Intent.Client
-	layout := entry.Layouts[writer]
-	if layout == nil || layout.LinuxGrant == nil || layout.IsRecallDeferred {
-		return
-	}
-	layout.IsRecallDeferred = true
-	m.startTask(entry, func() {
-		m.watchWriter(entry, writer, layout)
-		layout.IsRecallDeferred = false
-	})
-}
-
-// startTask runs task on another goroutine, with entry locked.
-func (m *Manager) startTask(entry *filestate.Entry, task func()) {
-	m.Files.Pin(entry)
-	go func() {
-		m.Files.Resume(entry)
-		defer m.Files.Unlock(entry)
-		task()
-	}()
-}
-
-func isRecallNeeded(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) bool {
-	return entry.Layouts[writer] == layout && layout.HasWrite && entry.File.IsHeldBy(writer) &&
-		(entry.ChangeCount > 0 || layout.LinuxGrant.Policy == object.FailAllWrites)
-}
-
-func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {
-	for isRecallNeeded(entry, writer, layout) {
-		grant := layout.LinuxGrant
-		mirrors := m.queryFlush(entry, grant)
-		if isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors)) {
-			m.recallWriter(entry, writer, layout)
-			return
-		}
-		if !m.sleepUnlocked(entry, flushPollInterval) {
-			return
-		}
-	}
-}
-
-// recallWriter starts the recall, and lets the file's plan revoke a writer that ignores it.
-func (m *Manager) recallWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {
-	m.startRecall(entry, writer, layout)
-	if entry.File.EndExtendedHold() {
-		m.Scheduler.Schedule(entry)
-	}
-}
-
-// recallDuringCommit sends a deferred recall while writer waits for the reply to its LAYOUTCOMMIT.
-// A program in fsync starts no flush, so a writer that syncs every write need not become idle.
-func (m *Manager) recallDuringCommit(entry *filestate.Entry, writer clientstate.Key) {
-	layout := entry.Layouts[writer]
-	if layout == nil || !layout.IsRecallDeferred {
-		return
-	}
-	if m.queryFlush(entry, layout.LinuxGrant).HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
-		return
-	}
-	m.recallWriter(entry, writer, layout)
-	m.Files.Suspend(entry)
-	defer m.Files.Resume(entry)
-	select {
-	case <-layout.RecallAnswered:
-	case <-time.After(holdTimeout):
-	}
 }

@@ -53,10 +53,3 @@ func (m *Manager) deleteFlushRecords(entry *filestate.Entry) {
 	}
 	m.FlushRecords.ClearLoss(entry.File.ID)
 }
-
-// RunFlushChecks ends marks and adapts the policy of Linux layouts, until the term ends.
-func (m *Manager) RunFlushChecks(opens Opens) {
-	m.opens = opens
-	close(m.opensAttached)
-	m.watchSpareSpace()
-}

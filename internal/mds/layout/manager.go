@@ -174,6 +174,24 @@ func (m *Manager) unlock(entry *filestate.Entry) {
 	m.Files.Unlock(entry)
 }
 
+// sleepUnlocked unlocks entry for duration, and reports whether the term and the file still exist.
+func (m *Manager) sleepUnlocked(entry *filestate.Entry, duration time.Duration) bool {
+	m.Files.Suspend(entry)
+	time.Sleep(duration)
+	m.Files.Resume(entry)
+	return m.ctx.Err() == nil && !entry.IsDeleted()
+}
+
+// startTask runs task on another goroutine, with entry locked.
+func (m *Manager) startTask(entry *filestate.Entry, task func()) {
+	m.Files.Pin(entry)
+	go func() {
+		m.Files.Resume(entry)
+		defer m.Files.Unlock(entry)
+		task()
+	}()
+}
+
 // retryUntilAvailable calls attempt, with entry locked, whenever the file or a
 // server has changed, for as long as it returns recovery.ErrMustWait and
 // holdTimeout has not passed. onFirstWait, which may be nil, runs before the first wait.

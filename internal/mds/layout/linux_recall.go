@@ -1,0 +1,69 @@
+package layout
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// deferRecall recalls the Linux host that holds the intent when that is least likely to interrupt a flush.
+func (m *Manager) deferRecall(entry *filestate.Entry) {
+	writer := entry.File.Intent.Client
+	layout := entry.Layouts[writer]
+	if layout == nil || layout.LinuxGrant == nil || layout.IsRecallDeferred {
+		return
+	}
+	layout.IsRecallDeferred = true
+	m.startTask(entry, func() {
+		m.watchWriter(entry, writer, layout)
+		layout.IsRecallDeferred = false
+	})
+}
+
+func isRecallNeeded(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) bool {
+	return entry.Layouts[writer] == layout && layout.HasWrite && entry.File.IsHeldBy(writer) &&
+		(entry.ChangeCount > 0 || layout.LinuxGrant.Policy == object.FailAllWrites)
+}
+
+func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {
+	for isRecallNeeded(entry, writer, layout) {
+		grant := layout.LinuxGrant
+		mirrors := m.queryFlush(entry, grant)
+		if isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors)) {
+			m.recallWriter(entry, writer, layout)
+			return
+		}
+		if !m.sleepUnlocked(entry, flushPollInterval) {
+			return
+		}
+	}
+}
+
+// recallWriter starts the recall, and lets the file's plan revoke a writer that ignores it.
+func (m *Manager) recallWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {
+	m.startRecall(entry, writer, layout)
+	if entry.File.EndExtendedHold() {
+		m.Scheduler.Schedule(entry)
+	}
+}
+
+// recallDuringCommit sends a deferred recall while writer waits for the reply to its LAYOUTCOMMIT.
+// A program in fsync starts no flush, so a writer that syncs every write need not become idle.
+func (m *Manager) recallDuringCommit(entry *filestate.Entry, writer clientstate.Key) {
+	layout := entry.Layouts[writer]
+	if layout == nil || !layout.IsRecallDeferred {
+		return
+	}
+	if m.queryFlush(entry, layout.LinuxGrant).HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
+		return
+	}
+	m.recallWriter(entry, writer, layout)
+	m.Files.Suspend(entry)
+	defer m.Files.Resume(entry)
+	select {
+	case <-layout.RecallAnswered:
+	case <-time.After(holdTimeout):
+	}
+}
