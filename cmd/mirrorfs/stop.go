@@ -51,7 +51,7 @@ A host stands for all its nodes, and a member ID for that member alone. The chec
 			return err
 		}),
 	}
-	command.Flags().DurationVar(&waitDuration, "wait", 0, "how long to repeat a check that fails")
+	command.Flags().DurationVar(&waitDuration, "wait", 2*time.Second, "how long to repeat a check that fails, as it does while a busy member lags")
 	return command
 }
 

@@ -74,7 +74,7 @@ func TestOneDiskStopsAloneAndHostNameSelectsAllDisks(t *testing.T) {
 	for index := range fileCount {
 		require.NoError(t, files.WriteFile(s.newContext(), fmt.Sprint("/file", index), fmt.Append(nil, index), 0o644))
 	}
-	output, err := s.runCommand("ok-to-stop", "a")
+	output, err := s.runCommand("ok-to-stop", "a", "--wait", "1 min")
 	require.NoError(t, err, output)
 	require.Contains(t, output, "Writes will wait")
 
