@@ -143,7 +143,8 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 		open.adjustOpenCounts(-1)
 		return errors.Join(err, open.file.CloseContext(ctx))
 	}
-	if !open.isWritable && !open.node.mayHavePages.Load() {
+	// A close during a prefetch rules out the reuse of its open, so a file that nobody reads is prefetched only once.
+	if !open.isWritable && !open.node.wasFetched.Swap(true) {
 		open.file.PrefetchSmallFile()
 	}
 	open.isFlushExpected.Store(true)
@@ -163,7 +164,7 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	requested := newByteRange(in.Offset, int(in.Size))
 	if fillsPages {
 		open.node.wasCached.Store(true)
-		open.node.mayHavePages.Store(true)
+		open.node.wasFetched.Store(true)
 		open.node.pages.beginFill(requested)
 	}
 	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))

@@ -74,7 +74,7 @@ func (fs *fileSystem) dropStaleCache(n *node, change uint64) error {
 	if !n.isStale.Swap(false) {
 		return nil
 	}
-	n.mayHavePages.Store(false)
+	n.wasFetched.Store(false)
 	err := fs.invalidate(n, 0, 0)
 	if err != nil {
 		n.isStale.Store(true)

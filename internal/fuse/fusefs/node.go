@@ -37,8 +37,8 @@ type node struct {
 	cacheMutex   sync.Mutex
 	cachedChange atomic.Uint64
 	isStale      atomic.Bool
-	// mayHavePages is a hint that the kernel has read the file since the last revalidation that dropped its pages.
-	mayHavePages atomic.Bool
+	// wasFetched means that the file was read or prefetched since the last revalidation that dropped its pages.
+	wasFetched atomic.Bool
 	// readerCount counts the opens that can fill the page cache, and
 	// readWriterCount those of them that can dirty it through a mapping.
 	readerCount, readWriterCount atomic.Int32
