@@ -27,6 +27,8 @@ type kernelCache struct {
 	client     *client.Client
 	connection *fusedevice.Connection
 	isEnabled  bool
+	// confirmationMutex lets one of many waiting requests read /proc for all of them.
+	confirmationMutex sync.Mutex
 
 	// mutex may be taken under the lock of the client's cache.
 	mutex      sync.Mutex
@@ -178,6 +180,10 @@ func (k *kernelCache) listUnconfirmed(minAge time.Duration) []kernelcache.Reques
 }
 
 func (k *kernelCache) confirmSleepingThreads() {
+	if !k.confirmationMutex.TryLock() {
+		return
+	}
+	defer k.confirmationMutex.Unlock()
 	for _, request := range k.listUnconfirmed(0) {
 		if readThreadProgress(request.ThreadID).isAtRest() {
 			now := k.lockTracker()
