@@ -111,8 +111,6 @@ def compare_trees(local_tree, cluster):
 def main():
     if len(sys.argv) != 2 or os.path.exists(sys.argv[1]):
         sys.exit(__doc__)
-    # The copy has new mtimes, so its first import must be able to replace the bytecode.
-    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
     directory = Path(sys.argv[1]).resolve()
     cluster = directory / "cluster"
     run_mirrorfs("up", cluster, "--mounts", "1", "--detach")
