@@ -138,9 +138,7 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	// The counts come first, so that a concurrent write drops its pages if the revalidation does not.
 	open.adjustOpenCounts(1)
 	// No further grant follows; see node.acceptsGrant.
-	if open.isWritable {
-		fs.kernelCache.revokeAttributes(open.node.id)
-	}
+	fs.kernelCache.revokeAttributes(open.node.id)
 	if err := fs.revalidate(ctx, open, new(open.file.AttributesAtOpen())); err != nil {
 		open.adjustOpenCounts(-1)
 		return errors.Join(err, open.file.CloseContext(ctx))

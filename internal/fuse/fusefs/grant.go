@@ -62,7 +62,7 @@ func (n *node) acceptsGrant(now kernelcache.Time, attributes *client.Attributes)
 	if known.Mode != attributes.Mode || known.Owner != (fuse.Owner{Uid: attributes.UID, Gid: attributes.GID}) {
 		n.permissionBackoffEnd = now + permissionBackoff
 	}
-	return now >= n.permissionBackoffEnd && n.writerCount.Load() == 0
+	return now >= n.permissionBackoffEnd && !n.isOpen()
 }
 
 // grantEntry returns its timeout.
