@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -97,10 +98,8 @@ func waitUntilCounted(ctx context.Context, operator *admin.Client) ([]admin.Quot
 		if err != nil || !slices.ContainsFunc(quotas, func(quota admin.Quota) bool { return quota.IsCounting }) {
 			return quotas, err
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, quotaPollInterval) {
 			return nil, context.Cause(ctx)
-		case <-time.After(quotaPollInterval):
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
 )
 
@@ -62,10 +63,8 @@ func waitUntilStoppable(ctx context.Context, operator *admin.Client, names []str
 		if verdict.IsSafe || err != nil && !errors.Is(err, admin.ErrUnavailable) || time.Now().After(deadline) {
 			return verdict, err
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, stopCheckInterval) {
 			return verdict, context.Cause(ctx)
-		case <-time.After(stopCheckInterval):
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -149,10 +150,8 @@ func (c *Client) callWithRetries(ctx context.Context, attempt func(address strin
 			return err
 		}
 		if attemptCount%memberCount == 0 {
-			select {
-			case <-ctx.Done():
+			if !contexttime.Sleep(ctx, retryInterval) {
 				return fmt.Errorf("%w: %w", err, ctx.Err())
-			case <-time.After(retryInterval):
 			}
 		}
 	}

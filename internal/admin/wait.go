@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -27,10 +29,8 @@ func (c *Client) WaitForStatus(ctx context.Context, check func(Status) error) (S
 		if lastError == nil || ctx.Err() == nil {
 			lastError = err
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, pollInterval) {
 			return status, fmt.Errorf("%w: %w", context.Cause(ctx), lastError)
-		case <-time.After(pollInterval):
 		}
 	}
 }

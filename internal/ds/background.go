@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -29,7 +31,7 @@ func (s *server) runAnnouncements(ctx context.Context) {
 		return
 	}
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
-	for isRunning := true; isRunning; isRunning = waitForDelay(ctx, announceInterval) {
+	for isRunning := true; isRunning; isRunning = contexttime.Sleep(ctx, announceInterval) {
 		if s.isProbed() {
 			continue
 		}
@@ -46,7 +48,7 @@ func (s *server) runAnnouncements(ctx context.Context) {
 // saves an unchanged state, so that a hung disk shows in the sync latency of an idle DS.
 func (s *server) runStateSaves(ctx context.Context) {
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
-	for waitForDelay(ctx, stateSaveInterval) {
+	for contexttime.Sleep(ctx, stateSaveInterval) {
 		// Until its admission a DS must not advance its sequence number, which
 		// could otherwise catch up with one that a rollback has lost.
 		if !s.admission.isAdmitted() {
@@ -62,7 +64,7 @@ func (s *server) runStateSaves(ctx context.Context) {
 // marks damaged blocks, and probes report their objects.
 func (s *server) runScrub(ctx context.Context) {
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
-	for stepBytes := uint64(scrubStepBytes); waitForDelay(ctx, s.computeScrubDelay(stepBytes)); {
+	for stepBytes := uint64(scrubStepBytes); contexttime.Sleep(ctx, s.computeScrubDelay(stepBytes)); {
 		if !s.admission.isAdmitted() {
 			continue
 		}

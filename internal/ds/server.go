@@ -22,6 +22,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/sequencewitness"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -199,18 +200,8 @@ func (s *server) acceptConnections(
 			return err
 		default:
 			s.config.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
-			waitForDelay(ctx, acceptRetryDelay)
+			contexttime.Sleep(ctx, acceptRetryDelay)
 		}
-	}
-}
-
-// waitForDelay returns false if ctx ends first.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -151,10 +152,7 @@ func (r *Reporter) runSender(ctx context.Context, set *witnessSet, index int) {
 			}
 			client.Close()
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-		}
+		contexttime.Sleep(ctx, retryDelay)
 	}
 }
 

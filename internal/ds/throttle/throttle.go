@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -84,9 +86,7 @@ func (t *Throttle) Acquire(ctx context.Context, request Request) (isAdmitted boo
 		if delay == 0 {
 			return isAdmitted, nil
 		}
-		select {
-		case <-time.After(min(delay, pollInterval)):
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, min(delay, pollInterval)) {
 			return false, context.Cause(ctx)
 		}
 	}

@@ -3,13 +3,13 @@ package layout
 import (
 	"errors"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -44,12 +44,7 @@ func (m *Manager) recordDiscardedPages(entry *filestate.Entry, client clientstat
 
 // watchSpareSpace raises the policy of the existing Linux layouts whenever the spare space ends.
 func (m *Manager) watchSpareSpace() {
-	for hadSpareSpace := true; ; {
-		select {
-		case <-time.After(quotaTick):
-		case <-m.ctx.Done():
-			return
-		}
+	for hadSpareSpace := true; contexttime.Sleep(m.ctx, quotaTick); {
 		hasSpareSpace := m.Registry.HasSpareSpace()
 		if hadSpareSpace && !hasSpareSpace {
 			m.failWritesWithoutSpace()

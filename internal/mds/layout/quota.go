@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -59,12 +60,7 @@ func (s *quotaSchedule) selectFiles(grown []object.FileID) (selected []object.Fi
 func (m *Manager) RunQuotaChecks() {
 	schedule := quotaSchedule{listFiles: m.Files.ListActiveFiles, isDue: m.isQuotaCheckDue}
 	var grown []object.FileID
-	for {
-		select {
-		case <-time.After(quotaTick):
-		case <-m.ctx.Done():
-			return
-		}
+	for contexttime.Sleep(m.ctx, quotaTick) {
 		if m.Namespace.HasByteLimit() {
 			grown = m.chargeFiles(schedule.selectFiles(grown))
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 // maxIOSize limits one READ or WRITE through the metadata server, in bytes.
@@ -112,13 +113,8 @@ func (s *Server) Run(ctx context.Context) {
 
 // runPeriodically calls task until ctx ends, with at least interval between calls.
 func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
-	for {
-		select {
-		case <-time.After(interval):
-			task()
-		case <-ctx.Done():
-			return
-		}
+	for contexttime.Sleep(ctx, interval) {
+		task()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -55,12 +56,7 @@ type witnessKeeper struct {
 // maintainSequenceWitnesses runs until the term ends. Each interval repeats a step that has failed.
 func (s *server) maintainSequenceWitnesses() {
 	keeper := witnessKeeper{server: s}
-	for ctx := s.registry.ctx; ; {
-		select {
-		case <-time.After(assignmentInterval):
-		case <-ctx.Done():
-			return
-		}
+	for ctx := s.registry.ctx; contexttime.Sleep(ctx, assignmentInterval); {
 		if record, _ := s.getRecord(); record.hasUncheckedRun() {
 			keeper.checkPreviousRun(ctx, record)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -35,9 +36,7 @@ func (s *server) callWithTicks(parent context.Context, tickCount int, call func(
 		var hasHostAnswered atomic.Bool
 		silentTickCount := 0
 		for elapsed, remaining := 1, tickCount*congestionFactor; remaining > 0; elapsed++ {
-			select {
-			case <-time.After(probeTick):
-			case <-ctx.Done():
+			if !contexttime.Sleep(ctx, probeTick) {
 				return
 			}
 			s.isOverdue.Store(elapsed >= overdueTickCount)

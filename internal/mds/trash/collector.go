@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -73,7 +74,7 @@ func (c *Collector) Run(ctx context.Context) error {
 			return err
 		}
 		if len(expired) < pageLength {
-			sleep(ctx, checkInterval)
+			contexttime.Sleep(ctx, checkInterval)
 		}
 	}
 	return context.Cause(ctx)
@@ -103,11 +104,4 @@ func (c *Collector) PurgeEntry(entry *namespace.TrashEntry) (isReleased bool, er
 		c.ReleaseFile(orphan)
 	}
 	return orphan != 0, err
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -87,7 +88,7 @@ func (c *Collector) freeSpace(ctx context.Context) error {
 	}
 	if c.purgeTime.Load() != previousPurgeTime {
 		c.Logger.Warn("purged the oldest files of the trash before the end of their retention, because space is short")
-		sleep(ctx, reportDelay)
+		contexttime.Sleep(ctx, reportDelay)
 		// A request from before the report says nothing about what is still missing.
 		c.isSpaceRequested.Store(false)
 	}

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -95,10 +97,7 @@ func (s *Supervisor) superviseChild(ctx context.Context, c *child, fail func(err
 		}
 		if failureCount < maxFailureCount {
 			s.logger.Warn("process exited and will be restarted", "name", c.name, "error", err)
-			select {
-			case <-time.After(restartDelay):
-			case <-ctx.Done():
-			}
+			contexttime.Sleep(ctx, restartDelay)
 			continue
 		}
 		s.logger.Error("process stays stopped until SIGHUP", "name", c.name, "failure_count", failureCount, "error", err)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -127,10 +129,7 @@ func (c *Cluster) WaitUntilStopped(ctx context.Context) {
 		if _, err := os.Stat(c.getRunPath(startedFileName)); errors.Is(err, fs.ErrNotExist) {
 			return
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(supervisionInterval):
-		}
+		contexttime.Sleep(ctx, supervisionInterval)
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
@@ -55,10 +55,8 @@ func (c *Cluster) waitForServers(parentCtx context.Context, servers []Node) erro
 // waitForExit returns an error that describes the first of the nodes to exit, or nil once ctx ends.
 func (c *Cluster) waitForExit(ctx context.Context, nodes []Node) error {
 	for {
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, supervisionInterval) {
 			return nil
-		case <-time.After(supervisionInterval):
 		}
 		stoppedNodes, err := c.filterNodes(nodes, NodeStopped)
 		if err != nil {

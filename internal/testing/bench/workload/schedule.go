@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sort"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 // ClosedLoopDepth is the number of concurrent operations of each client at the maximum rate.
@@ -12,12 +14,10 @@ const ClosedLoopDepth = 4
 
 // SleepUntil returns at deadline, or with the cause of ctx if that ends first.
 func SleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
+	if !contexttime.Sleep(ctx, time.Until(deadline)) {
 		return context.Cause(ctx)
 	}
+	return nil
 }
 
 func (l *Load) runOperation(ctx context.Context, s *stream, scheduledAt time.Time) error {
