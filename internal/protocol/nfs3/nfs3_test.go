@@ -32,10 +32,6 @@ func getSamples() []sample {
 	absent := &reference.PostOpAttr_FALSE{}
 	consistency := reference.WccData{Before: &reference.PreOpAttr_FALSE{}, After: absent}
 	return []sample{
-		{&GetAttrArgs{FileHandle: handle}, &reference.Getattr3args{Object: referenceHandle}},
-		{&GetAttrResult{Attributes: attributes},
-			&reference.Getattr3res_NFS3_OK{Resok: reference.Getattr3resok{ObjAttributes: referenceAttributes}}},
-		{&GetAttrResult{Status: ErrStale}, &reference.Getattr3res_default{Status: reference.NFS3ERR_STALE}},
 		{&ReadArgs{FileHandle: handle, Offset: 1, Count: 2}, &reference.Read3args{File: referenceHandle, Offset: 1, Count: 2}},
 		{&ReadResult{Attributes: &attributes, EOF: true, Data: data}, &reference.Read3res_NFS3_OK{Resok: reference.Read3resok{
 			FileAttributes: &reference.PostOpAttr_TRUE{Attributes: referenceAttributes}, Count: 5, Eof: true, Data: data}}},
@@ -54,13 +50,6 @@ func getSamples() []sample {
 			&reference.Commit3res_NFS3_OK{Resok: reference.Commit3resok{FileWcc: consistency, Verf: verifier}}},
 		{&CommitResult{Status: ErrIO},
 			&reference.Commit3res_default{Status: reference.NFS3ERR_IO, Resfail: reference.Commit3resfail{FileWcc: consistency}}},
-		{&FSInfoArgs{FileHandle: handle}, &reference.Fsinfo3args{Fsroot: referenceHandle}},
-		{&FSInfoResult{
-			MaxReadSize: 1, PreferredReadSize: 2, ReadSizeMultiple: 3, MaxWriteSize: 4, PreferredWriteSize: 5,
-			WriteSizeMultiple: 6, PreferredReadDirSize: 7, MaxFileSize: 8, TimeDelta: Time{Seconds: 9}, Properties: 10,
-		}, &reference.Fsinfo3res_NFS3_OK{Resok: reference.Fsinfo3resok{
-			ObjAttributes: absent, Rtmax: 1, Rtpref: 2, Rtmult: 3, Wtmax: 4, Wtpref: 5, Wtmult: 6, Dtpref: 7,
-			Maxfilesize: 8, TimeDelta: reference.Nfstime3{Seconds: 9}, Properties: 10}}},
 	}
 }
 

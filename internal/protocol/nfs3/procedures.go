@@ -6,28 +6,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// GetAttrArgs holds the arguments of GETATTR.
-type GetAttrArgs struct {
-	FileHandle FileHandle
-}
-
-// CodeXDR implements xdr.Value.
-func (v *GetAttrArgs) CodeXDR(c *xdr.Codec) { v.FileHandle.CodeXDR(c) }
-
-// GetAttrResult is the result of GETATTR.
-type GetAttrResult struct {
-	Status     Status
-	Attributes Attributes // only if Status is OK
-}
-
-// CodeXDR implements xdr.Value.
-func (v *GetAttrResult) CodeXDR(c *xdr.Codec) {
-	xdr.Uint32(c, &v.Status)
-	if v.Status == OK {
-		v.Attributes.CodeXDR(c)
-	}
-}
-
 // ReadArgs holds the arguments of READ.
 type ReadArgs struct {
 	FileHandle FileHandle
@@ -131,50 +109,6 @@ func (v *CommitResult) CodeXDR(c *xdr.Codec) {
 	if v.Status == OK {
 		v.Verifier.CodeXDR(c)
 	}
-}
-
-// FSInfoArgs holds the arguments of FSINFO.
-type FSInfoArgs struct {
-	FileHandle FileHandle
-}
-
-// CodeXDR implements xdr.Value.
-func (v *FSInfoArgs) CodeXDR(c *xdr.Codec) { v.FileHandle.CodeXDR(c) }
-
-// FSInfoResult is the result of FSINFO. The fields from MaxReadSize on are coded only if
-// Status is OK.
-type FSInfoResult struct {
-	Status               Status
-	Attributes           *Attributes
-	MaxReadSize          uint32
-	PreferredReadSize    uint32
-	ReadSizeMultiple     uint32
-	MaxWriteSize         uint32
-	PreferredWriteSize   uint32
-	WriteSizeMultiple    uint32
-	PreferredReadDirSize uint32
-	MaxFileSize          uint64
-	TimeDelta            Time
-	Properties           uint32
-}
-
-// CodeXDR implements xdr.Value.
-func (v *FSInfoResult) CodeXDR(c *xdr.Codec) {
-	xdr.Uint32(c, &v.Status)
-	xdr.Optional(c, &v.Attributes)
-	if v.Status != OK {
-		return
-	}
-	xdr.Uint32(c, &v.MaxReadSize)
-	xdr.Uint32(c, &v.PreferredReadSize)
-	xdr.Uint32(c, &v.ReadSizeMultiple)
-	xdr.Uint32(c, &v.MaxWriteSize)
-	xdr.Uint32(c, &v.PreferredWriteSize)
-	xdr.Uint32(c, &v.WriteSizeMultiple)
-	xdr.Uint32(c, &v.PreferredReadDirSize)
-	xdr.Uint64(c, &v.MaxFileSize)
-	v.TimeDelta.CodeXDR(c)
-	xdr.Uint32(c, &v.Properties)
 }
 
 // codeData codes a payload whose length the message also states as count.

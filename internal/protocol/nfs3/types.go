@@ -16,7 +16,6 @@ const (
 	ProcedureGetAttr = 1
 	ProcedureRead    = 6
 	ProcedureWrite   = 7
-	ProcedureFSInfo  = 19
 	ProcedureCommit  = 21
 )
 
