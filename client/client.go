@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -43,7 +44,7 @@ type Client struct {
 	cache           *metadataCache
 	files           fileTable
 	devices         deviceCache
-	unsavedMemory   memoryBudget
+	unsavedMemory   writeback.Budget
 	readAheadMemory *semaphore.Weighted
 	openCount       atomic.Uint64
 }
@@ -69,7 +70,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		credential:      options.Credentials.toWire(),
 		trace:           options.Trace,
 		logger:          options.Logger,
-		unsavedMemory:   memoryBudget{limit: options.MaxUnsavedBytes},
+		unsavedMemory:   writeback.Budget{LimitBytes: options.MaxUnsavedBytes},
 		readAheadMemory: semaphore.NewWeighted(maxReadAheadPerClient),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

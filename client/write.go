@@ -148,7 +148,7 @@ func (f *File) awaitWriteGrant(ctx context.Context, needsSize bool) error {
 func (s *fileState) awaitMemory(ctx context.Context, byteCount int) error {
 	budget, log := &s.client.unsavedMemory, &s.writes.log
 	hasRoom := func() bool {
-		return log.GetMemorySize() <= min(maxUnsavedBytesPerFile, budget.limit/2) && log.GetRecordCount() < maxUnsavedRecordsPerFile
+		return log.GetMemorySize() <= min(maxUnsavedBytesPerFile, budget.LimitBytes/2) && log.GetRecordCount() < maxUnsavedRecordsPerFile
 	}
 	for {
 		if !hasRoom() {
@@ -160,7 +160,7 @@ func (s *fileState) awaitMemory(ctx context.Context, byteCount int) error {
 			}
 			continue
 		}
-		available, isFirstWaiter := budget.checkExhausted(log.GetMemorySize() + int64(byteCount))
+		available, isFirstWaiter := budget.CheckExhausted(log.GetMemorySize() + int64(byteCount))
 		if available == nil {
 			return nil
 		}
@@ -205,7 +205,7 @@ func (s *fileState) scheduleSave() {
 // accountForLog follows each change of the log's memory.
 func (s *fileState) accountForLog() {
 	w := &s.writes
-	s.client.unsavedMemory.add(w.log.GetMemorySize() - w.chargedBytes)
+	s.client.unsavedMemory.AddUsage(w.log.GetMemorySize() - w.chargedBytes)
 	w.chargedBytes = w.log.GetMemorySize()
 	if w.log.GetRecordCount() == 0 {
 		w.isInDoubt = false

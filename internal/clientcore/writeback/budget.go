@@ -1,4 +1,4 @@
-package client
+package writeback
 
 import (
 	"sync"
@@ -7,15 +7,16 @@ import (
 
 const (
 	// Only files with at most maxSmallFileBytes of unsaved data may use the last 1/reserveDivisor
-	// of a memoryBudget. Streams keep the rest full, and would make each small write wait for their commits.
+	// of a Budget. Streams keep the rest full, and would make each small write wait for their commits.
 	maxSmallFileBytes = 128 << 10
 	reserveDivisor    = 8
 )
 
-// memoryBudget counts the memory of a client's unsaved writes.
-type memoryBudget struct {
-	limit int64
-	used  atomic.Int64
+// Budget counts the memory of a client's unsaved writes. It is safe for concurrent use.
+type Budget struct {
+	// LimitBytes must not change after the first use.
+	LimitBytes int64
+	used       atomic.Int64
 
 	mutex sync.Mutex
 	// available, if not nil, is closed when used falls below a result of getLimit.
@@ -23,20 +24,20 @@ type memoryBudget struct {
 }
 
 // getLimit returns the usage from which a write waits, if its file would then have fileBytes of unsaved data.
-func (b *memoryBudget) getLimit(fileBytes int64) int64 {
+func (b *Budget) getLimit(fileBytes int64) int64 {
 	if fileBytes <= maxSmallFileBytes {
-		return b.limit
+		return b.LimitBytes
 	}
 	return b.getStreamLimit()
 }
 
-func (b *memoryBudget) getStreamLimit() int64 { return b.limit - b.limit/reserveDivisor }
+func (b *Budget) getStreamLimit() int64 { return b.LimitBytes - b.LimitBytes/reserveDivisor }
 
-// add changes the usage by byteCount, which is negative for a release.
-func (b *memoryBudget) add(byteCount int64) {
+// AddUsage changes the usage by byteCount, which is negative for a release.
+func (b *Budget) AddUsage(byteCount int64) {
 	used := b.used.Add(byteCount)
 	hasFallenBelow := func(limit int64) bool { return used < limit && used-byteCount >= limit }
-	if !hasFallenBelow(b.limit) && !hasFallenBelow(b.getStreamLimit()) {
+	if !hasFallenBelow(b.LimitBytes) && !hasFallenBelow(b.getStreamLimit()) {
 		return
 	}
 	b.mutex.Lock()
@@ -47,9 +48,9 @@ func (b *memoryBudget) add(byteCount int64) {
 	}
 }
 
-// checkExhausted returns nil if the usage is below getLimit(fileBytes). Otherwise it returns a channel
+// CheckExhausted returns nil if the usage is below getLimit(fileBytes). Otherwise it returns a channel
 // that is closed when it may be, and whether the caller is the first to wait for it.
-func (b *memoryBudget) checkExhausted(fileBytes int64) (available <-chan struct{}, isFirstWaiter bool) {
+func (b *Budget) CheckExhausted(fileBytes int64) (available <-chan struct{}, isFirstWaiter bool) {
 	limit := b.getLimit(fileBytes)
 	if b.used.Load() < limit {
 		return nil, false
