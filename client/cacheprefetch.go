@@ -28,7 +28,7 @@ func (m *metadataCache) prefetchListing(ctx context.Context, directory Handle, n
 	if prefetch == nil {
 		return false
 	}
-	// The lookup itself reports a lasting error, and needs no permission to list.
+	// The lookup itself reports a persistent error, and needs no permission to list.
 	entries, isEnd, err := m.client.ReadDirPage(ctx, directory, prefetch.nextCookie)
 	if err == nil && !isEnd {
 		m.mutex.Lock()

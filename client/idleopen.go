@@ -46,7 +46,7 @@ func (o *idleOpen) AppendOperations(compound *nfs4client.Compound) {
 	compound.Add(&nfs4.CloseArgs{StateID: o.stateID}, &nfs4.CloseResult{})
 }
 
-// ApplyResults implements nfs4client.Task. Any lasting error means that the server has no such open.
+// ApplyResults implements nfs4client.Task. Any persistent error means that the server has no such open.
 func (o *idleOpen) ApplyResults(results nfs4client.Results) (isDone bool) {
 	return !nfs4client.IsTemporary(results.Status)
 }

@@ -36,7 +36,7 @@ func TestLocks(t *testing.T) {
 	ctx := t.Context()
 
 	t.Run("SplitRangesSurviveARestart", func(t *testing.T) {
-		holder, rival := createFile(t, first, "ranges"), createFile(t, second, "ranges")
+		holder, contender := createFile(t, first, "ranges"), createFile(t, second, "ranges")
 		require.NoError(t, holder.TryLock(ctx, client.Lock{Owner: 1, Type: client.WriteLock}))
 		require.NoError(t, holder.Unlock(ctx, client.Lock{Owner: 1, Offset: 10, Length: 10}))
 		require.NoError(t, holder.TryLock(ctx, client.Lock{Owner: 1, Type: client.ReadLock, Offset: 30}))
@@ -47,25 +47,25 @@ func TestLocks(t *testing.T) {
 			25: {Type: client.WriteLock, Offset: 20, Length: 10},
 			99: {Type: client.ReadLock, Offset: 30},
 		} {
-			conflict, hasConflict, err := rival.TestLock(ctx, client.Lock{Type: client.WriteLock, Offset: offset, Length: 1})
+			conflict, hasConflict, err := contender.TestLock(ctx, client.Lock{Type: client.WriteLock, Offset: offset, Length: 1})
 			require.NoError(t, err)
 			require.True(t, hasConflict)
 			require.Equal(t, expected, conflict)
 		}
-		require.NoError(t, rival.TryLock(ctx, client.Lock{Type: client.WriteLock, Offset: 10, Length: 10}))
+		require.NoError(t, contender.TryLock(ctx, client.Lock{Type: client.WriteLock, Offset: 10, Length: 10}))
 		require.ErrorIs(t, holder.TryLock(ctx, client.Lock{Owner: 2, Length: 1}), syscall.EAGAIN)
 		require.NoError(t, holder.Unlock(ctx, client.Lock{Owner: 1}))
-		require.NoError(t, rival.TryLock(ctx, client.Lock{Type: client.WriteLock}))
+		require.NoError(t, contender.TryLock(ctx, client.Lock{Type: client.WriteLock}))
 	})
 
 	t.Run("BlockedLockEndsWithItsContextOrTheHoldersClose", func(t *testing.T) {
-		holder, rival, lock := createFile(t, first, "blocking"), createFile(t, second, "blocking"), client.Lock{Type: client.WriteLock}
+		holder, contender, lock := createFile(t, first, "blocking"), createFile(t, second, "blocking"), client.Lock{Type: client.WriteLock}
 		require.NoError(t, holder.Lock(ctx, lock))
 		shortCtx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
 		defer cancel()
-		require.ErrorIs(t, rival.Lock(shortCtx, lock), context.DeadlineExceeded)
+		require.ErrorIs(t, contender.Lock(shortCtx, lock), context.DeadlineExceeded)
 		require.NoError(t, holder.Close())
-		require.NoError(t, rival.Lock(ctx, lock))
+		require.NoError(t, contender.Lock(ctx, lock))
 	})
 
 	t.Run("LockOrdersReadsAndWritesThroughARestart", func(t *testing.T) {
@@ -90,7 +90,7 @@ func TestLocks(t *testing.T) {
 
 func TestInterruptedLockLeavesTheEarlierLocks(t *testing.T) {
 	f := newLostReplyFixture(t)
-	holder, rival := createFile(t, f.files, "file"), createFile(t, f.peer, "file")
+	holder, contender := createFile(t, f.files, "file"), createFile(t, f.peer, "file")
 	earlier := []client.Lock{{Type: client.ReadLock, Offset: 10, Length: 10}, {Type: client.WriteLock, Offset: 30, Length: 10}}
 	for _, lock := range earlier {
 		require.NoError(t, holder.TryLock(t.Context(), lock))
@@ -108,7 +108,7 @@ func TestInterruptedLockLeavesTheEarlierLocks(t *testing.T) {
 	require.NoError(t, holder.Unlock(t.Context(), client.Lock{Owner: 1}))
 
 	for offset, expected := range map[uint64]client.Lock{0: {}, 10: earlier[0], 20: {}, 30: earlier[1], 40: {}} {
-		conflict, _, err := rival.TestLock(t.Context(), client.Lock{Type: client.WriteLock, Offset: offset, Length: 10})
+		conflict, _, err := contender.TestLock(t.Context(), client.Lock{Type: client.WriteLock, Offset: offset, Length: 10})
 		require.NoError(t, err)
 		require.Equal(t, expected, conflict, "offset %d", offset)
 	}

@@ -113,13 +113,13 @@ func TestControlPortRequiresTheClusterKey(t *testing.T) {
 	require.Error(t, err)
 }
 
-func TestReplayedCutKeepsNewerData(t *testing.T) {
+func TestReplayedTruncateKeepsNewerData(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("0123456789"))
-	cut := object.Fence{Object: testObject, Epoch: 2, TruncateLength: 4}
-	require.EqualValues(t, 4, s.applyFence(cut).Length)
+	truncateFence := object.Fence{Object: testObject, Epoch: 2, TruncateLength: 4}
+	require.EqualValues(t, 4, s.applyFence(truncateFence).Length)
 	s.writeRange(s.signHandle(filehandle.AccessReadWrite, 3), 6, []byte("new"))
-	s.applyFence(cut)
+	s.applyFence(truncateFence)
 	s.requireContent([]byte("0123\x00\x00new"))
 	_, err := s.sendRead(s.signHandle(filehandle.AccessRead, 1), 6, 3)
 	require.ErrorIs(t, err, nfs3.ErrStale, "filehandle from before the truncate")

@@ -66,7 +66,7 @@ func TestShortObjectReadsAsZerosUpToTheFileSize(t *testing.T) {
 	}
 }
 
-func TestCutBytesAreNeitherZerosNorDamageForAnOlderReader(t *testing.T) {
+func TestTruncatedBytesAreNeitherZerosNorDamageForAnOlderReader(t *testing.T) {
 	s := startServer(t, Config{})
 	s.writeObject(0, []byte("abcdef"))
 	s.applyFence(object.Fence{Object: s.object, Epoch: 3, TruncateLength: 2})

@@ -23,7 +23,7 @@ import (
 // partitionedListener withholds either direction of its connections, as TCP does during a partition.
 type partitionedListener struct {
 	net.Listener
-	isInboundCut, isOutboundCut atomic.Bool
+	isInboundBlocked, isOutboundBlocked atomic.Bool
 }
 
 type partitionedConnection struct {
@@ -36,9 +36,9 @@ func (l *partitionedListener) Accept() (net.Conn, error) {
 	return partitionedConnection{connection, l}, err
 }
 
-func (l *partitionedListener) setPartition(isInboundCut, isOutboundCut bool) {
-	l.isInboundCut.Store(isInboundCut)
-	l.isOutboundCut.Store(isOutboundCut)
+func (l *partitionedListener) setPartition(isInboundBlocked, isOutboundBlocked bool) {
+	l.isInboundBlocked.Store(isInboundBlocked)
+	l.isOutboundBlocked.Store(isOutboundBlocked)
 }
 
 func waitWhileSet(flag *atomic.Bool) {
@@ -48,12 +48,12 @@ func waitWhileSet(flag *atomic.Bool) {
 }
 
 func (c partitionedConnection) Read(buffer []byte) (int, error) {
-	defer waitWhileSet(&c.listener.isInboundCut)
+	defer waitWhileSet(&c.listener.isInboundBlocked)
 	return c.Conn.Read(buffer)
 }
 
 func (c partitionedConnection) Write(data []byte) (int, error) {
-	waitWhileSet(&c.listener.isOutboundCut)
+	waitWhileSet(&c.listener.isOutboundBlocked)
 	return c.Conn.Write(data)
 }
 
@@ -75,7 +75,7 @@ func (c *cluster) runServerWithClockSkew(name string, clockSkew time.Duration) *
 		Name: name, Directory: c.getNode(name).Directory, Key: c.Key(), NFSListener: listen(), ControlListener: controlListener,
 		ClockSkew: clockSkew,
 		Announce: func(ctx context.Context, identity control.Identity) error {
-			if controlListener.isOutboundCut.Load() {
+			if controlListener.isOutboundBlocked.Load() {
 				return syscall.EHOSTUNREACH
 			}
 			return c.Admin().Announce(ctx, identity)
@@ -99,7 +99,7 @@ func (c *cluster) runServerWithClockSkew(name string, clockSkew time.Duration) *
 // The MDS loses a data server that still serves the clients' old layouts.
 func TestPartitionBetweenMDSAndDataServerLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct{ isInboundCut, isOutboundCut bool }{{true, true}, {true, false}, {false, true}} {
+	for _, test := range []struct{ isInboundBlocked, isOutboundBlocked bool }{{true, true}, {true, false}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			const size = 100 * kibibyte
@@ -117,7 +117,7 @@ func TestPartitionBetweenMDSAndDataServerLosesNothing(t *testing.T) {
 			writers := c.startWriters(3)
 			c.addDataServer()
 
-			listener.setPartition(test.isInboundCut, test.isOutboundCut)
+			listener.setPartition(test.isInboundBlocked, test.isOutboundBlocked)
 			harness.WaitUntil(t, "the MDS has lost ds0", func() bool { return !c.getServerStatus("ds0").IsOnline })
 			for index, path := range slices.Sorted(maps.Keys(files)) {
 				content := generateData(uint64(index), size+index)

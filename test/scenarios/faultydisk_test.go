@@ -105,8 +105,8 @@ func (d *faultyDisk) removeLimits() {
 	d.limitWriteRate(rate.Inf)
 }
 
-// awaitTurn delays one operation. Like a real disk, it ignores interrupts.
-func (d *faultyDisk) awaitTurn(writeByteCount int) {
+// delayOperation delays one operation. Like a real disk, it ignores interrupts.
+func (d *faultyDisk) delayOperation(writeByteCount int) {
 	for d.isHung.Load() {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -172,7 +172,7 @@ type diskFile struct {
 func (f *diskFile) PassthroughFd() (int, bool) { return 0, false }
 
 func (f *diskFile) Read(ctx context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	f.node.disk.awaitTurn(0)
+	f.node.disk.delayOperation(0)
 	if f.node.disk.isUnreadable.Load() {
 		return nil, syscall.EIO
 	}
@@ -181,7 +181,7 @@ func (f *diskFile) Read(ctx context.Context, buffer []byte, offset int64) (fuse.
 
 func (f *diskFile) Write(ctx context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
 	disk := f.node.disk
-	disk.awaitTurn(len(data))
+	disk.delayOperation(len(data))
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
 	descriptor, _ := f.LoopbackFile.PassthroughFd()
@@ -197,7 +197,7 @@ func (f *diskFile) Write(ctx context.Context, data []byte, offset int64) (uint32
 // Fsync only discards the undo log, because the backing directory never loses power.
 func (f *diskFile) Fsync(context.Context, uint32) syscall.Errno {
 	disk := f.node.disk
-	disk.awaitTurn(0)
+	disk.delayOperation(0)
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
 	if len(disk.unsyncedByNode[f.node]) > 0 && disk.isNextSyncFailing.Swap(false) {

@@ -21,9 +21,9 @@ func TestNextLockHolderWaitsForTheFenceOfTheLastOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
 	listeners := []*partitionedListener{c.runPartitionableServer("ds0"), c.runPartitionableServer("ds1")}
-	setPartition := func(isCut bool) {
+	setPartition := func(isBlocked bool) {
 		for _, listener := range listeners {
-			listener.setPartition(isCut, isCut)
+			listener.setPartition(isBlocked, isBlocked)
 		}
 	}
 	defer setPartition(false)

@@ -22,7 +22,7 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	listener := c.runPartitionableServer("ds0")
 	files := contentByPath{"file": generateData(1, mebibyte)}
 	file := c.NewScriptedClient("writer").CreateFile("file", files["file"])
-	exposedIndex := slices.IndexFunc(c.ExplainFile("file").Mirrors, func(mirror admin.Mirror) bool { return mirror.ServerName == "ds0" })
+	unfencedIndex := slices.IndexFunc(c.ExplainFile("file").Mirrors, func(mirror admin.Mirror) bool { return mirror.ServerName == "ds0" })
 	require.ErrorIs(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"), admin.ErrBadRequest)
 
 	listener.setPartition(true, true)
@@ -32,7 +32,7 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
 	})
 	unsaved := generateData(2, 8*kibibyte)
-	c.WriteMirrors(file.Mirrors[exposedIndex:exposedIndex+1], 0, unsaved)
+	c.WriteMirrors(file.Mirrors[unfencedIndex:unfencedIndex+1], 0, unsaved)
 	c.destroyDataServer("ds1")
 	listener.setPartition(false, false)
 	c.addDataServer()

@@ -21,7 +21,7 @@ func (c *client) callStores(locations []recovery.Location, serve func(*store, re
 	for index, location := range locations {
 		results[index] = errTimeout
 		s := c.getStore(location.Store)
-		if s.isCutFromClient[c.index] {
+		if s.isPartitionedFromClient[c.index] {
 			continue
 		}
 		c.sendRepeatable(func() {

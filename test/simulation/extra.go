@@ -7,7 +7,7 @@ import (
 )
 
 // addExtraMirror stands for a file with many readers. It retries for a few
-// seconds, because writers leave the file settled only at times.
+// seconds, because writers leave the file verified only at times.
 func (w *world) addExtraMirror() {
 	const attemptCount, attemptInterval = 20, 200 * time.Millisecond
 	for index := range time.Duration(attemptCount) {

@@ -20,7 +20,7 @@ type dataLoss struct {
 var faults = []func(*world){
 	(*world).crashMetadataServer, (*world).crashMetadataServer,
 	(*world).restartStore, (*world).restartStore, (*world).restartAllNodes,
-	(*world).pauseStore, (*world).cutStoreFromMDS, (*world).cutStoreFromMDS, (*world).cutStoreFromClient,
+	(*world).pauseStore, (*world).partitionStoreFromMDS, (*world).partitionStoreFromMDS, (*world).partitionStoreFromClient,
 	(*world).fillStore, (*world).slowStore, (*world).drainStore, (*world).declareStoreDead,
 	(*world).wipeStore, (*world).rollBackStore, (*world).corruptBlock,
 	(*world).killClient, (*world).pauseClient, (*world).relocateMirror, (*world).changeMirrorCount,
@@ -97,16 +97,16 @@ func (w *world) pauseStore() {
 	w.schedule(s.pausedUntil-w.now, s.scheduleProbe)
 }
 
-func (w *world) cutStoreFromMDS() {
+func (w *world) partitionStoreFromMDS() {
 	s := w.pickStore()
-	w.setFlagTemporarily(s, "cut from the mds", &s.isCutFromMDS)
+	w.setFlagTemporarily(s, "cut from the mds", &s.isPartitionedFromMDS)
 }
 
-func (w *world) cutStoreFromClient() {
+func (w *world) partitionStoreFromClient() {
 	s := w.pickStore()
 	c := pickValue(w, w.clients[:]...)
 	c.wasDisconnected = true
-	w.setFlagTemporarily(s, "cut from a client", &s.isCutFromClient[c.index])
+	w.setFlagTemporarily(s, "cut from a client", &s.isPartitionedFromClient[c.index])
 }
 
 func (w *world) fillStore() {
@@ -238,7 +238,7 @@ func (w *world) isolateRevokedWriter() {
 			c.pause(w.drawDuration(2 * leasePeriod))
 		}
 	}
-	w.cutStoreFromMDS()
+	w.partitionStoreFromMDS()
 	w.schedule(w.drawDuration(2*leasePeriod), func() {
 		if w.isFaulty {
 			pickValue(w, w.wipeStore, w.restartStore)()
@@ -251,13 +251,13 @@ func (w *world) isolateRevokedWriter() {
 func (w *world) leaveOnlyUnfencedMirror() {
 	record := w.log.durable.record
 	index := slices.IndexFunc(w.clients[:], func(c *client) bool { return record.IsHeldBy(c.key) })
-	if index < 0 || slices.ContainsFunc(w.stores, func(s *store) bool { return s.isCutFromMDS }) {
+	if index < 0 || slices.ContainsFunc(w.stores, func(s *store) bool { return s.isPartitionedFromMDS }) {
 		return
 	}
 	pause := leasePeriod + w.drawDuration(3*time.Second)
 	w.clients[index].pause(pause)
 	unfenced := w.getStore(pickValue(w, record.Mirrors...).Store)
-	w.setFlagFor(pause+2*time.Second, unfenced, "cut from the mds", &unfenced.isCutFromMDS)
+	w.setFlagFor(pause+2*time.Second, unfenced, "cut from the mds", &unfenced.isPartitionedFromMDS)
 	w.schedule(pause+time.Second, w.wipeStore)
 	// No other store can become a complete mirror meanwhile.
 	for _, s := range w.stores {

@@ -21,8 +21,8 @@ const (
 type host struct {
 	*client
 	process process
-	// cutUntil ends a partition from the metadata server.
-	cutUntil time.Duration
+	// partitionEnd ends a partition from the metadata server.
+	partitionEnd time.Duration
 	hostState
 }
 
@@ -54,7 +54,7 @@ func newHost(c *client) *host {
 	h := &host{client: c}
 	if c.Workload == WorkloadContention {
 		// A file that is placed before all stores are admitted needs a repair.
-		h.cutUntil = 2 * time.Second
+		h.partitionEnd = 2 * time.Second
 	}
 	h.resetState()
 	return h
@@ -84,7 +84,7 @@ func (h *host) advance() {
 	if h.isReleasing && h.writes.IsDrained() && !h.hasStateID && len(h.failedStores) == 0 && h.writes.GetCommittable().Count == 0 {
 		h.dropLayouts()
 	}
-	if h.mds != nil && h.now >= h.cutUntil && h.isOpen {
+	if h.mds != nil && h.now >= h.partitionEnd && h.isOpen {
 		h.startCall()
 	}
 }
@@ -275,7 +275,7 @@ func (h *host) dropLayouts() {
 // answerRecall reports whether the host answers that it has no such layout.
 func (h *host) answerRecall() (isForgotten bool) {
 	switch {
-	case h.now < h.cutUntil:
+	case h.now < h.partitionEnd:
 	case h.writeLayout == nil && !h.isReleasing && !h.isCalling && len(h.failedStores) == 0 && h.writes.GetRecordCount() == 0:
 		h.dropLayouts()
 		return true
@@ -286,9 +286,9 @@ func (h *host) answerRecall() (isForgotten bool) {
 	return false
 }
 
-// cutFromMDS leaves the host's process and its writes to the data servers running.
-func (h *host) cutFromMDS(duration time.Duration) {
+// partitionFromMDS leaves the host's process and its writes to the data servers running.
+func (h *host) partitionFromMDS(duration time.Duration) {
 	h.trace("host %d: is cut from the mds for %v", h.index, duration)
-	h.cutUntil = max(h.cutUntil, h.now+duration)
+	h.partitionEnd = max(h.partitionEnd, h.now+duration)
 	h.disconnect(duration)
 }

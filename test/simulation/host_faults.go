@@ -24,7 +24,7 @@ const productionLeasePeriod = 90 * time.Second
 
 var hostFaults = []func(*world){
 	(*world).crashMetadataServer, (*world).killClient, (*world).pauseClient,
-	(*world).cutWriterFromMDS, (*world).cutWriterFromMDS, (*world).pauseWriter, (*world).crashWriter, (*world).killWritingProcess,
+	(*world).partitionWriterFromMDS, (*world).partitionWriterFromMDS, (*world).pauseWriter, (*world).crashWriter, (*world).killWritingProcess,
 }
 
 // configureHosts draws the settings of a schedule with hosts.
@@ -56,7 +56,9 @@ func (w *world) pickWriter() *host {
 	return pickValue(w, w.clients[:]...).host
 }
 
-func (w *world) cutWriterFromMDS() { w.pickWriter().cutFromMDS(w.drawDuration(2 * leasePeriod)) }
+func (w *world) partitionWriterFromMDS() {
+	w.pickWriter().partitionFromMDS(w.drawDuration(2 * leasePeriod))
+}
 
 func (w *world) pauseWriter() { w.pickWriter().pause(w.drawDuration(2 * leasePeriod)) }
 
@@ -72,8 +74,8 @@ func (w *world) killWritingProcess() {
 // loseSourceOfTail keeps a writer's last writes from one mirror and interrupts the writer.
 // During the repair, the metadata server may restart, and then another mirror fails.
 func (w *world) loseSourceOfTail() {
-	pickValue(w, w.restartStore, w.pauseStore, w.cutStoreFromMDS, w.cutStoreFromClient)()
-	w.schedule(w.drawDuration(drainTimeout), pickValue(w, w.crashWriter, w.cutWriterFromMDS, w.pauseWriter))
+	pickValue(w, w.restartStore, w.pauseStore, w.partitionStoreFromMDS, w.partitionStoreFromClient)()
+	w.schedule(w.drawDuration(drainTimeout), pickValue(w, w.crashWriter, w.partitionWriterFromMDS, w.pauseWriter))
 	w.schedule(w.drawDuration(2*leasePeriod), func() {
 		if !w.isFaulty {
 			return

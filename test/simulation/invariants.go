@@ -50,10 +50,10 @@ func (w *world) checkDurableState() {
 	for index := range state.record.Mirrors {
 		mirror := &state.record.Mirrors[index]
 		stored := w.getDurableObject(mirror)
-		isSettledContent := stored.Length == state.record.Length && stored.getStatus().Digest == state.record.Digest
+		isVerifiedContent := stored.Length == state.record.Length && stored.getStatus().Digest == state.record.Digest
 		if s := w.getStore(mirror.Store); s == w.loss.store {
-			isIntact = isSettledContent && stored.corrupt == 0 && s.isRunning && mirror.Boot == s.boot
-		} else if content = *stored; !isSettledContent || !mirror.IsComplete() {
+			isIntact = isVerifiedContent && stored.corrupt == 0 && s.isRunning && mirror.Boot == s.boot
+		} else if content = *stored; !isVerifiedContent || !mirror.IsComplete() {
 			w.fail("identical", "store %d holds %v with length %d; record %v", s.id, stored.blocks, stored.Length, describeRecord(state.record))
 		}
 	}
@@ -158,7 +158,7 @@ func (w *world) checkIntentIsDurable(grant recovery.Grant) {
 }
 
 // checkFence verifies that a writer is left alone while it may still reclaim, and
-// that a cut is durable before it is applied.
+// that a truncate length is durable before it is applied.
 func (m *metadataServer) checkFence(fence recovery.Fence) {
 	durable := m.log.durable.record
 	if m.grace.HasClient(durable.Intent.Client) && m.state.clientKeys == m.log.durable.clientKeys {

@@ -107,8 +107,8 @@ func (w *world) checkNotLate(id writeID) {
 
 // getFloor returns the oldest version that block may have.
 func (w *world) getFloor(block uint64) version {
-	if cut := w.getVersion(block, 0); w.oracle.saved[block].isBefore(cut) {
-		return cut
+	if truncatedVersion := w.getVersion(block, 0); w.oracle.saved[block].isBefore(truncatedVersion) {
+		return truncatedVersion
 	}
 	return w.oracle.saved[block]
 }

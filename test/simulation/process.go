@@ -249,7 +249,7 @@ func (h *host) makeRead() step {
 }
 
 // killProcess ends the process in the middle of its system call. Its accepted writes remain
-// with the host, and nobody learns their fate. A workflow engine then runs it again on retryHost.
+// with the host, and nobody learns their outcome. A workflow engine then runs it again on retryHost.
 func (h *host) killProcess(retryHost *host) {
 	h.trace("host %d: its process is killed", h.index)
 	if h.writes.GetRecordCount() > 0 {

@@ -84,7 +84,7 @@ func (m *metadataServer) updateServer(id object.StoreID, change func(*serverView
 
 // probeStore moves the view of s one step towards its real state.
 func (m *metadataServer) probeStore(s *store) {
-	isReachable := s.isRunning && !s.isCutFromMDS && m.now >= s.pausedUntil
+	isReachable := s.isRunning && !s.isPartitionedFromMDS && m.now >= s.pausedUntil
 	m.updateServer(s.id, func(view *serverView, record *serverRecord) {
 		switch {
 		case s.isDestroyed && view.state == recovery.ServerDown:
@@ -165,7 +165,7 @@ func callStore[Reply any](m *metadataServer, id object.StoreID, boot object.Boot
 		onResult(reply, err)
 	}
 	respond := func(reply Reply, sequence uint64, err error) {
-		if !s.isCutFromMDS {
+		if !s.isPartitionedFromMDS {
 			m.schedule(m.drawLatency(), func() { receive(reply, sequence, err) })
 		}
 	}
@@ -174,7 +174,7 @@ func callStore[Reply any](m *metadataServer, id object.StoreID, boot object.Boot
 		return
 	}
 	m.schedule(timeout, func() { receive(noReply, 0, errTimeout) })
-	if s.isCutFromMDS {
+	if s.isPartitionedFromMDS {
 		return
 	}
 	send(func() {

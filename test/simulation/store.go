@@ -118,12 +118,12 @@ type store struct {
 	appliedWrites map[writeID]bool
 	truncates     fencing.TruncateTable
 
-	isRunning, isDestroyed bool
-	isFull, isSlow         bool
-	isCutFromMDS           bool
-	isDamageProbeDue       bool
-	isCutFromClient        [clientCount]bool
-	pausedUntil            time.Duration
+	isRunning, isDestroyed  bool
+	isFull, isSlow          bool
+	isPartitionedFromMDS    bool
+	isDamageProbeDue        bool
+	isPartitionedFromClient [clientCount]bool
+	pausedUntil             time.Duration
 }
 
 func (w *world) addStore() {

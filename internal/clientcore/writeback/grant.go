@@ -41,7 +41,7 @@ func (s *State) HasEndedGrant(epoch object.Epoch) bool {
 	return s.phase == phaseNoGrant && epoch == s.epoch
 }
 
-// BeginGrant starts a grant and decides the fate of the writes from earlier ones.
+// BeginGrant starts a grant and decides the outcome of the writes from earlier ones.
 // Unless there are none, fileSize must have been fetched after the grant.
 func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
 	if s.phase != phaseNoGrant {

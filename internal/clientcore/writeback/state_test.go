@@ -77,7 +77,7 @@ func TestOverlappingRecordWaitsUntilTheEarlierOneCannotBeRepeated(t *testing.T) 
 	requireStart(t, s)
 }
 
-func TestNextGrantDecidesTheFateOfUnsavedWrites(t *testing.T) {
+func TestNextGrantDecidesTheOutcomeOfUnsavedWrites(t *testing.T) {
 	// The file has 100 bytes, and a record holds 4, so each workload makes two records.
 	twoAppends := func(s *State) {
 		s.Append(100, []byte("abc"), 1)

@@ -96,7 +96,7 @@ func (s State) ApplyWrite(epoch object.Epoch, endOffset uint64) State {
 
 // ApplyFence returns the state after a fence. The object is shortened to
 // truncateLength only if the fence raises the minimum epoch, so a replayed fence
-// never cuts newer data.
+// never truncates newer data.
 func (s State) ApplyFence(epoch object.Epoch, truncateLength uint64) State {
 	if epoch <= s.MinimumEpoch {
 		return s

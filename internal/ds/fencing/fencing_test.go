@@ -37,7 +37,7 @@ func TestAccessFollowsEpochWatermarkAndLength(t *testing.T) {
 	}
 }
 
-func TestReplayedFenceDoesNotCutNewerData(t *testing.T) {
+func TestReplayedFenceDoesNotTruncateNewerData(t *testing.T) {
 	state := State{}.ApplyWrite(1, 100).ApplyFence(2, 10)
 	require.Equal(t, State{MinimumEpoch: 2, Presence: Present, Length: 10}, state)
 	state = state.ApplyWrite(2, 50)

@@ -69,7 +69,7 @@ func TestDamagedBlockIsMarkedUntilOverwritten(t *testing.T) {
 	require.Empty(t, store.GetStatistics().Damaged)
 }
 
-func TestCutInsideDamagedBlockKeepsTheDamage(t *testing.T) {
+func TestTruncateInsideDamagedBlockKeepsTheDamage(t *testing.T) {
 	store, fileSystem, data := openWithThreeWrites(t)
 	corruptBlock(t, fileSystem, store, getBlockLocation(t, store, objectA, 1))
 	require.NoError(t, store.SetLength(objectA, 1, blockSize+10))

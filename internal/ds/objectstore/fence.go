@@ -81,7 +81,7 @@ func countBlocks(length uint64) uint64 { return span{0, length}.scaleDown(blockS
 //
 // A long object is shortened from its end in several records, and only the last
 // one sets header. A crash in between leaves a prefix of the object under its
-// old minimum epoch, so the repeated fence completes the cut.
+// old minimum epoch, so the repeated fence completes the truncate.
 func (o *lockedObject) replaceHeader(header objectHeader) error {
 	if header == o.entry.header {
 		return nil

@@ -116,7 +116,7 @@ func TestWrittenRangesAreListedInPieces(t *testing.T) {
 	}
 }
 
-func TestLongCutRemovesEveryPage(t *testing.T) {
+func TestLongTruncateRemovesEveryPage(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	data := generateData(1, blockSize)
 	for number := range uint64(5 * maxClearedPages) {

@@ -28,7 +28,7 @@ func TestIdleServerCopiesWithoutLimit(t *testing.T) {
 	require.EqualValues(t, maxRate, c.rate)
 }
 
-func TestRateSettlesWhereClientLatencyRises(t *testing.T) {
+func TestRateConvergesWhereClientLatencyRises(t *testing.T) {
 	const diskRate = 1 << 30
 	c := newControllerWithBaseline()
 	for windowIndex := range 1000 {

@@ -66,7 +66,7 @@ func (h *hotFiles) cloneFiles() map[object.FileID]*hotFile {
 }
 
 // countNeededExtras returns the number of extra mirrors that the file's readers justify.
-// The length of a file that is not settled may be unknown yet.
+// The length of a file that is not verified may be unknown yet.
 func countNeededExtras(entry *filestate.Entry) int {
 	if entry.File.IsVerified() && entry.File.Length < minimumHotLength {
 		return 0

@@ -29,24 +29,24 @@ func (c *testClient) getReclaimStatus(file object.FileID) nfs4.Status {
 }
 
 // restartWithLock restarts a server on which holder has locked bytes 0 to 9 of
-// a file. Afterwards rival has completed its reclaim and has the file open, and
+// a file. Afterwards contender has completed its reclaim and has the file open, and
 // holder has not reconnected.
-func restartWithLock(t *testing.T) (server *testServer, holder, rival *testClient, opened testOpen) {
+func restartWithLock(t *testing.T) (server *testServer, holder, contender *testClient, opened testOpen) {
 	server = newTestServer(t)
-	holder, rival = server.connect("holder"), server.connect("rival")
+	holder, contender = server.connect("holder"), server.connect("contender")
 	require.Equal(t, nfs4.OK, holder.getLockStatus(holder.createFile("file"), nfs4.LockWrite, 0, 10))
 	server.restart()
-	rival.reconnect()
-	rival.completeReclaim()
-	return server, holder, rival, rival.createFile("file")
+	contender.reconnect()
+	contender.completeReclaim()
+	return server, holder, contender, contender.createFile("file")
 }
 
 func TestPerClientGrace(t *testing.T) {
 	t.Run("a client resumes at its own RECLAIM_COMPLETE", func(t *testing.T) {
-		server, holder, rival, opened := restartWithLock(t)
-		rival.createFile("new")
+		server, holder, contender, opened := restartWithLock(t)
+		contender.createFile("new")
 		require.Equal(t, []string{"holder"}, server.sessions.GetStatus().MissingClients)
-		require.Equal(t, nfs4.ErrNoGrace, rival.getReclaimStatus(opened.file))
+		require.Equal(t, nfs4.ErrNoGrace, contender.getReclaimStatus(opened.file))
 
 		holder.reconnect()
 		require.Equal(t, nfs4.ErrGrace, holder.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
@@ -69,56 +69,56 @@ func TestPerClientGrace(t *testing.T) {
 	})
 
 	t.Run("only a lock that conflicts with an unreclaimed one waits", func(t *testing.T) {
-		_, holder, rival, opened := restartWithLock(t)
-		require.Equal(t, nfs4.OK, rival.getLockStatus(opened, nfs4.LockWrite, 10, 10))
-		require.Equal(t, nfs4.ErrGrace, rival.getLockStatus(opened, nfs4.LockRead, 9, 1))
+		_, holder, contender, opened := restartWithLock(t)
+		require.Equal(t, nfs4.OK, contender.getLockStatus(opened, nfs4.LockWrite, 10, 10))
+		require.Equal(t, nfs4.ErrGrace, contender.getLockStatus(opened, nfs4.LockRead, 9, 1))
 
 		holder.reconnect()
 		_, status := holder.tryLock(holder.reclaimOpen(opened.file), reclaimedLock)
 		require.Equal(t, nfs4.OK, status)
 		holder.completeReclaim()
-		require.Equal(t, nfs4.ErrDenied, rival.getLockStatus(opened, nfs4.LockRead, 9, 1))
+		require.Equal(t, nfs4.ErrDenied, contender.getLockStatus(opened, nfs4.LockRead, 9, 1))
 	})
 
 	t.Run("a reclaim cannot take another client's lock", func(t *testing.T) {
-		_, holder, rival, opened := restartWithLock(t)
-		require.Equal(t, nfs4.OK, rival.getLockStatus(opened, nfs4.LockWrite, 10, 10))
+		_, holder, contender, opened := restartWithLock(t)
+		require.Equal(t, nfs4.OK, contender.getLockStatus(opened, nfs4.LockWrite, 10, 10))
 		holder.reconnect()
 		_, status := holder.tryLock(holder.reclaimOpen(opened.file), nfs4.LockArgs{Type: nfs4.LockWrite, Length: 20, Reclaim: true})
 		require.Equal(t, nfs4.ErrReclaimConflict, status)
 	})
 
 	t.Run("RECLAIM_COMPLETE durably frees an unreclaimed lock", func(t *testing.T) {
-		server, holder, rival, _ := restartWithLock(t)
+		server, holder, contender, _ := restartWithLock(t)
 		holder.reconnect()
 		holder.completeReclaim()
 		server.restart()
-		rival.reconnect()
-		rival.completeReclaim()
-		require.Equal(t, nfs4.OK, rival.getLockStatus(rival.createFile("file"), nfs4.LockWrite, 0, 10))
+		contender.reconnect()
+		contender.completeReclaim()
+		require.Equal(t, nfs4.OK, contender.getLockStatus(contender.createFile("file"), nfs4.LockWrite, 0, 10))
 	})
 
 	t.Run("a second restart requires a fresh reclaim and keeps unreclaimed locks", func(t *testing.T) {
-		server, holder, rival, opened := restartWithLock(t)
+		server, holder, contender, opened := restartWithLock(t)
 		holder.reconnect()
 		holder.reclaimOpen(opened.file)
 		key := server.fake.getCalls("ReclaimOpen")[0].client
 		server.restart()
-		require.Equal(t, []string{"holder", "rival"}, server.sessions.GetStatus().MissingClients)
-		rival.reconnect()
-		opened = rival.reclaimOpen(opened.file)
-		rival.completeReclaim()
-		require.Equal(t, nfs4.ErrGrace, rival.getLockStatus(opened, nfs4.LockWrite, 0, 1))
+		require.Equal(t, []string{"contender", "holder"}, server.sessions.GetStatus().MissingClients)
+		contender.reconnect()
+		opened = contender.reclaimOpen(opened.file)
+		contender.completeReclaim()
+		require.Equal(t, nfs4.ErrGrace, contender.getLockStatus(opened, nfs4.LockWrite, 0, 1))
 		holder.reconnect()
 		holder.reclaimOpen(opened.file)
 		require.Equal(t, key, server.fake.getCalls("ReclaimOpen")[1].client)
 	})
 
 	t.Run("a client that missed its grace cannot reclaim, even after another restart", func(t *testing.T) {
-		server, holder, rival, opened := restartWithLock(t)
-		server.advanceTime(afterGrace, rival)
+		server, holder, contender, opened := restartWithLock(t)
+		server.advanceTime(afterGrace, contender)
 		require.Len(t, server.fake.getCalls("ReleaseClient"), 1)
-		require.Equal(t, nfs4.OK, rival.getLockStatus(opened, nfs4.LockWrite, 0, 10))
+		require.Equal(t, nfs4.OK, contender.getLockStatus(opened, nfs4.LockWrite, 0, 10))
 		for range 2 {
 			holder.reconnect()
 			require.Equal(t, nfs4.ErrNoGrace, holder.getReclaimStatus(opened.file))
@@ -138,29 +138,29 @@ func TestPerClientGrace(t *testing.T) {
 	})
 
 	t.Run("a new verifier ends the grace of the old incarnation", func(t *testing.T) {
-		_, holder, rival, opened := restartWithLock(t)
+		_, holder, contender, opened := restartWithLock(t)
 		holder.verifier = nfs4.Verifier{1}
 		holder.reconnect()
 		require.Equal(t, nfs4.ErrNoGrace, holder.getReclaimStatus(opened.file))
-		require.Equal(t, nfs4.OK, rival.getLockStatus(opened, nfs4.LockWrite, 0, 10))
+		require.Equal(t, nfs4.OK, contender.getLockStatus(opened, nfs4.LockWrite, 0, 10))
 	})
 
 	t.Run("eviction ends the grace of a dead client", func(t *testing.T) {
-		server, _, rival, opened := restartWithLock(t)
+		server, _, contender, opened := restartWithLock(t)
 		require.ErrorIs(t, server.sessions.EvictClient("unknown"), session.ErrUnknownClient)
 		require.NoError(t, server.sessions.EvictClient("holder"))
-		require.Equal(t, nfs4.OK, rival.getLockStatus(opened, nfs4.LockWrite, 0, 10))
+		require.Equal(t, nfs4.OK, contender.getLockStatus(opened, nfs4.LockWrite, 0, 10))
 	})
 
 	t.Run("a new denial of an old file waits for every client", func(t *testing.T) {
-		server, _, rival, opened := restartWithLock(t)
-		created := rival.createFile("new")
-		rival.closeFile(created)
-		rival.closeFile(opened)
-		require.Equal(t, nfs4.OK, rival.getOpenStatus(created.file, nfs4.ClaimFH, nfs4.ShareAccessRead, nfs4.ShareDenyWrite))
-		require.Equal(t, nfs4.ErrGrace, rival.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, nfs4.ShareDenyWrite))
-		server.advanceTime(afterGrace, rival)
-		require.Equal(t, nfs4.OK, rival.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, nfs4.ShareDenyWrite))
+		server, _, contender, opened := restartWithLock(t)
+		created := contender.createFile("new")
+		contender.closeFile(created)
+		contender.closeFile(opened)
+		require.Equal(t, nfs4.OK, contender.getOpenStatus(created.file, nfs4.ClaimFH, nfs4.ShareAccessRead, nfs4.ShareDenyWrite))
+		require.Equal(t, nfs4.ErrGrace, contender.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, nfs4.ShareDenyWrite))
+		server.advanceTime(afterGrace, contender)
+		require.Equal(t, nfs4.OK, contender.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, nfs4.ShareDenyWrite))
 	})
 
 	t.Run("an unreclaimed denial delays only the opens that it denies", func(t *testing.T) {
@@ -169,9 +169,9 @@ func TestPerClientGrace(t *testing.T) {
 		args.ShareDeny = nfs4.ShareDenyWrite
 		opened := server.connect("holder").mustOpen(namespace.RootID, args)
 		server.restart()
-		rival := server.connect("rival")
-		require.Equal(t, nfs4.OK, rival.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
-		require.Equal(t, nfs4.ErrGrace, rival.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0))
+		contender := server.connect("contender")
+		require.Equal(t, nfs4.OK, contender.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+		require.Equal(t, nfs4.ErrGrace, contender.getOpenStatus(opened.file, nfs4.ClaimFH, nfs4.ShareAccessWrite, 0))
 	})
 
 	t.Run("only a reclaim with write access continues a write intent", func(t *testing.T) {

@@ -23,7 +23,7 @@ func (c *testClient) getLockStatus(opened testOpen, lockType nfs4.LockType, offs
 
 func TestByteRangeLocks(t *testing.T) {
 	server := newTestServer(t)
-	holder, rival := server.connect("holder"), server.connect("rival")
+	holder, contender := server.connect("holder"), server.connect("contender")
 	lockWholeFile := func(held testOpen) nfs4.LockResult {
 		result, status := holder.tryLock(held, nfs4.LockArgs{Type: nfs4.LockWrite, Length: nfs4.LengthToEOF, Owner: nfs4.StateOwner{Owner: "process"}})
 		require.Equal(t, nfs4.OK, status)
@@ -31,11 +31,11 @@ func TestByteRangeLocks(t *testing.T) {
 	}
 
 	t.Run("shared locks exclude only exclusive ones", func(t *testing.T) {
-		held, requested := holder.createFile("shared"), rival.createFile("shared")
+		held, requested := holder.createFile("shared"), contender.createFile("shared")
 		require.Equal(t, nfs4.OK, holder.getLockStatus(held, nfs4.LockRead, 0, 10))
-		require.Equal(t, nfs4.OK, rival.getLockStatus(requested, nfs4.LockRead, 0, 10))
-		require.Equal(t, nfs4.ErrDenied, rival.getLockStatus(requested, nfs4.LockWriteBlocking, 9, 1))
-		require.Equal(t, nfs4.OK, rival.getLockStatus(requested, nfs4.LockWrite, 10, 1))
+		require.Equal(t, nfs4.OK, contender.getLockStatus(requested, nfs4.LockRead, 0, 10))
+		require.Equal(t, nfs4.ErrDenied, contender.getLockStatus(requested, nfs4.LockWriteBlocking, 9, 1))
+		require.Equal(t, nfs4.OK, contender.getLockStatus(requested, nfs4.LockWrite, 10, 1))
 	})
 	t.Run("two owners on one client conflict", func(t *testing.T) {
 		held := holder.createFile("owners")
@@ -47,7 +47,7 @@ func TestByteRangeLocks(t *testing.T) {
 		locked := lockWholeFile(held)
 		holder.mustCall(putFile(held.file), newOperation(&nfs4.UnlockArgs{StateID: locked.StateID, Offset: 10, Length: 10}, new(nfs4.UnlockResult)))
 		var result nfs4.LockTestResult
-		status := rival.call(putFile(held.file), newOperation(&nfs4.LockTestArgs{Type: nfs4.LockRead, Offset: 10, Length: 11}, &result))
+		status := contender.call(putFile(held.file), newOperation(&nfs4.LockTestArgs{Type: nfs4.LockRead, Offset: 10, Length: 11}, &result))
 		require.Equal(t, nfs4.ErrDenied, status)
 		require.Equal(t, nfs4.LockDenied{
 			Offset: 20, Length: nfs4.LengthToEOF, Type: nfs4.LockWrite, Owner: nfs4.StateOwner{ClientID: holder.clientID, Owner: "process"},
@@ -72,18 +72,18 @@ func TestByteRangeLocks(t *testing.T) {
 		require.Equal(t, nfs4.ErrBadStateID, free(lockStateID))
 	})
 	t.Run("CLOSE releases the locks", func(t *testing.T) {
-		held, requested := holder.createFile("closed"), rival.createFile("closed")
+		held, requested := holder.createFile("closed"), contender.createFile("closed")
 		lockWholeFile(held)
 		holder.closeFile(held)
-		require.Equal(t, nfs4.OK, rival.getLockStatus(requested, nfs4.LockWrite, 0, 1))
+		require.Equal(t, nfs4.OK, contender.getLockStatus(requested, nfs4.LockWrite, 0, 1))
 	})
 	t.Run("lease expiry releases the locks", func(t *testing.T) {
-		held, requested := holder.createFile("expired"), rival.createFile("expired")
+		held, requested := holder.createFile("expired"), contender.createFile("expired")
 		lockWholeFile(held)
-		server.advanceTime(server.sessions.GetLeasePeriod(), rival)
-		require.Equal(t, nfs4.ErrDenied, rival.getLockStatus(requested, nfs4.LockWrite, 0, 1))
-		server.advanceTime(server.sessions.GetLeasePeriod()/10, rival)
-		require.Equal(t, nfs4.OK, rival.getLockStatus(requested, nfs4.LockWrite, 0, 1))
+		server.advanceTime(server.sessions.GetLeasePeriod(), contender)
+		require.Equal(t, nfs4.ErrDenied, contender.getLockStatus(requested, nfs4.LockWrite, 0, 1))
+		server.advanceTime(server.sessions.GetLeasePeriod()/10, contender)
+		require.Equal(t, nfs4.OK, contender.getLockStatus(requested, nfs4.LockWrite, 0, 1))
 	})
 }
 

@@ -17,7 +17,7 @@ func TestLocksOfOneClientAreLimited(t *testing.T) {
 	require.NoError(t, err)
 	_, err = lockBytes(table, holderKey, 10, 10, false)
 	require.ErrorIs(t, err, nfs4.ErrNoSpc)
-	_, err = lockBytes(table, rivalKey, 20, 20, false)
+	_, err = lockBytes(table, contenderKey, 20, 20, false)
 	require.NoError(t, err)
 
 	_, err = table.Unlock(holderKey, testFile, stateID, rangelock.Range{})

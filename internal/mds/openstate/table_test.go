@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	holderKey, rivalKey clientstate.Key = 1, 2
-	testFile            object.FileID   = 7
+	holderKey, contenderKey clientstate.Key = 1, 2
+	testFile                object.FileID   = 7
 )
 
 // fakeEnvironment has linked files, and every client except goneClient.
@@ -98,7 +98,7 @@ func TestDurableRecords(t *testing.T) {
 		require.NoError(t, err)
 		table := loadTable(t, leader, fakeEnvironment{})
 		for _, offset := range []uint64{0, 20} {
-			_, err = lockBytes(table, rivalKey, offset, offset, false)
+			_, err = lockBytes(table, contenderKey, offset, offset, false)
 			require.ErrorIs(t, err, nfs4.ErrGrace)
 		}
 	})

@@ -110,7 +110,7 @@ func TestHalfPatchedMirrorIsSourceAfterSourceDies(t *testing.T) {
 	f.requireCopy(object.CopyDifferences, storeB, storeC)
 }
 
-func TestTruncateRecallsWriterAndCutsOnceBeforeNextGrant(t *testing.T) {
+func TestTruncateRecallsWriterAndAppliesOnceBeforeNextGrant(t *testing.T) {
 	f := newFixture(t, 2)
 	f.requireGrant(writer)
 	f.appendTo(storeA, storeB)

@@ -20,8 +20,8 @@ const (
 	maxRebalanceBytes     = 4 << 30
 	// maxRebalancePassCount ends a rebalance that clients keep undoing.
 	maxRebalancePassCount = 8
-	// quietCheckCount checks without pending work let the servers' probes show their new usage.
-	quietCheckCount = 5
+	// idleCheckCount checks without pending work let the servers' probes show their new usage.
+	idleCheckCount = 5
 )
 
 // RebalanceStatus describes the running or the latest rebalance of this term.
@@ -90,7 +90,7 @@ type serverLoad struct {
 
 // rebalanceServers makes passes until one finds no move.
 func (s *Scheduler) rebalanceServers(ctx context.Context) error {
-	for passCount := 0; s.waitUntilQuiet(ctx) && passCount < maxRebalancePassCount; passCount++ {
+	for passCount := 0; s.waitUntilIdle(ctx) && passCount < maxRebalancePassCount; passCount++ {
 		before := s.GetRebalanceStatus().MovedCount
 		loads := s.measureLoads()
 		for _, source := range slices.Clone(loads) {
@@ -107,11 +107,11 @@ func (s *Scheduler) rebalanceServers(ctx context.Context) error {
 	return nil
 }
 
-// waitUntilQuiet waits for the repairs that can proceed, and reports whether ctx continues.
-func (s *Scheduler) waitUntilQuiet(ctx context.Context) bool {
-	for quietCount := 0; quietCount < quietCheckCount && ctx.Err() == nil && s.waitForCheck(nil); quietCount++ {
+// waitUntilIdle waits for the repairs that can proceed, and reports whether ctx continues.
+func (s *Scheduler) waitUntilIdle(ctx context.Context) bool {
+	for idleCount := 0; idleCount < idleCheckCount && ctx.Err() == nil && s.waitForCheck(nil); idleCount++ {
 		if s.hasRunnableRepairs() {
-			quietCount = -1
+			idleCount = -1
 		}
 	}
 	return ctx.Err() == nil

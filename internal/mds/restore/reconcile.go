@@ -49,7 +49,7 @@ type backupFile struct {
 
 // reconciliation is the state of a file after the restore.
 //
-// Invariant: record has no intent and no cut, and the objects that it lists have the same
+// Invariant: record has no intent and no truncate length, and the objects that it lists have the same
 // content or are candidates. No repair can therefore overwrite or drop other content.
 type reconciliation struct {
 	record  recovery.Record

@@ -16,7 +16,7 @@ const (
 	restoreEpoch = 1000
 )
 
-// newBackupFile returns a settled file whose mirrors have the serials 1 and 2.
+// newBackupFile returns a verified file whose mirrors have the serials 1 and 2.
 func newBackupFile(objects ...foundObject) *backupFile {
 	return &backupFile{
 		record: recovery.Record{
@@ -56,7 +56,7 @@ func TestDifferingMirrorIsNeverACopyTarget(t *testing.T) {
 	requireReconciliation(t, newBackupFile(newObject(1, 400, 21), newObject(2, 300, 20)), OutcomeConflict, 400, 1)
 }
 
-func TestPendingCutAndIntentAreDiscarded(t *testing.T) {
+func TestPendingTruncateAndIntentAreDiscarded(t *testing.T) {
 	file := newBackupFile(newObject(1, 300, 20), newObject(2, 300, 20))
 	file.record.IsUnverified, file.record.Intent.Client = true, 7
 	file.record.Mirrors[0].TruncateLength, file.record.Mirrors[1].TruncateLength = 50, 50

@@ -157,11 +157,11 @@ func (r *Registry) checkCluster(identity control.Identity) error {
 // failed, or shortly after the first admission. An outdated metadata server
 // therefore stops before it answers a client.
 func (r *Registry) AwaitFirstContact(ctx context.Context) {
-	const stragglerTimeout = 50 * time.Millisecond
+	const remainingServerTimeout = 50 * time.Millisecond
 	var deadline <-chan time.Time
 	for changed := r.Changed(); r.hasServerInState(recovery.ServerConnecting); changed = r.Changed() {
 		if deadline == nil && r.hasServerInState(recovery.ServerUp) {
-			deadline = time.After(stragglerTimeout)
+			deadline = time.After(remainingServerTimeout)
 		}
 		select {
 		case <-changed:

@@ -13,9 +13,9 @@ type Permit struct {
 	connection atomic.Pointer[net.Conn]
 	host       netip.Addr
 	timer      *time.Timer
-	// isSettled is set by authentication, eviction or release, whichever is first.
-	// A settled Permit holds no slot of a pool.
-	isSettled atomic.Bool
+	// hasLeftPools is set by authentication, eviction or release, whichever is first.
+	// From then on the Permit holds no slot.
+	hasLeftPools atomic.Bool
 }
 
 // ReserveLargeMessage waits until the unauthenticated connection may receive large messages.
@@ -30,7 +30,7 @@ func (p *Permit) MarkAuthenticated() {
 // ReplaceConnection names the connection that an eviction closes. It must precede MarkAuthenticated.
 func (p *Permit) ReplaceConnection(connection net.Conn) {
 	p.connection.Store(&connection)
-	if p.isSettled.Load() {
+	if p.hasLeftPools.Load() {
 		connection.Close()
 	}
 }
@@ -48,9 +48,9 @@ func (p *Permit) evict() {
 	}
 }
 
-// releaseSlots reports whether this call settled the Permit.
+// releaseSlots reports whether this call has set hasLeftPools.
 func (p *Permit) releaseSlots() bool {
-	isFirst := !p.isSettled.Swap(true)
+	isFirst := !p.hasLeftPools.Swap(true)
 	p.limiter.unauthenticated.releaseSlot(p)
 	p.limiter.largeMessages.releaseSlot(p)
 	return isFirst

@@ -29,7 +29,7 @@ func newPool(capacity int, evictionTimeout time.Duration) *pool {
 	return &pool{capacity: capacity, evictionTimeout: evictionTimeout, slotByPermit: map[*Permit]*list.Element{}}
 }
 
-// acquireSlot returns once permit has a slot or is settled.
+// acquireSlot returns once permit has a slot or has left the pools.
 func (p *pool) acquireSlot(permit *Permit) {
 	for oldest := p.tryAcquireSlot(permit); oldest != nil; oldest = p.tryAcquireSlot(permit) {
 		if time.Now().Before(oldest.evictionTime) {
@@ -45,7 +45,7 @@ func (p *pool) tryAcquireSlot(permit *Permit) *slot {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
-	case permit.isSettled.Load() || p.slotByPermit[permit] != nil:
+	case permit.hasLeftPools.Load() || p.slotByPermit[permit] != nil:
 	case p.slots.Len() >= p.capacity:
 		return p.slots.Front().Value.(*slot)
 	default:

@@ -137,9 +137,9 @@ func (r *run) followProgress(ctx context.Context, load crash.Load) error {
 func (r *run) buildReport(ctx context.Context, before admin.Status) (*Report, error) {
 	input := history.Input{Before: before}
 	if r.IsExclusive {
-		settleCtx, cancel := context.WithTimeout(ctx, r.Load.Timeout)
+		verificationCtx, cancel := context.WithTimeout(ctx, r.Load.Timeout)
 		defer cancel()
-		if _, err := r.operator.WaitUntilVerified(settleCtx); err != nil {
+		if _, err := r.operator.WaitUntilVerified(verificationCtx); err != nil {
 			return nil, fmt.Errorf("wait for the cluster to settle: %w", err)
 		}
 	}

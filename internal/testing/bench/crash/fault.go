@@ -76,7 +76,7 @@ type Fault interface {
 	Prepare(ctx context.Context, config *workload.Config) (leadTime time.Duration, err error)
 	// Inject runs beside the load, and returns once its own clients have closed their files.
 	Inject(ctx context.Context, load Load) error
-	// Finish runs after the cluster has settled. It checks the fault's own files,
+	// Finish runs after the cluster is verified. It checks the fault's own files,
 	// and adds their findings and observations to result.
 	Finish(ctx context.Context, result *workload.Result, measured *Measurements) (history.Faults, error)
 	// Close releases the fault's clients. It may follow any other method.

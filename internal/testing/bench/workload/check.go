@@ -10,7 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-const settlePollInterval = 100 * time.Millisecond
+const checkPollInterval = 100 * time.Millisecond
 
 // mirrorChecker is the part of verify.Verifier that a Checker uses.
 type mirrorChecker interface {
@@ -23,23 +23,23 @@ type Checker struct{ mirrors mirrorChecker }
 
 // NewChecker returns a Checker that waits for the verification or repair of each file first.
 func NewChecker(operator *admin.Client) *Checker {
-	return &Checker{mirrors: verify.New(nil, settledLocator{operator})}
+	return &Checker{mirrors: verify.New(nil, verifiedLocator{operator})}
 }
 
 // Close closes the connections to the data servers.
 func (c *Checker) Close() { c.mirrors.Close() }
 
-// settledLocator waits for one file at a time, because a cluster under the load
-// of other instances is never settled as a whole.
-type settledLocator struct{ operator *admin.Client }
+// verifiedLocator waits for one file at a time, because a cluster under the load
+// of other instances is never verified as a whole.
+type verifiedLocator struct{ operator *admin.Client }
 
-func (l settledLocator) GetMirrors(ctx context.Context, file object.FileID) (admin.MirrorSet, error) {
+func (l verifiedLocator) GetMirrors(ctx context.Context, file object.FileID) (admin.MirrorSet, error) {
 	for {
 		set, err := l.operator.GetMirrors(ctx, file)
 		if err != nil || set.IsVerified {
 			return set, err
 		}
-		if err := SleepUntil(ctx, time.Now().Add(settlePollInterval)); err != nil {
+		if err := SleepUntil(ctx, time.Now().Add(checkPollInterval)); err != nil {
 			return set, fmt.Errorf("file %d has a write intent, or a pending verification or repair: %w", file, err)
 		}
 	}
@@ -133,7 +133,7 @@ func (c *Checker) checkSample(ctx context.Context, path string, file *File) Find
 		if len(findings.Problems) == 0 {
 			return Findings{SampledFileCount: 1}
 		}
-		if (err == nil && result.wrongByteCount > 0) || SleepUntil(ctx, time.Now().Add(settlePollInterval)) != nil {
+		if (err == nil && result.wrongByteCount > 0) || SleepUntil(ctx, time.Now().Add(checkPollInterval)) != nil {
 			return findings
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	mirrorPollInterval = 200 * time.Millisecond
 )
 
-var errUnsettled = errors.New("the file has a write intent, or a pending verification or repair")
+var errUnverified = errors.New("the file has a write intent, or a pending verification or repair")
 
 // mirrorVerdict is the outcome of one read of all mirrors of a file.
 type mirrorVerdict struct {
@@ -25,7 +25,7 @@ type mirrorVerdict struct {
 	isAvailabilityOnly bool
 }
 
-// readMirrors compares the mirrors of a settled file with each other and with its history.
+// readMirrors compares the mirrors of a verified file with each other and with its history.
 func (l *Load) readMirrors(ctx context.Context, tracked *trackedFile) (verdict mirrorVerdict, err error) {
 	id, start := object.FileID(tracked.id), model.Now()
 	mirrors, err := l.config.Operator.GetMirrors(ctx, id)
@@ -33,7 +33,7 @@ func (l *Load) readMirrors(ctx context.Context, tracked *trackedFile) (verdict m
 		return verdict, err
 	}
 	if !mirrors.IsVerified {
-		return verdict, errUnsettled
+		return verdict, errUnverified
 	}
 	view := model.View{Session: "mirrors", RevalidatedAt: start, Start: start, End: start}
 	result, err := l.verifier.CheckFile(ctx, id, func(offset uint64, data []byte) {
@@ -74,7 +74,7 @@ func (e *testCase) hasSuspectMirror(ctx context.Context) bool {
 }
 
 // checkMirrors gives the verdict on the mirrors of each file. Until deadline it
-// waits for the file to settle, and for external faults to end.
+// waits for the file to be verified, and for external faults to end.
 func (e *testCase) checkMirrors(ctx context.Context, deadline time.Time) {
 	for _, tracked := range e.files {
 		for ctx.Err() == nil {

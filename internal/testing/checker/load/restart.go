@@ -83,7 +83,7 @@ func (r *StagedRestart) EnterStage(stage RestartStage) {
 	close(r.entered[stage])
 }
 
-// Finish waits for the test cases. It returns what the event logs must show once the cluster has settled.
+// Finish waits for the test cases. It returns what the event logs must show once the cluster is verified.
 func (r *StagedRestart) Finish() []model.RepairExpectation {
 	r.finished.Wait()
 	return r.requiredRepairs

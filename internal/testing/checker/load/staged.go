@@ -195,7 +195,7 @@ func (s *session) startWriteAndSync(ctx context.Context) <-chan error {
 }
 
 // findMirror returns the name of the server at address, or "" if the file has no mirror there.
-func (e *stagedTestCase) findMirror(ctx context.Context, address string) (serverName string, isSettled bool, err error) {
+func (e *stagedTestCase) findMirror(ctx context.Context, address string) (serverName string, isVerified bool, err error) {
 	set, err := e.load.config.Operator.GetMirrors(ctx, object.FileID(e.tracked.id))
 	if index := slices.IndexFunc(set.Mirrors, func(mirror admin.MirrorHandle) bool { return mirror.NFSAddress == address }); index >= 0 {
 		serverName = set.Mirrors[index].ServerName
@@ -217,11 +217,11 @@ func (e *stagedTestCase) moveMirror(ctx context.Context, address string) (isMove
 
 func (e *stagedTestCase) waitUntilMoved(ctx context.Context, address string) error {
 	for ; ; time.Sleep(stagedPollInterval) {
-		serverName, isSettled, err := e.findMirror(ctx, address)
+		serverName, isVerified, err := e.findMirror(ctx, address)
 		if err != nil {
 			return fmt.Errorf("wait for the move of the mirror on %s: %w", address, err)
 		}
-		if serverName == "" && isSettled {
+		if serverName == "" && isVerified {
 			return nil
 		}
 	}

@@ -51,7 +51,7 @@ func TestContentIsNonzeroAndIndependentOfAlignment(t *testing.T) {
 
 func TestReadsMustShowTheLatestSavedData(t *testing.T) {
 	first, second := newSaved(Write, "a", 0, 100, 10, 20), newSaved(Write, "b", 0, 100, 30, 40)
-	cut, extension := newSaved(Truncate, "b", 50, 0, 30, 40), newSaved(Truncate, "b", 100, 0, 42, 44)
+	truncation, extension := newSaved(Truncate, "b", 50, 0, 30, 40), newSaved(Truncate, "b", 100, 0, 42, 44)
 	old, current, zeros := first.getContent(), second.getContent(), make([]byte, 100)
 	delayed := newSaved(Write, "a", 0, 100, 10, 45)
 	ownView := View{Session: "b", RevalidatedAt: 25, Start: 35, End: 36}
@@ -80,17 +80,17 @@ func TestReadsMustShowTheLatestSavedData(t *testing.T) {
 		{"concurrent write wins", FileHistory{makeReturned(delayed, 31), second}, newView(50), old, ""},
 		{"returned write overwrites a later one", FileHistory{makeReturned(delayed, 11), second}, newView(50), old, CheckContent},
 		{"failed write overwrites a later one", FileHistory{makeUnsaved(makeReturned(delayed, 11)), second}, newView(50), old, CheckContent},
-		{"truncate", FileHistory{first, cut}, newView(50), old[:50], ""},
-		{"truncate cuts too much", FileHistory{first, cut}, newView(50), old[:49], CheckSize},
-		{"extension gives zeros", FileHistory{first, cut, extension}, newView(50), slices.Concat(old[:50], zeros[:50]), ""},
-		{"truncated data returns", FileHistory{first, cut, extension}, newView(50), old, CheckContent},
+		{"truncate", FileHistory{first, truncation}, newView(50), old[:50], ""},
+		{"truncate cuts too much", FileHistory{first, truncation}, newView(50), old[:49], CheckSize},
+		{"extension gives zeros", FileHistory{first, truncation, extension}, newView(50), slices.Concat(old[:50], zeros[:50]), ""},
+		{"truncated data returns", FileHistory{first, truncation, extension}, newView(50), old, CheckContent},
 	} {
 		requireVerdict(t, test.name, test.expected, test.history.CheckRead(Read{View: test.view, Data: test.data, IsAtEnd: true}))
 	}
 }
 
 func TestSizesMustFollowFromCurrentChanges(t *testing.T) {
-	write, cut := newSaved(Write, "a", 0, 100, 10, 20), newSaved(Truncate, "b", 50, 0, 30, 40)
+	write, truncation := newSaved(Write, "a", 0, 100, 10, 20), newSaved(Truncate, "b", 50, 0, 30, 40)
 	lostTruncate := makeUnsaved(newSaved(Truncate, "b", 50, 0, 5, Never))
 	for _, test := range []struct {
 		name     string
@@ -101,9 +101,9 @@ func TestSizesMustFollowFromCurrentChanges(t *testing.T) {
 		{"saved size", FileHistory{write}, 100, ""},
 		{"lost layout commit", FileHistory{write}, 0, CheckSize},
 		{"invented size", FileHistory{write}, 101, CheckSize},
-		{"lost truncate", FileHistory{write, cut}, 100, CheckSize},
+		{"lost truncate", FileHistory{write, truncation}, 100, CheckSize},
 		{"part of an unsaved write", FileHistory{makeUnsaved(write)}, 60, ""},
-		{"returned write undoes a later truncate", FileHistory{makeReturned(newSaved(Write, "a", 0, 100, 10, 45), 11), cut}, 100, CheckSize},
+		{"returned write undoes a later truncate", FileHistory{makeReturned(newSaved(Write, "a", 0, 100, 10, 45), 11), truncation}, 100, CheckSize},
 		{"late truncate without a reply", FileHistory{lostTruncate, write}, 50, ""},
 	} {
 		requireVerdict(t, test.name, test.expected, test.history.CheckSize(newView(50), test.size))
