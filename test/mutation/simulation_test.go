@@ -34,7 +34,7 @@ var simulationMutations = []mutation{
 		patch{recoveryDirectory + "plan.go", "f.durableVersion < f.version", "false"},
 		patch{recoveryDirectory + "order.go", "f.durableVersion < f.version", "false"}),
 	newSimulationMutation("grant during a copy", "repair order",
-		patch{recoveryDirectory + "order.go", "f.isCopying, f.round.isPauseOver = true, false", "f.round.isPauseOver = true"}),
+		patch{recoveryDirectory + "order.go", "f.isCopying = true\n\tf.round.isPauseOver = false", "f.round.isPauseOver = true"}),
 	newSimulationMutation("keep an omitted mirror complete", "no saved byte lost",
 		patch{recoveryDirectory + "grant.go", "mirror.Until = f.GrantEpoch", ""}),
 	newSimulationMutation("trust a restarted server", "no saved byte lost",

@@ -8,6 +8,9 @@ type Name struct {
 	Name        string
 }
 
+// entry is a name that the kernel may cache. A rename adds one that shares the grants of the old name.
+//
+// Invariant: while it is stale and usable, it is in directory.staleEntries.
 type entry struct {
 	*grants
 	directory, target *node

@@ -52,6 +52,7 @@ type Tracker struct {
 	leaseEnd Time
 }
 
+// node holds the grants of one inode. The package's invariant relates attributes to allEntries.
 type node struct {
 	id uint64
 	// attributes is nil after a revocation.

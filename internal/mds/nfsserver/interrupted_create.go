@@ -105,6 +105,8 @@ func (i *interruptedCreates) removeWhere(batch *metastore.Batch, isRemoved func(
 	i.count.Store(int64(len(i.byKey)))
 }
 
+// removeExpiredCreates releases the file of each expired entry, and removes the entry replayRetention later.
+// Each call in between releases the file again. That is idempotent, so no entry records it.
 func (s *Server) removeExpiredCreates() {
 	now := time.Now()
 	var files []object.FileID

@@ -39,7 +39,8 @@ func (f *File) StartCopy(planned Copy) error {
 	if f.HasIntent() {
 		return fmt.Errorf("file %d: client %d: %w", f.ID, f.Intent.Client, ErrWriteIntentOpen)
 	}
-	f.isCopying, f.round.isPauseOver = true, false
+	f.isCopying = true
+	f.round.isPauseOver = false
 	if f.round.copyStart.IsZero() {
 		f.round.copyStart = f.environment.Now()
 	}
