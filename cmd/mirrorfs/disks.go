@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
 )
 

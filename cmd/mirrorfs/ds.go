@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
 )
 
 // dsHeapHeadroom is the allocation between two garbage collections, in bytes; see journal/nightly-speed.md.

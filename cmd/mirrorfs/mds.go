@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/activation"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
 )
 
 // mdsHeapHeadroom is the allocation between two garbage collections, in bytes; see journal/metadata-speed.md.

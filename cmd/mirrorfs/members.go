@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
 )
 
 // selectMember parses --member. This member's entry is the default of the listening addresses.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/setup"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/configfile"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/setup"
 )
 
 func newInitCommand(global *globalFlags) *cobra.Command {
