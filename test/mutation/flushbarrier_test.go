@@ -13,7 +13,7 @@ var flushBarrierMutations = []mutation{
 	},
 	{
 		name:        "flush barrier: forget a mark in a restart",
-		patches:     []patch{{"internal/mds/flushrecords/table.go", "records.Set(t.leader, key.encode(), &checkpoint)", "_ = checkpoint"}},
+		patches:     []patch{{"internal/mds/flushrecords/table.go", "t.leader.Submit(&batch)", ""}},
 		testPackage: "./test/scenarios", testName: "TestRestartDelaysOnlyFilesWithInterruptedLinuxFlush", expectedMessage: "NFS4ERR_DELAY",
 	},
 	{

@@ -4,7 +4,6 @@ package flushrecords
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -54,7 +53,9 @@ func NewTable(leader *metastore.Leader, logger *slog.Logger) *Table {
 // StoreMark adds or replaces the record of the mark of client on file.
 func (t *Table) StoreMark(file object.FileID, client clientstate.Key, checkpoint flushbarrier.Checkpoint) {
 	key := markKey{file, client}
-	records.Set(t.leader, key.encode(), &checkpoint)
+	var batch metastore.Batch
+	records.SetValue(&batch, key.encode(), &checkpoint)
+	t.leader.Submit(&batch)
 	if _, isKnown := t.marks.Swap(key, nil); !isKnown {
 		t.logger.Info("a flush of a Linux host was interrupted", "file", file, "client", client)
 	}
@@ -130,22 +131,16 @@ func (t *Table) loadLosses(checkFile func(object.FileID) error) error {
 	return nil
 }
 
-// loadMarks cannot use records.ScanValues, because a checkpoint is stored without a version.
 func (t *Table) loadMarks(restoreMark func(object.FileID, clientstate.Key, flushbarrier.Checkpoint) error) error {
-	var keys []markKey
-	var values [][]byte
-	if err := records.ScanKeys(t.leader, records.MakeKey(records.PrefixInterruptedFlush), nil, func(key, value []byte) bool {
-		keys = append(keys, markKey{object.FileID(records.GetKeyField(key, 0)), clientstate.Key(records.GetKeyField(key, 1))})
-		values = append(values, slices.Clone(value))
-		return true
+	checkpointByKey := map[markKey]flushbarrier.Checkpoint{}
+	if err := records.ScanValues(t.leader, records.MakeKey(records.PrefixInterruptedFlush), func(key []byte, checkpoint *flushbarrier.Checkpoint) {
+		file := object.FileID(records.GetKeyField(key, 0))
+		client := clientstate.Key(records.GetKeyField(key, 1))
+		checkpointByKey[markKey{file, client}] = *checkpoint
 	}); err != nil {
 		return err
 	}
-	for index, key := range keys {
-		var checkpoint flushbarrier.Checkpoint
-		if err := xdr.Unmarshal(values[index], &checkpoint); err != nil {
-			return fmt.Errorf("mark of client %x on file %d: %w", key.client, key.file, err)
-		}
+	for key, checkpoint := range checkpointByKey {
 		// A restored mark can end at once, so its key must be present before.
 		t.marks.Store(key, nil)
 		if err := restoreMark(key.file, key.client, checkpoint); errors.Is(err, syscall.ESTALE) {
