@@ -72,3 +72,45 @@ retired the log segments that hold the first files.
 Of 35 re-saved variants of a configuration file and a key file (line endings, encodings, stray characters), 28 gave
 the same result, 2 lacked a setting and got its default, and 5 were refused. None was misread. The TOML parser names
 the line of a no-break space, but only the first byte of the character.
+
+## Second review: the changes since 035220a
+
+The changes add about 54,000 lines, so this review did not read them all. It used the import graph, `deadcode`, a
+duplicate finder, and searches for repeated function names, vocabulary, diary comments and timing constants. It read
+the Linux part of `mds/layout`, the forwarders, the client's locks, `kernelcache`, the DS's NFS service and the largest
+command files. The parser of the configuration file has not changed, so its variants were not tried again.
+
+The repair order is still one function in `recovery/order.go`, 48 lines. No file outside the tests has 400 lines. The
+search found no diary comment. Nearly all of the duplicate finder's largest pairs are imports, XDR field lists and tables.
+It showed none of the three real duplicates below, which are short or use different representations.
+
+### Changed
+
+| Finding | Action |
+|---|---|
+| `platform/setup` imported `auth`, which imports `platform`. | It is `admin/setup`. `test/imports` keeps the order of the directories, and failed on a planted import. |
+| The client and the MDS each split and merged lock ranges, one half-open and one inclusive. Only the MDS's had a model test. | Both use `protocol/rangelock`. A temporary test compared it with the client's old code on 2 million random operations, near the highest offset too. The sets were equal. An owner's disjoint ranges are now reclaimed in the order of their offsets. |
+| The DS, the checker and the benchmark each recognized a route query. | `route.StartsWithQuery`. |
+| A sleep that a context ends was written about 25 times. | `contexttime.Sleep` replaces 17. |
+| `layout.Manager` also stored the interrupted flushes, and two of its files mixed marks, waits and recalls. | `mds/flushrecords` has the records, their invariant and a test of the removal of stale ones. `linux_marks.go`, `linux_barrier.go`, `linux_grant.go` and `linux_recall.go` have one job each. |
+| The record of an interrupted flush had no version, so it could never gain a field. | It has one. No release wrote it. This was found by a mistake: the move first read it with `records.ScanValues`, and the restart test failed. |
+| `status.go`, `server.go` and `bench.go` held several commands each. | `wait`, `explain`, `mds`, `ds`, `bench nightly` and `bench merge` have their own files. |
+| The budget of unsaved writes was in `client`. | `writeback.Budget`. |
+| Only their own codec test used the NFSv3 GETATTR and FSINFO messages. | Deleted. |
+| "Cut" meant a truncate and a partition, and "settled" meant four things. | About 35 identifiers and test names are renamed, and the comments with them. |
+| The types `entry` and `node` of `kernelcache` had no comment. | They state their invariants. |
+
+### Left
+
+| Finding | Reason, or the next step |
+|---|---|
+| `client` has 6,800 lines and is not thin. It holds the metadata cache and the driver of each file's layouts and writes. | Both were being changed, and are on the hot path. The cache uses the public types `Handle` and `Attributes`. Move those to `clientcore` behind aliases, then `cache*.go`, then `fileState`. |
+| The rest of the Linux code is in `mds/layout`. | It shares the entry lock, the waits and the recalls with the other grants. A package boundary would export most of the manager. Its decisions are in `flushbarrier`. |
+| `removeExpiredCreates` releases a file again in every call for an hour. | The release is idempotent, and a flag would be more state. A comment says so. |
+| Named durations in `client`, `cmd` and `internal` grew from 163 to 254, counted by a text search. | Removing one changes behavior, and needs a measurement. The first candidates are polls that a notification could replace: `markPollInterval`, `confirmationPollInterval` and `watchSpareSpace`. |
+| `records.Set` adds no version and `records.SetValue` adds one. | The remaining callers of `Set` have a version of their own or no value, but the names hide the difference. |
+| `mds/layout` imports `clientcore/mirrorio`. | The MDS is a client of the data servers when it relays I/O. |
+| `metastore`, `objectstore`, `proxy`, `fusefs`, the client's transports and the checker keep their own sleeps. | They were being changed. |
+| `subtractSaturating`, `sendSignal`, `wrapPathError` and `toPermissionBits` exist twice. | They are a few lines each, and one copy of the last two is in the public package. |
+| Quotas "settle" their charges, a partitioned client is "cut off", and the JSON fields `settled` and `episode_counts` remain. | The first two are the terms of accounting and of the promises. The fields are an interface. |
+| About 20 added lines have parallel assignments. | Many are in files that were being changed. The one in `order.go` is split. |
