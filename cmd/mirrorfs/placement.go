@@ -120,6 +120,7 @@ func newRemoveServerCommand(global *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "remove-server SERVER",
 		Short:   "Remove a stopped data server that holds no mirror",
+		Long:    "Remove a stopped data server that holds no mirror. The name of a host stands for all its disks.",
 		Example: "  mirrorfs remove-server --cluster demo ds2",
 		Args:    cobra.ExactArgs(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {

@@ -95,5 +95,8 @@ func TestOneDiskStopsAloneAndHostNameSelectsAllDisks(t *testing.T) {
 	s.mustRunCommand("drain", "a", "--timeout", "1 min")
 	s.mustRunCommand("ok-to-stop", "a", "ab", "--wait", "1 min")
 	host.stop()
+	s.waitForOnlineCount(2)
+	s.mustRunCommand("remove-server", "a")
+	require.Len(t, s.waitForOnlineCount(2).DataServers, 2)
 	s.mustRunCommand("verify", "/")
 }

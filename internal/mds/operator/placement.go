@@ -20,7 +20,7 @@ const childPageLength = 1024
 func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
 	result := fmt.Errorf("%w %q", serverregistry.ErrUnknownServer, serverName)
 	for _, view := range b.Registry.ListViews() {
-		if view.Name != serverName {
+		if !(admin.DataServer{Name: view.Name}).HasName(serverName) {
 			continue
 		}
 		isEmpty, err := b.Files.IsStoreEmpty(view.Store)
@@ -28,10 +28,10 @@ func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
 		case err != nil:
 			return b.finishCall(ctx, err)
 		case !isEmpty:
-			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, serverName)
+			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, view.Name)
 		}
 		if result = b.Registry.RemoveServer(view.Store); errors.Is(result, serverregistry.ErrServerOnline) {
-			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, serverName)
+			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, view.Name)
 		} else if result != nil {
 			break
 		}
