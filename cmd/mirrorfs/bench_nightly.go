@@ -93,7 +93,7 @@ Without flags, this is a demonstration of about 30 seconds with a grace period o
 Unless a cluster is selected, the command starts a temporary one in $TMPDIR.
 It exits non-zero on any error, wrong byte, repair-order violation or needless repair.
 
---faults all runs a mixed load through random faults, and checks every promise in docs/guarantees.md.
+--faults all runs a mixed load through random faults, and applies the checks in docs/checker.md.
 --faults external does so on an existing cluster while something else causes the faults.`,
 		Example: `  mirrorfs bench nightly
   mirrorfs bench nightly --clients 1200 --open-files 25000 --data-servers 90 --faults mds-restart`,

@@ -8,7 +8,7 @@ const (
 	layoutDirectory  = "internal/mds/layout/"
 )
 
-// newRaceMutation returns a mutation that removes a rule of the numbered race in docs/guarantees.md.
+// newRaceMutation returns a mutation that removes a rule of the numbered race in docs/test-map.md.
 func newRaceMutation(raceNumber int, name, testPackage, testName, expectedMessage string, patches ...patch) mutation {
 	return mutation{
 		name: fmt.Sprintf("race %d: %s", raceNumber, name), patches: patches,

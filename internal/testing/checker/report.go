@@ -13,7 +13,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/histogram"
 )
 
-// Report is the outcome of a run. docs/guarantees.md defines its fields.
+// Report is the outcome of a run. docs/checker.md defines its fields.
 type Report struct {
 	Seed                      uint64  `json:"seed"`
 	ClientCount               int     `json:"client_count"`
