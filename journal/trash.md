@@ -16,3 +16,14 @@ What the first design missed:
   until a writer really finds no space.
 - During grace no unlinked file is destroyed, so a purge would see no effect and continue. The collector starts after grace.
 - After a metadata restore, a file that had been undeleted since the backup would have expired. The restore now turns the trash into orphan objects.
+
+One run each on the Go source tree (12,802 entries), three members, at a load average of 100:
+
+| Command | Seconds |
+|---|---|
+| `rm -r` without and with a retention | 9.7 and 11.0 |
+| `trash list`, `trash restore` | 0.16, 4.5 |
+| `cp -a`, and `cp -au` with nothing to copy | 5.9, 4.7 |
+| `ok-to-stop` of one of six data servers | 0.06 |
+
+A restore waits for one commit for each directory, and an update makes one request for each file. Neither has been tuned.
