@@ -128,3 +128,5 @@ Each was judged from the diff of all tests. Renames, new parameters and added as
 | `TestImmediateWriteNeverWaitsForASaturatedDisk` | A small write is refused only beside a full queue of small writes. | Superseded. | Yes. Both queues are covered, in zero simulated time. | None. |
 | Every test in `test/kernel` (`fafa943`) | A guest connects to itself before it reports. | Probably. The cause of the panic is inferred. | Yes. Nothing is mounted by then. | None. |
 | `interruptFlush` (`b86cfe4`) | A canceled WRITE also starts the second fault. | Yes. Nothing promises that a WRITE ends before the recall. | Yes. A failed WRITE and the content are still required. | None. |
+| `TestOneDiskStopsAloneAndHostNameSelectsAllDisks` (`6e5d691`) | Its `ok-to-stop` may wait for a minute. | Yes. A refusal is right while a member lags. | Yes. The verdict is still required. | None. |
+| The simulation's dead client | Its old lease ends even if it never registers again. | Yes. In seed 10705471 of `-workload 3 -lose-source`, a client died after its last work, so its layout was recalled forever. A real lease expires. | No check changed. | Written by this review, so it needs another. |

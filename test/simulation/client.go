@@ -310,6 +310,8 @@ func (c *client) die() {
 	}
 	c.trace("client %d: dies", c.key)
 	c.pause(pickValue(c.world, time.Second, leasePeriod+time.Second))
+	// Nothing renews the old lease, so it ends even if the new process has no work and never registers.
+	c.disconnect(never)
 	c.clientState = clientState{}
 	if c.host != nil {
 		c.host.resetState()
