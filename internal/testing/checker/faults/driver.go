@@ -114,7 +114,8 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 	if d.Cluster.Config().MDSMemberCount > 1 {
 		mdsFaults = append(mdsFaults, fault{"mds_restart_one_down", restartWithMemberDown})
 	}
-	var laterMDSFaults []fault
+	// An approval covers no further fault, so this one excludes those of both kinds of server.
+	laterMDSFaults := []fault{{"ds_approved_stop", stopApprovedServers}}
 	if d.LosesDisks && d.Cluster.Config().MDSMemberCount > 1 {
 		mdsFaults = append(mdsFaults, fault{"mds_wipe", wipeMetadataDisk}, fault{"mds_rollback", rollBackMetadataDisk})
 		laterMDSFaults = append(laterMDSFaults, fault{"mds_lose_tail", loseLogTail})
@@ -219,14 +220,18 @@ func (d *Driver) waitUntilOnline(ctx context.Context) error {
 	})
 }
 
-// applyToNodes applies an action to all nodes at once. A node that has exited by itself is an error.
-func (d *Driver) applyToNodes(verb string, action func(name string) error, nodes []localcluster.Node) error {
-	var group errgroup.Group
+func listNodeNames(nodes []localcluster.Node) []string {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {
 		names[index] = node.Name
 	}
-	d.Printf("%s %v", verb, names)
+	return names
+}
+
+// applyToNodes applies an action to all nodes at once. A node that has exited by itself is an error.
+func (d *Driver) applyToNodes(verb string, action func(name string) error, nodes []localcluster.Node) error {
+	var group errgroup.Group
+	d.Printf("%s %v", verb, listNodeNames(nodes))
 	for _, node := range nodes {
 		group.Go(func() error {
 			err := action(node.Name)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
 )
 
@@ -112,6 +111,8 @@ func (a *actor) dialServer(ctx context.Context, protocol, address string) (net.C
 	}
 	return a.dialDataServer(ctx, protocol, address)
 }
+
+func (a *actor) usesNFSMount() bool { return a.mount != nil && a.mount.IsNFS }
 
 func (a *actor) isMDSAddress(address string) bool {
 	return slices.Contains(a.worker.mdsAddresses, address)
@@ -222,7 +223,7 @@ func (a *actor) scheduleEviction(ctx context.Context) {
 		a.load.sleepWhileRunning(delay)
 		evictionCtx, cancel := context.WithTimeout(ctx, a.load.config.Timeout)
 		defer cancel()
-		_, err := a.load.config.Operator.WaitForStatus(evictionCtx, func(admin.Status) error { return a.load.evictClient(evictionCtx, name) })
+		err := a.load.retryOperatorCall(evictionCtx, func() error { return a.load.evictClient(evictionCtx, name) })
 		if err != nil && ctx.Err() == nil {
 			a.load.config.Recorder.AddViolations(name, model.NewViolation(model.CheckError, "evict the crashed client: %v", err))
 		}

@@ -16,6 +16,7 @@ type Client interface {
 	LinkAt(ctx context.Context, file, parent client.Handle, name string) (client.Attributes, error)
 	RemoveAt(ctx context.Context, parent client.Handle, name string) error
 	RenameAt(ctx context.Context, oldParent client.Handle, oldName string, newParent client.Handle, newName string) error
+	RenameNoReplaceAt(ctx context.Context, oldParent client.Handle, oldName string, newParent client.Handle, newName string) error
 	MkdirAll(ctx context.Context, name string, perm fs.FileMode) error
 	RemoveAll(ctx context.Context, name string) error
 	Resolve(ctx context.Context, name string) (client.Attributes, error)
@@ -30,6 +31,9 @@ type File interface {
 	WriteAtContext(ctx context.Context, p []byte, offset int64) (int, error)
 	AppendContext(ctx context.Context, p []byte) (offset uint64, count int, err error)
 	TruncateContext(ctx context.Context, size int64) error
+	Allocate(ctx context.Context, offset, length int64) error
+	FindData(ctx context.Context, offset int64) (int64, error)
+	FindHole(ctx context.Context, offset int64) (int64, error)
 	SyncContext(ctx context.Context) error
 	Lock(ctx context.Context, lock client.Lock) error
 	Unlock(ctx context.Context, lock client.Lock) error

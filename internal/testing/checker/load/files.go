@@ -30,9 +30,12 @@ func (s *session) repeatCalls(maxCount int, call func() error) error {
 	return nil
 }
 
-// makeRandomCalls writes, reads, truncates and syncs at unaligned offsets below sizeLimit.
+// makeRandomCalls writes, reads, truncates, allocates, seeks and syncs at unaligned offsets below sizeLimit.
 func makeRandomCalls(ctx context.Context, s *session, sizeLimit int64) error {
 	return s.repeatCalls(6, func() error {
+		if err := s.drawSparseCall(ctx, sizeLimit); err != nil {
+			return err
+		}
 		offset := s.drawSize(sizeLimit) - 1
 		length := s.drawSize(min(sizeLimit/2, readChunkSize))
 		switch choice := s.random.IntN(20); {

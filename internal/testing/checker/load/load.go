@@ -24,7 +24,7 @@ import (
 
 const actorsPerWorker = 3
 
-// MinimumClientCount is the number of clients that runs every kind of test case once.
+// MinimumClientCount is the number of clients that runs each of testCaseKinds once.
 var MinimumClientCount = actorsPerWorker * len(testCaseKinds)
 
 // Config describes a load.
@@ -34,7 +34,7 @@ type Config struct {
 	// Prefix is the top-level directory and the start of the client names. Loads
 	// that share a cluster need different ones.
 	Prefix string
-	// ClientCount is rounded up to a multiple of 3, and to MinimumClientCount.
+	// ClientCount is rounded up to a multiple of 3, and to MinimumClientCount. The clients of operatorKinds are additional.
 	ClientCount int
 	// FaultyWorkerCount is the number of further groups of 3 clients for each kind of test case that causes faults.
 	FaultyWorkerCount int
@@ -87,9 +87,13 @@ func New(config Config) *Load {
 		if index/len(testCaseKinds) >= kind.maxWorkerCount {
 			continue
 		}
-		w := l.newWorker(fmt.Sprintf("%s%d", kind.name, index/len(testCaseKinds)), kind)
-		w.assignMounts(config.Mounts, index/len(testCaseKinds))
-		l.workers, l.actors = append(l.workers, w), append(l.actors, w.actors...)
+		l.addWorker(kind, index/len(testCaseKinds))
+	}
+	workersPerKind := len(l.workers) / len(testCaseKinds)
+	for _, kind := range operatorKinds {
+		for index := range min(workersPerKind, kind.maxWorkerCount) {
+			l.addWorker(kind, index)
+		}
 	}
 	for _, kind := range faultyKinds {
 		for index := range min(config.FaultyWorkerCount, kind.maxWorkerCount) {
@@ -102,6 +106,13 @@ func New(config Config) *Load {
 		}
 	}
 	return l
+}
+
+func (l *Load) addWorker(kind testCaseKind, index int) {
+	w := l.newWorker(fmt.Sprintf("%s%d", kind.name, index), kind)
+	w.assignMounts(l.config.Mounts, index)
+	l.workers = append(l.workers, w)
+	l.actors = append(l.actors, w.actors...)
 }
 
 func (l *Load) newWorker(name string, kind testCaseKind) *worker {
@@ -200,6 +211,12 @@ func (l *Load) sleepWhileRunning(duration time.Duration) {
 // The client must not be cut off already.
 func (l *Load) PartitionClient(index int, partition Partition) (heal func()) {
 	return l.actors[index].startPartition(partition)
+}
+
+// retryOperatorCall repeats call, through MDS outages too, until it succeeds or ctx ends.
+func (l *Load) retryOperatorCall(ctx context.Context, call func() error) error {
+	_, err := l.config.Operator.WaitForStatus(ctx, func(admin.Status) error { return call() })
+	return err
 }
 
 // evictClient ends the lease or the grace period of a client, unless that has ended by itself.

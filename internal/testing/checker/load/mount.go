@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -128,4 +129,38 @@ func (c mountClient) RenameAt(ctx context.Context, oldParent client.Handle, oldN
 	}
 	oldPath, newPath := c.getPath(oldParent, oldName), c.getPath(newParent, newName)
 	return runSystemAction(ctx, func() error { return os.Rename(oldPath, newPath) })
+}
+
+func (c mountClient) RenameNoReplaceAt(ctx context.Context, oldParent client.Handle, oldName string, newParent client.Handle, newName string) error {
+	oldPath, newPath := c.getPath(oldParent, oldName), c.getPath(newParent, newName)
+	return runSystemAction(ctx, func() error {
+		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	})
+}
+
+// ReadDirPage returns the names and inode numbers of the whole directory, and ignores the cookie.
+func (c mountClient) ReadDirPage(ctx context.Context, directory client.Handle, _ uint64) ([]client.DirectoryEntry, bool, error) {
+	path := c.getPath(directory, "")
+	entries, err := runSystemCall(ctx, func() ([]client.DirectoryEntry, error) { return listDirectory(path) })
+	return entries, true, err
+}
+
+// listDirectory decodes struct linux_dirent64 itself, because package os drops its inode number.
+func listDirectory(path string) (entries []client.DirectoryEntry, err error) {
+	const lengthOffset, nameOffset = 16, 19
+	descriptor, err := unix.Open(path, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	buffer := make([]byte, os.Getpagesize())
+	for {
+		count, err := unix.Getdents(descriptor, buffer)
+		if count == 0 || err != nil {
+			return entries, errors.Join(err, unix.Close(descriptor))
+		}
+		for records := buffer[:count]; len(records) > 0; records = records[binary.NativeEndian.Uint16(records[lengthOffset:]):] {
+			attributes := client.Attributes{FileID: binary.NativeEndian.Uint64(records)}
+			entries = append(entries, client.DirectoryEntry{Name: unix.ByteSliceToString(records[nameOffset:]), Attributes: attributes})
+		}
+	}
 }

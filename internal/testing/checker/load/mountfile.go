@@ -95,6 +95,21 @@ func (f mountFile) TruncateContext(ctx context.Context, size int64) error {
 	return runSystemAction(ctx, func() error { return f.descriptor.Truncate(size) })
 }
 
+func (f mountFile) Allocate(ctx context.Context, offset, length int64) error {
+	return runSystemAction(ctx, func() error { return unix.Fallocate(f.getLocalDescriptor(), 0, offset, length) })
+}
+
+func (f mountFile) FindData(ctx context.Context, offset int64) (int64, error) {
+	return runSystemCall(ctx, func() (int64, error) { return unix.Seek(f.getLocalDescriptor(), offset, unix.SEEK_DATA) })
+}
+
+func (f mountFile) FindHole(ctx context.Context, offset int64) (int64, error) {
+	return runSystemCall(ctx, func() (int64, error) { return unix.Seek(f.getLocalDescriptor(), offset, unix.SEEK_HOLE) })
+}
+
+// getLocalDescriptor requires a FUSE mount, which is always on this machine.
+func (f mountFile) getLocalDescriptor() int { return int(f.descriptor.(localDescriptor)) }
+
 func (f mountFile) SyncContext(ctx context.Context) error {
 	return runSystemAction(ctx, f.descriptor.Sync)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,17 +17,28 @@ import (
 const (
 	// fileNameCount names are those of regular files. The rest are empty directories.
 	fileNameCount     = 4
-	nameCallsPerActor = 40
+	nameCallsPerActor = 45
+	// maxObserverDelay exceeds the 100 ms for which a paused mount can delay another host's change.
+	maxObserverDelay = 300 * time.Millisecond
 )
 
-var nameCallKinds = []model.NameCallKind{model.Create, model.Create, model.Lookup, model.Lookup, model.Remove, model.Rename, model.Rename, model.Link}
+var nameCallKinds = []model.NameCallKind{model.Create, model.Create, model.Lookup, model.Lookup, model.Remove, model.Rename, model.Rename, model.Link, model.RenameNoReplace}
 
 // runNamesTestCase lets all actors create, rename, link, remove and look up a few names at once.
 func runNamesTestCase(ctx context.Context, e *testCase) {
-	e.runActors(func(_ int, a *actor) {
+	// A third of the test cases have an observer.
+	observerIndex := e.random.IntN(3 * actorsPerWorker)
+	var hasFinishedActor atomic.Bool
+	e.runActors(func(index int, a *actor) {
+		if index == observerIndex {
+			e.observeNames(ctx, a, &hasFinishedActor)
+			return
+		}
+		defer hasFinishedActor.Store(true)
 		// linkSource is the last regular file that the actor has found.
 		var linkSource client.Attributes
-		for range nameCallsPerActor {
+		// Each call without a reply doubles the search for an order, so none begins after the end of ctx.
+		for count := 0; count < nameCallsPerActor && ctx.Err() == nil; count++ {
 			call := model.NameCall{Kind: nameCallKinds[a.random.IntN(len(nameCallKinds))], Name: a.random.IntN(model.NameCount)}
 			isFile := call.Name < fileNameCount
 			if call.NewName = a.random.IntN(fileNameCount); !isFile {
@@ -47,6 +59,23 @@ func runNamesTestCase(ctx context.Context, e *testCase) {
 			})
 			time.Sleep(a.drawDuration(10 * time.Millisecond))
 		}
+	})
+}
+
+// observeNames only looks up names. So caches can answer all its calls, also while its mount is paused.
+func (e *testCase) observeNames(ctx context.Context, a *actor, isStopped *atomic.Bool) {
+	for count := 0; count < nameCallsPerActor && !isStopped.Load(); count++ {
+		e.lookUpName(ctx, a, a.random.IntN(model.NameCount))
+		if a.random.IntN(4) == 0 {
+			time.Sleep(a.drawDuration(maxObserverDelay))
+		}
+	}
+}
+
+func (e *testCase) lookUpName(ctx context.Context, a *actor, name int) {
+	a.runStep(ctx, e.path, func(ctx context.Context) error {
+		_, err := e.recordNameCall(ctx, a, model.NameCall{Kind: model.Lookup, Name: name}, client.Attributes{})
+		return err
 	})
 }
 
@@ -78,7 +107,7 @@ func (e *testCase) recordNameCall(ctx context.Context, a *actor, call model.Name
 func (e *testCase) makeNameCall(ctx context.Context, a *actor, call model.NameCall, linkSource client.Handle) (found client.Attributes, created File, err error) {
 	files := a.client
 	switch name := strconv.Itoa(call.Name); {
-	case call.Kind == model.Lookup && a.mount == nil && a.random.IntN(3) == 0:
+	case call.Kind == model.Lookup && a.random.IntN(3) == 0:
 		found, err = findInListing(ctx, files, e.directory, name)
 	case call.Kind == model.Lookup:
 		found, err = files.Lookup(ctx, e.directory, name)
@@ -86,6 +115,8 @@ func (e *testCase) makeNameCall(ctx context.Context, a *actor, call model.NameCa
 		err = files.RemoveAt(ctx, e.directory, name)
 	case call.Kind == model.Rename:
 		err = files.RenameAt(ctx, e.directory, name, e.directory, strconv.Itoa(call.NewName))
+	case call.Kind == model.RenameNoReplace:
+		err = files.RenameNoReplaceAt(ctx, e.directory, name, e.directory, strconv.Itoa(call.NewName))
 	case call.Kind == model.Link:
 		_, err = files.LinkAt(ctx, linkSource, e.directory, name)
 	case call.Name >= fileNameCount:
@@ -117,10 +148,7 @@ func findInListing(ctx context.Context, files Client, directory client.Handle, n
 
 func (e *testCase) auditNames(ctx context.Context, a *actor) {
 	for name := range model.NameCount {
-		a.runStep(ctx, e.path, func(ctx context.Context) error {
-			_, err := e.recordNameCall(ctx, a, model.NameCall{Kind: model.Lookup, Name: name}, client.Attributes{})
-			return err
-		})
+		e.lookUpName(ctx, a, name)
 	}
 	e.addViolations("", model.CheckNameCalls(e.nameCalls)...)
 }

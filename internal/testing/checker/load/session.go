@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
@@ -134,25 +135,35 @@ func (s *session) appendRecord(ctx context.Context, length int64) error {
 
 // recordWrite records a write or append call that has just ended with err.
 func (s *session) recordWrite(change model.Change, data []byte, err error) {
-	if isLinux := s.mount != nil && s.mount.IsNFS; err == nil && !isLinux {
+	if err == nil && !s.usesNFSMount() {
 		change.ReturnedAt = model.Now()
 	}
 	s.recordCall(string(change.Kind), change.Start)
-	s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
+	// A write that a quota has refused must have no effect.
+	if !errors.Is(err, syscall.EDQUOT) {
+		s.unsavedIndexes = append(s.unsavedIndexes, s.tracked.addChange(change))
+	}
 	// A client that kept the buffer instead of a copy would now write zeros.
 	clear(data)
 }
 
-// truncateFile leaves a failed truncate without an end, because the MDS may still execute it.
 func (s *session) truncateFile(ctx context.Context, size int64) error {
 	change, _ := s.newChange(model.Truncate, size, 0)
-	defer s.recordCall(string(change.Kind), change.Start)
-	index := s.tracked.addChange(change)
 	err := s.file.TruncateContext(ctx, size)
-	if err == nil {
-		s.tracked.endChanges([]int{index}, true)
-	}
+	s.recordResize(change, err)
 	return err
+}
+
+// recordResize leaves a failed truncate or allocation without an end, because the MDS may still execute it.
+func (s *session) recordResize(change model.Change, err error) {
+	s.recordCall(string(change.Kind), change.Start)
+	if err == nil {
+		change.End = model.Now()
+		change.IsSaved = true
+	}
+	if !errors.Is(err, syscall.EDQUOT) {
+		s.tracked.addChange(change)
+	}
 }
 
 // saveWrites makes a call whose success means that the earlier writes are saved.

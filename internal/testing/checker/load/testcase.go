@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
 )
 
@@ -18,6 +19,10 @@ type testCase struct {
 	directory client.Handle
 	// files is modified only while no session runs concurrently.
 	files []*trackedFile
+	// deletedFiles are in the trash.
+	deletedFiles []*trackedFile
+	// expectedQuotaBytes is the usage of the directory's quota, or 0 if that is unknown.
+	expectedQuotaBytes int64
 
 	mutex     sync.Mutex
 	nameCalls []model.NameCall
@@ -34,6 +39,13 @@ func (e *testCase) runActors(body func(index int, a *actor)) {
 		group.Go(func() { body(index, a) })
 	}
 	group.Wait()
+}
+
+// runOperatorStep repeats call until it succeeds, and reports whether it did within the timeout.
+func (e *testCase) runOperatorStep(ctx context.Context, call func(context.Context, *admin.Client) error) bool {
+	return e.actors[0].runStep(ctx, e.path, func(ctx context.Context) error {
+		return e.load.retryOperatorCall(ctx, func() error { return call(ctx, e.load.config.Operator) })
+	})
 }
 
 // createFile creates the file of tracked, and runs use on it.
@@ -116,6 +128,9 @@ func (e *testCase) auditState(ctx context.Context) {
 	}
 	if len(e.nameCalls) > 0 {
 		e.auditNames(ctx, a)
+	}
+	if e.expectedQuotaBytes > 0 {
+		e.auditQuotaUsage(ctx)
 	}
 }
 

@@ -41,6 +41,12 @@ var testCaseKinds = []testCaseKind{
 	{"large", runLargeTestCase, 3, 2, false},
 }
 
+// operatorKinds also call the operator API.
+var operatorKinds = []testCaseKind{
+	{"quota", runQuotaTestCase, 12, 6, false},
+	{"trash", runTrashTestCase, 12, 4, false},
+}
+
 // faultyKinds cause their own faults. Their actors count neither as clients nor as targets of partitions.
 var faultyKinds = []testCaseKind{
 	{"takeover", runTakeoverTestCase, 24, 2, false},
@@ -113,6 +119,7 @@ func (w *worker) retainTestCase(e *testCase) *testCase {
 }
 
 func (w *worker) retireTestCase(ctx context.Context, e *testCase) {
+	e.restoreDeletedFiles(ctx)
 	e.auditState(ctx)
 	if len(w.suspects) < w.kind.retainedCount && e.hasSuspectMirror(ctx) {
 		w.suspects = append(w.suspects, e)
@@ -127,6 +134,7 @@ func (w *worker) retireTestCase(ctx context.Context, e *testCase) {
 
 func (w *worker) auditRetained(ctx context.Context, deadline time.Time) {
 	for _, e := range slices.Concat(w.suspects, w.sample, w.recent) {
+		e.restoreDeletedFiles(ctx)
 		e.checkMirrors(ctx, deadline)
 		e.auditState(ctx)
 	}

@@ -15,9 +15,10 @@ const (
 	Write    ChangeKind = "write"
 	Append   ChangeKind = "append"
 	Truncate ChangeKind = "truncate"
+	Allocate ChangeKind = "allocate"
 )
 
-// Change is one write, append or truncate.
+// Change is one write, append, truncate or allocation.
 //
 // It takes effect between Start and End, perhaps in pieces and more than once,
 // because a client rewrites unsaved data. Unless it is saved, any part of it may
@@ -26,7 +27,7 @@ type Change struct {
 	Kind ChangeKind
 	// Session identifies the open file. Changes of one session apply in the order of Start.
 	Session string
-	// Offset is the new size for Truncate.
+	// Offset is the new size for Truncate, and the minimum size for Allocate. Both have no Length.
 	Offset, Length int64
 	// Seed selects the bytes, as in FillContent.
 	Seed uint64
@@ -122,6 +123,15 @@ func (h FileHistory) CheckRead(read Read) []Violation {
 	return violations
 }
 
+// CheckHole verifies that a range which a seek reported as a hole, or as past the end, hides no visible data.
+func (h FileHistory) CheckHole(view View, offset, length int64) []Violation {
+	violations := checkContent(h.listPossible(view), Read{View: view, Offset: offset, Data: make([]byte, length)})
+	for index := range violations {
+		violations[index].Description = fmt.Sprintf("seek (%v) reported a hole of %d bytes at offset %d, which covers saved data", view, length, offset)
+	}
+	return violations
+}
+
 // CheckSize verifies a file size that a reader observed.
 func (h FileHistory) CheckSize(view View, size int64) []Violation {
 	possible := h.listPossible(view)
@@ -136,7 +146,7 @@ func (h FileHistory) CheckSize(view View, size int64) []Violation {
 // followed by a saved one, whose writer has fenced it.
 func (h FileHistory) IsFinal() bool {
 	return !slices.ContainsFunc(h, func(unsaved Change) bool {
-		return !unsaved.IsSaved && !slices.ContainsFunc(h, func(c Change) bool { return c.IsSaved && c.Kind != Truncate && unsaved.precedes(c) })
+		return !unsaved.IsSaved && !slices.ContainsFunc(h, func(c Change) bool { return c.IsSaved && c.Length > 0 && unsaved.precedes(c) })
 	})
 }
 

@@ -40,6 +40,8 @@ const (
 	CheckNamespace    Check = "namespace"
 	CheckPublish      Check = "publish"
 	CheckIdentity     Check = "identity"
+	CheckQuota        Check = "quota"
+	CheckTrash        Check = "trash"
 	CheckMirrors      Check = "mirrors"
 	CheckRepairOrder  Check = "repair_order"
 	CheckCleanFile    Check = "clean_file"

@@ -30,13 +30,15 @@ const (
 	Remove NameCallKind = "remove"
 	Rename NameCallKind = "rename"
 	Link   NameCallKind = "link"
+
+	RenameNoReplace NameCallKind = "rename_noreplace"
 )
 
 // NameCall is one call on the entries of a directory.
 type NameCall struct {
 	Kind   NameCallKind
 	Client string
-	// Name and NewName are indexes below NameCount. Only Rename has a NewName.
+	// Name and NewName are indexes below NameCount. Only a rename has a NewName.
 	Name, NewName int
 	// FileID is the result of Create and Lookup, and the argument of Link.
 	FileID uint64
@@ -67,7 +69,10 @@ func (s directoryState) applyCall(call NameCall) (directoryState, syscall.Errno)
 		return s, 0
 	case Remove:
 		s[call.Name] = 0
-	case Rename:
+	case Rename, RenameNoReplace:
+		if call.Kind == RenameNoReplace && s[call.NewName] != 0 {
+			return s, syscall.EEXIST
+		}
 		if id != 0 && s[call.NewName] != id {
 			s[call.Name], s[call.NewName] = 0, id
 		}
@@ -91,6 +96,9 @@ func stepDirectory(state, input, _ any) (bool, any) {
 		return true, after
 	case call.Kind == Link && (call.Errno == syscall.ENOENT || call.Errno == syscall.ESTALE):
 		return !slices.Contains(before[:], call.FileID), before
+	case call.Kind == RenameNoReplace && call.Errno == syscall.ENOENT:
+		// If both errors apply, either is correct.
+		return before[call.Name] == 0, before
 	case call.Kind == Lookup && errno == 0:
 		return call.Errno == 0 && after[call.Name] == call.FileID, after
 	}
