@@ -28,7 +28,7 @@ func (t Time) String() string {
 	return time.Unix(0, int64(t)).UTC().Format("15:04:05.000000")
 }
 
-// Check names one of the checks in docs/guarantees.md.
+// Check names one of the checks in docs/checker.md.
 type Check string
 
 // The checks.
