@@ -8,7 +8,7 @@ The dashboard, `top` and the commands were only sampled, and the changes before 
 | Fault | Test | Seen before the fix |
 |---|---|---|
 | A repair added a revoked writer's tail after its quota reservation had ended. | `TestWriteOfRevokedWriterStaysWithinQuota` | 24 MiB in a quota of 16, with and without a restart |
-| A writer from before an MDS restart escaped a new byte limit, because its kind was not stored. | `TestNewLimitRecallsWriterFromBeforeRestart` | No recall in a run that was stopped after a few seconds |
+| A writer from before an MDS restart escaped a new byte limit, because its kind was not stored. | `TestNewLimitRecallsWriterFromBeforeRestart` | No recall within a minute |
 | The handle of a file in the trash stayed valid. A Linux host with a cached name would change that file instead of its replacement. | `TestHandleOfReplacedFileInTrashIsStale` | A truncate succeeded. |
 | The trash restored a private file into another user's directory of the same name. | `TestTrashRestoresNoFileWhoseDirectoryWasRenamedAndReplaced` | The restore succeeded. |
 | `cp -u` skipped as newer a file whose overwrite in place was interrupted. | `TestUpdateReplacesFileWhoseOverwriteWasInterrupted` | Skipped without an error |

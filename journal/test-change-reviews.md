@@ -111,7 +111,7 @@ Renames, new parameters and added assertions are not listed.
 
 ## Review of the changes after `9503875`
 
-Each was judged from the diff of all tests. Renames, new parameters and added assertions are not listed. The checker did not change.
+Each was judged from the diff of all tests. Renames, new parameters and added assertions are not listed.
 
 | Test | Change | Was the old test wrong? | As strict? | Action |
 |---|---|---|---|---|
@@ -130,3 +130,5 @@ Each was judged from the diff of all tests. Renames, new parameters and added as
 | `interruptFlush` (`b86cfe4`) | A canceled WRITE also starts the second fault. | Yes. Nothing promises that a WRITE ends before the recall. | Yes. A failed WRITE and the content are still required. | None. |
 | `TestOneDiskStopsAloneAndHostNameSelectsAllDisks` (`6e5d691`) | Its `ok-to-stop` may wait for a minute. | Yes. A refusal is right while a member lags. | Yes. The verdict is still required. | None. |
 | The simulation's dead client | Its old lease ends even if it never registers again. | Yes. In seed 10705471 of `-workload 3 -lose-source`, a client died after its last work, so its layout was recalled forever. A real lease expires. | No check changed. | Written by this review, so it needs another. |
+| The checker (`abae9d8`) | New calls, test cases and one fault, so old seeds run differently. In a third of the `names` cases, one actor only looks up. | No. It lacked those promises. | Yes. No check is relaxed, and each actor makes more calls. | None. |
+| The NFSv3 codec samples, `TestPerClientGrace`, three mutants | They follow deleted, renamed or moved code. | No. | Yes. | None. |
