@@ -29,6 +29,13 @@ const (
 	nameHashBytes   = 16
 )
 
+// The delays of a background renewal. A request in flight will renew the lease. After
+// its reply, a program usually has a few cached lookups and then its next request.
+const (
+	renewalDelayAfterRequest = coherence.LeaseDuration / 3
+	renewalDelayAfterReply   = coherence.LeaseDuration / 10
+)
+
 // maxCachedCallerCount bounds the identities whose rights in one directory are cached.
 const maxCachedCallerCount = 32
 
@@ -42,8 +49,10 @@ type metadataCache struct {
 	// mutex may be taken under that of a fileState.
 	mutex sync.Mutex
 	// records holds a *cachedAttributes, *cachedDirectory or *cachedEntry, by the kind of the subject.
-	records         *leasecache.Cache[any]
-	isRenewing      bool
+	records    *leasecache.Cache[any]
+	isRenewing bool
+	// Until nextRenewalTime, the renewal is left to the requests of the applications.
+	nextRenewalTime time.Time
 	idleOpensByFile *lru.Map[object.FileID, []*idleOpen]
 	// observer may be nil.
 	observer CacheObserver
@@ -159,11 +168,17 @@ func (m *metadataCache) lockIfUsable() bool {
 		m.mutex.Unlock()
 		return false
 	}
-	if !m.isRenewing && m.records.IsRenewalDue(now) {
+	if m.needsBackgroundRenewal(now) {
 		m.isRenewing = true
 		go m.renewInBackground()
 	}
 	return true
+}
+
+// needsBackgroundRenewal requires the mutex. The lease counts from the sending of a request, so the
+// reply of a busy server makes a renewal due at once. One after each request would double its load.
+func (m *metadataCache) needsBackgroundRenewal(now time.Time) bool {
+	return !m.isRenewing && m.records.IsRenewalDue(now) && now.After(m.nextRenewalTime)
 }
 
 func (m *metadataCache) renewInBackground() {

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -36,8 +34,8 @@ func (m *metadataCache) extendBatch(compound *nfs4client.Compound, tasks []nfs4c
 	if !needsRenewal && len(refreshed) == 0 {
 		return nil
 	}
-	r := &cacheRequest{cache: m, firstIndex: len(compound.Operations), renewal: m.records.BeginRenewal(time.Now())}
-	r.args.Applied = r.renewal.Applied
+	r := &cacheRequest{cache: m, firstIndex: len(compound.Operations)}
+	r.beginRenewal()
 	compound.Add(&r.args, &r.first)
 	for _, handle := range refreshed {
 		location{base: handle}.appendTo(compound)

@@ -118,8 +118,7 @@ func (r *cacheRequest) buildCompound(compound *nfs4client.Compound) {
 
 	r.cache.mutex.Lock()
 	defer r.cache.mutex.Unlock()
-	r.renewal = r.cache.records.BeginRenewal(time.Now())
-	r.args.Applied = r.renewal.Applied
+	r.beginRenewal()
 	if lastIndex := len(compound.Operations) - 1; len(r.changes) > 0 || r.isFileUpdate && !slices.ContainsFunc(compound.Operations, isSetAttr) {
 		r.firstIndex = lastIndex + 1
 	} else if index := slices.IndexFunc(compound.Operations, isSetAttr); index >= 0 {
@@ -136,6 +135,14 @@ func (r *cacheRequest) buildCompound(compound *nfs4client.Compound) {
 		}
 	}
 	r.appendLastRenewal(compound)
+}
+
+// beginRenewal requires the cache's mutex.
+func (r *cacheRequest) beginRenewal() {
+	now := time.Now()
+	r.renewal = r.cache.records.BeginRenewal(now)
+	r.args.Applied = r.renewal.Applied
+	r.cache.nextRenewalTime = now.Add(renewalDelayAfterRequest)
 }
 
 func (r *cacheRequest) appendLastRenewal(compound *nfs4client.Compound) {
@@ -179,6 +186,7 @@ func (r *cacheRequest) updateCache(compound *nfs4client.Compound) {
 	m := r.cache
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.nextRenewalTime = time.Now().Add(renewalDelayAfterReply)
 	isWatched := m.records.ApplyRenewal(r.renewal, r.first.Invalidations)
 	fill := cacheFill{metadataCache: m, caller: r.caller, watchStart: r.first.Invalidations.End}
 	if compound.Status == nfs4.OK && m.records.ApplyRenewal(r.renewal, r.last.Invalidations) {
