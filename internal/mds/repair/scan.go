@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// queueRescanInterval retries blocked files even if no server changes.
 	queueRescanInterval = time.Minute
 	serverCheckInterval = 200 * time.Millisecond
+	// filesPerObserver is the share of one goroutine in a scan of the active files, for which stalled writers wait.
+	filesPerObserver = 4096
 )
 
 // updateFile runs update on the locked entry of a file, unless the file is gone.
@@ -47,14 +50,22 @@ func (s *Scheduler) watchActiveFiles() {
 			return
 		}
 		changed = s.Registry.Changed()
-		for _, id := range s.Files.ListActiveFiles() {
-			if entry := s.Files.LockIfActive(id); entry != nil {
-				entry.File.ObserveServers()
-				s.Schedule(entry)
-				s.Files.Unlock(entry)
-			}
+		var observers sync.WaitGroup
+		for files := range slices.Chunk(s.Files.ListActiveFiles(), filesPerObserver) {
+			observers.Go(func() { s.observeServers(files) })
 		}
+		observers.Wait()
 		s.requestRescan()
+	}
+}
+
+func (s *Scheduler) observeServers(files []object.FileID) {
+	for _, id := range files {
+		if entry := s.Files.LockIfActive(id); entry != nil {
+			entry.File.ObserveServers()
+			s.Schedule(entry)
+			s.Files.Unlock(entry)
+		}
 	}
 }
 
