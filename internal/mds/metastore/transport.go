@@ -1,7 +1,6 @@
 package metastore
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/compression"
 )
 
 const (
@@ -99,7 +97,6 @@ func (t *transport) runLink(ctx context.Context, peerID uint64) error {
 	if err != nil {
 		return err
 	}
-	connection.writer.Reset(compression.NewWriter(&connection.stream))
 	outbox := make(chan *raftpb.Message, outboxLength)
 	tasks.Go(func() error {
 		for {
@@ -231,7 +228,6 @@ func (t *transport) serveConnection(ctx context.Context, raw net.Conn) error {
 		current.disconnect()
 	}
 	connection.stream.readTimeout = 0
-	connection.reader = bufio.NewReader(compression.NewReader(connection.reader))
 	tasks.Go(func() error {
 		for {
 			if err := connection.sendValue(t.handler.getReport()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/golang/snappy"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -19,7 +20,7 @@ import (
 // snapshot connection, the dialer sends one message and a dump, and the acceptor one byte when it
 // has imported the dump.
 //
-// On a link, all that follows the hello is compressed, because the log is most of what a leader sends (journal/forwarders.md).
+// Each message is compressed with Snappy, because the log is most of what a leader sends (journal/forwarders.md).
 const (
 	wireVersion     = 4
 	maxMessageBytes = maxBacklogCost + MaxBatchBytes + maxAppendBytes
@@ -46,8 +47,10 @@ type wireConnection struct {
 	writer *bufio.Writer
 	stream timedStream
 	// readBuffer and writeBuffer hold one message each.
-	readBuffer, writeBuffer []byte
+	readBuffer, writeBuffer messageBuffer
 }
+
+type messageBuffer struct{ encoded, compressed []byte }
 
 type timedStream struct {
 	net.Conn
@@ -99,13 +102,15 @@ func (c *wireConnection) receiveValue(value any) error {
 
 // writeMessage buffers message; the caller flushes.
 func (c *wireConnection) writeMessage(message *raftpb.Message) (err error) {
-	if c.writeBuffer, err = (proto.MarshalOptions{}).MarshalAppend(c.writeBuffer[:0], message); err != nil {
+	buffer := &c.writeBuffer
+	if buffer.encoded, err = (proto.MarshalOptions{}).MarshalAppend(buffer.encoded[:0], message); err != nil {
 		return err
 	}
-	if err := binary.Write(c.writer, binary.BigEndian, uint32(len(c.writeBuffer))); err != nil {
+	buffer.compressed = snappy.Encode(buffer.compressed[:cap(buffer.compressed)], buffer.encoded)
+	if err := binary.Write(c.writer, binary.BigEndian, uint32(len(buffer.compressed))); err != nil {
 		return err
 	}
-	_, err = c.writer.Write(c.writeBuffer)
+	_, err = c.writer.Write(buffer.compressed)
 	return err
 }
 
@@ -115,15 +120,19 @@ func (c *wireConnection) receiveMessage(greeting hello) (*raftpb.Message, error)
 	if err := c.receiveValue(&length); err != nil {
 		return nil, err
 	}
-	if length > maxMessageBytes {
-		return nil, fmt.Errorf("raft message has %d bytes, limit %d", length, maxMessageBytes)
+	if limit := snappy.MaxEncodedLen(maxMessageBytes); int(length) > limit {
+		return nil, fmt.Errorf("compressed raft message has %d bytes, limit %d", length, limit)
 	}
-	c.readBuffer = slices.Grow(c.readBuffer[:0], int(length))[:length]
-	if _, err := io.ReadFull(c.reader, c.readBuffer); err != nil {
+	buffer := &c.readBuffer
+	buffer.compressed = slices.Grow(buffer.compressed[:0], int(length))[:length]
+	if _, err := io.ReadFull(c.reader, buffer.compressed); err != nil {
+		return nil, err
+	}
+	if err := buffer.decompressMessage(); err != nil {
 		return nil, err
 	}
 	message := new(raftpb.Message)
-	if err := proto.Unmarshal(c.readBuffer, message); err != nil {
+	if err := proto.Unmarshal(buffer.encoded, message); err != nil {
 		return nil, err
 	}
 	if message.GetFrom() != greeting.Sender.MemberID || message.GetTo() != greeting.ReceiverID {
@@ -131,4 +140,16 @@ func (c *wireConnection) receiveMessage(greeting hello) (*raftpb.Message, error)
 			message.GetFrom(), message.GetTo(), greeting.Sender.MemberID, greeting.ReceiverID)
 	}
 	return message, nil
+}
+
+func (b *messageBuffer) decompressMessage() error {
+	length, err := snappy.DecodedLen(b.compressed)
+	if err != nil {
+		return err
+	}
+	if length > maxMessageBytes {
+		return fmt.Errorf("raft message has %d bytes, limit %d", length, maxMessageBytes)
+	}
+	b.encoded, err = snappy.Decode(b.encoded[:cap(b.encoded)], b.compressed)
+	return err
 }

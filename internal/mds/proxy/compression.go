@@ -2,19 +2,19 @@ package proxy
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/compression"
+	"github.com/golang/snappy"
 )
 
-// compressedConnection saves bytes, which cost a member's network as packets do (journal/forwarders.md).
-// Their count reveals nothing, because the client has sent its requests in clear text.
+// compressedConnection compresses each Write. The requests or replies in one batch
+// are much alike, and bytes cost a member's network as packets do (journal/forwarders.md).
+// Their compressed length reveals nothing, because the client has sent them in clear text.
 type compressedConnection struct {
 	// Conn is the socket, so that Close sends no TLS alert, which could wait for a paused peer.
 	net.Conn
-	reader io.Reader
-	writer io.Writer
+	reader *snappy.Reader
+	writer *snappy.Writer
 }
 
 // addCompression returns connection itself unless it has negotiated ServerProtocol.
@@ -22,9 +22,15 @@ func addCompression(connection *tls.Conn) net.Conn {
 	if connection.ConnectionState().NegotiatedProtocol != ServerProtocol {
 		return connection
 	}
-	return compressedConnection{Conn: connection.NetConn(), reader: compression.NewReader(connection), writer: compression.NewWriter(connection)}
+	return compressedConnection{Conn: connection.NetConn(), reader: snappy.NewReader(connection), writer: snappy.NewBufferedWriter(connection)}
 }
 
 func (c compressedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
-func (c compressedConnection) Write(data []byte) (int, error) { return c.writer.Write(data) }
+func (c compressedConnection) Write(data []byte) (int, error) {
+	count, err := c.writer.Write(data)
+	if err == nil {
+		err = c.writer.Flush()
+	}
+	return count, err
+}
