@@ -17,9 +17,9 @@ import (
 const (
 	// MinClientCount is the number of clients from which a cluster uses forwarders.
 	MinClientCount = 144
-	// clientsPerForwarder is enough for requests to share packets, and adds about as many as a data server gets for its
-	// own writes. A forwarder that is much busier than other data servers delays both its clients and its writers.
-	clientsPerForwarder = 32
+	// clientsPerForwarder balances two costs. More make a forwarder slow for its clients and for the
+	// writers of its objects. Fewer cost the leader packets and CPU time.
+	clientsPerForwarder = 64
 	// maxDirectClientCount is about the number of active clients that the leader serves directly.
 	maxDirectClientCount = 48
 	// MinForwarderCount keeps the forwarders from being fewer than the members that they relieve.
@@ -104,7 +104,7 @@ func (a *Advisor) selectForwarders() (addresses []string) {
 	if clientCount < MinClientCount {
 		return nil
 	}
-	limit := min(clientCount/clientsPerForwarder, route.MaxForwarderCount)
+	limit := min(max(clientCount/clientsPerForwarder, MinForwarderCount), route.MaxForwarderCount)
 	isSelectedByHost := map[netip.Addr]bool{}
 	for _, address := range a.config.ListDataServers() {
 		endpoint, err := netip.ParseAddrPort(address)

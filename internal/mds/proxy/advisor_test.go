@@ -26,11 +26,11 @@ func newTestAdvisor(clientCount int, dataServers ...string) *Advisor {
 }
 
 func TestForwardersGrowWithTheClientsAndShareNoHost(t *testing.T) {
-	dataServers := []string{"192.0.2.11:2050", "192.0.2.11:2051", "192.0.2.12:2050", "192.0.2.13:2050", "192.0.2.14:2050", "192.0.2.15:2050"}
+	dataServers := []string{"192.0.2.11:2050", "192.0.2.11:2051", "192.0.2.12:2050", "192.0.2.13:2050", "192.0.2.14:2050"}
 	for clientCount, expected := range map[int][]string{
 		MinClientCount - 1:      nil,
-		MinClientCount:          {dataServers[0], dataServers[2], dataServers[3], dataServers[4]},
-		9 * clientsPerForwarder: {dataServers[0], dataServers[2], dataServers[3], dataServers[4], dataServers[5]},
+		MinClientCount:          {dataServers[0], dataServers[2], dataServers[3]},
+		9 * clientsPerForwarder: {dataServers[0], dataServers[2], dataServers[3], dataServers[4]},
 	} {
 		advice := newTestAdvisor(clientCount, dataServers...).getAdvice(time.Now(), clientHost, route.Query{})
 		require.Equal(t, expected, advice.Forwarders, "%d clients", clientCount)
