@@ -128,10 +128,124 @@ a p99 of 115 to 152 ms, and a create a p50 of 62 to 97 ms. The target is 20,000/
 | LAYOUTCOMMIT beside the WRITE | Not built. It saves 1 step, but the commit could carry no receipt, by which the MDS detects an old disk. |
 | Answer a create before its sync | Not built. The reply would reveal metadata that is not durable. |
 
+## Fewer requests, with the kernel's cache
+
+The counts come from a client that prints each compound and callback. [fair-sharing.md](fair-sharing.md) has the queues.
+
+| Change | Own gain |
+|---|---|
+| A batch of commits acknowledges invalidations (bcaeb04) | One callback less for each new file. The create's reply carried an invalidation, nothing acknowledged it, and the commit then waited for a callback to its own client. |
+| A file that only mounts write is watched, and its create and first commit refresh it (the same commit) | Steps of `rsync` 14 to 8, of an SQLite transaction 22 to 17, of a `rename` after a write 2 to 1. With the first change, a task fell from 34 requests and 9 callbacks to 30 and 7.6. |
+| A rename or link refreshes its new name (2568f31) | The next lookup of that name is cached. Not timed. |
+| No background renewal beside a request (2919ed5) | Requests of a task on 1,200 saturated mounts 74 to 50; 1,827 and 1,921 to 1,991 files/s, which is within the noise |
+
+A lease for the only writer was the plan. It was unnecessary: a commit already invalidates like any other change, and a watch ends
+with its first invalidation, so a file that is only written pays nothing after its second commit.
+
+**The guess that fewer requests would make these tools faster on one machine was mostly wrong.** Three alternating runs on an
+idle machine, without and with bcaeb04 and the fair queues. The host took much CPU time in the first pair.
+
+| | Before | After |
+|---|---|---|
+| Untar as root, s | 5.51, 6.28, 5.14 | 6.46, 5.33, 5.86 |
+| `rsync -a`, s | 1.46, 1.43, 1.26 | 1.32, 1.22, 1.14 |
+| SQLite, s | 0.91, 0.87, 0.84 | 0.91, 0.77, 0.74 |
+| `make`, s | 0.93, 0.96, 0.84 | 0.89, 0.81, 0.79 |
+| Creates/s | 5,871, 6,965, 7,427 | 5,678, 6,934, 6,499 |
+| The MDS's CPU time for each, µs | 439, 431, 403 | 486, 463, 478 |
+| 4 KiB appends/s | 24,136, 40,840, 42,363 | 30,792, 41,957, 36,665 |
+
+So the two refreshes cost the MDS a tenth more for a file that nobody looks at. They stay, because the kernel now sends a GETATTR
+after each CREATE, which would otherwise be a fourth step.
+
+### One machine: where a step's time goes
+
+A system-call trace of one `fchmod` in `tar`, on an idle machine, slowed to 1.39 ms by the tracing:
+
+| Part | µs |
+|---|---|
+| The mount wakes, builds the request and sends it | 360 |
+| The MDS executes it and proposes the commit | 270 |
+| Log write and `fdatasync` (140 to 180 in a loop of fio) | 350 |
+| The MDS replies, and the mount wakes | 160 |
+| The mount replies, and `tar` wakes | 250 |
+
+No part is large, and these bounds confirm that. Each is seconds for an untar of 424 entries, in two rounds:
+
+| Default | `GOMAXPROCS=1` | All processes on one core | Servers on tmpfs |
+|---|---|---|---|
+| 3.26, 2.44 | 2.86, 2.60 | 2.47, 2.00 | 1.88, 1.98 |
+
+Removing every wake-up of another core would gain 1.3x, and a free sync 1.5x, where the target needs 2.4x. O_DIRECT for the MDS log
+would save about 10 µs by fio. With 64 threads, a create takes 9 ms: 1.6 ms in the MDS, 1.9 in the DS, 1.4 in the commit, and
+the rest in the mount and the kernel. It costs 2 ms of CPU time, half of it in the mount.
+
+### Separate machines
+
+3 members and 30 client hosts of 8 cores, and 36 data servers of 2, on a software network, at 2568f31. Processors differ by up to 2x.
+
+| Idle cluster, ms, the median on each of 4 hosts | |
+|---|---|
+| TCP connect | 1.4, 1.8, 1.8, 2.6 |
+| First `open` of another host's file | 7.7, 6.8, 6.5, 12.1 |
+| The next `open` | 0.48, 0.47, 0.13, 0.34 |
+| `rename` after a write | 8.0, 8.1, 8.1, 10.3 |
+| Untar of `crypto/tls` as root, for each entry | 46, 47, 42, 51 |
+| With another user's defaults | 33, 27, 27, 30 |
+| `rm -rf` | 10.1, 9.7, 9.1, 11.3 |
+
+The first three hosts ran at the same time, and partly beside 53 tasks/s. A durable step takes 8 to 9 ms: two round trips, and the
+slowest of three syncs.
+
+`bench tasks` ran on 1,200 mounts for 8 to 12 s, once for each figure, with no error, wrong byte or stale lookup.
+
+| Tasks in progress | Files/s before 2919ed5 | With it | `open` p99 by host, with it, ms |
+|---|---|---|---|
+| Open loop, 300 tasks/s | | 862 | 36 to 54 |
+| 360 | 1,456 | 1,504 | 46 to 69 |
+| 660 | 1,969 | 1,997, 1,919, 1,814 | 59 to 96 |
+| 1,200 | 1,921, 1,827 | 1,991 | 109 to 156 |
+
+**That is no faster than the 2,185 files/s above**, although the client hosts are now two thirds idle. The guess that they were the only
+limit was wrong. The leader's host uses 4.2 to 5.6 of its 8 cores, over one of them for its tunnel. It receives 33,000 TCP segments
+a second and sends 44,000, and its round trip to most of its peers is then 8 to 10 ms. A request crosses the network three times. The MDS
+spends about 130 µs on each, with a flat profile: callbacks 9%, the lock of the watches 5%. At 50 requests for a task, seven cores
+would give 3,200 files/s. 20,000 files/s allow 1 ms for a task, which is less than its 11 changes cost.
+
+With warm caches on an idle cluster, a task makes 32 requests: 11 changes, 11 lookups, 3 opens, 5 returns and closes, and 2 confirmations
+of a read. The runs above also had cold inputs and work directories, and renewals.
+
+| SIGKILL of the leader, one run each | Longest `open`, create or `rename` of a task | Longest stall of the nightly load |
+|---|---|---|
+| 210 tasks/s | 0.48 s | |
+| The same beside 5,000 nightly writes/s; 800 of the 1,200 clients had missed their start | 0.75 s | 0.66 s on the one host that was read |
+| The same beside 24,000 writes/s of 1,200 clients with 24,990 open files | 1.17 s | 1.25 s |
+| 1,200 tasks at once on new mounts, 3.5 s after the commands began | 0.68, 0.68, 0.62 s | |
+
+Without a kill, the last load had calls of 0.70 to 1.11 s, so the restart adds nothing visible to it. The third load had
+waits of up to 0.5 s before the kill. The full 60,000 writes/s were not tried on these 36 data servers.
+
+## State
+
+| Row | Target | Figure | Limit |
+|---|---|---|---|
+| Tasks on 1,200 mounts | 20,000 files/s, `open` p99 50 ms | 1,997/s and 93 ms: **missed** | The leader: 50 requests of 130 µs for a task |
+| `open`, cached `open`, `rename` at 2 ms | 8, 0.2 and 12 ms | 7.3 ms (worst host 12.1), 0.4 ms (**missed**), 8.1 ms | |
+| Untar at 2 ms | 20 ms | 47 ms, or 29 without owners: **missed** | 5 or 3 steps of two round trips and a sync. The round trips alone take 18 ms. |
+| Untar, `rm -rf` against CephFS | 2x | 0.84x: **missed**; 2.3x | 5 steps of 0.9 ms |
+| Create against GlusterFS | 6x | 2.8x: **missed** | 3 steps of 3 ms |
+| Append against GlusterFS | 8x | 5.7x: **missed** | 2 steps of 3 ms |
+| Restart stall | 1 s | 0.68 s at a mass start; 1.25 s beside the nightly writes: **missed** | The leader's headroom |
+
+Pre-granted intents would save nothing, because the intent already shares the create's sync. A pre-granted create, or an owner and mode
+that wait for the close, would return before other hosts can see them. A commit cannot carry the CLOSE, because FLUSH does not say
+whether another descriptor remains. These three were rejected on paper.
+
 ## Next steps
 
-1. Let the kernel cache the names of directories under the lease. That is most of a task's CPU time.
-2. Give a file's only writer a lease on its attributes. It would remove the lookups in the rows for rsync, `make` and SQLite and
-   the one before a `rename`. With a recall at another host's lookup, it would also make the delayed chown and chmod exact.
+1. Take requests off the leader. Forwarders could answer lookups under their own lease. A lookup of a small file could also open it, and
+   a read layout could end with the next request instead of its own.
+2. Overlap the data with the commit. That is the only one of the three steps that the invariants leave, and needs a provisional size and
+   a later receipt.
 3. Send the truncate and the LAYOUTGET of an `O_TRUNC` open with its OPEN. That saves 2 of 6 steps, and needs a replay record.
 4. Model chains in the simulation.
