@@ -35,6 +35,9 @@ func TestEarlierVersionsOpenWhole(t *testing.T) {
 	for _, archivePath := range archivePaths {
 		t.Run(filepath.Base(archivePath)+"/disks", func(t *testing.T) { checkDisks(t, resumeArchive(t, archivePath)) })
 		t.Run(filepath.Base(archivePath)+"/backup", func(t *testing.T) { checkBackup(t, resumeArchive(t, archivePath)) })
+		if !slices.Contains(archivesWithoutTrash, filepath.Base(archivePath)) {
+			t.Run(filepath.Base(archivePath)+"/trash", func(t *testing.T) { checkTrash(t, resumeArchive(t, archivePath)) })
+		}
 	}
 }
 

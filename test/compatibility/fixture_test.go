@@ -92,6 +92,7 @@ func writeFixture(t *testing.T, archivePath string) {
 	directory := createCluster(t)
 	setPortBlock(t, directory, fixturePortBlock)
 	cluster := harness.Resume(t, directory)
+	writeTrash(t, cluster)
 	writeVerifiedFiles(t, cluster)
 	compactMetadataLog(t, cluster)
 	require.NoError(t, cluster.Stop())
