@@ -135,7 +135,7 @@ The counts come from a client that prints each compound and callback. [fair-shar
 | Change | Own gain |
 |---|---|
 | A batch of commits acknowledges invalidations (bcaeb04) | One callback less for each new file. The create's reply carried an invalidation, nothing acknowledged it, and the commit then waited for a callback to its own client. |
-| A file that only mounts write is watched, and its create and first commit refresh it (the same commit) | Steps of `rsync` 14 to 8, of an SQLite transaction 22 to 17, of a `rename` after a write 2 to 1. With the first change, a task fell from 34 requests and 9 callbacks to 30 and 7.6. |
+| A file that only mounts write is watched, and its create and first commit refresh it (the same commit) | Steps of `rsync` 14 to 8, of an SQLite transaction 23 to 17, of a `rename` after a write 2 to 1. With the first change, a task fell from 35 requests and 9 callbacks to 30 and 7.6. |
 | A rename or link refreshes its new name (2568f31) | The next lookup of that name is cached. Not timed. |
 | No background renewal beside a request (2919ed5) | Requests of a task on 1,200 saturated mounts 74 to 50; 1,827 and 1,921 to 1,991 files/s, which is within the noise |
 
