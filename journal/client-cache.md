@@ -112,9 +112,7 @@ On a busy machine, three runs each:
 
 ## Next steps
 
-1. FUSE lookups saturate a client host before the MDS: about 900 for each task. FUSE over io_uring serves a request on the
-   caller's core. An entry timeout of a few milliseconds for directories, with acknowledgments delayed by as much, would remove
-   most of them, but is exact only if no pause falls between the mount's clock reading and the caller's wake-up.
+1. Done: [kernel-cache.md](kernel-cache.md) has the kernel's cache, and the listing of step 3.
 2. Each mkdir in a shared directory invalidates attributes that a walk needs only for the mode. With 1,200 mounts, callbacks
    were 10% of the leader's time. Refusing to watch a directory that has just changed would remove those.
 3. A cold `git status` makes a request for each file. Several misses in one directory could fetch its listing.

@@ -43,5 +43,82 @@ eviction counter of Linux 6.13 and its backports, that an inode is not evicted b
   The simulation found the second part at seed 1.
 - The sweep hid the mutations of the two-timeout rule for 1,000 seeds. Half of the runs now have no sweep, and late threads wake together.
   Two rules are still reached only by unit tests: the revocation before an entry's grant, and the wait of a LOOKUP.
-- `PYTHONDONTWRITEBYTECODE` was set here, and the benchmark's copy has new mtimes. `import pandas` thus compiled every module on the mount but not
-  on the local disk. The earlier figures may include that. The benchmark now removes the variable.
+- `import pandas` opens each source beside its bytecode. The guess was stale bytecode on the mount; conda's is checked by hash, on both sides.
+- Once queued opens were reused, 1,000 opens without a read sent 1,700 requests in two of three runs. Each started a prefetch, and a close
+  during a prefetch cannot keep its open. Only the first open prefetches now (d86f100).
+
+## Measurements
+
+The workloads of `bench/warm_tools.py` on an idle 32-core machine, in three alternating runs of 9503875 and b86cfe4, each the median of 3.
+The old commit still had an inexact attribute timeout of one tick; without it, a `stat` took about twice as long.
+
+| Warm workload | Before, ms | After, ms | Times the local disk | FUSE requests that the caller waits for |
+|---|---|---|---|---|
+| `import pandas` | 1,315 to 1,474 | 856 to 1,158 | 2.3 to 2.8 | 7,000 |
+| `git status` | 761 to 845 | 356 to 396 | 17 to 19 | 10,000 |
+| `du` | 374 to 438 | 162 to 185 | 5.4 to 7.8 | 2,300 |
+| `ls -lR` | 1,053 to 1,221 | 164 to 235 | 2.8 to 4.1 | 2,200 |
+| `grep -r` | 371 to 440 | 329 to 369 | 19 to 21 | |
+| 1,000 opens and closes | 474 to 547 | 144, and 430 and 468 with the prefetch fault | 39 without it | 3,000 |
+| Random reads | 250 to 271 | 260 to 341 | 0.9 to 1.2 | |
+| Mapped reads | 61 to 67 | 78 to 93 | 2.3 to 3.1 | |
+
+No change touches mapped reads, and an earlier pair gave 119 ms before and 96 after, so their loss is unexplained. Against tmpfs, which also
+has small pages here, the mount took 0.82 times as long in one run. That supports the guess that ext4 wins by its large folios.
+
+| Change | Own gain, on a busy machine |
+|---|---|
+| Reuse of an open in the close queue | A repeated open through a 2.7 ms network: 0.48 and 0.53 ms to 0.31 and 0.17 |
+| A listing after 8 uncached lookups; IOCTL on the reader | Not timed alone |
+| Clock readings that bypass the Go scheduler | Within the noise |
+| Up to 3 more readers during a backlog (ba3ebaf), **reverted** | None: `git status` 419 to 417 ms |
+| Polling for 400 µs or 5 ms instead of 100 µs, **dropped** | None: `du` 195 to 198 and 209 ms |
+| Kernel attributes for files that are open for reading (1bbee80), **reverted** | `grep -r` 459 to 229 ms; pandas unchanged in that run. Every `fstat` would rest on one timeout. |
+
+**The roofline is the wake-up of the caller on another core.** In `du`, the mount spends 51% of its time polling for the next request, 15% in
+the reply's wake-up, and 17% in its own code. A directory needs OPENDIR and two READDIRs, so free handlers would still leave over 5x. With `du`
+and the mount pinned to one core it takes 104 ms instead of 195, and `git status` 300 instead of 420. `git status` looks up 7,500 files without a
+listing, and FUSE cannot push an entry to the kernel. Python waits for 7 requests after the lookup of each file, 4 of them for an exact size.
+
+### `open` on a slow network
+
+One member behind a delaying proxy, where a request takes 2.6 to 2.8 ms. The file is 6 directories deep. Medians of two runs, on a busy machine:
+
+| Known to the mount | With a lease, ms | After 200 ms without a call, ms | MDS round trips |
+|---|---|---|---|
+| The file and an idle open | 0.17, 0.31 | 4.0, 4.5 | 0 or 1 |
+| Its directory | 5.9, 6.7 | 8.9, 10.3 | 2 or 3 |
+| Nothing | 21, 24 | | 8, because FUSE reveals one component at a time |
+
+### Costs
+
+- A mkdir in a directory that 1,200 clients cache, with a dead one: a median of 104 and 110 ms, and at most 116, on a busy machine.
+- A restart of one member beside 1,200 clients at 30,000 writes/s, 1 s after 1,200 tasks started on 8 mounts, all on one machine: the longest
+  write took 1.4, 1.4 and 2.5 s, and the stall was 4.1, 4.8 and 6.2 s. The target of 1 s is **missed**. There was no error or stale lookup.
+  No run without the restart separates it from the overload. With 24 clients and 8 tasks at a time, the stall was 0.18 s.
+
+### Other tools
+
+One run of `bench/tools.sh` on a busy machine, before the listing of uncached directories and the cache of written files, took these multiples
+of the local time: rsync 49 (first copy), 9 (no change) and 28 (checksums); make 3 and 17 (no change); micromamba 18; SQLite 11 (transactions), 3 (rows) and 350 (queries).
+
+SQLite takes and releases two locks for each statement outside a transaction, and each of the four calls is a durable round trip. Neither design was built:
+
+| Design | Objection |
+|---|---|
+| Leave released shared locks in the durable record | It saves the syncs but no round trip. After a restart, another host's lock would fail although none is held. |
+| The client keeps a released shared lock until a recall | It removes all four. It needs a callback, a durable flag and a rule for the grace period, or another host gets a false `EAGAIN`. |
+
+### Not built
+
+- **Read delegations for Linux.** They would save the OPEN of a repeated open. A standard delegation has no short lease, so a dead host would
+  delay a change for its whole NFS lease, against the limit of 250 ms.
+- **Kept read layouts**, for the reason in [client-cache.md](client-cache.md). A warm read comes from the page cache and needs none.
+
+## Next steps
+
+1. Shared locks that stay until a recall, for SQLite.
+2. Measure on a kernel with `enable_uring`, which serves a request on the caller's core.
+3. Entries in a directory that is not searchable by all. The mount would have to learn from the MDS that the export rules change no identity.
+4. A walk through a directory that keeps changing fetches its attributes each time, because a permission check looks like a `stat`.
+5. Repeat the restart beside 1,200 tasks on separate machines.
