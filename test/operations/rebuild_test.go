@@ -32,7 +32,8 @@ func measureRebuild(b *testing.B, fileCount, size int) {
 	c.writeFiles("/data", fileCount, size)
 	c.stopServer("ds0")
 	require.NoError(b, os.RemoveAll(c.getNode("ds0").Directory))
-	before := c.WaitUntilVerified()
+	before, err := c.Admin().GetStatus(b.Context())
+	require.NoError(b, err)
 	lostCount := float64(findServer(before, "ds0").ObjectCount)
 
 	startTime := time.Now()
