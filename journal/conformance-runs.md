@@ -2,6 +2,16 @@
 
 The results are in [docs/conformance.md](../docs/conformance.md).
 
+## The current runs
+
+They used mirrorfs `f4f427b`, pynfs `cd47018`, pjdfstest `85a8aea`, cthon04 `d246a59` and fsx `51346b3c`, on a machine with a
+load average of 100 to 300. Nothing regressed. ALLOC1 to 3 now pass. DELEG26 is new in pynfs, and needs a delegation.
+The mount option `sync` and fsx's `copy_file_range` were not repeated.
+
+## The first release
+
+pynfs passed 183 of 197 and 173 of 183.
+
 | Component | Version |
 |---|---|
 | mirrorfs | `2a57de9` to `9d55349` |
@@ -12,7 +22,18 @@ The results are in [docs/conformance.md](../docs/conformance.md).
 | Kernel clients | Debian's 6.12.124 with `vers=4.2` and 6.1.0-61 with `vers=4.1`, in QEMU |
 | FUSE host | Linux 7.3 |
 
-## fsx
+### fsx
+
+| Client | Arguments | Exercises | Result |
+|---|---|---|---|
+| FUSE | `-N 1000000 -S 1`, `-S 2` and `-S 3` | Read, write, mapped I/O, truncate and `copy_file_range` in 256 KiB | Pass |
+| Linux 6.12 and 6.1 | `-N 50000 -S 1` | The same | Pass |
+| Linux 6.12 with `sync` | `-N 20000 -S 1` | The same | Pass |
+| FUSE; Linux 6.12 | `-N 2000 -S 4 -l 67108864 -o 2097152` | 64 MiB, operations of up to 2 MiB | Pass |
+| FUSE | `-N 100000 -S 5 -Z -R -W -r 4096 -w 4096 -t 4096` | `O_DIRECT` | Pass |
+| Linux 6.12 | The same with `-N 10000` | The same | Pass |
+| FUSE | `-N 50000 -S 1`, `-S 2` and `-S 3` | Those of the first row, and `fallocate` | Pass |
+| Linux 6.12 and 6.1, both with `vers=4.2` | `-N 5000 -S 1` | The same | Pass |
 
 The runs with `fallocate` used fsx `51346b3c`, built with `HAVE_LINUX_FALLOC_H`, and three MDS members.
 No run used `-c` (close and reopen), with which fsx drops the whole host's page cache.
