@@ -61,6 +61,9 @@ The size first lived in the intent, and ended with it. A repair could then add a
 24 MiB in a quota of 16, with or without a restart. It now stays in the file's record while the size can grow, and an index leads a new term
 to the few such files without an intent. A request that needs those bytes removes the unsaved tail instead of waiting for the repair.
 
+The checker (seeds 11022 and 11161) then saw `EDQUOT` for a write that had been accepted. The repair between an interrupted writer's two grants had
+verified the file, which released the reservation to other writers. It now lasts as long as that writer has the next grant.
+
 ## Linux
 
 A partial layout makes Linux misdirect mirrored writes, so it gets no reservation.

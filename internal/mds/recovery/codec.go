@@ -62,7 +62,8 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		if r.HasIntent() {
 			xdr.Bool(c, &r.Intent.UsesWriteBack)
 		}
-		if r.mayGrow() {
+		hasSizeLimit := r.GetSizeLimit() != 0
+		if xdr.Bool(c, &hasSizeLimit); hasSizeLimit {
 			xdr.Uint64(c, &r.sizeLimit)
 		}
 		for index := range r.Mirrors {

@@ -74,8 +74,9 @@ func (r *Record) GetSizeLimit() uint64 {
 }
 
 // mayGrow reports whether a commit, or the recovery of an uncommitted size, can still raise the size.
+// An interrupted writer repeats writes that it has accepted, even after a repair has verified the file without them.
 func (r *Record) mayGrow() bool {
-	return r.HasIntent() || r.HasUndecidedWrites || r.IsUnverified && (r.InterruptedWriter != 0 || r.hasPendingAppend())
+	return r.HasIntent() || r.HasUndecidedWrites || r.InterruptedWriter != 0 || r.IsUnverified && r.hasPendingAppend()
 }
 
 // ReclaimOpen records that client reclaimed an open for writing. The verdict

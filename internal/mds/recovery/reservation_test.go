@@ -145,3 +145,19 @@ func TestConnectedGoClientNeverLosesItsReservation(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, longestHold, maxReservedDuration)
 }
+
+func TestInterruptedWriterKeepsSizeLimitAfterRepair(t *testing.T) {
+	const sizeLimit = 1 << 20
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.SetSizeLimit(sizeLimit)
+	require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeB}))
+	f.ReturnUnfinished(writer)
+	f.AddWaiter(writer)
+	f.runToEnd(true)
+	require.True(t, f.IsVerified())
+	f.restartMetadataServer()
+	require.EqualValues(t, sizeLimit, f.GetSizeLimit())
+	f.LoseClient(writer)
+	require.Zero(t, f.GetSizeLimit())
+}
