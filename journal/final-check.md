@@ -108,3 +108,29 @@ through an MDS restart. The two commits alternated on an otherwise idle machine 
 
 No run had a wrong byte, an error, an order violation or a repaired clean file. The injected faults account for 20 unreclaimed intents and
 132 repairs. With one member the ranges of the stall overlap. With three, only runs with similar stolen time compare.
+
+## The check after the trash, exact quotas and the kernel's cache
+
+### New checks
+
+| Promise | Load | Planted bugs that it caught |
+|---|---|---|
+| `fallocate`, `SEEK_DATA`, `SEEK_HOLE` | Further calls in `shared`, `private` and `large` | An allocation that truncates; a false hole; a seek that skips one byte |
+| `RENAME_NOREPLACE` | In `names`, also through mounts | An ignored flag |
+| Exact byte quotas | `quota` | An early `EDQUOT`; a limit that is a few bytes too high |
+| Trash | `trash` | A deletion that runs twice; a restore that a lookup does not see |
+| `ok-to-stop` | The fault `ds_approved_stop` | Approval of everything (seed 11115, as `liveness` after the timeout) |
+| The kernel's cache | Mounts list directories, and an observer only reads | "Answer GETATTR before a stale entry expires" (seed 11152, after 7,055 calls) |
+
+The first four rows are in `TestPlantedClientBugsAreCaught`. The 14 checker entries of `test/mutation` are still detected.
+
+- Four other mutants of the kernel's cache were **not detected** in six runs (11111, 11151, 11153 to 11155, 11157). They withdrew an
+  entry without a revocation, or had a timeout of 500 ms together with a longer lease, with both timeouts started at once, or with both.
+  A directed script paused a mount, changed names on another, and made 720 calls on the first. No call returned during the pause and none
+  was stale, but two of those mutants behaved the same. So no planted bug shows that the checker would see staleness that needs a pause.
+- Linux mounts run none of the new calls.
+- With `--faults external`, `EDQUOT` for accepted bytes counts as the error of an expired lease, so only `--faults all` checks it.
+- After a violation, `names` went on making calls with an ended context. Each has an unknown outcome, so the search took its whole
+  minute. The loop now stops.
+- The first planted trash bug, a purge, was missed. The checker gave no verdict below 20% of free space, and the disk had less.
+  It now excuses only a missing entry, below 16%.
