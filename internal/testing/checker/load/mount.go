@@ -91,7 +91,8 @@ func (c mountClient) OpenAt(ctx context.Context, parent client.Handle, name stri
 			return nil, fmt.Errorf("open: %w", err)
 		}
 		status, err := file.GetStatus()
-		if errors.Is(err, syscall.ESTALE) && name == publishedName {
+		// Only these test cases delete files that are open.
+		if errors.Is(err, syscall.ESTALE) && (name == publishedName || c.worker.kind.name == "names") {
 			err = errUnlinkedFileLost
 		}
 		if err != nil {
