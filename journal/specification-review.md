@@ -92,6 +92,35 @@ pacing, `Unlink`, `Rmdir`, or delegations across a failover, a pause or a clock 
   a rename by 100 ms for each of its four.
 - A restore between a refused, repeated commit and the next layout can lose those writes without an error.
 
+## Review of the protocol changes after the first release
+
+A further reader compared the changes from `035220a` to `a6b9b40` with the texts. It ran no protocol test and changed no code.
+
+| Text | Part read | Compared with |
+|---|---|---|
+| RFC 8881 | 5.8.1.4, 8.4.2.1, 9.6, 12.5.3, 18.42.3, 18.43.3, 18.48.3, 18.51.3, 20.11, the creation rules of 18.16.4, and in 15.2 the errors of LAYOUTGET, LAYOUTCOMMIT, PUTFH, SETATTR and WRITE | `mds/{nfsserver,layout,layoutstate,session,openstate}`, `protocol/nfs4`, `nfs4client`, the client's opens, locks, layouts and recovery |
+| RFC 8435 | 2.2, 2.2.1, 5.1, 5.2, 8.2.2, 8.2.3 | `mds/layout`, `client/{layout,report,writerelay}.go` |
+| RFC 9737 | All of the final draft | The reclaim of layouts, undelivered grants, error reports |
+| RFC 7862 | 11.2, 12.2.3, 15.1, 15.11, and the new constants in RFC 7863 | ALLOCATE and SEEK, from the client to the data server |
+| RFC 1813 | 3.3.6, 3.3.7 | `protocol/nfs3` and the NFSv3 service of `ds` |
+
+It found no mismatch that gives Linux or the Go client a wrong result, a loss or a hang. These deviations were missing from
+the list, and are now in it:
+
+- Under a byte limit, a write layout ignores `loga_offset` and can be shorter than `loga_minlength`. Linux always gets the
+  whole file, and the Go client asks for one byte at offset 0. A third kind of client could get a layout without its range.
+- A client that missed earlier grace periods gets a shorter one.
+- An undelivered grant, and a report through a read-only export, cause no resilver.
+- The Go client does not report `NFS3ERR_STALE`.
+- A data server fails some writes of Linux with a count of 0, which the synthetic user selects.
+- TEST_STATEID gives OLD_STATEID for a stale layout, and a recall of an unknown stateid probes a Linux host.
+- The errors of ALLOCATE for other file types, that of SEEK for an undefined content type, and a private flag of OPEN.
+
+One suspicion was wrong: that Linux repeats an exclusive creation with a new verifier, which the key of an interrupted
+creation now includes. [Current kernels keep it](exactly-once-across-restart.md#the-create-of-a-linux-host-that-is-cut-off).
+
+Not read: the RPC transport, the control protocol, the client's metadata cache, and its read, write and commit paths.
+
 ## Deliberate deviations from the libraries' contracts
 
 | Contract | What the store does | Why it is safe |

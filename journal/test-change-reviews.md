@@ -129,6 +129,17 @@ Each was judged from the diff of all tests. Renames, new parameters and added as
 | Every test in `test/kernel` (`fafa943`) | A guest connects to itself before it reports. | Probably. The cause of the panic is inferred. | Yes. Nothing is mounted by then. | None. |
 | `interruptFlush` (`b86cfe4`) | A canceled WRITE also starts the second fault. | Yes. Nothing promises that a WRITE ends before the recall. | Yes. A failed WRITE and the content are still required. | None. |
 | `TestOneDiskStopsAloneAndHostNameSelectsAllDisks` (`6e5d691`) | Its `ok-to-stop` may wait for a minute. | Yes. A refusal is right while a member lags. | Yes. The verdict is still required. | None. |
-| The simulation's dead client | Its old lease ends even if it never registers again. | Yes. In seed 10705471 of `-workload 3 -lose-source`, a client died after its last work, so its layout was recalled forever. A real lease expires. | No check changed. | Written by this review, so it needs another. |
+| The simulation's dead client | Its old lease ends even if it never registers again. | Yes. In seed 10705471 of `-workload 3 -lose-source`, a client died after its last work, so its layout was recalled forever. A real lease expires. | No check changed. | Written by this review. [Another](#second-review-of-20cc262) agrees. |
 | The checker (`abae9d8`) | New calls, test cases and one fault, so old seeds run differently. In a third of the `names` cases, one actor only looks up. | No. It lacked those promises. | Yes. No check is relaxed, and each actor makes more calls. | None. |
 | The NFSv3 codec samples, `TestPerClientGrace`, three mutants | They follow deleted, renamed or moved code. | No. | Yes. | None. |
+
+## Second review of `20cc262`
+
+The old model was wrong, and the new one is as strict. Seed 10705471 of `-workload 3 -lose-source` was replayed both ways.
+
+- Without the change it fails only "activity ends". The three mirrors are equal and verified from 17.1 s on, but client 6,
+  which died at 10.365 s, is never released. `session.Manager.Tick` releases such a client.
+- With it, that client is released at 100.365 s, one lease period later, and the same data is read.
+- No check, timeout or random draw changed. The release names the old key, so it does nothing once the client has registered again.
+- The 90 s lease is within the 120 s of a liveness stage, so a wait for such a client's lease would pass. That was already so
+  for a client that registers again, which releases its old state sooner.
