@@ -101,3 +101,10 @@ ctime stays the time of the commit, because an incremental backup on another hos
   a writer that has answered the recall keeps the next grant when it is revoked, which delays the others by 3 s more if it
   dies after its answer; and a pause of the MDS extends the recall and reservation timeouts, as it already did leases.
   A third, a heartbeat during a hung write, proved redundant: the periodic route query already detects a paused forwarder.
+
+## A reservation across a failover
+
+In checker seed 11333 a connected client lost unsaved writes to another client's truncate. It had just reported a failed mirror when the leader
+stalled, and it found the new one 3.6 s after the truncating client did. We infer that it had returned its layout, so that no intent made the
+file wait for its grace period, and its 3 s reservation ran out. That timeout now starts at the end of the writer's grace period.
+Why 46 clients took 2 s to leave the deposed leader was not examined.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -90,6 +91,8 @@ type Timing struct {
 	RetryDelay time.Duration
 	// GetPausedDuration returns how long the server's process has been paused in all. It must not block.
 	GetPausedDuration func() time.Duration
+	// IsInGrace reports whether a client may still reclaim. It must not block.
+	IsInGrace func(clientstate.Key) bool
 }
 
 // DefaultTiming is the Timing of a production cluster.
@@ -102,4 +105,5 @@ var DefaultTiming = Timing{
 	ReservationTimeout: 3 * time.Second,
 	RetryDelay:         50 * time.Millisecond,
 	GetPausedDuration:  func() time.Duration { return 0 },
+	IsInGrace:          func(clientstate.Key) bool { return false },
 }

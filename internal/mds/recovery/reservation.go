@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -120,16 +121,18 @@ func (f *File) isReservationUnclaimed() bool {
 // for the next writer. A repair does so before any grant, and may take long.
 func (f *File) planReservationTimeout(action Action) Action {
 	now := f.environment.Now()
-	if f.reservation.deadline.IsZero() {
-		f.reservation.deadline = now.Add(f.timing.ReservationTimeout)
+	deadline := cmp.Or(f.reservation.deadline, now.Add(f.timing.ReservationTimeout))
+	// A writer in grace may not have found the new leader yet, so its timeout has not started.
+	if !f.timing.IsInGrace(f.InterruptedWriter) {
+		f.reservation.deadline = deadline
 	}
 	isIdle := action.Kind == ActionNone
-	switch isExpired := !now.Before(f.reservation.deadline); {
+	switch isExpired := !now.Before(deadline); {
 	case isExpired && (isIdle || f.Evidence != 0):
 		f.cancelReservation()
 		return f.planMirrors() // A fence or a copy must wait until the changed record is durable.
 	case isIdle:
-		return Action{Kind: ActionWait, Until: f.reservation.deadline, Blocker: action.Blocker}
+		return Action{Kind: ActionWait, Until: deadline, Blocker: action.Blocker}
 	}
 	return action
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -160,4 +161,27 @@ func TestInterruptedWriterKeepsSizeLimitAfterRepair(t *testing.T) {
 	require.EqualValues(t, sizeLimit, f.GetSizeLimit())
 	f.LoseClient(writer)
 	require.Zero(t, f.GetSizeLimit())
+}
+
+func TestReservationTimeoutStartsAfterGraceOfItsWriter(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.ReturnUnfinished(writer)
+	f.AddWaiter(writer)
+	f.runToEnd(true)
+	f.restartMetadataServer()
+	isInGrace := true
+	timing := *f.timing
+	timing.IsInGrace = func(client clientstate.Key) bool { return isInGrace && client == writer }
+	f.timing = &timing
+	f.AddWaiter(otherWriter)
+	for index := range 3 {
+		isInGrace = index < 2
+		action := f.Plan()
+		require.Equal(t, f.now.Add(timing.ReservationTimeout), action.Until)
+		f.requireNoGrant(otherWriter)
+		f.now = action.Until
+	}
+	f.Plan()
+	f.requireGrant(otherWriter)
 }
