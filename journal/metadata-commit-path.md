@@ -34,6 +34,10 @@ The closed loop is now bound by latency and is **slower** than before. The proba
 flush delay and the third acknowledgment; they were not separated. With 16 commits in a compound the cost rose from 12.5
 to 14.0 µs, which is about the share of the receipts in the profile.
 
+A later comparison capped both flush delays, in two alternating rounds. At 0.5 ms, as in 035220a, the loop made 159,415 and
+156,634 commits/s; at 1 ms, 145,026 and 141,663; at 2 ms, 133,565 and 135,975. The leader took 34 to 35 µs in all of them. That
+factor of 1.17 is nearly the whole regression of 1.20.
+
 A compound starts on the goroutine that read it, and moves to its own before the first operation that may block. Each
 operation is written once, and only a predicate is added. The remaining allocations are the overlay's copy and node, two
 for the callback, six for optional fields, receipts and the result, and the credential.

@@ -97,9 +97,42 @@ Between two measurements of the disk the store subtracts what it allocates. It m
 appends made during a measurement, and the preallocated end of a segment, which was up to half of a 2 MiB segment. The
 first took 12 of the 17 MiB of margin on the test's disk, and a measurement that was descheduled could take the rest.
 
+## Holes instead of copies
+
+The bound of 2.69 holds only for a cleaner that frees whole segments. Since 26cfc4a, a store with little free space punches
+holes for dead runs of at least 512 KiB, if that returns half of a segment's dead blocks. It still copies a segment
+that is under a tenth live, which bounds the number of files.
+
+| Bytes written for each new byte, one run each | Before | With holes | Skewed, before | Skewed, with holes |
+|---|---|---|---|---|
+| 1 MiB objects, 50% full | 1.63 | 1.39 | | 1.12 |
+| 80% full | 2.98 | 1.21, also in three runs on ext4 | 3.45 | 1.11 |
+| 90% full | 6.39 | 1.32 | | 1.17 |
+| 64 KiB objects, 80% full | 4.16 | 4.19 | 4.01 | 3.85 |
+
+A running cluster of two stores of 1 GiB held 205 files of 4 MiB. About 770 were replaced while one server was killed five
+times. The other wrote 1.08 bytes for each new byte, and `verify` and a comparison of all files found no difference.
+
+- The frame headers name every page that can reference a block, so a hole does not rely on the page list, which is a hint.
+- The count of a segment's holes is in a new index table. `st_blocks` would need no table, but a compressing file system
+  would then hide dead blocks from the cleaner.
+- The cost is fragmented free space. The limit of 512 KiB is a guess for rotating disks, and no throughput was measured on
+  an aged file system. A limit of 64 KiB would help the last row, at the price of segments with 1,000 extents.
+- The case of 64 KiB objects at 90% never ends: a write finds the store full, and waits for the background cleaner that the
+  benchmark has stopped. Without holes it did not end within 800 s either.
+
+## On a running cluster
+
+`bench/fragmented_reads.sh` counted 4,096 device reads for a file of 16 MiB, and 37 two minutes later.
+
+One run of 10 minutes offered 50,000/s, which is 90% of fio's 547 MiB/s at 10 KiB for each write. It wrote 554 MiB/s and read 108.
+With cleaning a write therefore takes 11.3 KiB, and the run was at 100% of fio's rate. About every 35 s the rate fell
+to 41,000/s for 15 s, and then worked off the backlog at 65,000/s. Reads were 13% of the bytes written early on, and 23% at
+the end. The disk of 252 GiB had only 79 available, so the cleaning threshold rose as the logs grew.
+
 ## Next steps
 
-- Run 10 minutes at 90% of the disk's rate, three times. Try merging nearby reads if requests are the limit.
-- Below 2.69 needs reuse without copying: punch holes for long dead extents after a checkpoint. Frame headers must stay
-  for a rebuild, and later segments would have more extents, which makes their syncs slower.
+- Repeat the 10 minutes on a disk with more free space. Segments separated by lifetime remain untried: the store would have to
+  predict it from an object's write rate, and a second log head costs a second write in each sync.
+- Measure shorter holes on an SSD, and let the benchmark reclaim before each write.
 - Let the scrub mark old fragmented pages, and give a busy store a small share of time for them.
