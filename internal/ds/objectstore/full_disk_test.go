@@ -3,6 +3,7 @@ package objectstore
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -84,8 +85,27 @@ func mountSmallDisk(t *testing.T) string {
 	return disk
 }
 
+func mountSmallXFSDisk(t *testing.T) string {
+	imagePath := filepath.Join(t.TempDir(), "image")
+	disk := t.TempDir()
+	for _, command := range []*exec.Cmd{
+		exec.Command("mkfs.xfs", "-d", "file,size=300m,name="+imagePath),
+		exec.Command("mount", "-o", "loop", imagePath, disk),
+	} {
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Skipf("mounting XFS requires xfsprogs, root and a loop device: %v: %s", err, output)
+		}
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(disk, 0)) })
+	return disk
+}
+
 func TestStoreStartsAndFreesSpaceOnFullDisk(t *testing.T) {
-	disk := mountSmallDisk(t)
+	t.Run("tmpfs", func(t *testing.T) { checkStartOnFullDisk(t, mountSmallDisk(t)) })
+	t.Run("xfs", func(t *testing.T) { checkStartOnFullDisk(t, mountSmallXFSDisk(t)) })
+}
+
+func checkStartOnFullDisk(t *testing.T, disk string) {
 	data := generateData(1, 256<<10)
 	fillDisk := func() {
 		file, err := os.CreateTemp(disk, "other")

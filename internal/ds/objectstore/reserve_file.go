@@ -31,6 +31,10 @@ func (s *Store) allocateReserve(sizeBytes uint64) error {
 
 // releaseReserve fails unless startupBytes are free afterwards, because Pebble panics if it cannot write its manifest.
 func (s *Store) releaseReserve() error {
+	// On a full XFS, fallocate returns ENOSPC even for a range that is already allocated.
+	if err := s.config.FileSystem.RemoveAll(s.getPath(reserveName)); err != nil {
+		return err
+	}
 	err := s.allocateReserve(startupBytes)
 	if errors.Is(err, syscall.ENOSPC) {
 		err = fmt.Errorf("the store needs %d free bytes to start; remove other files from its disk: %w", startupBytes, err)
