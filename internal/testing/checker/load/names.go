@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -99,7 +100,9 @@ func (e *testCase) recordNameCall(ctx context.Context, a *actor, call model.Name
 		e.mutex.Unlock()
 	}
 	if file != nil {
-		err = file.CloseContext(ctx)
+		if err = file.CloseContext(ctx); errors.Is(err, syscall.ESTALE) {
+			err = errors.Join(errUnlinkedFileLost, err)
+		}
 	}
 	return found, err
 }
