@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -86,6 +87,10 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 	}
 	if err := call.finish(ctx); err != nil {
 		call.undo()
+		if errors.Is(err, syscall.ESTALE) && call.isRepeatable() {
+			// The lease expired after the OPEN, and the file was deleted. The name can refer to another file.
+			return c.open(ctx, request)
+		}
 		return nil, err
 	}
 	return file, nil
@@ -177,6 +182,12 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 
 func (o *openCall) wasCreated() bool {
 	return o.args.Create && o.result.ChangeInfo.Before != o.result.ChangeInfo.After
+}
+
+// isRepeatable reports whether the OPEN found an existing file by its name. Unlike
+// wasCreated, AttributesSet also shows a creation by an attempt whose reply was lost.
+func (o *openCall) isRepeatable() bool {
+	return !o.request.isByHandle && !o.result.AttributesSet.Has(nfs4.AttrMode)
 }
 
 // finish makes the further requests that an open needs in the uncommon cases.
