@@ -129,7 +129,7 @@ Medians of 1,000 commits of one client (`Latency/commit`), from timestamps in a 
 
 ## Forty million files
 
-[scaling.md](../docs/scaling.md#large-namespace) has the figures. A temporary benchmark resolved the
+[scaling.md](earlier-figures.md#large-namespace) has the figures. A temporary benchmark resolved the
 same paths inside one process, on 16 threads.
 
 | Version | CPU for each path, 1 million files | 40 million files |

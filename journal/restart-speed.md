@@ -36,7 +36,7 @@ each. The new version also has the other changes of that hour. Times count from 
 
 The target of 1 s at 60,000 writes/s was not measured, because these cores cannot sustain that rate. The goal of a
 300 ms outage is missed: in the quietest run the MDS served at 157 ms, and the last client resumed at 376 ms.
-[docs/scaling.md](../docs/scaling.md#many-clients) has the runs with 6,000 clients.
+[docs/scaling.md](earlier-figures.md#many-clients) has the runs with 6,000 clients.
 
 ## Roofline
 
