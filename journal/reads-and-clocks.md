@@ -48,6 +48,11 @@ suspensions from `CLOCK_BOOTTIME`, which it reads only after a step of the wall 
 samples a server at each admission and adds the time that it has lost. A real suspension was not tried. What remains needs a pause that
 the guest cannot see, the revocation during it, and a restart of either server before the fence.
 
+The store's model test failed once because a write time preceded the test's `time.Now` by 8 µs. `time.Now` reads the wall clock before the
+monotonic clock, so a preemption at the store's start makes its clock lag for the whole run. Of 3 million new clocks, 57 lagged by more than 8 µs,
+the worst by 194 µs. The MDS samples that clock, so the offset cancels. The test now bounds the write time by the store's clock on both sides.
+A preemption can also inflate the measured suspension, which the next measurement then reversed. That duration now never decreases.
+
 The simulation's stores now have clocks 5 minutes ahead and behind.
 
 `BenchmarkCommit/batch=16`, alternating at a load average of 60: a commit cost the MDS 22.5, 21.9 and 21.1 µs without

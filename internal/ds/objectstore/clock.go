@@ -43,10 +43,16 @@ func readSuspendedDuration() time.Duration {
 
 // convertElapsed takes the times since the start by the monotonic clock and by the wall clock.
 func (c *runClock) convertElapsed(monotonicElapsed, wallElapsed time.Duration) time.Time {
+	offset := wallElapsed - monotonicElapsed
 	step := c.latestStep.Load()
-	if offset := wallElapsed - monotonicElapsed; (offset - step.wallOffset).Abs() >= minClockStep {
-		step = &clockStep{wallOffset: offset, suspendedDuration: max(0, c.readSuspendedDuration()-c.initialSuspension)}
-		c.latestStep.Store(step)
+	for (offset - step.wallOffset).Abs() >= minClockStep {
+		// A preemption inside readSuspendedDuration increases its result. The maximum keeps the clock monotonic.
+		next := &clockStep{wallOffset: offset, suspendedDuration: max(step.suspendedDuration, c.readSuspendedDuration()-c.initialSuspension)}
+		if c.latestStep.CompareAndSwap(step, next) {
+			step = next
+			break
+		}
+		step = c.latestStep.Load()
 	}
 	return c.startTime.Add(monotonicElapsed + step.suspendedDuration)
 }

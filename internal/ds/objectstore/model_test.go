@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -151,7 +150,7 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 		clear(data)
 	}
 	isPartial := m.random.IntN(3) == 0
-	start := time.Now().UnixNano()
+	start := m.store.ReadClock().UnixNano()
 	err := m.store.Write(id, access, offset, data, isPartial)
 	if expected := model.state.CheckAccess(access, 0); expected != nil {
 		require.ErrorContains(m, err, expected.Error())
@@ -170,6 +169,7 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 		require.NoError(m, err)
 		model.writeTime = info.Status.WriteTime
 		require.GreaterOrEqual(m, model.writeTime, start)
+		require.LessOrEqual(m, model.writeTime, m.store.ReadClock().UnixNano())
 	}
 	m.putObject(id, model)
 	// A write of several records is atomic only block by block.
