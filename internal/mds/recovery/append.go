@@ -115,6 +115,23 @@ func (f *File) checkCopyOfPendingAppend(reply object.CopyResult, err error) {
 	}
 }
 
+// removeTailBeforeCopy removes the uncommitted tail that a planned CopyWrittenRanges would add to its
+// target, and reports whether there was one. That target can become the source even if the copy is
+// interrupted, and its length would then cover part of an append.
+func (f *File) removeTailBeforeCopy(planned Copy) bool {
+	targetLength := f.findMirrorBySerial(planned.Target.Object.Serial).round.status.Length
+	offset := max(targetLength, f.round.recordedSize)
+	if planned.Mode != object.CopyWrittenRanges || f.MayHaveSavedTail || planned.Length <= offset {
+		return false
+	}
+	if f.hasPendingAppend() {
+		offset = min(offset, f.PendingAppend.Offset)
+	}
+	f.PendingAppend = PendingAppend{Offset: offset, End: planned.Length, MayBeAcknowledged: true}
+	f.truncatePendingAppend()
+	return true
+}
+
 // RemoveTornAppend truncates the mirrors to the start of a torn append, if there is one. It
 // returns false if the append may still prove complete, because no source has been chosen.
 func (f *File) RemoveTornAppend() bool {

@@ -69,6 +69,26 @@ func TestInterruptedCopyLeavesNoTornAppend(t *testing.T) {
 	}
 }
 
+func TestCopyOfWrittenRangesIncludesTailOnlyIfItMayBeSaved(t *testing.T) {
+	for mayHaveSavedTail, expectedLength := range map[bool]uint64{false: 2, true: 3} {
+		for _, target := range []object.StoreID{storeA, storeB} {
+			f := newFileWithPartialMirror(t)
+			f.appendTo(storeC)
+			f.size = 2
+			f.MayHaveSavedTail = mayHaveSavedTail
+			if target == storeA {
+				f.restartServer(storeA)
+			} else {
+				f.setState(storeB, ServerUp)
+				f.setState(storeA, ServerDown)
+			}
+
+			require.Equal(t, expectedLength, f.requireCopy(object.CopyWrittenRanges, storeC, target).Length)
+			require.Equal(t, !mayHaveSavedTail, f.MayHaveRemovedWrites(f.GrantEpoch))
+		}
+	}
+}
+
 func TestFailedCopyKeepsAppendThatUnreachableMirrorMayHave(t *testing.T) {
 	f := newFileWithAbandonedAppend(t, storeA, storeB)
 	f.setState(storeB, ServerDead)

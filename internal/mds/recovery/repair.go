@@ -30,6 +30,9 @@ func (f *File) planRepair() Action {
 	if !f.round.hasSource {
 		f.adoptCandidate()
 		if action := f.establishSource(); !f.round.hasSource {
+			if action.Kind == ActionCopy && f.removeTailBeforeCopy(action.Copy) {
+				return f.planRepair()
+			}
 			return action
 		}
 		if f.mustRemovePendingAppend() {
