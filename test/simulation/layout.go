@@ -173,9 +173,10 @@ func (m *metadataServer) truncateFile(key clientstate.Key, size uint64, respond 
 		for block := size; block < blockCount; block++ {
 			m.state.truncateEpochs[block] = epoch
 		}
+		previousSize := m.state.size
 		m.state.size = size
 		m.state.change++
-		m.file.Truncate(size)
+		m.file.Truncate(previousSize, size)
 		return nil
 	}})
 }

@@ -121,10 +121,11 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		if err := change(inode); err != nil || size == nil {
 			return err
 		}
+		previousSize := inode.Size
 		if err := m.resizeInode(state, inode, *size); err != nil {
 			return err
 		}
-		state.Truncate(*size)
+		state.Truncate(previousSize, *size)
 		return nil
 	})
 	if err == nil && size != nil {

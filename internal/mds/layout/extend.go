@@ -20,7 +20,7 @@ func (m *Manager) ExtendFile(ctx context.Context, client clientstate.Key, id obj
 			return err
 		}
 		// The mirrors keep their length. It can exceed minimumSize if they hold writes whose layout commit was lost.
-		file.Truncate(object.MaxLength)
+		file.Truncate(inode.Size, object.MaxLength)
 		hasGrown = true
 		return nil
 	})

@@ -89,6 +89,21 @@ func TestCopyOfWrittenRangesIncludesTailOnlyIfItMayBeSaved(t *testing.T) {
 	}
 }
 
+func TestTruncateOfHoleFencesReadersOnlyIfSizeShrinks(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.sentFences = nil
+	f.Truncate(1, 4)
+	f.planPastFences()
+	require.Empty(t, f.sentFences)
+
+	f.Truncate(4, 2)
+	f.planPastFences()
+	require.Len(t, f.sentFences, 2)
+	for _, fence := range f.sentFences {
+		require.EqualValues(t, 2, fence.TruncateLength)
+	}
+}
+
 func TestFailedCopyKeepsAppendThatUnreachableMirrorMayHave(t *testing.T) {
 	f := newFileWithAbandonedAppend(t, storeA, storeB)
 	f.setState(storeB, ServerDead)

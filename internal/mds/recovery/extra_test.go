@@ -37,7 +37,7 @@ func TestChangeOfContentWithdrawsExtras(t *testing.T) {
 	require.False(t, f.AddExtra())
 
 	f = newFileWithExtra(t)
-	f.Truncate(0)
+	f.Truncate(f.size, 0)
 	f.requireExtraWithdrawn()
 }
 

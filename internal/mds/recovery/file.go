@@ -191,14 +191,17 @@ func (f *File) CountAvailableCopies() int {
 
 // Truncate records size as the truncate length of every mirror. The file must have no intent.
 // The caller commits the new size in the same batch.
-func (f *File) Truncate(size uint64) {
+//
+// A size below previousSize needs a fence even if it removes only a hole, because
+// a reader's old size could cover a later, uncommitted append; see fencing.TruncateTable.
+func (f *File) Truncate(previousSize, size uint64) {
 	f.recordTruncate()
 	f.ObserveServers()
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
 	f.dataBytes = 0
 	switch {
-	case len(f.Mirrors) == 0 || f.IsVerified() && size >= f.Length:
+	case len(f.Mirrors) == 0 || f.IsVerified() && size >= max(f.Length, previousSize):
 	case size == 0:
 		f.DropAllMirrors()
 	default:

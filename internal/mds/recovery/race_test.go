@@ -121,7 +121,7 @@ func TestTruncateRecallsWriterAndAppliesOnceBeforeNextGrant(t *testing.T) {
 	require.Equal(t, writer, f.TakeEffects().RecalledWriter)
 	f.ReturnIntent(writer)
 	require.True(t, f.CanSetAttributes())
-	f.Truncate(1)
+	f.Truncate(f.size, 1)
 	f.RemoveWaiter(AttributeWaiter)
 
 	f.restartMetadataServer()

@@ -73,7 +73,7 @@ func TestOldRemovalsMergeAndAreNeverForgotten(t *testing.T) {
 		f.Succession.OtherWriterEpoch = f.GrantEpoch - 2
 		f.recordRemovedTail()
 	}
-	f.Truncate(0)
+	f.Truncate(f.size, 0)
 	f.DropAllMirrors()
 	f.restartMetadataServer()
 	for epoch := object.Epoch(10); epoch <= lastEpoch; epoch += 10 {
@@ -126,7 +126,7 @@ func TestExtensionCoversNoTailThatSomeMirrorLacks(t *testing.T) {
 		require.True(t, f.RemoveTornAppend())
 		f.planPastFences()
 		require.True(t, f.CanExtend())
-		f.Truncate(5)
+		f.Truncate(f.size, 5)
 		f.planPastFences()
 		require.EqualValues(t, 1, f.statuses[store].Length)
 	}

@@ -18,8 +18,8 @@ func TestGrantTellsWhatFollowedTheClientsPreviousGrant(t *testing.T) {
 			f.requireGrant(otherWriter)
 			f.ReturnIntent(otherWriter)
 		}, true, false},
-		"truncate to zero": {func(f *fixture) { f.Truncate(0) }, false, true},
-		"extension":        {func(f *fixture) { f.Truncate(100) }, false, true},
+		"truncate to zero": {func(f *fixture) { f.Truncate(f.size, 0) }, false, true},
+		"extension":        {func(f *fixture) { f.Truncate(f.size, 100) }, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newVerifiedFile(t, 2)
