@@ -84,7 +84,22 @@ One DS failed to receive the new binary and kept the experimental one. It stored
 | FUSE | 60,000/s | 45,678/s | Not profiled; probably the leader's CPU. |
 | 6,000 clients, on 89 DS | 300,000/s, 3 s | 9.0 s at 15,000/s; collapse at 60,000/s | The connection storm below, and then 21 cores of one leader. |
 
+## One machine
+
+The product code of 683b881 at 60,000 writes/s, with the kill in the middle. The first run of each row had 30 and 69 s of stolen CPU time.
+
+| Run | Longest write until 2 s after the kill, s | Longest stall, s | Saved writes/s |
+|---|---|---|---|
+| One member, 20 s | 1.17 (before the kill), 0.85, 0.73 | 1.19, 0.85, 0.78 | 59,716, 59,926, 59,927 |
+| Three members, 40 s | 2.19, 0.88, 1.08 | **17.1, 14.6, 14.0** | 50,181, 52,603, 53,218 |
+
+The two undisturbed runs of 40 s had made up the outage by second 22. They then fell to 41,000 to 46,000/s and stayed there. Commit 84e1c75 had held the
+rate, on another machine, so **this may be a regression**. The fall comes after about 1.4 million writes, as it does at 85,000/s without any restart
+([nightly-speed.md](nightly-speed.md)). That suggests the disk, which sustains 547 MiB/s against the 590 needed, or the data servers' first checkpoints. Neither was checked.
+
 ## Next steps
+
+First alternate 84e1c75 with the current code in that run of 40 s, with and without the restart. Then:
 
 1. **Stop the connection storm.** A client whose NULL call waits for 0.3 s dials up to five more endpoints. With 6,000 clients the leader reached its
    limit of 8,000 connections, its handshakes exceeded the followers' 100 ms, and each election made it worse. Let a forwarder answer NULL
