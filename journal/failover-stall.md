@@ -95,7 +95,7 @@ The product code of 683b881 at 60,000 writes/s, with the kill in the middle. The
 
 The two undisturbed runs of 40 s had made up the outage by second 22. They then fell to 41,000 to 46,000/s and stayed there. Commit 84e1c75 had held the
 rate, on another machine, so **this may be a regression**. The fall comes after about 1.4 million writes, as it does at 85,000/s without any restart
-([nightly-speed.md](nightly-speed.md)). That suggests the disk, which sustains 547 MiB/s against the 590 needed, or the data servers' first checkpoints. Neither was checked.
+([sync-interval.md](sync-interval.md)). That suggests the disk, which sustains 547 MiB/s against the 590 needed, or the data servers' first checkpoints. Neither was checked.
 
 ## Next steps
 
