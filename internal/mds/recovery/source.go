@@ -26,11 +26,10 @@ func (f *File) establishSource() Action {
 		}
 	}
 	if source.IsSuspect {
-		isCompared := f.hasComparableMirror(source)
-		if action, isNeeded := f.planRollbackCheck(source, isCompared); isNeeded {
+		if action, isNeeded := f.planRollbackCheck(source, f.hasComparableMirror(source)); isNeeded {
 			return action
 		}
-		if !isCompared {
+		if !f.hasIdenticalMirror(source) {
 			f.recordUncomparedSource(source)
 		}
 	}
@@ -124,6 +123,9 @@ func (f *File) planRollbackCheck(source *Mirror, isCompared bool) (action Action
 			}
 		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged(), other.hasUnfencedState():
 		case !other.IsSuspect || compareWrites(other, source) >= 0:
+			if other.IsSuspect {
+				f.recordUncomparedSource(other)
+			}
 			return f.planCopy(object.CopyWrittenRanges, other, source), true
 		}
 	}

@@ -10,12 +10,20 @@ import (
 // writer that was cut off from its commit while the file fell back on that many other servers alone.
 const maxUncomparedSourceCount = 16
 
-// UncomparedSource is a restarted mirror that became the source without a comparison with another
-// mirror. The file may therefore lack uncommitted writes that the runs of Store before Boot acknowledged.
+// UncomparedSource is a restarted mirror that supplied data although no other mirror had the same
+// content. The file may therefore lack uncommitted writes that the runs of Store before Boot acknowledged.
 type UncomparedSource struct {
 	Store object.StoreID
 	// Boot is zero if it is unknown.
 	Boot object.BootID
+}
+
+// hasIdenticalMirror reports whether another complete mirror has the content of source. Only one of
+// the two disks can be old, so source then has every write that both acknowledged.
+func (f *File) hasIdenticalMirror(source *Mirror) bool {
+	return f.findMirror(func(other *Mirror) bool {
+		return other != source && other.canSupplyData() && other.IsComplete() && other.round.status.HasSameContent(source.round.status)
+	}) != nil
 }
 
 func (f *File) recordUncomparedSource(source *Mirror) {
@@ -38,16 +46,20 @@ func (s UncomparedSource) mayFollowRun(boot object.BootID, server Server) bool {
 
 // RecordUnconfirmedReceipt records a commit of writes that the run boot of store acknowledged, and that
 // its admitted run may lack. It returns false if the commit must be refused, because that store has
-// been the only source since, so that no mirror is known to have the writes.
+// been an uncompared source since, or can still become one. Write counts do not prevent that choice:
+// with concurrent writes, unsaved ones can offset the acknowledged ones that an old disk lacks.
 func (f *File) RecordUnconfirmedReceipt(store object.StoreID, boot object.BootID) bool {
-	if slices.ContainsFunc(f.UncomparedSources, func(source UncomparedSource) bool {
+	f.ObserveServers()
+	mirror := f.findMirrorOnStore(store)
+	mayBecomeSource := mirror != nil && mirror.IsSuspect && mirror.ReceivesWrites()
+	if mayBecomeSource || slices.ContainsFunc(f.UncomparedSources, func(source UncomparedSource) bool {
 		return source.Store == store && source.mayFollowRun(boot, f.environment.GetServer(store))
 	}) {
 		// The client may discard its writes, so a fence must recover the size before the next grant.
 		f.AbandonIntent(f.Intent.Client)
 		return false
 	}
-	if mirror := f.findMirrorOnStore(store); mirror != nil {
+	if mirror != nil {
 		f.markUnwitnessed(mirror)
 	}
 	return true

@@ -43,3 +43,36 @@ func TestSecondUncomparedSourceDoesNotHideTheFirst(t *testing.T) {
 	require.False(t, f.commitLostWrites(storeC))
 	require.False(t, f.commitLostWrites(storeB))
 }
+
+// newFileWithEqualWriteCounts returns a file with an intent whose restarted mirrors hold one different write each.
+func newFileWithEqualWriteCounts(t *testing.T) *fixture {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.statuses[storeA].Digest[0]++
+	f.restartServer(storeA)
+	f.restartServer(storeB)
+	return f
+}
+
+func TestCommitIsRefusedWhileRolledBackMirrorCanBecomeSource(t *testing.T) {
+	require.False(t, newFileWithEqualWriteCounts(t).commitLostWrites(storeA))
+}
+
+func TestCommitIsRefusedBeforeAndAfterCopyFromRolledBackPartialMirror(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.restartServer(storeA)
+	f.restartServer(storeC)
+	require.False(t, f.commitLostWrites(storeC))
+	f.runCopy(f.requireCopy(object.CopyWrittenRanges, storeC, storeA), true)
+	f.runToEnd(true)
+	require.True(t, f.IsVerified())
+	require.False(t, f.commitLostWrites(storeC))
+}
+
+func TestSourceChosenByWriteCountRefusesCommitOfItsLostWrites(t *testing.T) {
+	f := newFileWithEqualWriteCounts(t)
+	f.LoseClient(writer)
+	f.requireCopy(object.CopyDifferences, storeA, storeB)
+	require.False(t, f.commitLostWrites(storeA))
+}

@@ -34,7 +34,7 @@ func TestWitnessedMirrorIsReadDuringGraceAndIsSource(t *testing.T) {
 
 func TestOnlyMirrorWithUnwitnessedWritesWaits(t *testing.T) {
 	withLateCommit := newFileAfterPowerLoss(t, 2, false)
-	require.True(t, withLateCommit.commitLostWrites(storeB))
+	withLateCommit.RecordWritesWithoutReceipts()
 	for _, f := range []*fixture{newFileAfterPowerLoss(t, 2, true), withLateCommit} {
 		f.restartMetadataServer()
 		_, err := f.GrantRead()
