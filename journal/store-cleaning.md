@@ -136,3 +136,10 @@ the end. The disk of 252 GiB had only 79 available, so the cleaning threshold ro
   predict it from an object's write rate, and a second log head costs a second write in each sync.
 - Measure shorter holes on an SSD, and let the benchmark reclaim before each write.
 - Let the scrub mark old fragmented pages, and give a busy store a small share of time for them.
+
+## The index size in a full store
+
+`TestScatteredDeletionsFreeSpaceInFullStore` failed in 3 of 58 runs on two threads. It required more than 210 new objects after 280 deletions.
+The cleaner had freed the same space in every run. The index usually measures 1.4 MiB, which leaves room for 221 objects, but up to 2.9 MiB with
+the temporary files of a compaction, which leaves room for 185. The test now adds the growth of the index, and requires 11/12 of the deleted bytes.
+The higher measurement stays until the next checkpoint. Measuring the index before refusing a write would return that space sooner.

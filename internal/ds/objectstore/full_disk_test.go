@@ -37,6 +37,7 @@ func TestScatteredDeletionsFreeSpaceInFullStore(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	data := generateData(1, 32<<10)
 	ids := fillStore(t, store, 1, data)
+	initial := store.space.getTotals()
 	// A segment that is cleaned between two of its deletions may keep the later one, as less than 5% of it is then dead.
 	var deletions []Fence
 	for index := 0; index < len(ids); index += 14 {
@@ -46,7 +47,11 @@ func TestScatteredDeletionsFreeSpaceInFullStore(t *testing.T) {
 	require.NoError(t, err)
 	waitUntilWritable(t, store)
 	writtenCount := len(fillStore(t, store, 2, data))
-	require.Greater(t, writtenCount, len(deletions)*3/4, "space %+v", store.space.getTotals())
+	// The index takes part of the freed space. Its size doubles if the last checkpoint measures it during a compaction.
+	final := store.space.getTotals()
+	indexGrowthBytes := int(final.usedBytes-final.logBytes) - int(initial.usedBytes-initial.logBytes)
+	require.Greater(t, writtenCount+indexGrowthBytes/len(data), len(deletions)*11/12, "writtenCount %d, space %+v", writtenCount, final)
+	require.Greater(t, writtenCount, len(deletions)/2, "space %+v", final)
 	requireConsistentSpaceMap(t, store)
 }
 
