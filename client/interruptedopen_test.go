@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,13 +29,14 @@ type interception struct {
 type interceptor struct {
 	nextRequest, nextReply atomic.Pointer[interception]
 	// dialMutex keeps the client from replacing the silent connection during a callback.
-	dialMutex sync.Mutex
+	dialMutex     sync.Mutex
+	dialTransport func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 func (i *interceptor) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	i.dialMutex.Lock()
 	defer i.dialMutex.Unlock()
-	transport, err := new(net.Dialer).DialContext(ctx, network, address)
+	transport, err := i.dialTransport(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +92,7 @@ func TestOpenOfReplacedNameSurvivesLeaseLoss(t *testing.T) {
 			t.Parallel()
 			ctx := t.Context()
 			cluster := clustertest.Start(t, clustertest.Options{})
-			network := new(interceptor)
+			network := &interceptor{dialTransport: new(net.Dialer).DialContext}
 			files := cluster.NewClient(client.Options{Name: "opener", DialContext: network.dial})
 			peer := cluster.NewClient(client.Options{})
 			require.NoError(t, peer.WriteFile(ctx, "published", []byte("old"), 0o644))
@@ -113,4 +115,27 @@ func TestOpenOfReplacedNameSurvivesLeaseLoss(t *testing.T) {
 			requireContents(t, peer, "published", content)
 		})
 	}
+}
+
+func TestCreatingOpenSucceedsAfterLeaseLossAndDeletion(t *testing.T) {
+	f := newLostReplyFixture(t)
+	network := &interceptor{dialTransport: f.network.dial}
+	files := f.cluster.NewClient(client.Options{Name: "creator", DialContext: network.dial})
+	// After a lost reply, the OPEN is sent again, and O_TRUNC takes a second request.
+	f.loseReply("marker", func() error {
+		attributes, err := f.peer.Lookup(t.Context(), f.peer.Root(), "marker")
+		network.nextReply.Store(&interception{replyTrigger: []byte(attributes.Handle), beforeReply: f.evictCreatorAndRemoveMarker})
+		return err
+	})
+
+	file := openFile(t, files, "marker", os.O_CREATE|os.O_EXCL|os.O_TRUNC|os.O_RDWR)
+	_, err := io.ReadAll(file)
+	require.ErrorIs(t, err, syscall.ESTALE)
+	_, err = f.peer.Stat(t.Context(), "marker")
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func (f *lostReplyFixture) evictCreatorAndRemoveMarker() {
+	assert.NoError(f.t, f.cluster.Admin().EvictClient(f.t.Context(), "creator"))
+	assert.NoError(f.t, f.peer.Remove(f.t.Context(), "marker"))
 }

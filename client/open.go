@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -85,12 +86,12 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 	if nfs4client.IsAbandoned(err) || file.state == nil {
 		return nil, translateError(err)
 	}
-	if err := call.finish(ctx); err != nil {
+	firstAttributes := file.attributesAtOpen
+	if err := call.finish(ctx); errors.Is(err, syscall.ESTALE) && !request.isByHandle {
+		file.attributesAtOpen = firstAttributes
+		return call.handleDeletion(ctx)
+	} else if err != nil {
 		call.undo()
-		if errors.Is(err, syscall.ESTALE) && call.isRepeatable() {
-			// The lease expired after the OPEN, and the file was deleted. The name can refer to another file.
-			return c.open(ctx, request)
-		}
 		return nil, err
 	}
 	return file, nil
@@ -184,10 +185,20 @@ func (o *openCall) wasCreated() bool {
 	return o.args.Create && o.result.ChangeInfo.Before != o.result.ChangeInfo.After
 }
 
-// isRepeatable reports whether the OPEN found an existing file by its name. Unlike
-// wasCreated, AttributesSet also shows a creation by an attempt whose reply was lost.
-func (o *openCall) isRepeatable() bool {
-	return !o.request.isByHandle && !o.result.AttributesSet.Has(nfs4.AttrMode)
+// handleDeletion ends an open by name whose lease expired after the OPEN, and whose file was then deleted.
+func (o *openCall) handleDeletion(ctx context.Context) (*File, error) {
+	// Unlike wasCreated, AttributesSet also shows a creation by an attempt whose reply was lost.
+	isCreator := o.result.AttributesSet.Has(nfs4.AttrMode)
+	if isCreator && o.file.attributesAtOpen.Handle != "" {
+		// The creation has taken effect. The result equals that of a deletion just after the open.
+		return o.file, nil
+	}
+	o.undo()
+	if isCreator {
+		return nil, fmt.Errorf("file %q was created, but deleted before its attributes were read: %w", o.request.name, syscall.EIO)
+	}
+	// The name can refer to another file.
+	return o.client.open(ctx, o.request)
 }
 
 // finish makes the further requests that an open needs in the uncommon cases.

@@ -51,10 +51,11 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	n := fs.nodes.get(in.NodeId)
+	isJustCreated := n.takeCreatorThread(in.Pid)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil {
 		err = errors.Join(fs.dropOverwrittenPages(&attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
-	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || fs.isJustLookedUp(&in.InHeader)) {
+	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {
 		// The server keeps no removed directory, but a process can still have it open.
 		out.Attr = known
 		out.Nlink = 0

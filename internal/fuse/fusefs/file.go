@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -128,8 +129,14 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 	n := fs.fillEntry(&out.EntryOut, &in.InHeader, name, new(file.AttributesAtOpen()))
 	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Pid), &out.OpenOut); err != nil {
 		fs.nodes.release(n.id, 1)
+		if errors.Is(err, syscall.ESTALE) {
+			// ESTALE would make the kernel repeat the creation.
+			err = fmt.Errorf("file %d was deleted during its creation: %w", n.id, syscall.EIO)
+		}
+		return fs.toStatus(err)
 	}
-	return fs.toStatus(err)
+	n.creatorThreadID.Store(new(in.Pid))
+	return fuse.OK
 }
 
 // finishOpen revalidates the kernel's cache before the reply. Leaving that to the

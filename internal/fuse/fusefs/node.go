@@ -26,6 +26,8 @@ type node struct {
 	parentID atomic.Uint64
 	// symlinkTarget is set by lookupAndPin.
 	symlinkTarget atomic.Pointer[string]
+	// creatorThreadID is set from the reply to a CREATE until that thread's next GETATTR.
+	creatorThreadID atomic.Pointer[uint32]
 
 	// mutex guards attributes, which the kernel was last given, names and permissionBackoffEnd.
 	mutex                sync.Mutex
@@ -68,6 +70,13 @@ func (n *node) getAttributes() fuse.Attr {
 }
 
 func (n *node) isOpen() bool { return n.readerCount.Load() > 0 || n.writerCount.Load() > 0 }
+
+// takeCreatorThread reports whether a GETATTR from threadID is the kernel's permission check after a
+// CREATE. It must not fail with ESTALE, because the kernel would repeat the open and create a second file.
+func (n *node) takeCreatorThread(threadID uint32) bool {
+	creator := n.creatorThreadID.Load()
+	return creator != nil && *creator == threadID && n.creatorThreadID.CompareAndSwap(creator, nil)
+}
 
 // raiseSize records that the kernel knows the file to have at least size bytes.
 func (n *node) raiseSize(size uint64) {
