@@ -83,6 +83,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 		Logger:      options.Logger,
 	}
 	config.NotifyLock = c.notifyLock
+	config.HasUnsavedWrites = c.unsavedMemory.IsInUse
 	if options.CachesDirectories {
 		c.cache = newMetadataCache(c)
 		config.InvalidateCache = c.cache.applyInvalidations

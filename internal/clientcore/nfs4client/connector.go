@@ -21,6 +21,8 @@ const (
 	// if there is another endpoint, later if only the path can be at fault.
 	failoverTickCount  = 3
 	reconnectTickCount = 30
+	// heartbeatTickCount is the number of ticks without a reply after which needsHeartbeat applies.
+	heartbeatTickCount = 5
 
 	// After a move to a preferred endpoint, the old connection stays open for the replies that are due on it.
 	drainTimeout = time.Second
@@ -157,6 +159,8 @@ func (c *connector) watch(ctx context.Context, watched *connection) *connection 
 	ticker := time.NewTicker(silenceTick)
 	defer ticker.Stop()
 	replyCount := watched.replyCount.Load()
+	ticksSinceReply := 0
+	sendNull := func() { _ = watched.call(ctx, nullCall) } // Its reply counts as progress.
 	for silentTickCount := 0; silentTickCount < c.getTickLimit(); {
 		select {
 		case <-ticker.C:
@@ -168,13 +172,27 @@ func (c *connector) watch(ctx context.Context, watched *connection) *connection 
 			return nil
 		}
 		previousCount := replyCount
-		if replyCount = watched.replyCount.Load(); replyCount != previousCount || watched.pendingCount.Load() == 0 {
+		ticksSinceReply++
+		if replyCount = watched.replyCount.Load(); replyCount != previousCount {
+			ticksSinceReply = 0
+		}
+		if ticksSinceReply == 0 || watched.pendingCount.Load() == 0 {
 			silentTickCount = 0
+			if ticksSinceReply >= heartbeatTickCount && c.needsHeartbeat() {
+				go sendNull()
+			}
 		} else if silentTickCount++; silentTickCount == 1 {
-			go func() { _ = watched.call(ctx, nullCall) }() // Its reply counts as progress.
+			go sendNull()
 		}
 	}
 	return nil
+}
+
+// needsHeartbeat reports whether an idle connection must be probed before the next route query. A write that
+// hangs on the forwarder's data server causes no call, and a missed recall would discard the unsaved writes.
+func (c *connector) needsHeartbeat() bool {
+	hasUnsavedWrites := c.session.config.HasUnsavedWrites
+	return hasUnsavedWrites != nil && hasUnsavedWrites() && c.hasAlternatives()
 }
 
 func (c *connector) getTickLimit() int {

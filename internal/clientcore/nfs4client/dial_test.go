@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/route"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // These tests run on the simulated clock of package synctest.
@@ -123,4 +124,24 @@ func TestConnectionThatIsNotAdmittedIsNeverUsed(t *testing.T) {
 		defer preferred.Close()
 		require.Equal(t, "preferred", preferred.address)
 	})
+}
+
+func TestOnlyClientWithUnsavedWritesDetectsSilentForwarderBeforeRouteQuery(t *testing.T) {
+	for _, hasUnsavedWrites := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestConnector(nil, "member")
+			c.advice.Store(&route.Advice{Forwarders: []string{"silent"}})
+			c.session.config.HasUnsavedWrites = func() bool { return hasUnsavedWrites }
+			local, remote := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, remote) }()
+			silent := &connection{Conn: rpc.Start(local, rpc.Config{}), endpoint: endpoint{address: "silent", isForwarder: true}}
+			defer silent.Close()
+
+			const minimumQueryDelay = route.QueryInterval / 2
+			startedAt := time.Now()
+			require.Nil(t, c.watch(t.Context(), silent))
+			delay := time.Since(startedAt)
+			require.Equal(t, hasUnsavedWrites, delay < minimumQueryDelay, "detection delay %v", delay)
+		})
+	}
 }

@@ -25,7 +25,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only InvalidateCache, ExtendBatch and NotifyLock are optional.
+// Config configures a Session. Only InvalidateCache, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -41,6 +41,8 @@ type Config struct {
 	ExtendBatch func(*Compound, []Task) (apply func(*Compound))
 	// NotifyLock reports that a lock of file, which was denied, may now be granted.
 	NotifyLock func(file nfs4.FileHandle)
+	// HasUnsavedWrites reports whether a missed recall could discard writes. It must not block.
+	HasUnsavedWrites func() bool
 }
 
 // StateHolder owns the opens, locks and layouts of a session.

@@ -33,6 +33,9 @@ func (b *Budget) getLimit(fileBytes int64) int64 {
 
 func (b *Budget) getStreamLimit() int64 { return b.LimitBytes - b.LimitBytes/reserveDivisor }
 
+// IsInUse reports whether the usage is above zero.
+func (b *Budget) IsInUse() bool { return b.used.Load() > 0 }
+
 // AddUsage changes the usage by byteCount, which is negative for a release.
 func (b *Budget) AddUsage(byteCount int64) {
 	used := b.used.Add(byteCount)
