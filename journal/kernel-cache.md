@@ -101,6 +101,11 @@ One member behind a delaying proxy, where a request takes 2.6 to 2.8 ms. The fil
 
 One run of `bench/tools.sh` on a busy machine, before the listing of uncached directories and the cache of written files, took these multiples
 of the local time: rsync 49 (first copy), 9 (no change) and 28 (checksums); make 3 and 17 (no change); micromamba 18; SQLite 11 (transactions), 3 (rows) and 350 (queries).
+One run of 4328268 on an idle machine gave 28, 1.9 and 11; 2.7 and 8.8; 14; and 15, 2.9 and 87. The worst gap, SQLite's queries, is **not fixed**.
+
+In the same run, 1,000 opens and closes took 141 to 166 ms. The first `ls -l` of 20,000 entries took 0.44 s, against 1.02 s for the best peer.
+Their first `stat` ran at 12,354/s, below the 19,327/s (worst 14,052) that was published for 93da5ba. The likely cause is that a first LOOKUP
+grants no attributes, so a GETATTR follows it. That was not confirmed.
 
 SQLite takes and releases two locks for each statement outside a transaction, and each of the four calls is a durable round trip. Neither design was built:
 
