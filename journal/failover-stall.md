@@ -97,6 +97,9 @@ The two undisturbed runs of 40 s had made up the outage by second 22. They then 
 rate, on another machine, so **this may be a regression**. The fall comes after about 1.4 million writes, as it does at 85,000/s without any restart
 ([sync-interval.md](sync-interval.md)). That suggests the disk, which sustains 547 MiB/s against the 590 needed, or the data servers' first checkpoints. Neither was checked.
 
+One later pair on a shared machine did not reproduce a regression: 6338fc6 held 59,831/s with a stall of 3.5 s, and 9503875 saved 56,132/s with 12.3 s.
+Other tests ran beside both, so that pair ranks nothing.
+
 ## Next steps
 
 First alternate 84e1c75 with the current code in that run of 40 s, with and without the restart. Then:
