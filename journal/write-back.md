@@ -108,3 +108,23 @@ In checker seed 11333 a connected client lost unsaved writes to another client's
 stalled, and it found the new one 3.6 s after the truncating client did. We infer that it had returned its layout, so that no intent made the
 file wait for its grace period, and its 3 s reservation ran out. That timeout now starts at the end of the writer's grace period.
 Why 46 clients took 2 s to leave the deposed leader was not examined.
+
+## A repeated commit after two restarts (not fixed)
+
+In checker seed 11407 a connected appender got `ErrDataLost` 26 ms after a call had returned under a new grant. All servers had been
+killed twice within 1.5 s, and one data server returned late. Without truncates and overwrites, only the refused commit of a
+superseded prefix gives that error. The logs name neither the file's mirrors nor the reason for the refusal, so this order is inferred:
+
+1. The commit and the layout return became durable, and the first crash lost their reply. No reservation was due.
+2. After the second crash another appender got a grant while one mirror was down. The other became an uncompared source.
+3. The first client repeated its commit, with receipts from two runs earlier. `Registry.RecordReceipt` confirms only those of
+   the current and the previous run, so `RecordUnconfirmedReceipt` refused it. A superseded prefix cannot be sent again.
+
+In that order the append is in the file and the error is spurious, but the client also discards its later unsaved writes.
+
+Design: the server record keeps a bounded list of earlier runs, each with the boot sequence of its successor. `beginRun` lowers every
+entry to the new boot sequence, and a restore clears the list. A receipt is confirmed up to its run's entry. That needs a new version
+of the Keyed format with a fixture, and the same rule in the simulation's registry and in `model/rollback_witness.pml`.
+
+Two shortcuts were rejected. Accepting every superseded commit could report writes as saved that an old disk has lost.
+`Inode.CommittedWrite` cannot identify the repetition, because the next writer's commit replaces it.
