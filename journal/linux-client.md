@@ -189,3 +189,17 @@ time, so they are upper bounds for its timeouts and retries.
 Linux waits 3 s after a refused connection, which can happen while the socket is closed, although it did not in those
 24 restarts. A follower accepts connections during a failover, and the socket stays open during a restart by systemd or
 by `mirrorfs node restart`. After a crash, systemd waits 1 s before it restarts.
+
+## A CLOSE and a recall that waited for each other
+
+In checker seed 10214, a `close` hung for 3 minutes after DS restarts. The trace has a CLOSE that got `NFS4ERR_DELAY` every
+0.1 s, and a recall of that file's layout, always with seqid 5, that Linux answered with `NFS4ERR_DELAY` every 2 s.
+
+Linux sends LAYOUTRETURN, GETATTR and CLOSE in one compound. The MDS delays a GETATTR of the size while the caller has a stale
+layout, as it did in the first release. Linux completes that return only after the CLOSE (`nfs4_free_closedata`), and defers recalls
+during a return (`pnfs_check_callback_stateid`). A stale layout that survives the return therefore never ends. That it survived is
+inferred, because only the last 4 s of the trace were kept. A return of one I/O mode would have that effect.
+
+That GETATTR now omits the size and the change attribute instead, so the stale holder still learns neither. Ending the layout after
+a timeout was rejected, because Linux could still read through it. `TestLinuxCloseOmitsSizeAndChangeOnlyWithStaleLayout` fails
+without the change. The hang itself was not reproduced with a kernel.

@@ -128,7 +128,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 		return nil, err
 	}
 	result := &c.attributeResult
-	if err := c.initializeAttributes(&result.Attributes, args.Mask); err != nil {
+	if err := c.initializeAttributes(&result.Attributes, c.selectCloseAttributes(args.Mask, &inode)); err != nil {
 		return nil, err
 	}
 	if err := c.fillFileAttributes(&result.Attributes, &inode); err != nil {

@@ -1,0 +1,18 @@
+package nfsserver
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+)
+
+// selectCloseAttributes removes withheld attributes from the mask of a GETATTR that precedes a Linux host's CLOSE.
+// NFS4ERR_DELAY could deadlock: it lasts until the stale layout ends, and Linux can defer that
+// layout's recall until the CLOSE succeeds. The next OPEN fetches the attributes.
+func (c *compound) selectCloseAttributes(mask nfs4.Bitmap, inode *namespace.Inode) nfs4.Bitmap {
+	following := c.operations[c.nextIndex+1:]
+	precedesClose := len(following) > 0 && following[0].opcode == nfs4.OpClose
+	if precedesClose && c.checkContentAccess(inode) != nil && c.isCachedByLinux(inode) {
+		return mask.Subtract(contentAttributes)
+	}
+	return mask
+}
