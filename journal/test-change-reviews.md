@@ -158,3 +158,14 @@ the code, and did not replay seed 11311.
 - A create whose `fstat` fails is recorded without a reply, although its `open` succeeded, so the model may omit it.
 
 A stricter check would require that the order of the name calls removes the file's last link before the error.
+
+## Review of `eaabd05`, `4328268`, `1c7adfd` and `810631d`
+
+These were judged from their diffs. The authors' measurements were not repeated.
+
+| Test | Change | Was the old test wrong? | As strict? | Action |
+|---|---|---|---|---|
+| `BenchmarkRebuild` (`eaabd05`) | It reads the status after the stop, without a wait. | Superseded. That wait now includes offline mirrors. | Yes. `writeFiles` waits for verification, and the repair count and `verify` remain. | None. |
+| `TestStoreMatchesModelAcrossCrashes` (`4328268`) | The store's clock bounds the write time. | Yes. It compared two different clocks. | Yes. It adds an upper bound, and a new test ties that clock to real time without a tolerance. | None. |
+| `TestOnlyMirrorWithUnwitnessedWritesWaits` (`1c7adfd`) | A commit without receipts causes the unwitnessed writes. | Yes. Its setup required an unsafe commit to be accepted. | Yes. Its other assertions remain, and three tests require the refusal. Without `markUnwitnessed` in `RecordUnconfirmedReceipt`, `TestCompositeOfRestartedMirrorWaitsForCompleteMirror` still fails (tried). | None. |
+| `TestScatteredDeletionsFreeSpaceInFullStore` (`810631d`) | New objects and index growth must exceed 11/12 of the deletions. New objects alone must exceed 1/2 instead of 3/4. | Yes, as a test of the cleaner. The index's size depends on the timing of a compaction. | Stricter for the cleaner, but **weaker for usable space**: an index that always took 40% of the freed space would now pass. | Accepted for the cleaner. Open: restore 3/4, measured after compactions have ended and a checkpoint has followed. |
