@@ -203,3 +203,6 @@ inferred, because only the last 4 s of the trace were kept. A return of one I/O 
 That GETATTR now omits the size and the change attribute instead, so the stale holder still learns neither. Ending the layout after
 a timeout was rejected, because Linux could still read through it. `TestLinuxCloseOmitsSizeAndChangeOnlyWithStaleLayout` fails
 without the change. The hang itself was not reproduced with a kernel.
+
+With the omission forced in every CLOSE, `TestTwoHostsShareFiles` passed on Linux 6.12, and `TestAppendFollowsOwnWriteWithoutLayoutCommit`
+and `TestOwnChangeDoesNotHideWriteOfAnotherClient` passed on 6.1 and 6.12.
