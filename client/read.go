@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ const (
 	// maxDamagedLayoutCount is the number of layouts on which a read must find every
 	// mirror damaged before it fails. A later layout can offer another mirror.
 	maxDamagedLayoutCount = 8
+	// healingTimeout is how long such a read waits at least. Mirrors that are damaged
+	// in different blocks become readable once a repair has combined them.
+	healingTimeout = 5 * time.Second
 )
 
 // errSizeOutdated means that a read must start again with the current size.
@@ -153,6 +157,7 @@ func (f *File) readPiece(ctx context.Context, buffer []byte, offset uint64) (has
 // readSaved reads from a mirror, with as many layouts as it takes. It zero-fills buffer[count:].
 func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
 	s := f.state
+	var firstDamageTime time.Time
 	for damagedLayoutCount := 0; ; {
 		s.mutex.Lock()
 		current, err := f.awaitReadLayout(ctx, offset+uint64(len(buffer)))
@@ -173,7 +178,8 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 		failures := getFailures(err)
 		mayRecover := func(failure mirrorio.Failure) bool { return !errors.Is(failure.Err, nfs3.ErrIO) }
 		if len(failures) == len(current.mirrors) && !slices.ContainsFunc(failures, mayRecover) {
-			if damagedLayoutCount++; damagedLayoutCount == maxDamagedLayoutCount {
+			firstDamageTime = cmp.Or(firstDamageTime, time.Now())
+			if damagedLayoutCount++; damagedLayoutCount >= maxDamagedLayoutCount && time.Since(firstDamageTime) >= healingTimeout {
 				return 0, fmt.Errorf("%d bytes at offset %d are damaged on every mirror: %w", len(buffer), offset, syscall.EIO)
 			}
 		}

@@ -33,3 +33,9 @@ Near that point the writer now waits for the copy. With 12 servers of 256 MiB, a
 
 The simulation found a repair that never ended, in 2 of 100,000 schedules: the only partial mirror was leaving, and the
 other target could not join the layout. Such a partial mirror is now finished first.
+
+## A read that gave up before the healing
+
+`TestSilentCorruptionIsNeverReadAndIsRepaired` failed once on a loaded machine: a read of a range whose mirrors were damaged in different blocks got `EIO`.
+The client counted 8 layouts, which the MDS can grant faster than a repair combines the mirrors. Twelve further runs did not reproduce it. The read now also
+waits at least 5 s, so a block that is really lost takes that long to fail. The exact rule would be for the MDS to say when the healing has ended.
