@@ -25,15 +25,19 @@ func newFileRestartedInReservedGrant(t *testing.T) *fixture {
 	f.AddWaiter(otherWriter)
 	f.ReclaimOpen(writer)
 	require.True(t, f.CompleteReclaim(writer))
+	f.runUntilIntentEnds()
+	return f
+}
+
+func (f *fixture) runUntilIntentEnds() {
 	for f.HasIntent() {
 		if action := f.Plan(); action.Kind == ActionSync {
 			f.ApplySync(action)
 		} else if f.HasIntent() {
-			require.Equal(t, ActionFence, action.Kind)
+			require.Equal(f.t, ActionFence, action.Kind)
 			f.applyFences(action)
 		}
 	}
-	return f
 }
 
 func TestWriterKeepsNextGrantAcrossRestart(t *testing.T) {

@@ -56,7 +56,11 @@ func (f *File) RecordUnconfirmedReceipt(store object.StoreID, boot object.BootID
 		return source.Store == store && source.mayFollowRun(boot, f.environment.GetServer(store))
 	}) {
 		// The client may discard its writes, so a fence must recover the size before the next grant.
-		f.AbandonIntent(f.Intent.Client)
+		// That fence can end the intent before the client's layout return asks for the next grant.
+		if f.HasIntent() {
+			f.reserveNextGrant(f.Intent.Client)
+			f.AbandonIntent(f.Intent.Client)
+		}
 		return false
 	}
 	if mirror != nil {

@@ -76,3 +76,21 @@ func TestSourceChosenByWriteCountRefusesCommitOfItsLostWrites(t *testing.T) {
 	f.requireCopy(object.CopyDifferences, storeA, storeB)
 	require.False(t, f.commitLostWrites(storeA))
 }
+
+func TestRefusedCommitReservesNextGrantBeforeLayoutReturn(t *testing.T) {
+	withSuspectMirror := newVerifiedFile(t, 2)
+	withSuspectMirror.requireGrant(writer)
+	withSuspectMirror.restartServer(storeB)
+	withUncomparedSource := newFileFromUncomparedSource(t)
+	withUncomparedSource.requireGrant(writer)
+	for _, f := range []*fixture{withSuspectMirror, withUncomparedSource} {
+		f.AddWaiter(otherWriter)
+		require.False(t, f.commitLostWrites(storeB))
+		f.runUntilIntentEnds()
+		require.Equal(t, writer, f.InterruptedWriter)
+		f.AddWaiter(writer)
+		f.runToEnd(true)
+		f.requireNoGrant(otherWriter)
+		f.requireGrant(writer)
+	}
+}
