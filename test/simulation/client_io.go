@@ -165,6 +165,7 @@ func (c *client) readBlock() {
 			}
 			id, err := s.readBlock(stored, read.block)
 			if err == nil {
+				read.isUnconfirmable = !c.isLinux && mode == fencing.Read && c.log.durable.clientKeys[c.index] != c.key
 				c.checkRead(read, location, id)
 			}
 			return err
