@@ -134,3 +134,69 @@ The first four rows are in `TestPlantedClientBugsAreCaught`. The 14 checker entr
   minute. The loop now stops.
 - The first planted trash bug, a purge, was missed. The checker gave no verdict below 20% of free space, and the disk had less.
   It now excuses only a missing entry, below 16%.
+
+### Runs on one machine
+
+| Commit | Runs | Result |
+|---|---|---|
+| `5c8a414` to `6fdd945`, without the new checks | 12 seeds from 11000 to 11016: 63 clients, 60 s, half through mounts | Passed |
+| While the checks were written | 11101 to 11105, 11109; 11156 with a mount paused every second | Passed |
+| `d569f49` to `683b881` | @LOCAL@ seeds from 11020 on: 63 clients, 90 s | **11022 failed** |
+| `9ab6338` | 11160 to 11163, with 60 `quota` groups | **11161 failed** |
+| `23b10be` | 11300 to 11335: 20 Go and 10 FUSE seeds with 200 clients for 120 s, and 6 with 60 `quota` groups | **11311, 11322 and 11333 failed** |
+| | Linux seeds 10200 to 10209, 120 s | Passed |
+| `98615ab` | 11400 to 11459: 35 Go, 20 FUSE and 5 `quota` seeds | **11407, 11410, 11412 and 11416 failed** |
+| | Linux seeds 10210 to 10219 | **10214 failed** |
+@FINAL@
+
+From `23b10be` on, each run had its own 4 cores. No run read a wrong byte. The causes below are those that the authors of the fixes found.
+
+| Seeds | Violation | Fix |
+|---|---|---|
+| 11022, 11161 | After an MDS restart, `close` gave `EDQUOT` for a write that the quota had accepted. | `683b881` |
+| 11311 | `fstat` gave `ESTALE` for a deleted file, on a mount that was paused beyond its lease. That is documented, so the checker was wrong. | `46f7fdf`, `3504692` |
+| 11322 | An open of a name that always existed gave `ESTALE`, because the lease expired during it. | `98615ab` |
+| 11333 | A leader stalled by itself. A writer took 3.7 s to reach the next one, lost its reserved grant, and got `ErrDataLost`. Why about 45 clients were that slow was not traced. | `5f6297d` |
+| 11410, 11412 | An exclusive create ran twice on a mount that was paused beyond its lease: the kernel repeats an open that gets `ESTALE`. | `35c88eb` |
+| 11416 | `ErrAppendInterrupted` for a client that was cut off from one data server, probably its forwarder. | `e7679c1` |
+| 11407 | `ErrDataLost` for an appender that was never cut off, after two kills of all servers within 1.5 s. | @11407@ |
+| 10214 | A Linux host's call that saves did not return within 3 minutes, although all servers were up. It began during a data server's restart, and the MDS logged an interrupted flush. | @10214@ |
+
+In 16 of the 19 Linux seeds that passed on those two commits, a truncate took 83 to 100 s. That was not traced.
+
+### Simulation
+
+Each seed runs six kinds of schedule. A process can stop a kind at its first failures, so the counts are lower bounds.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `23b10be` | 20,000,001 to 23,333,600 | **6**: a torn append (21998712, 23171156, 23234324; fixed by `63d537a`), read data that disappeared (20579777; `7ae2a12`), a lost saved byte (20802405, 21631101; `1c7adfd`) |
+@SIM@
+
+### Runs on separate machines
+
+The 11 machines and timeouts were as above, with 90 clients for each of the four checkers. One load host's directories had 3 mirrors. The clocks were off by
+up to 3 s on data servers, 0.3 s on members and 1.5 s on a load host. Each run lost a data disk and a metadata disk, and later a data server's and a member's
+machine at the same time. Each load host paused one of its mounts for 0.15 to 0.55 s about every 3 s.
+
+| | `23b10be`, seeds 11218 to 11221 | `1c7adfd`, seeds 11532 to 11535 |
+|---|---|---|
+| Duration | 31.5 minutes, of which about 5 had no server fault | @D@ |
+| Power losses; partitions; pauses of servers | About 45; 42; 22 | @F@ |
+| Calls, of which through mounts; saved writes | 7,136,109; 1,995,643; 1,116,621 | @C@ |
+| Accepted lease errors; longest call | 5; 41 s | @L@ |
+| Result | All four passed | @R@ |
+
+### The nightly run at lab counts
+
+The command is the one above, on the product code of `1c7adfd`. All six runs had no wrong byte, no error, no order violation, exactly
+20 unreclaimed intents and 132 repaired files, and no report without an injected fault. Only the two runs with little stolen time kept the rate.
+
+| Members | Stolen, s | Saved writes/s | p99, ms | Longest stall, ms | Reclaim, ms |
+|---|---|---|---|---|---|
+| 1 | 384 | 44,710 | 13,238 | 15,659 | 605 |
+| | 167 | 46,227 | 12,452 | 15,135 | 386 |
+| | 3 | 59,935 | 324 | 921 | 292 |
+| 3 | 287 | 39,583 | 15,073 | 17,386 | 983 |
+| | 60 | 54,012 | 7,930 | 10,796 | 767 |
+| | 3 | 59,838 | 573 | 1,337 | 426 |
