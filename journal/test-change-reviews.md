@@ -169,3 +169,15 @@ These were judged from their diffs. The authors' measurements were not repeated.
 | `TestStoreMatchesModelAcrossCrashes` (`4328268`) | The store's clock bounds the write time. | Yes. It compared two different clocks. | Yes. It adds an upper bound, and a new test ties that clock to real time without a tolerance. | None. |
 | `TestOnlyMirrorWithUnwitnessedWritesWaits` (`1c7adfd`) | A commit without receipts causes the unwitnessed writes. | Yes. Its setup required an unsafe commit to be accepted. | Yes. Its other assertions remain, and three tests require the refusal. Without `markUnwitnessed` in `RecordUnconfirmedReceipt`, `TestCompositeOfRestartedMirrorWaitsForCompleteMirror` still fails (tried). | None. |
 | `TestScatteredDeletionsFreeSpaceInFullStore` (`810631d`) | New objects and index growth must exceed 11/12 of the deletions. New objects alone must exceed 1/2 instead of 3/4. | Yes, as a test of the cleaner. The index's size depends on the timing of a compaction. | Stricter for the cleaner, but **weaker for usable space**: an index that always took 40% of the freed space would now pass. | Accepted for the cleaner. Open: restore 3/4, measured after compactions have ended and a checkpoint has followed. |
+
+## Review of `f4d7acb`
+
+This was judged from the diff and the documentation, without reading the client.
+
+The simulation's "no revoked write" now skips a Go client's read if its read layout has ended with its lease. **That is weaker, not as strict.**
+The exemption is narrow: the checks of saved data, of the settled file and of Linux readers remain. But it does not model the confirmation.
+It reads the server's record of the lease, which a client cannot see, and assumes that the client discards the reply. If the client lost
+that rule, the simulation would pass, and by the author's account no other test covers the case.
+
+Accepted only as a known gap. Open: a test with the real client, an expired lease and a revoked write on a removed mirror, and a mutation for it.
+Seed 30679001 still fails for a Linux reader. That is a wrong result under default settings, which the new entry under "Limits" does not fix.
