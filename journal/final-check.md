@@ -141,13 +141,16 @@ The first four rows are in `TestPlantedClientBugsAreCaught`. The 14 checker entr
 |---|---|---|
 | `5c8a414` to `6fdd945`, without the new checks | 12 seeds from 11000 to 11016: 63 clients, 60 s, half through mounts | Passed |
 | While the checks were written | 11101 to 11105, 11109; 11156 with a mount paused every second | Passed |
-| `d569f49` to `683b881` | @LOCAL@ seeds from 11020 on: 63 clients, 90 s | **11022 failed** |
+| `d569f49` to `683b881` | 15 seeds from 11020 on: 63 clients, 90 s | **11022 failed** |
 | `9ab6338` | 11160 to 11163, with 60 `quota` groups | **11161 failed** |
 | `23b10be` | 11300 to 11335: 20 Go and 10 FUSE seeds with 200 clients for 120 s, and 6 with 60 `quota` groups | **11311, 11322 and 11333 failed** |
 | | Linux seeds 10200 to 10209, 120 s | Passed |
 | `98615ab` | 11400 to 11459: 35 Go, 20 FUSE and 5 `quota` seeds | **11407, 11410, 11412 and 11416 failed** |
 | | Linux seeds 10210 to 10219 | **10214 failed** |
-@FINAL@
+| `e7679c1` | 11600 to 11639: 25 Go and 15 FUSE seeds | Passed |
+| | Linux seeds 10220 to 10229 | **10226 failed** |
+| `f4d7acb` | 11700 to 11729: 20 Go and 10 FUSE seeds, of which 5 and 3 had the default timeouts | Passed |
+| | Linux seeds 10230 to 10239 | Passed |
 
 From `23b10be` on, each run had its own 4 cores. No run read a wrong byte. The causes below are those that the authors of the fixes found.
 
@@ -159,19 +162,21 @@ From `23b10be` on, each run had its own 4 cores. No run read a wrong byte. The c
 | 11333 | A leader stalled by itself. A writer took 3.7 s to reach the next one, lost its reserved grant, and got `ErrDataLost`. Why about 45 clients were that slow was not traced. | `5f6297d` |
 | 11410, 11412 | An exclusive create ran twice on a mount that was paused beyond its lease: the kernel repeats an open that gets `ESTALE`. | `35c88eb` |
 | 11416 | `ErrAppendInterrupted` for a client that was cut off from one data server, probably its forwarder. | `e7679c1` |
-| 11407 | `ErrDataLost` for an appender that was never cut off, after two kills of all servers within 1.5 s. | @11407@ |
-| 10214 | A Linux host's call that saves did not return within 3 minutes, although all servers were up. It began during a data server's restart, and the MDS logged an interrupted flush. | @10214@ |
+| 11407 | `ErrDataLost` for an appender that was never cut off, after two kills of all servers within 1.5 s. | **None.** See [the write-back record](write-back.md). |
+| 10214 | A Linux host's call that saves did not return within 3 minutes, although all servers were up. It began during a data server's restart, and the MDS logged an interrupted flush. | `5014515`, for an inferred cause. Seed 10226 hung in a save too. With 2 failures in the 30 seeds before it, 10 passes are weak evidence. |
 
-In 16 of the 19 Linux seeds that passed on those two commits, a truncate took 83 to 100 s. That was not traced.
+In 33 of the 38 Linux seeds that passed, a truncate took 80 to 108 s. That was not traced.
 
 ### Simulation
 
-Each seed runs six kinds of schedule. A process can stop a kind at its first failures, so the counts are lower bounds.
+Each seed runs six kinds of schedule.
 
 | Commit | Seeds | Failures |
 |---|---|---|
 | `23b10be` | 20,000,001 to 23,333,600 | **6**: a torn append (21998712, 23171156, 23234324; fixed by `63d537a`), read data that disappeared (20579777; `7ae2a12`), a lost saved byte (20802405, 21631101; `1c7adfd`) |
-@SIM@
+| `1c7adfd` | 30,000,001 to 33,336,000 | **13**: 11 errors of a connected client (`402d50b`), and two reads of a revoked write. The oracle now [exempts](test-change-reviews.md) 30074167, and **30679001 still fails**. Both fail on `23b10be` too. |
+| `e7679c1` | 40,000,001 to 41,000,000 | **2** errors of a connected client: 40387426, 40760621 |
+| `f4d7acb` | 50,000,001 to 51,000,000 | None |
 
 ### Runs on separate machines
 
@@ -181,11 +186,14 @@ machine at the same time. Each load host paused one of its mounts for 0.15 to 0.
 
 | | `23b10be`, seeds 11218 to 11221 | `1c7adfd`, seeds 11532 to 11535 |
 |---|---|---|
-| Duration | 31.5 minutes, of which about 5 had no server fault | @D@ |
-| Power losses; partitions; pauses of servers | About 45; 42; 22 | @F@ |
-| Calls, of which through mounts; saved writes | 7,136,109; 1,995,643; 1,116,621 | @C@ |
-| Accepted lease errors; longest call | 5; 41 s | @L@ |
-| Result | All four passed | @R@ |
+| Duration | 31.5 minutes, of which about 5 had no server fault | 30.5 minutes |
+| Power losses; partitions; pauses of servers | About 45; 42; 22 | About 52; 47; 21 |
+| Calls, of which through mounts; saved writes | 7,136,109; 1,995,643; 1,116,621 | 6,073,446; 1,710,416; 956,622 |
+| Accepted lease errors; longest call | 5; 41 s | 18; 45 s |
+| Result | All four passed | All four passed |
+
+Five product changes followed `1c7adfd`: `35c88eb`, `e7679c1`, `5014515`, `e217fc6` and `402d50b`. **Neither this run nor the one at lab counts
+was repeated on them.**
 
 ### The nightly run at lab counts
 
