@@ -1,0 +1,17 @@
+// Package reproducers runs the scripts in scripts/, each of which checks one bug
+// on a cluster of real processes. They need root and the packages of .ci/run:
+//
+//	MIRRORFS_REPRODUCER_TESTS=1 go test ./test/reproducers -run Script/ds/scrub-never-wraps
+//
+// A script runs in the root of the checkout. It exits with status 0 for correct
+// behavior, and otherwise names the symptom in its last line. CONTROL=1 leaves
+// out the trigger, in the scripts that mention it.
+//
+// The second line of a script for a known issue is one of
+//
+//	# Expected failure: REGEXP
+//	# Intermittent failure: REGEXP
+//
+// A failure then counts as the known issue only if the last line matches REGEXP.
+// An expected failure fails the test by passing, and an intermittent one does not.
+package reproducers
