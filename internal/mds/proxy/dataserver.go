@@ -70,10 +70,12 @@ func startsWithRouteQuery(ctx context.Context, connection net.Conn) bool {
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	var header [route.CallPrefixLength]byte
 	var length int
+	var peekErr error
 	err = socket.Read(func(descriptor uintptr) (isDone bool) {
-		var peekErr error
-		length, _, peekErr = unix.Recvfrom(int(descriptor), header[:], unix.MSG_PEEK)
+		for peekErr = unix.EINTR; errors.Is(peekErr, unix.EINTR); {
+			length, _, peekErr = unix.Recvfrom(int(descriptor), header[:], unix.MSG_PEEK)
+		}
 		return !errors.Is(peekErr, unix.EAGAIN)
 	})
-	return err == nil && route.StartsWithQuery(header[:length])
+	return err == nil && peekErr == nil && route.StartsWithQuery(header[:length])
 }

@@ -59,3 +59,17 @@ func TestLoopbackClientIsNotForwardedToAnotherHost(t *testing.T) {
 	_, err := connection.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
 }
+
+func TestConnectionResetBeforeInputIsNotIntercepted(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	peer, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.NoError(t, peer.SetLinger(0))
+	require.NoError(t, peer.Close())
+	require.False(t, newRemoteInterceptor(t).InterceptConnection(t.Context(), accepted, nil))
+}
