@@ -243,6 +243,8 @@ type MirrorHandle struct {
 	ServerName string    `json:"server_name"`
 	NFSAddress string    `json:"nfs_address"`
 	Object     object.ID `json:"object"`
+	// FailureDomain is empty if the server shares it with no other.
+	FailureDomain string `json:"failure_domain"`
 	// Handle is a signed NFSv3 read filehandle. It is empty if the server is offline.
 	Handle []byte `json:"handle"`
 	// IsExtra marks a read-only mirror of a file with many readers. It does not count as redundancy.

@@ -57,5 +57,10 @@ var simulationMutations = []mutation{
 		testPackage: "./test/simulation", testName: "TestRevokedWritersKeepInvariants", expectedMessage: ": no revoked write: ",
 	},
 	newSimulationMutation("grant a single mirror", "two copies",
-		patch{recoveryDirectory + "grant.go", "if len(selected) < MinimumMirrorCount {", "if false {"}),
+		patch{recoveryDirectory + "grant.go", "if f.countDomains(selected) < MinimumMirrorCount {", "if false {"}),
+	{
+		name:        "count the mirrors of a layout in place of its failure domains",
+		patches:     []patch{{recoveryDirectory + "grant.go", "if f.countDomains(selected) < MinimumMirrorCount {", "if len(selected) < MinimumMirrorCount {"}},
+		testPackage: "./test/simulation", testName: "TestSharedFailureDomainsKeepInvariants", expectedMessage: ": failure domains: ",
+	},
 }

@@ -169,7 +169,7 @@ func (w *world) wipeStore() {
 		w.trace("store %d: is wiped", s.id)
 		s.isDestroyed, s.current, s.history = true, disk{}, []disk{{}}
 		s.scheduleProbe()
-		w.addStore()
+		w.addStore(s.failureDomain)
 	}
 }
 

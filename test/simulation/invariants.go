@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,6 +58,9 @@ func (w *world) checkDurableState() {
 			w.fail("identical", "store %d holds %v with length %d; record %v", s.id, stored.blocks, stored.Length, describeRecord(state.record))
 		}
 	}
+	if stores := listMirrorStores(state.record); w.countDomains(stores) < len(stores) {
+		w.fail("failure domains", "settled record %v", describeRecord(state.record))
+	}
 	if isIntact && w.isLossContained() {
 		w.loss = dataLoss{}
 	}
@@ -76,6 +80,21 @@ func (w *world) checkDurableState() {
 				cached.version, block, actual, state.change)
 		}
 	}
+}
+
+func listMirrorStores(record *recovery.Record) (stores []object.StoreID) {
+	for _, mirror := range record.Mirrors {
+		stores = append(stores, mirror.Store)
+	}
+	return stores
+}
+
+func (w *world) countDomains(stores []object.StoreID) int {
+	domains := map[string]bool{}
+	for _, id := range stores {
+		domains[cmp.Or(w.getStore(id).failureDomain, fmt.Sprint(id))] = true
+	}
+	return len(domains)
 }
 
 // isLossContained reports whether the current loss can affect no object that the durable record does not list.
@@ -131,17 +150,20 @@ func (m *metadataServer) checkReclaimVerdict(key clientstate.Key, hasReclaimedOp
 // checkGrant verifies invariants 2 to 4 for a new read-write layout.
 func (m *metadataServer) checkGrant(key clientstate.Key, grant recovery.Grant) {
 	m.trace("mds: grants epoch %d to client %d", grant.Epoch, key)
-	stores := make([]uint64, len(grant.Mirrors))
+	stores := make([]object.StoreID, len(grant.Mirrors))
 	for index, location := range grant.Mirrors {
-		stores[index] = uint64(location.Store)
+		stores[index] = location.Store
 		if location.IsPartial {
 			m.count("partial mirrors")
 		}
 	}
 	slices.Sort(stores)
+	stores = slices.Compact(stores)
 	switch previous := m.state.record.Intent.Client; {
-	case len(slices.Compact(stores)) < 2 || grant.Mirrors[0].IsPartial:
+	case len(stores) < 2 || grant.Mirrors[0].IsPartial:
 		m.fail("two copies", "layout %+v", grant)
+	case m.countDomains(stores) < 2:
+		m.fail("failure domains", "layout %+v", grant)
 	case previous != 0 && previous != key:
 		m.fail("one writer", "grant to client %d during the intent of client %d", key, previous)
 	case m.isCopyRunning:

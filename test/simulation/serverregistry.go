@@ -35,7 +35,7 @@ func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 	view, record := m.servers[id-1], &m.state.servers[id-1]
 	return recovery.Server{
 		State: view.state, Boot: record.boot, PreviousBoot: record.previousBoot, ConfirmedBoot: record.confirmedBoot, RollbackEpoch: record.rollbackEpoch,
-		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining,
+		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining, FailureDomain: m.getStore(id).failureDomain,
 	}
 }
 
@@ -51,7 +51,8 @@ func (m *metadataServer) ChooseServer(placement recovery.Placement) (object.Stor
 		for offset := range m.stores {
 			id := m.stores[(first+offset)%len(m.stores)].id
 			server := m.GetServer(id)
-			if server.State == recovery.ServerUp && !server.IsFull && !server.IsDraining &&
+			isPeerDomain := slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool { return server.SharesDomain(m.GetServer(peer)) })
+			if server.State == recovery.ServerUp && !server.IsFull && !server.IsDraining && !isPeerDomain &&
 				(acceptsSlow || !server.IsSlow) && !slices.Contains(placement.Excluded, id) {
 				return id, true
 			}

@@ -18,6 +18,8 @@ import (
 
 const (
 	clientCount = 3
+	// sharedDomainCount is the largest mirror count, so that a repair often has no spare domain.
+	sharedDomainCount = 3
 	// livenessTimeout is the virtual time that each stage of the liveness phase may take.
 	livenessTimeout = 2 * time.Minute
 	// maxEventCount detects a loop that takes no virtual time.
@@ -34,6 +36,8 @@ type Config struct {
 	IsolatesRevokedWriter bool
 	// LosesSourceOfTail replaces them by loseSourceOfTail, and lets the last block of a copy overtake the others.
 	LosesSourceOfTail bool
+	// SharesFailureDomains adds stores, and spreads all over sharedDomainCount failure domains. Otherwise each has its own.
+	SharesFailureDomains bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }
@@ -110,8 +114,12 @@ func Run(config Config, coverage Coverage) (violation *Violation) {
 func (w *world) startCluster() {
 	w.longDelayPercent = pickValue(w, 0, 1, 5)
 	w.leaseDuration = leasePeriod
-	for range 3 + w.random.IntN(3) {
-		w.addStore()
+	storeCount := 3 + w.random.IntN(3)
+	if w.SharesFailureDomains {
+		storeCount += 2
+	}
+	for index := range storeCount {
+		w.addStore(w.getInitialDomain(index))
 	}
 	w.log.initialize(w, pickValue[uint32](w, 2, 2, 3))
 	w.startMetadataServer()
@@ -123,6 +131,13 @@ func (w *world) startCluster() {
 	for index := range w.clients {
 		w.clients[index] = newClient(w, index, index < activeCount)
 	}
+}
+
+func (w *world) getInitialDomain(storeIndex int) string {
+	if !w.SharesFailureDomains {
+		return ""
+	}
+	return fmt.Sprint("domain", storeIndex%sharedDomainCount)
 }
 
 // runLivenessPhase requires that a repair completes while a writer keeps the

@@ -20,6 +20,7 @@ var (
 	replaySeed    = flag.Uint64("seed", 0, "seed whose trace TestReplaySeed prints")
 	isolates      = flag.Bool("isolate", false, "whether TestReplaySeed replays a schedule of TestRevokedWritersKeepInvariants")
 	losesSource   = flag.Bool("lose-source", false, "whether it replays one of TestHostsKeepInvariantsWhenSourceOfTailFails")
+	sharesDomains = flag.Bool("share-domains", false, "whether it replays one of TestSharedFailureDomainsKeepInvariants")
 	workload      = flag.Int("workload", 0, "Workload of TestReplaySeed")
 	crashSync     = flag.Int("crash-sync", 0, "sync of the log at which TestReplaySeed crashes the metadata server")
 )
@@ -58,8 +59,8 @@ func runSchedules(t *testing.T, count uint64, getConfig func(index uint64) Confi
 				if violation := Run(config, coverage); violation != nil {
 					mutex.Lock()
 					if failureCounts[violation.Invariant]++; failureCounts[violation.Invariant] <= maxReportCount {
-						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t -lose-source=%t: %v",
-							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, config.LosesSourceOfTail, violation)
+						t.Errorf("-run ReplaySeed -seed %d -workload %d -crash-sync %d -isolate=%t -lose-source=%t -share-domains=%t: %v",
+							config.Seed, config.Workload, config.CrashSyncNumber, config.IsolatesRevokedWriter, config.LosesSourceOfTail, config.SharesFailureDomains, violation)
 					}
 					mutex.Unlock()
 				}
@@ -96,6 +97,15 @@ func TestRevokedWritersKeepInvariants(t *testing.T) {
 	})
 	for _, name := range []string{"late writes of revoked writers", "blocked by revoked writes"} {
 		t.Logf("%12d %s", coverage[name], name)
+		require.Positive(t, coverage[name], name)
+	}
+}
+
+func TestSharedFailureDomainsKeepInvariants(t *testing.T) {
+	coverage := runSchedules(t, *scheduleCount, func(index uint64) Config {
+		return Config{Seed: *firstSeed + index, SharesFailureDomains: true}
+	})
+	for _, name := range []string{"completed repairs", "partial mirrors", "blocked without a target"} {
 		require.Positive(t, coverage[name], name)
 	}
 }
@@ -155,7 +165,7 @@ func TestReplaySeed(t *testing.T) {
 	if *replaySeed == 0 {
 		t.Skip("needs -seed")
 	}
-	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, LosesSourceOfTail: *losesSource, Trace: os.Stdout}, Coverage{}); violation != nil {
+	if violation := Run(Config{Seed: *replaySeed, Workload: Workload(*workload), CrashSyncNumber: *crashSync, IsolatesRevokedWriter: *isolates, LosesSourceOfTail: *losesSource, SharesFailureDomains: *sharesDomains, Trace: os.Stdout}, Coverage{}); violation != nil {
 		t.Fatal(violation)
 	}
 }

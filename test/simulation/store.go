@@ -105,10 +105,11 @@ func (d *disk) getObject(serial object.Epoch) *storedObject {
 // an admission does not stop running copies, so only their epoch does.
 type store struct {
 	*world
-	id           object.StoreID
-	boot         object.BootID
-	bootSequence uint64
-	admittedTerm uint64
+	id            object.StoreID
+	failureDomain string
+	boot          object.BootID
+	bootSequence  uint64
+	admittedTerm  uint64
 	// witnessedSequence stands for the records on a quorum of sequence witnesses, which no rollback of this store changes.
 	witnessedSequence uint64
 	// current includes unsynced changes. history holds each synced state; the last is the durable one.
@@ -126,8 +127,8 @@ type store struct {
 	pausedUntil             time.Duration
 }
 
-func (w *world) addStore() {
-	s := &store{world: w, id: object.StoreID(len(w.stores) + 1), history: []disk{{}}, appliedWrites: map[writeID]bool{}}
+func (w *world) addStore(failureDomain string) {
+	s := &store{world: w, id: object.StoreID(len(w.stores) + 1), failureDomain: failureDomain, history: []disk{{}}, appliedWrites: map[writeID]bool{}}
 	w.stores = append(w.stores, s)
 	s.start()
 }

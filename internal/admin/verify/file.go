@@ -25,7 +25,7 @@ type FileResult struct {
 	// DifferingByteCount is the number of offsets at which the readable mirrors do not all agree.
 	DifferingByteCount uint64
 	// Problems is empty only if the file has its required number of readable
-	// mirrors on different servers, with equal lengths and equal bytes.
+	// mirrors in different failure domains, with equal lengths and equal bytes.
 	Problems []string
 }
 
@@ -95,9 +95,14 @@ func (c *fileCheck) addProblem(format string, arguments ...any) {
 
 func (c *fileCheck) openMirrors(set admin.MirrorSet, chunkSize uint64) {
 	isServerUsed := make(map[string]bool)
+	serverByDomain := make(map[string]string)
 	for _, mirror := range set.Mirrors {
 		if !mirror.IsExtra {
 			isServerUsed[mirror.ServerName] = true
+			if other, isShared := serverByDomain[mirror.FailureDomain]; isShared && mirror.FailureDomain != "" {
+				c.addProblem("the mirrors on %s and %s are both in failure domain %q", other, mirror.ServerName, mirror.FailureDomain)
+			}
+			serverByDomain[mirror.FailureDomain] = mirror.ServerName
 		}
 		if len(mirror.Handle) == 0 {
 			c.addProblem("the mirror on %s is unavailable", mirror.ServerName)

@@ -122,7 +122,10 @@ func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.M
 				continue
 			}
 			view, location := b.Registry.GetView(mirror.Store), file.Locate(&mirror)
-			handle := admin.MirrorHandle{ServerName: view.Name, NFSAddress: view.NFSAddress, Object: location.Object, IsExtra: index >= len(file.Mirrors)}
+			handle := admin.MirrorHandle{
+				ServerName: view.Name, FailureDomain: view.FailureDomain, NFSAddress: view.NFSAddress,
+				Object: location.Object, IsExtra: index >= len(file.Mirrors),
+			}
 			if view.State == recovery.ServerUp {
 				handle.Handle = b.Layouts.SignHandle(location, b.Registry.AllocateEpoch(), filehandle.AccessRead)
 			}

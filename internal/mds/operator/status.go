@@ -20,7 +20,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	// Work moves from grace and from server scans into the queue, so the queue is read last.
 	sessions := b.Sessions.GetStatus()
 	hasUndecidedIntents := b.Layouts.HasUndecidedIntents()
-	pendingServerCount := b.Repairs.CountPendingServers()
+	pendingServerCount := b.Repairs.CountPendingServers() + b.Repairs.CountPendingDomainScans()
 	counts, counters := b.Files.GetCounts(), b.Layouts.GetCounters()
 	status := admin.Status{
 		MDSAddress: b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(),

@@ -26,6 +26,8 @@ func (s ServerState) String() string { return [...]string{"connecting", "up", "d
 // Server is what recovery knows about one data server.
 type Server struct {
 	State ServerState
+	// FailureDomain is empty for a server that shares it with no other.
+	FailureDomain string
 	// Boot is the run that was admitted last, and PreviousBoot the one that was admitted before it.
 	Boot, PreviousBoot object.BootID
 	// ConfirmedBoot is the run before Boot, if its sequence witnesses have confirmed

@@ -115,7 +115,7 @@ func (f *File) RelocateVerified(store object.StoreID, avoided []object.StoreID) 
 	}
 	avoidedByWriter := f.avoided
 	f.avoided = avoided
-	f.addMirror(CoverageEmpty)
+	f.addMirror(CoverageEmpty, f.selectPeers())
 	f.avoided = avoidedByWriter
 	return true
 }
@@ -126,7 +126,7 @@ func (f *File) markLeaving(mirror *Mirror, avoided []object.StoreID) bool {
 		return true
 	}
 	mirror.IsLeaving = true
-	if _, found := f.chooseServer(avoided); !found {
+	if _, found := f.chooseServer(f.selectPeers(), avoided); !found {
 		mirror.IsLeaving = false
 		return false
 	}
@@ -193,6 +193,7 @@ func (f *File) ObserveServers() {
 			f.markLeaving(mirror, nil)
 		}
 	}
+	f.checkDomains()
 }
 
 // markLost records that mirror can no longer be trusted to hold saved data.

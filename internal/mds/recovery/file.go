@@ -181,10 +181,10 @@ func (f *File) NeedsPlan() bool {
 // IsVerified reports whether the mirrors are known to be identical and nobody writes to them.
 func (f *File) IsVerified() bool { return f.Evidence == 0 && !f.IsUnverified }
 
-// CountAvailableCopies returns the number of complete mirrors on reachable servers,
-// without those in which the current round has found damage or revoked writes.
+// CountAvailableCopies returns the number of failure domains with a complete mirror on a reachable
+// server, without the mirrors in which the current round has found damage or revoked writes.
 func (f *File) CountAvailableCopies() int {
-	return len(f.selectMirrors(func(mirror *Mirror) bool {
+	return f.countDomains(f.selectMirrors(func(mirror *Mirror) bool {
 		return mirror.IsComplete() && f.getServer(mirror).State == ServerUp && !mirror.isDamaged() && !mirror.isQuarantined()
 	}))
 }
@@ -294,27 +294,35 @@ func (f *File) isRetained(mirror *Mirror) bool {
 	return server.State == ServerUp && !server.IsDraining && !mirror.IsLeaving
 }
 
-// chooseServer picks a server for one more mirror, outside avoided.
-func (f *File) chooseServer(avoided []object.StoreID) (object.StoreID, bool) {
+// selectPeers returns the retained mirrors that are current.
+func (f *File) selectPeers() []*Mirror {
+	return f.selectMirrors(func(mirror *Mirror) bool { return f.isRetained(mirror) && mirror.Until == 0 })
+}
+
+// chooseServer picks a server for one more mirror, outside avoided and the failure domains of peers.
+func (f *File) chooseServer(peers []*Mirror, avoided []object.StoreID) (object.StoreID, bool) {
+	return f.environment.ChooseServer(f.makePlacement(peers, avoided))
+}
+
+func (f *File) makePlacement(peers []*Mirror, avoided []object.StoreID) Placement {
 	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.getRequiredBytes()}
 	if source := f.findMirrorBySerial(f.Source); source != nil && source.isFenced() {
 		placement.Length = source.round.status.Length
 	}
 	for index := range f.Mirrors {
-		mirror := &f.Mirrors[index]
-		placement.Excluded = append(placement.Excluded, mirror.Store)
-		if f.isRetained(mirror) && mirror.Until == 0 {
-			placement.Peers = append(placement.Peers, mirror.Store)
-		}
+		placement.Excluded = append(placement.Excluded, f.Mirrors[index].Store)
 	}
-	return f.environment.ChooseServer(placement)
+	for _, peer := range peers {
+		placement.Peers = append(placement.Peers, peer.Store)
+	}
+	return placement
 }
 
-// addMirror adds an object that does not exist yet, if a server can take it.
-func (f *File) addMirror(coverage Coverage) bool {
-	store, found := f.chooseServer(f.avoided)
+// addMirror adds an object that does not exist yet, if a server outside the failure domains of peers can take it.
+func (f *File) addMirror(coverage Coverage, peers []*Mirror) bool {
+	store, found := f.chooseServer(peers, f.avoided)
 	if !found && len(f.avoided) > 0 {
-		store, found = f.chooseServer(nil)
+		store, found = f.chooseServer(peers, nil)
 	}
 	if !found {
 		return false

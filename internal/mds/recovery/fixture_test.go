@@ -63,7 +63,10 @@ func (f *fixture) AllocateEpoch() object.Epoch {
 
 func (f *fixture) ChooseServer(placement Placement) (object.StoreID, bool) {
 	for store := storeA; store < storeLimit; store++ {
-		if f.servers[store].isWritable() && !slices.Contains(placement.Excluded, store) {
+		server := f.servers[store]
+		isPeerDomain := slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool { return server.SharesDomain(f.servers[peer]) })
+		hasRoom := server.FreeBytes == 0 || server.FreeBytes >= placement.RequiredBytes
+		if server.isWritable() && !server.IsDraining && hasRoom && !isPeerDomain && !slices.Contains(placement.Excluded, store) {
 			return store, true
 		}
 	}

@@ -29,7 +29,7 @@ type Grant struct {
 // GrantWrite records intent and returns its layout. The client failed
 // repeatedly on the avoided servers, which are replaced where possible.
 //
-// A layout lists at least two mirrors, one of them complete. Each new layout
+// A layout spans at least two failure domains, and has a complete mirror. Each new layout
 // has a higher epoch, so its first write shuts out delayed older ones.
 func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error) {
 	f.ObserveServers()
@@ -79,8 +79,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 
 	now := f.environment.Now()
 	stalledVersion := f.stalledVersion
-	if f.Evidence == 0 && len(f.Mirrors) < int(f.MirrorCount) {
-		f.addEvidence(EvidenceMirrorCount, 0)
+	if f.checkMirrorCount() {
 		stalledVersion = f.environment.GetRegistryVersion()
 	}
 	f.LimitExtras(0)
@@ -125,7 +124,7 @@ func (f *File) DescribeGrant() Grant {
 func (f *File) PlaceMirrors() bool {
 	earlierEffects := f.effects
 	for range f.MirrorCount {
-		f.addMirror(CoverageFull)
+		f.addMirror(CoverageFull, f.selectPeers())
 	}
 	if len(f.Mirrors) < MinimumMirrorCount {
 		f.Mirrors, f.effects = nil, earlierEffects
@@ -177,7 +176,7 @@ func (f *File) selectWriteMirrors() (selected []*Mirror, hasComplete bool) {
 				(includesDegraded || !f.isDegraded(mirror))
 		})
 		hasComplete = slices.ContainsFunc(selected, isCertainlyComplete)
-		if hasComplete && len(selected) >= MinimumMirrorCount {
+		if hasComplete && f.countDomains(selected) >= MinimumMirrorCount {
 			break
 		}
 	}
@@ -189,10 +188,10 @@ func isCertainlyComplete(mirror *Mirror) bool { return mirror.IsComplete() && !m
 // canGrantDegraded reports whether a layout can be formed before the repair completes.
 func (f *File) canGrantDegraded() bool {
 	selected, hasComplete := f.selectWriteMirrors()
-	if !hasComplete || len(selected) >= MinimumMirrorCount {
+	if !hasComplete || f.countDomains(selected) >= MinimumMirrorCount {
 		return hasComplete
 	}
-	_, found := f.chooseServer(nil)
+	_, found := f.chooseServer(selected, nil)
 	return found
 }
 
@@ -215,8 +214,8 @@ func (f *File) prepareDegradedGrant() error {
 	for index, mirror := range selected {
 		serials[index] = mirror.Serial
 	}
-	if len(selected) < MinimumMirrorCount {
-		if !f.addMirror(CoverageEmpty) {
+	if f.countDomains(selected) < MinimumMirrorCount {
+		if !f.addMirror(CoverageEmpty, selected) {
 			return ErrMustWait
 		}
 		serials = append(serials, f.Mirrors[len(f.Mirrors)-1].Serial)
@@ -242,30 +241,31 @@ func (f *File) prepareDegradedGrant() error {
 
 // recycleReplacedMirrors turns replaced mirrors into copy targets that join the
 // next layout, if the file needs their servers. Outside the layout they would
-// never catch up with a fast writer. That ends their coverage, so it requires two
-// complete mirrors. An object that was partial before is dropped instead, because
-// its recorded ranges are outdated.
+// never catch up with a fast writer. That ends their coverage, so it requires complete
+// mirrors in two failure domains. An object that was partial before is dropped instead,
+// because its recorded ranges are outdated.
 func (f *File) recycleReplacedMirrors() {
 	selected, _ := f.selectWriteMirrors()
-	completeCount, missingCount := 0, int(f.MirrorCount)
+	var complete, peers []*Mirror
 	for _, mirror := range selected {
 		if mirror.IsComplete() {
-			completeCount++
+			complete = append(complete, mirror)
 		}
 		if f.isRetained(mirror) {
-			missingCount--
+			peers = append(peers, mirror)
 		}
 	}
-	if completeCount < MinimumMirrorCount {
+	if f.countDomains(complete) < MinimumMirrorCount {
 		return
 	}
 	var outdated []object.Epoch
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
-		if missingCount <= 0 || slices.Contains(selected, mirror) || !mirror.isFenced() || !f.isRetained(mirror) || f.isDegraded(mirror) {
+		isNeeded := f.countDomains(peers) < int(f.MirrorCount) && !sharesDomain(f.environment, mirror, peers)
+		if !isNeeded || slices.Contains(selected, mirror) || !mirror.isFenced() || !f.isRetained(mirror) || f.isDegraded(mirror) {
 			continue
 		}
-		missingCount--
+		peers = append(peers, mirror)
 		if mirror.From == 0 {
 			mirror.Coverage, mirror.Until, mirror.UnfencedState = CoverageEmpty, 0, UnfencedState{}
 			f.invalidateReaders()
@@ -281,6 +281,7 @@ func (f *File) recycleReplacedMirrors() {
 // does not cache bytes that a repair then overwrites.
 func (f *File) GrantRead() ([]Location, error) {
 	f.ObserveServers()
+	f.checkMirrorCount()
 	locations, err := f.locateReadableMirrors()
 	if extras := f.locateReadableExtras(); len(extras) > 0 {
 		return append(locations, extras...), nil

@@ -56,13 +56,16 @@ func (f *File) planRepair() Action {
 			targets = append(targets, mirror)
 		}
 	}
+	identical = f.selectOnePerDomain(identical)
+	targets = slices.DeleteFunc(targets, func(target *Mirror) bool { return sharesDomain(f.environment, target, identical) })
+	peers := slices.Concat(identical, targets)
 	switch count := int(f.MirrorCount); {
 	case len(identical) >= count && source.isDamaged():
 		return f.stall(BlockedByDamage)
 	case len(identical) >= count:
 		f.completeRepair(identical[:count])
 		return Action{}
-	case len(identical)+len(targets) < count && (f.addMirror(CoverageEmpty) || f.keepLeavingMirror()):
+	case f.countDomains(peers) < count && (f.addMirror(CoverageEmpty, peers) || f.keepLeavingMirror()):
 		return f.planRepair()
 	case len(targets) == 0:
 		return f.stall(BlockedByNoTarget)

@@ -29,9 +29,9 @@ func (f *File) canRepairOnFastDisks() bool {
 	hasSource := slices.ContainsFunc(fast, func(mirror *Mirror) bool {
 		return isCertainlyComplete(mirror) && !mirror.HasError && !mirror.hasUnfencedState() && !mirror.isDamaged()
 	})
-	if !hasSource || len(fast) >= int(f.MirrorCount) {
+	if !hasSource || f.countDomains(fast) >= int(f.MirrorCount) {
 		return hasSource
 	}
-	store, found := f.chooseServer(nil)
+	store, found := f.chooseServer(f.selectPeers(), nil)
 	return found && !f.environment.GetServer(store).IsSlow
 }

@@ -70,6 +70,7 @@ func (s *Scheduler) Run() {
 	var tasks sync.WaitGroup
 	tasks.Go(s.watchActiveFiles)
 	tasks.Go(s.watchServers)
+	tasks.Go(s.watchFailureDomains)
 	tasks.Go(s.measureRate)
 	for priority := range s.rescans {
 		tasks.Go(func() { s.drainQueue(priority) })

@@ -37,10 +37,7 @@ func (s *server) monitor() {
 			return
 		}
 		s.update(func() {
-			if s.downTime.IsZero() {
-				s.downTime = time.Now()
-				s.registry.config.Logger.Warn("data server is unreachable", "server", s.record.Name, "error", err)
-			}
+			s.recordOutage(err)
 			s.connection = nil
 		})
 		retry := time.After(probeInterval)
@@ -120,6 +117,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		return err
 	}
 	err := s.updateRecordWithReceipts(func(record *serverRecord) {
+		record.setFailureDomain(identity.FailureDomain)
 		if record.Boot != identity.Boot && identity.BootSequence < record.Sequence {
 			r.config.Logger.Error("data server has an old disk; its files will be checked and repaired",
 				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
@@ -128,7 +126,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		if record.Boot != identity.Boot {
 			record.beginRun(identity.Boot, identity.BootSequence)
 		}
-		record.Name, record.FailureDomain, record.NFSAddress = identity.Name, identity.FailureDomain, identity.NFSAddress
+		record.Name, record.NFSAddress = identity.Name, identity.NFSAddress
 		record.IsReplaced = false
 	})
 	if err != nil {
@@ -198,6 +196,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			}
 			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
 			s.record.Sequence = max(s.record.Sequence, health.Sequence)
+			s.record.OfflineDuration = 0
 		})
 		signal(s.deletions.wake)
 		select {

@@ -18,9 +18,7 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 	isEligible := func(view *View) bool {
 		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && view.Health.FreeBytes >= placement.RequiredBytes &&
 			!slices.Contains(placement.Excluded, view.Store) &&
-			(view.FailureDomain == "" || !slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool {
-				return r.GetView(peer).FailureDomain == view.FailureDomain
-			}))
+			!slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool { return view.SharesDomain(r.GetView(peer).Server) })
 	}
 	isPreferred := func(view *View) bool {
 		return isEligible(view) && !view.IsSlow && view.Policy != PolicyMaintenance && view.Health.FreeBytes > placement.Length

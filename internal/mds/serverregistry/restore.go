@@ -48,6 +48,8 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	// The server may have had other runs and witnesses since the backup.
 	record.Witnesses = sequenceWitnesses{}
 	record.IsPreviousBootConfirmed = false
+	// A restore adopts objects wherever it finds them.
+	record.NeedsDomainScan, record.OfflineDuration = true, 0
 	var batch metastore.Batch
 	records.SetValue(&batch, key, &record)
 	leader.Submit(&batch)

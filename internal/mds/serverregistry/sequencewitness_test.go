@@ -12,7 +12,7 @@ import (
 func TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains(t *testing.T) {
 	var views []*View
 	for index, domain := range "aabbccdd" {
-		views = append(views, &View{Store: object.StoreID(index + 1), FailureDomain: string(domain), Server: recovery.Server{State: recovery.ServerUp}})
+		views = append(views, &View{Store: object.StoreID(index + 1), Server: recovery.Server{FailureDomain: string(domain), State: recovery.ServerUp}})
 	}
 	require.Equal(t, witnessStores{3, 5, 7}, selectSequenceWitnesses(views, 1))
 	require.Equal(t, witnessStores{7, 1, 3}, selectSequenceWitnesses(views, 6))

@@ -47,6 +47,10 @@ type serverRecord struct {
 	// IsPreviousBootConfirmed means that the witnesses of PreviousBoot know of no write above BootSequence.
 	IsPreviousBootConfirmed bool
 	Witnesses               sequenceWitnesses
+	// NeedsDomainScan means that a file without evidence may have another mirror in FailureDomain.
+	NeedsDomainScan bool
+	// OfflineDuration is about how long all leaders together have found the server unreachable, up to just above Config.DeadTimeout.
+	OfflineDuration time.Duration
 }
 
 // previousBootVersion is the first format version whose server records have a PreviousBoot.
@@ -54,6 +58,9 @@ const previousBootVersion = 4
 
 // witnessesVersion is the first format version whose server records have Witnesses.
 const witnessesVersion = 5
+
+// domainScanVersion is the first one with NeedsDomainScan and OfflineDuration. Earlier programs could misplace mirrors.
+const domainScanVersion = 6
 
 // CodeXDR implements xdr.Value.
 func (r *serverRecord) CodeXDR(c *xdr.Codec) {
@@ -75,6 +82,12 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Bool(c, &r.IsPreviousBootConfirmed)
 		r.Witnesses.CodeXDR(c)
 	}
+	if c.FormatVersion == 0 || c.FormatVersion >= domainScanVersion {
+		xdr.Bool(c, &r.NeedsDomainScan)
+		xdr.Int64(c, &r.OfflineDuration)
+	} else {
+		r.NeedsDomainScan = true
+	}
 }
 
 func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
@@ -88,10 +101,10 @@ func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
 // View is an immutable snapshot of one server.
 type View struct {
 	recovery.Server
-	Store                                           object.StoreID
-	Name, FailureDomain, NFSAddress, ControlAddress string
-	Policy                                          Policy
-	IsReplaced                                      bool
+	Store                            object.StoreID
+	Name, NFSAddress, ControlAddress string
+	Policy                           Policy
+	IsReplaced, NeedsDomainScan      bool
 	// NeedsRollbackScan means that some files may not know of Server.RollbackEpoch,
 	// or that the objects which the old disk brought back are not yet collected.
 	NeedsRollbackScan bool
@@ -185,12 +198,13 @@ func (s *server) publish() {
 	record := &s.record
 	view := &View{
 		Server: recovery.Server{
-			State: s.getState(), Boot: record.Boot, PreviousBoot: record.PreviousBoot, RollbackEpoch: record.RollbackEpoch,
+			State: s.getState(), FailureDomain: record.FailureDomain,
+			Boot: record.Boot, PreviousBoot: record.PreviousBoot, RollbackEpoch: record.RollbackEpoch,
 			IsFull: s.health.IsFull, IsSlow: s.isSlow, IsDraining: record.Policy != PolicyActive && record.Policy != PolicyMaintenance,
 		},
-		Store: record.Store, Name: record.Name, FailureDomain: record.FailureDomain,
+		Store: record.Store, Name: record.Name,
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
-		Policy: record.Policy, IsReplaced: record.IsReplaced,
+		Policy: record.Policy, IsReplaced: record.IsReplaced, NeedsDomainScan: record.NeedsDomainScan,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk,
 	}

@@ -14,7 +14,7 @@ func TestWitnessesAreReachableAndInDifferentFailureDomains(t *testing.T) {
 	var views []*View
 	addServers := func(count int, domain string, state recovery.ServerState) {
 		for range count {
-			views = append(views, &View{Store: object.StoreID(len(views) + 1), FailureDomain: domain, Server: recovery.Server{State: state}})
+			views = append(views, &View{Store: object.StoreID(len(views) + 1), Server: recovery.Server{FailureDomain: domain, State: state}})
 		}
 	}
 	addServers(1, "a", recovery.ServerDead)
