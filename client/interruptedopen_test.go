@@ -120,11 +120,27 @@ func TestOpenOfReplacedNameSurvivesLeaseLoss(t *testing.T) {
 func TestCreatingOpenSucceedsAfterLeaseLossAndDeletion(t *testing.T) {
 	f := newLostReplyFixture(t)
 	network := &interceptor{dialTransport: f.network.dial}
-	files := f.cluster.NewClient(client.Options{Name: "creator", DialContext: network.dial})
-	// After a lost reply, the OPEN is sent again, and O_TRUNC takes a second request.
+	var files *client.Client
+	var created atomic.Pointer[client.Attributes]
+	// After a lost reply, the OPEN is sent again. A concurrent close makes it fetch its attributes in a second request.
+	interceptRepeatedOpen := sync.OnceFunc(func() {
+		handle := created.Load().Handle
+		network.nextRequest.Store(&interception{
+			requestTrigger: []byte("marker"),
+			replyTrigger:   []byte(handle),
+			beforeRequest: func() {
+				other, err := files.OpenHandle(t.Context(), handle, os.O_RDONLY)
+				if assert.NoError(t, err) {
+					assert.NoError(t, other.Close())
+				}
+			},
+			beforeReply: f.evictCreatorAndRemoveMarker,
+		})
+	})
+	files = f.cluster.NewClient(client.Options{Name: "creator", DialContext: network.dial, Trace: client.Trace{RecoveryFinished: interceptRepeatedOpen}})
 	f.loseReply("marker", func() error {
 		attributes, err := f.peer.Lookup(t.Context(), f.peer.Root(), "marker")
-		network.nextReply.Store(&interception{replyTrigger: []byte(attributes.Handle), beforeReply: f.evictCreatorAndRemoveMarker})
+		created.Store(&attributes)
 		return err
 	})
 

@@ -264,3 +264,21 @@ func TestGrantWhoseReplyIsLostIsNoMissingReclaim(t *testing.T) {
 		require.Zero(t, status.UnreclaimedIntentCount, "flag %#x", flag)
 	}
 }
+
+func TestInterruptedCreationDoesNotTruncateLaterWrites(t *testing.T) {
+	for name, flag := range map[string]int{"exclusive": os.O_EXCL, "unchecked": 0} {
+		t.Run(name, func(t *testing.T) {
+			f, ctx := newLostReplyFixture(t), t.Context()
+			f.loseReply("marker", func() error {
+				file, err := f.peer.OpenFile(ctx, "marker", os.O_WRONLY, 0)
+				if err != nil {
+					return err
+				}
+				_, err = file.Write([]byte("saved"))
+				return errors.Join(err, file.Close())
+			})
+			require.NoError(t, openFile(t, f.files, "marker", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|flag).Close())
+			requireContents(t, f.peer, "marker", []byte("saved"))
+		})
+	}
+}

@@ -185,16 +185,19 @@ func (o *openCall) wasCreated() bool {
 	return o.args.Create && o.result.ChangeInfo.Before != o.result.ChangeInfo.After
 }
 
+// isCreator is like wasCreated, but also true if an attempt whose reply was lost has created the file.
+func (o *openCall) isCreator() bool {
+	return o.result.AttributesSet.Has(nfs4.AttrMode)
+}
+
 // handleDeletion ends an open by name whose lease expired after the OPEN, and whose file was then deleted.
 func (o *openCall) handleDeletion(ctx context.Context) (*File, error) {
-	// Unlike wasCreated, AttributesSet also shows a creation by an attempt whose reply was lost.
-	isCreator := o.result.AttributesSet.Has(nfs4.AttrMode)
-	if isCreator && o.file.attributesAtOpen.Handle != "" {
+	if o.isCreator() && o.file.attributesAtOpen.Handle != "" {
 		// The creation has taken effect. The result equals that of a deletion just after the open.
 		return o.file, nil
 	}
 	o.undo()
-	if isCreator {
+	if o.isCreator() {
 		return nil, fmt.Errorf("file %q was created, but deleted before its attributes were read: %w", o.request.name, syscall.EIO)
 	}
 	// The name can refer to another file.
@@ -210,7 +213,8 @@ func (o *openCall) finish(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if o.request.flag&os.O_TRUNC == 0 || (o.wasCreated() && file.attributesAtOpen.Size == 0) {
+	// Any content of a file that this open has created was written after the creation.
+	if o.request.flag&os.O_TRUNC == 0 || o.isCreator() {
 		return nil
 	}
 	var rights *File
