@@ -192,14 +192,34 @@ type DirectoryEntry struct {
 // ReadDirPage returns the next entries of a directory after cookie, which is 0
 // at the start. It returns at least one entry unless isEnd is true.
 func (c *Client) ReadDirPage(ctx context.Context, directory Handle, cookie uint64) (entries []DirectoryEntry, isEnd bool, err error) {
+	releaseClock := c.files.getReleaseClock()
 	entries, isEnd, isCached := c.cache.findPage(directory, cookie, c.getCredential(ctx))
 	if !isCached {
-		return c.readDirPage(ctx, directory, cookie, getAttributesArgs.Mask)
+		if entries, isEnd, err = c.readDirPage(ctx, directory, cookie, getAttributesArgs.Mask); err != nil {
+			return nil, false, err
+		}
 	}
 	for index := range entries {
-		c.mergeOpenFile(&entries[index].Attributes)
+		if err := c.mergeListedFile(ctx, &entries[index].Attributes, releaseClock); err != nil {
+			return nil, false, err
+		}
 	}
 	return entries, isEnd, nil
+}
+
+// mergeListedFile is mergeOpenFile for attributes that were requested at releaseClock.
+func (c *Client) mergeListedFile(ctx context.Context, attributes *Attributes, releaseClock uint64) error {
+	if c.mergeOpenFile(attributes); !attributes.isRegular() || !c.files.wasReleasedSince(attributes.Handle, releaseClock) {
+		return nil
+	}
+	// A close has overtaken the listing, which may lack writes that are no longer retained.
+	switch current, err := c.fetchAttributes(ctx, attributes.Handle); {
+	case err == nil:
+		*attributes = current
+	case !errors.Is(err, syscall.ESTALE):
+		return err
+	}
+	return nil
 }
 
 // ReadDirNamePage is ReadDirPage without the need for search permission. The
@@ -221,7 +241,6 @@ func (c *Client) readDirPage(ctx context.Context, directory Handle, cookie uint6
 	for index := range entries {
 		wire := &result.Entries[index]
 		entries[index] = DirectoryEntry{wire.Name, wire.Cookie, decodeAttributes(&wire.Attributes)}
-		c.mergeOpenFile(&entries[index].Attributes)
 	}
 	return entries, result.EOF, nil
 }

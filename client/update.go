@@ -183,8 +183,9 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		}
 		compound.Add(args, &nfs4.LayoutReturnResult{})
 	}
-	if u.committed.Count > 0 && len(u.closed) < len(s.opens) {
+	if u.committed.Count > 0 {
 		// With this version, a reply from before the commit cannot lower the size.
+		// The last close needs it too, because another open can be in progress.
 		u.versionResult = nfs4.GetAttrResult{}
 		compound.Add(getVersionArgs, &u.versionResult)
 	}
