@@ -245,14 +245,37 @@ func (c *Client) Rename(ctx context.Context, oldName, newName string) error {
 
 // Link creates newName as a hard link to oldName.
 func (c *Client) Link(ctx context.Context, oldName, newName string) error {
-	file, err := c.resolveLeaf(ctx, oldName)
-	if err == nil {
-		err = c.runInParent(ctx, newName, func(parent location, leaf string) error {
-			_, err := c.link(ctx, file.Handle, parent, leaf)
+	return wrapLinkError("link", oldName, newName, runOnNamedFile(ctx, oldName, c.resolveLeaf, func(file Handle) error {
+		return c.runInParent(ctx, newName, func(parent location, leaf string) error {
+			_, err := c.link(ctx, file, parent, leaf)
 			return err
 		})
+	}))
+}
+
+// runOnNamedFile runs operation on the file at name. If that fails because the file
+// was deleted after the lookup, it repeats operation on the name's new file.
+func runOnNamedFile(ctx context.Context, name string, resolve func(context.Context, string) (Attributes, error), operation func(Handle) error) error {
+	var failedHandle Handle
+	var operationErr error
+	for {
+		file, err := resolve(ctx, name)
+		if err != nil {
+			return err
+		}
+		if file.Handle == failedHandle {
+			return operationErr
+		}
+		operationErr = operation(file.Handle)
+		if errors.Is(operationErr, errDeletedAfterRequest) {
+			return nil
+		}
+		// A deleted file that is still open has a handle, but accepts no link.
+		if !errors.Is(operationErr, syscall.ESTALE) && !errors.Is(operationErr, syscall.ENOENT) {
+			return operationErr
+		}
+		failedHandle = file.Handle
 	}
-	return wrapLinkError("link", oldName, newName, err)
 }
 
 // Symlink creates name as a symbolic link to target. This package resolves an
@@ -266,20 +289,19 @@ func (c *Client) Symlink(ctx context.Context, target, name string) error {
 
 // Readlink returns the target of a symbolic link.
 func (c *Client) Readlink(ctx context.Context, name string) (string, error) {
-	attributes, err := c.resolveLeaf(ctx, name)
-	if err != nil {
-		return "", wrapPathError("readlink", name, err)
-	}
-	target, err := c.ReadlinkHandle(ctx, attributes.Handle)
+	var target string
+	err := runOnNamedFile(ctx, name, c.resolveLeaf, func(link Handle) (err error) {
+		target, err = c.ReadlinkHandle(ctx, link)
+		return err
+	})
 	return target, wrapPathError("readlink", name, err)
 }
 
 func (c *Client) updatePath(ctx context.Context, operation, name string, update AttributeUpdate) error {
-	attributes, err := c.resolve(ctx, name)
-	if err == nil {
-		_, err = c.SetAttributes(ctx, attributes.Handle, update)
-	}
-	return wrapPathError(operation, name, err)
+	return wrapPathError(operation, name, runOnNamedFile(ctx, name, c.resolve, func(file Handle) error {
+		_, err := c.SetAttributes(ctx, file, update)
+		return err
+	}))
 }
 
 // Chmod sets the permission bits of a file.

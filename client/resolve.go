@@ -59,7 +59,8 @@ func (c *Client) locate(ctx context.Context, components []string, followSymlinks
 	}
 	current := c.root
 	for symlinkCount := 0; len(components) > 0; {
-		attributes, err := c.Lookup(ctx, current, components[0])
+		name := components[0]
+		attributes, err := c.Lookup(ctx, current, name)
 		if err != nil {
 			return location{}, err
 		}
@@ -72,6 +73,9 @@ func (c *Client) locate(ctx context.Context, components []string, followSymlinks
 			return location{}, syscall.ELOOP
 		}
 		target, err := c.ReadlinkHandle(ctx, attributes.Handle)
+		if errors.Is(err, syscall.ESTALE) {
+			target, err = name, nil // The link was replaced, so its name is looked up again.
+		}
 		if err != nil {
 			return location{}, err
 		}
@@ -134,11 +138,16 @@ func (c *Client) resolve(ctx context.Context, name string) (Attributes, error) {
 	if err != nil || !attributes.isSymlink() {
 		return attributes, err
 	}
-	target, err := c.locate(ctx, splitPath(name), true)
-	if err != nil {
-		return Attributes{}, err
+	for {
+		target, err := c.locate(ctx, splitPath(name), true)
+		if err != nil {
+			return Attributes{}, err
+		}
+		// After a deletion, the link can lead to another file.
+		if attributes, err = c.GetAttributes(ctx, target.base); !errors.Is(err, syscall.ESTALE) {
+			return attributes, err
+		}
 	}
-	return c.GetAttributes(ctx, target.base)
 }
 
 // followSymlink returns the path that the symbolic link at name points to, or
@@ -149,6 +158,9 @@ func (c *Client) followSymlink(ctx context.Context, name string) (string, error)
 		return name, err
 	}
 	target, err := c.ReadlinkHandle(ctx, attributes.Handle)
+	if errors.Is(err, syscall.ESTALE) {
+		return name, nil
+	}
 	if err != nil || strings.HasPrefix(target, "/") {
 		return target, err
 	}
