@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
@@ -60,6 +61,8 @@ type attachedChange struct {
 	caller *rpc.Credential
 	file   *File
 	update AttributeUpdate
+	// waitCtx ends when the caller stops waiting for the compound.
+	waitCtx context.Context
 
 	// updateEnd is the index after the operations of the fileUpdate.
 	updateEnd    int
@@ -87,6 +90,9 @@ func (a *attachedChange) saveAndExecute() (wasExecuted bool, err error) {
 	if !a.canAttach() {
 		return false, s.saveAndWait(a.ctx)
 	}
+	var endWait context.CancelFunc
+	a.waitCtx, endWait = context.WithCancel(s.client.lifetime)
+	defer endWait()
 	s.update.change = a
 	if err = s.saveAndWait(a.ctx); err == nil {
 		err = s.waitUntil(a.ctx, func() bool { return a.isFinished })
@@ -131,16 +137,16 @@ func (s *fileState) startAttachedChange() bool {
 	return true
 }
 
-// sendCompound runs without the mutex. It outlives ctx, because others wait for the update.
+// sendCompound runs without the mutex. Others wait for the update, so it submits that alone if the compound is withdrawn.
 func (a *attachedChange) sendCompound() {
 	goroutine.GrowStack()
 	s := a.state
-	request := nfs4client.Request{Credential: a.caller, Build: a.buildCompound, Apply: a.applyReply}
+	request := nfs4client.Request{Credential: a.caller, Build: a.buildCompound, Apply: a.applyReply, WaitsWhenAbandoned: true}
 	if cache := s.client.cache; cache != nil {
 		cache.extendRequest(&request).isFileUpdate = true
 	}
 	// applyReply records every result.
-	err := s.client.session.Send(s.client.lifetime, request)
+	err := s.client.session.Send(a.waitCtx, request)
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
 	a.isFinished = true
@@ -205,7 +211,11 @@ func (a *attachedChange) applyReply(compound *nfs4client.Compound) {
 func (a *attachedChange) getAttributes() (Attributes, error) {
 	client := a.state.client
 	if !a.hasAttributes {
-		return client.fetchAttributes(a.ctx, a.state.handle)
+		attributes, err := client.fetchAttributes(a.ctx, a.state.handle)
+		if errors.Is(err, syscall.ESTALE) {
+			err = errDeletedAfterRequest
+		}
+		return attributes, err
 	}
 	attributes := decodeAttributes(&a.attributes.Attributes)
 	err := client.mergeValidLog(a.ctx, &attributes)

@@ -2,7 +2,9 @@ package nfs4client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -141,6 +143,12 @@ func (c *connector) dial(ctx context.Context, target endpoint, connectTimeout, r
 	transport, err := c.session.config.DialContext(connectCtx, "tcp", target.address)
 	if err != nil {
 		return nil, err
+	}
+	// Otherwise the kernel would keep retransmitting an abandoned change after a close, or after this process has died.
+	if socket, isTCP := transport.(*net.TCPConn); isTCP {
+		if err := socket.SetLinger(0); err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
 	}
 	replyCtx, cancelReply := context.WithTimeout(ctx, replyTimeout)
 	defer cancelReply()

@@ -35,6 +35,8 @@ type Request struct {
 	Apply func(*Compound)
 	// Undo, if not nil, runs after an Apply whose caller has already left.
 	Undo func()
+	// WaitsWhenAbandoned makes a call whose context has ended return only once Apply has run or will never run.
+	WaitsWhenAbandoned bool
 
 	isUrgent bool
 	// changeTime is when an attempt first held an operation that needsReplayRecord, or zero.
@@ -109,7 +111,7 @@ func (s *Session) Call(ctx context.Context, request Request) error {
 
 // Send executes request once, waiting through any outage, and returns the
 // nfs4.Status of the operation that failed. If ctx ends after the request was
-// sent, the request completes in the background.
+// sent, the request completes in the background, or is withdrawn if it is a change that has not arrived.
 func (s *Session) Send(ctx context.Context, request Request) error {
 	_, err := s.send(ctx, &request)
 	return err
@@ -148,12 +150,12 @@ func (s *Session) sendOn(ctx context.Context, table *slotTable, request *Request
 		}
 		e := &exchange{session: s, table: table, slot: acquired, request: *request}
 		e.build()
-		if request.changeTime.IsZero() && slices.ContainsFunc(e.compound.Operations, needsReplayRecord) {
+		if request.changeTime.IsZero() && e.isChange() {
 			request.changeTime = time.Now().Round(0) // The monotonic clock stops while the host is suspended.
 		}
 		err = e.complete(ctx)
 		if IsAbandoned(err) {
-			go e.completeInBackground()
+			e.abandon()
 			return nil, err
 		}
 		e.finish()
@@ -172,6 +174,8 @@ type exchange struct {
 	compound Compound
 	// sentAt is the time since Session.startedAt at which the compound was first sent.
 	sentAt time.Duration
+	// connection carried the latest transmission. The connections of earlier ones have ended.
+	connection *connection
 }
 
 func (e *exchange) build() {
@@ -233,8 +237,9 @@ func (e *exchange) getCredential() *rpc.Credential {
 	return cmp.Or(e.request.Credential, e.session.config.Credential)
 }
 
-func (e *exchange) transmit(ctx context.Context) error {
-	return e.session.transmit(ctx, e.getCredential(), &e.compound.Compound)
+func (e *exchange) transmit(ctx context.Context) (err error) {
+	e.connection, err = e.session.transmit(ctx, e.getCredential(), &e.compound.Compound)
+	return err
 }
 
 func (e *exchange) apply() {
@@ -253,13 +258,6 @@ func (e *exchange) finish() {
 	e.table.release(e.slot)
 }
 
-func (e *exchange) completeInBackground() {
-	defer e.finish()
-	if err := e.complete(e.session.lifetime); !IsAbandoned(err) && e.request.Undo != nil {
-		e.request.Undo()
-	}
-}
-
 func newCompoundCall(credential *rpc.Credential, compound *nfs4.Compound) rpc.Call {
 	return rpc.Call{
 		Program: nfs4.Program, Version: nfs4.Version, Procedure: nfs4.ProcedureCompound,
@@ -267,20 +265,21 @@ func newCompoundCall(credential *rpc.Credential, compound *nfs4.Compound) rpc.Ca
 	}
 }
 
-// transmit sends compound on one connection after another until a reply arrives.
-func (s *Session) transmit(ctx context.Context, credential *rpc.Credential, compound *nfs4.Compound) error {
+// transmit sends compound on one connection after another until a reply arrives. It returns
+// the last connection, or nil if ctx ended while there was none.
+func (s *Session) transmit(ctx context.Context, credential *rpc.Credential, compound *nfs4.Compound) (*connection, error) {
 	for {
 		current, err := s.connector.await(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		err = current.call(ctx, newCompoundCall(credential, compound))
 		switch {
 		case errors.Is(err, rpc.ErrClosed):
 		case errors.Is(err, xdr.ErrLimitExceeded) && !errors.Is(err, rpc.ErrMalformed):
-			return fmt.Errorf("%w: %w", err, syscall.ENAMETOOLONG)
+			return current, fmt.Errorf("%w: %w", err, syscall.ENAMETOOLONG)
 		default:
-			return err
+			return current, err
 		}
 	}
 }
@@ -289,7 +288,7 @@ func (s *Session) transmit(ctx context.Context, credential *rpc.Credential, comp
 func (s *Session) callAlone(ctx context.Context, args nfs4.Args, result xdr.Value) error {
 	compound := &nfs4.Compound{MinorVersion: minorVersion}
 	compound.Add(args, result)
-	if err := s.transmit(ctx, s.config.Credential, compound); err != nil {
+	if _, err := s.transmit(ctx, s.config.Credential, compound); err != nil {
 		return err
 	}
 	return compound.Err()

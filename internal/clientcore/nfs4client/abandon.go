@@ -1,0 +1,62 @@
+package nfs4client
+
+import (
+	"context"
+	"slices"
+)
+
+// A change whose caller has left must not arrive later: by then the caller's successor on another host
+// may have saved data that the change would destroy. An abandoned change is therefore transmitted
+// again only to fetch its reply, once the server can no longer execute it.
+
+func (e *exchange) isChange() bool {
+	return slices.ContainsFunc(e.compound.Operations, needsReplayRecord)
+}
+
+// abandon takes over an exchange whose context has ended, and releases its slot.
+func (e *exchange) abandon() {
+	if e.isChange() && e.connection != nil {
+		// This discards what the kernel has not delivered. Other requests move to the next connection.
+		e.connection.Close()
+	}
+	if e.request.WaitsWhenAbandoned {
+		e.completeAbandoned()
+	} else {
+		go e.completeAbandoned()
+	}
+}
+
+func (e *exchange) completeAbandoned() {
+	defer e.finish()
+	ctx := e.session.lifetime
+	if e.isChange() && e.withdraw(ctx) {
+		return
+	}
+	if err := e.complete(ctx); !IsAbandoned(err) && e.request.Undo != nil {
+		e.request.Undo()
+	}
+}
+
+// withdraw sends a lone SEQUENCE with the slot and the sequence ID of the compound. If the server executes that, it
+// refuses the compound from then on. If it has executed the compound, it answers NFS4ERR_SEQ_FALSE_RETRY.
+// withdraw returns false only if another transmission of the compound has no new effect.
+func (e *exchange) withdraw(ctx context.Context) (isWithdrawn bool) {
+	lone := &exchange{session: e.session, table: e.table, slot: e.slot, request: Request{Build: func(*Compound) {}}}
+	lone.build()
+	for attempt := 0; ; attempt++ {
+		err := lone.transmit(ctx)
+		switch {
+		case err != nil:
+			e.table.markLost() // Whether the slot has advanced is unknown.
+			return true
+		case lone.compound.SuccessCount > 0:
+			lone.apply()
+			return true
+		case isSessionLost(lone.compound.Status):
+			return false
+		}
+		if WaitBeforeRetry(ctx, attempt) != nil {
+			return true
+		}
+	}
+}
