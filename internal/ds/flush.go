@@ -54,8 +54,12 @@ type flush struct {
 	// unstableCount counts the unstable writes. A COMMIT has covered the first committedCount of them.
 	unstableCount  uint64
 	committedCount uint64
-	replyTime      time.Time
+	// writtenLength is the highest end offset of those unstable writes.
+	writtenLength uint64
+	replyTime     time.Time
 }
+
+func (f *flush) isFlushing() bool { return f.requestCount > 0 || f.committedCount < f.unstableCount }
 
 func (t *flushTable) updateFlush(key flushKey, update func(*flush)) {
 	t.mutex.Lock()
@@ -73,13 +77,17 @@ func (t *flushTable) updateFlush(key flushKey, update func(*flush)) {
 }
 
 // beginWrite returns errWriteFailed if the write must not be stored. endWrite follows in either case.
-func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle) (err error) {
+func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, getInfo func(object.ID) (objectstore.Info, error)) (err error) {
 	policy, isLinuxWriter := object.ParseFlushUser(request.Credential.UID)
 	if !isLinuxWriter {
 		return nil
 	}
 	key := flushKey{handle.Object, handle.Epoch}
+	info, err := getInfo(handle.Object)
 	t.updateFlush(key, func(f *flush) {
+		if !f.isFlushing() || f.state.WriteCount == 0 {
+			f.state.SyncedLength = max(f.state.SyncedLength, info.Status.Length)
+		}
 		f.policy = max(f.policy, policy)
 		f.requestCount++
 		if isRetransmission := t.countedWrites.storeValue(flushWrite{key, request.XID}, struct{}{}); !isRetransmission {
@@ -92,8 +100,8 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle) 
 	return err
 }
 
-// endWrite records the result err of a write, and returns the result for the client.
-func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, isUnstable bool, err error) error {
+// endWrite records the result err of a write that ends at endOffset, and returns the result for the client.
+func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, endOffset uint64, isUnstable bool, err error) error {
 	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); !isLinuxWriter {
 		return err
 	}
@@ -106,6 +114,9 @@ func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, is
 		}
 		if err == nil && isUnstable {
 			f.unstableCount++
+			f.writtenLength = max(f.writtenLength, endOffset)
+		} else if err == nil {
+			f.state.SyncedLength = max(f.state.SyncedLength, endOffset)
 		}
 		f.endRequest(err)
 	})
@@ -118,15 +129,17 @@ func (t *flushTable) trackCommit(request *rpc.Request, handle filehandle.Handle,
 		return commit()
 	}
 	key := flushKey{handle.Object, handle.Epoch}
-	var coveredCount uint64
+	var coveredCount, coveredLength uint64
 	t.updateFlush(key, func(f *flush) {
 		f.requestCount++
 		coveredCount = f.unstableCount
+		coveredLength = f.writtenLength
 	})
 	err := commit()
 	t.updateFlush(key, func(f *flush) {
 		if err == nil {
 			f.committedCount = max(f.committedCount, coveredCount)
+			f.state.SyncedLength = max(f.state.SyncedLength, coveredLength)
 		}
 		f.endRequest(err)
 	})
@@ -150,7 +163,10 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 	s.flushes.updateFlush(flushKey{query.Object, query.Epoch}, func(f *flush) {
 		f.policy = max(f.policy, query.Policy)
 		state = f.state
-		state.IsFlushing = f.requestCount > 0 || f.committedCount < f.unstableCount
+		state.IsFlushing = f.isFlushing()
+		if state.WriteCount == 0 {
+			state.SyncedLength = object.MaxLength // A COMMIT has outlasted the record of its writes.
+		}
 		if !f.replyTime.IsZero() {
 			state.IdleDuration = time.Since(f.replyTime)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -15,8 +16,8 @@ func TestRetransmittedWriteCountsOnceInAFlush(t *testing.T) {
 	handle := filehandle.Handle{Object: testObject, Epoch: 1}
 	for _, xid := range []uint32{5, 6, 5} {
 		request := &rpc.Request{XID: xid, Credential: rpc.Credential{UID: object.FailWritesWithoutSpace.GetUser()}}
-		require.NoError(t, table.beginWrite(request, handle))
-		require.NoError(t, table.endWrite(request, handle, false, nil))
+		require.NoError(t, table.beginWrite(request, handle, func(object.ID) (objectstore.Info, error) { return objectstore.Info{}, nil }))
+		require.NoError(t, table.endWrite(request, handle, 1, false, nil))
 	}
 	table.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
 		require.EqualValues(t, 2, f.state.WriteCount)

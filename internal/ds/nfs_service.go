@@ -149,13 +149,13 @@ func (c *nfsConnection) serveWriteVector(ctx context.Context, request *rpc.Reque
 func (c *nfsConnection) writeAndReply(ctx context.Context, request *rpc.Request, encodedHandle nfs3.FileHandle, extents []nfs3.Extent, stability nfs3.Stability) {
 	handle, err := c.verifyHandle(request, encodedHandle, filehandle.AccessRead)
 	if err == nil {
-		if err = c.flushes.beginWrite(request, handle); err == nil {
+		if err = c.flushes.beginWrite(request, handle, c.store.GetInfo); err == nil {
 			err = c.writeObject(ctx, request, handle, extents, stability)
 		}
 		if err == nil && stability != nfs3.Unstable {
 			err = c.awaitWitnesses(ctx, request)
 		}
-		err = c.flushes.endWrite(request, handle, stability == nfs3.Unstable, err)
+		err = c.flushes.endWrite(request, handle, getEndOffset(extents), stability == nfs3.Unstable, err)
 	}
 	if errors.Is(err, errConnectionAbandoned) {
 		request.Drop()
@@ -167,6 +167,13 @@ func (c *nfsConnection) writeAndReply(ctx context.Context, request *rpc.Request,
 		}
 	}
 	c.sendWriteReply(request, nfs3.CountBytes(extents), stability, err)
+}
+
+func getEndOffset(extents []nfs3.Extent) (endOffset uint64) {
+	for _, extent := range extents {
+		endOffset = max(endOffset, extent.Offset+uint64(len(extent.Data)))
+	}
+	return endOffset
 }
 
 func (s *server) sendWriteReply(request *rpc.Request, byteCount int, stability nfs3.Stability, err error) {

@@ -61,6 +61,8 @@ func (t *Table) initializeEntry(entry *Entry, stored storedRecord) (err error) {
 		return err
 	}
 	entry.File = recovery.NewFile(entry.id, *stored.record, t.registry, &t.timing)
+	entry.ChangeCoverage.followFile(entry.File)
+	entry.ChangeCoverage.soleWriter = 0 // The record names only the latest writer.
 	return nil
 }
 
@@ -73,7 +75,7 @@ func (t *Table) Flush(entry *Entry) {
 	if entry.isDeleted {
 		return
 	}
-	changesInode := effects.MinimumSize > 0 || effects.IsContentChanged
+	changesInode := entry.ChangeCoverage.followFile(entry.File) || effects.MinimumSize > 0 || effects.IsContentChanged
 	if !changesInode && !entry.needsStore(effects) {
 		t.finishEffects(entry, effects)
 		return

@@ -6,6 +6,7 @@ package filestate
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 const shardCount = 256
 
 // Entry is one file. Its fields are valid between Table.Lock and Table.Unlock.
-// It stays in memory while it is pinned, has a write intent, or has layouts.
+// It stays in memory while it is pinned, has a write intent or layouts, or may have uncommitted writes.
 type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
@@ -30,9 +31,8 @@ type Entry struct {
 	// Barrier holds the interrupted flushes of Linux hosts; package layout maintains it.
 	Barrier flushbarrier.Barrier
 	// ChangeCount is the number of queued requests to write or truncate; package layout maintains it.
-	ChangeCount int
-	// RefreshedStatus is the mirror's status that the inode last caught up with; package layout maintains it.
-	RefreshedStatus object.Status
+	ChangeCount    int
+	ChangeCoverage ChangeCoverage
 	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.
 	InvalidationCount uint32
 	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
@@ -66,6 +66,8 @@ type Layout struct {
 	RecallAnswered chan struct{}
 	// LinuxGrant is the latest write grant of a Linux host, or nil.
 	LinuxGrant *flushbarrier.Grant
+	// MayBeShared means that a Linux host has asked for the layout again as if it had none, as a second mount does.
+	MayBeShared bool
 	// IsRecallDeferred means that a goroutine waits for the moment to recall LinuxGrant.
 	IsRecallDeferred bool
 	// CancelWrite stops the write of recovery.ServerWriter.
@@ -103,6 +105,8 @@ type Table struct {
 	counts        counts
 	censuses      censusCache
 	recentRecords recordCache
+	// areUncommittedFilesLoaded means that LoadUncommittedFiles has succeeded.
+	areUncommittedFilesLoaded atomic.Bool
 
 	shards [shardCount]struct {
 		mutex   sync.Mutex
@@ -201,7 +205,7 @@ func (t *Table) Unlock(entry *Entry) {
 	shard := &t.shards[entry.id%shardCount]
 	shard.mutex.Lock()
 	entry.pinCount--
-	if entry.pinCount == 0 && len(entry.Layouts) == 0 && (entry.File == nil || !entry.File.HasIntent()) {
+	if entry.pinCount == 0 && len(entry.Layouts) == 0 && (entry.File == nil || !entry.File.HasIntent() && !entry.File.MayHaveUncommittedWrites()) {
 		delete(shard.entries, entry.id)
 	}
 	shard.mutex.Unlock()

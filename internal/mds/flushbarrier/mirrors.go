@@ -58,3 +58,13 @@ func (m Mirrors) IsReportExpected(previous Mirrors) bool {
 	hasProgress := previous != nil && m.countWrites() > previous.countWrites()
 	return m.hasFailure() || m.HasUnfinishedFlush() && !hasProgress && m.hasRequestWithin(reportTimeout)
 }
+
+// LimitToSyncedLength returns length without the part that only a flush in progress has written.
+func (m Mirrors) LimitToSyncedLength(length uint64) uint64 {
+	for _, mirror := range m {
+		if mirror.IsFlushing {
+			length = min(length, mirror.SyncedLength)
+		}
+	}
+	return length
+}

@@ -67,6 +67,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	entry.File.RecordCommit(end)
+	entry.ChangeCoverage.RecordCommit()
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {
 		result.NewSize = &end

@@ -67,19 +67,23 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	length := nfs4.LengthToEOF
 	var linuxGrant *flushbarrier.Grant
 	retryStatus := nfs4.ErrLayoutTryLater
+	// Linux asks for the whole file in an OPEN, and for a range when it has data to read or write.
+	isLinux := m.Sessions.IsLinuxClient(client)
+	isInLinuxOpen := isLinux && args.Length == nfs4.LengthToEOF
 	// A client returns a recalled layout only after its LAYOUTGET has been answered.
 	checkRecall := func() error {
 		if layout := entry.Layouts[client]; layout == nil {
 			layoutID = m.Leader.AllocateID()
 		} else if layoutID = layout.ID; layout.Returned != nil {
 			return nfs4.ErrRecallConflict
+		} else if isInLinuxOpen && !hasLayoutStateID {
+			// Linux may discard this grant, or use it after the return of the existing layout.
+			return nfs4.ErrLayoutTryLater
 		}
 		return nil
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
-		// Linux asks for the whole file in an OPEN, and for a range when it has data to write.
-		isLinux := m.Sessions.IsLinuxClient(client)
-		isFlushing := isLinux && args.Length != nfs4.LengthToEOF
+		isFlushing := isLinux && !isInLinuxOpen
 		if isFlushing {
 			// After two lease periods of NFS4ERR_LAYOUTTRYLATER, Linux acts as if it were refused.
 			retryStatus = nfs4.ErrDelay
@@ -152,12 +156,14 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	// A layout that does not fit stays on record, like one that its client has forgotten.
 	layouts := []nfs4.Layout{{Length: length, IOMode: args.IOMode, FlexFiles: body}}
 	isTooLarge := exceedsMaxCount(&layouts[0], args.MaxCount)
-	// Linux discards the reply to a LAYOUTGET inside an OPEN if it already has a
-	// layout. A new seqid there would make it defer every later recall.
+	// A client that asks with an open stateid keeps any layout that it has. A new seqid would make it defer every later recall.
 	layout := entry.Layouts[client]
-	if layout == nil {
+	switch {
+	case layout == nil:
 		layout = m.addLayout(entry, client, layoutID)
-	} else if hasLayoutStateID && !isTooLarge {
+	case !hasLayoutStateID:
+		layout.MayBeShared = isLinux
+	case !isTooLarge:
 		layout.Sequence++
 	}
 	if linuxGrant != nil {

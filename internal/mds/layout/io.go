@@ -24,11 +24,16 @@ func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Ep
 }
 
 // Read serves a READ that a client sends to the metadata server.
-func (m *Manager) Read(ctx context.Context, _ clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
+func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
 	var locations []recovery.Location
 	var mirrors []mirrorio.Mirror
 	var salvage recovery.Salvage
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
+		if inode, err := m.Namespace.GetInode(file); err == nil && offset+uint64(count) >= inode.Size {
+			if _, err := m.refreshInode(ctx, entry, client); err != nil {
+				return err
+			}
+		}
 		err := m.retryUntilAvailable(ctx, entry, func() error {
 			inode, err := m.Namespace.GetInode(file)
 			if err != nil {

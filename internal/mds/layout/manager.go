@@ -128,6 +128,11 @@ func (m *Manager) LoadFiles() error {
 	m.Namespace.SetRestoringReservations(true)
 	go m.loadIntents(intents)
 	go m.runQuotaRecalls()
+	go func() {
+		if err := m.Files.LoadUncommittedFiles(); err != nil && m.ctx.Err() == nil {
+			m.Logger.Error("cannot load the files with uncommitted writes", "error", err)
+		}
+	}()
 	return nil
 }
 

@@ -103,7 +103,7 @@ func (m *Manager) isQuotaCheckDue(file object.FileID, passCount uint64) bool {
 	return isLimited && (passCount+uint64(file))%min(1+headroom/headroomPerPass, maxQuotaPassCount) == 0
 }
 
-// chargeGrowth takes the size of file from a mirror, if that is longer.
+// chargeGrowth takes the size of file from its mirrors, if they are longer.
 func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
@@ -113,14 +113,19 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 	if m.needsSizeLimit(entry) {
 		m.enforceQuota(entry)
 	}
-	status, found, err := m.queryWriterStatus(m.ctx, entry)
-	if !found {
+	writes, err := m.queryUncommittedWrites(m.ctx, entry)
+	if err != nil || writes.length <= writes.recordedSize {
 		return false, err
 	}
-	if inode, err := m.Namespace.GetInode(file); err != nil || status.Length <= inode.Size {
-		return false, err
+	// A flush in progress counts only once it reaches the limit, where its further writes fail.
+	length := writes.syncedLength
+	if headroom, isLimited := m.Namespace.GetQuotaHeadroom(file); isLimited && writes.length-writes.recordedSize >= headroom {
+		length = writes.length
 	}
-	return true, m.recordWriterStatus(entry, status)
+	if length > writes.recordedSize {
+		err = m.recordUncommittedWrites(entry, length)
+	}
+	return true, err
 }
 
 // enforceQuota recalls the writer of a file that has grown to its quota's limit.

@@ -123,6 +123,7 @@ func (m *Manager) recordRecallAnswer(client clientstate.Key, file object.FileID,
 func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layout *filestate.Layout, stateID nfs4.StateID) {
 	markAnswered := sync.OnceFunc(func() { close(layout.RecallAnswered) })
 	defer markAnswered()
+	latestSequence := stateID.Sequence
 	for delay := minimumRecallDelay; ; delay = min(2*delay, maximumRecallDelay) {
 		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
 		err := m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID)
@@ -152,9 +153,13 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 		// The next recall must follow the seqid of a partial return. Linux can also refuse
 		// the seqid of a recall that it has accepted as old.
 		if entry := m.Files.LockIfActive(file); entry != nil {
-			if layout.Sequence != stateID.Sequence || errors.Is(err, nfs4.ErrOldStateID) {
+			if layout.Sequence != latestSequence || errors.Is(err, nfs4.ErrOldStateID) {
 				layout.Sequence++
+				latestSequence = layout.Sequence
 				stateID = makeStateID(layout)
+			} else if layout.MayBeShared && errors.Is(err, nfs4.ErrDelay) && stateID.Sequence > 1 {
+				// A mount accepts only the successor of its own seqid, which the other mount's requests have passed.
+				stateID.Sequence--
 			}
 			m.Files.Unlock(entry)
 		}

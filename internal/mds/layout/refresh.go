@@ -2,6 +2,8 @@ package layout
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -11,61 +13,70 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// RefreshAttributes takes the size from a mirror, and advances the change
-// attribute, if a host writes file with the Linux client. Linux can return
-// from close, fdatasync and an unlock before it has sent its LAYOUTCOMMIT. The mtime
-// still waits for that commit, and the writer is not disturbed.
+// errStatusOutdated means that a truncate or a recovery of the size has overtaken a status query.
+var errStatusOutdated = errors.New("the file has changed during the status query")
+
+// RefreshAttributes precedes every reply with the size or the change attribute of file. Linux can return from
+// close, fdatasync and an unlock without a LAYOUTCOMMIT, so this function takes both from the mirrors. Afterwards
+// they cover every write that Linux has synced, and the size covers no flush that is still in progress.
+// The mtime waits for the commit, and the writer is not disturbed.
 //
-// The writer itself needs that size too. Once its pages are clean it accepts a smaller
-// one from any reply, and its next append would overwrite saved data.
+// The writer itself must get at least minimumSize, which covers its flush in progress too. Once its
+// pages are clean it accepts a smaller size from any reply, and its next append would overwrite saved data.
 //
 // It first waits for interrupted flushes, and for the fence of a lost writer. That writer's locks are already
 // free, and their next holder fetches the attributes before it reads.
-func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error {
-	var err error
-	entry := m.Files.LockIfActive(file)
+func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) (minimumSize uint64, err error) {
+	entry := m.Files.LockIfUncommitted(file)
 	// A dead writer's file is inactive while its repair waits for a server, and its size may be unknown.
 	if entry == nil && m.FlushRecords.HasLoss(file) {
 		entry, err = m.Files.Lock(file)
 	}
 	if err != nil || entry == nil {
-		return err
+		return 0, err
 	}
-	err = m.awaitFlushes(ctx, entry, client)
-	if err == nil {
-		err = m.awaitKnownSize(ctx, entry)
+	defer m.Files.Unlock(entry)
+	if err := m.awaitFlushes(ctx, entry, client); err != nil {
+		return 0, toStatus(err, nfs4.ErrDelay)
 	}
-	if err != nil {
-		m.Files.Unlock(entry)
-		return toStatus(err, nfs4.ErrDelay)
-	}
-	if !entry.File.Intent.SavesWithoutCommit {
-		m.Files.Unlock(entry)
-		return nil
-	}
-	defer m.unlock(entry)
-	status, found, err := m.queryWriterStatus(ctx, entry)
-	if !found || status == entry.RefreshedStatus {
-		return err
-	}
-	if entry.File.IsHeldBy(client) {
-		// A new change attribute without a new size would only discard the writer's cache.
-		if inode, err := m.Namespace.GetInode(file); err != nil || status.Length <= inode.Size {
-			return err
-		}
-	}
-	return m.recordWriterStatus(entry, status)
+	return m.refreshInode(ctx, entry, client)
 }
 
-// HasUnfinishedWrites reports whether file has a Linux host's write intent or an interrupted flush.
+// HasUnfinishedWrites reports whether file may have uncommitted writes of a Linux host, or an interrupted flush.
 // Otherwise RefreshAttributes changes nothing until such a host opens the file for writing.
 func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
-	entry := m.Files.LockIfActive(file)
+	entry := m.Files.LockIfUncommitted(file)
 	if entry == nil {
 		return false
 	}
 	defer m.Files.Unlock(entry)
-	return entry.File.Intent.SavesWithoutCommit || len(entry.Barrier.Marks) > 0
+	return entry.File.MayHaveUncommittedWrites() || len(entry.Barrier.Marks) > 0
+}
+
+// refreshInode is RefreshAttributes without the wait for interrupted flushes.
+func (m *Manager) refreshInode(ctx context.Context, entry *filestate.Entry, client clientstate.Key) (minimumSize uint64, err error) {
+	for deadline := time.Now().Add(holdTimeout); time.Now().Before(deadline); {
+		if err := m.awaitKnownSize(ctx, entry); err != nil {
+			return 0, toStatus(err, nfs4.ErrDelay)
+		}
+		writes, err := m.queryUncommittedWrites(ctx, entry)
+		switch {
+		case errors.Is(err, errStatusOutdated):
+			continue
+		case err != nil || len(writes.statuses) == 0:
+			return 0, err
+		}
+		if entry.File.Succession.LastWriter == client {
+			minimumSize = writes.length
+		}
+		// A new change attribute without a new size would only discard the sole writer's cache.
+		needsIncrement := !entry.ChangeCoverage.IsSoleWriter(client) && entry.ChangeCoverage.RevealStatuses(writes.statuses)
+		if needsIncrement || writes.syncedLength > writes.recordedSize {
+			err = m.recordUncommittedWrites(entry, writes.syncedLength)
+		}
+		return minimumSize, err
+	}
+	return 0, nfs4.ErrDelay
 }
 
 func (m *Manager) awaitKnownSize(ctx context.Context, entry *filestate.Entry) error {
@@ -77,51 +88,84 @@ func (m *Manager) awaitKnownSize(ctx context.Context, entry *filestate.Entry) er
 	}, nil)
 }
 
-// queryWriterStatus returns the status of a mirror that the holder of the intent
-// may have written. It unlocks entry meanwhile.
-func (m *Manager) queryWriterStatus(ctx context.Context, entry *filestate.Entry) (status object.Status, found bool, err error) {
-	if !entry.File.Intent.SavesWithoutCommit {
-		return status, false, nil
-	}
-	entry.File.ObserveServers()
-	query, found := entry.File.PlanStatusQuery()
-	if !found {
-		return status, false, nil // Every complete mirror is dead, so nobody can read the newer data either.
-	}
-	m.Files.Suspend(entry)
-	status, err = m.queryStatus(ctx, query)
-	m.Files.Resume(entry)
-	switch {
-	case err != nil:
-		return status, false, nfs4.ErrDelay
-	case entry.IsDeleted() || !entry.File.HasIntent() || entry.File.GrantEpoch != query.Epoch:
-		// The end of the intent has recorded the size, and a truncate may have followed.
-		return status, false, nil
-	}
-	return status, status.WriteEpoch != 0, nil
+// uncommittedWrites describes the mirrors that have all saved data. It has no statuses if Linux has written to none.
+type uncommittedWrites struct {
+	statuses []object.Status
+	// length is that of the shortest mirror, because Linux counts a write as done only when every mirror has it.
+	length uint64
+	// syncedLength is length without a flush in progress, whose concurrent WRITEs leave temporary holes.
+	syncedLength uint64
+	// recordedSize is the size in the inode.
+	recordedSize uint64
 }
 
-func (m *Manager) recordWriterStatus(entry *filestate.Entry, status object.Status) error {
-	entry.RefreshedStatus = status
+// queryUncommittedWrites unlocks entry meanwhile.
+func (m *Manager) queryUncommittedWrites(ctx context.Context, entry *filestate.Entry) (writes uncommittedWrites, err error) {
+	file := entry.File
+	if !file.MayHaveUncommittedWrites() {
+		return writes, nil
+	}
+	file.ObserveServers()
+	m.Scheduler.Schedule(entry)
+	// There are no queries if every complete mirror is dead. Nobody can read the newer data then either.
+	queries := file.PlanStatusQueries()
+	m.Files.Flush(entry)
+	invalidationCount := entry.InvalidationCount
+	inode, err := m.Namespace.GetInode(file.ID)
+	if err != nil {
+		return writes, err
+	}
+	m.Files.Suspend(entry)
+	writes, err = m.queryStatuses(ctx, queries)
+	m.Files.Resume(entry)
+	if err != nil {
+		return writes, nfs4.ErrDelay
+	}
+	writes.syncedLength = writes.length
+	writes.recordedSize = inode.Size
+	if grant := findLinuxGrant(entry, file.Intent.Client); grant != nil && writes.length > inode.Size {
+		writes.syncedLength = m.queryFlush(entry, grant).LimitToSyncedLength(writes.length)
+	}
+	if entry.IsDeleted() || !file.MayHaveUncommittedWrites() || entry.InvalidationCount != invalidationCount {
+		return writes, errStatusOutdated
+	}
+	return writes, nil
+}
+
+func (m *Manager) queryStatuses(ctx context.Context, queries []recovery.Fence) (writes uncommittedWrites, err error) {
+	if err := m.Leader.WaitDurable(ctx); err != nil {
+		return writes, err
+	}
+	results, err := m.Registry.Fence(queries)
+	if err != nil {
+		return writes, err
+	}
+	writes.length = object.MaxLength
+	isWritten := false
+	for _, result := range results {
+		if result.Err != nil {
+			return writes, result.Err
+		}
+		writes.statuses = append(writes.statuses, result.Status)
+		writes.length = min(writes.length, result.Status.Length)
+		isWritten = isWritten || result.Status.WriteEpoch != 0
+	}
+	if !isWritten {
+		return uncommittedWrites{}, nil
+	}
+	return writes, nil
+}
+
+// recordUncommittedWrites increments the change attribute, and raises the size to length.
+func (m *Manager) recordUncommittedWrites(entry *filestate.Entry, length uint64) error {
 	hasGrown := false
 	_, err := m.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
-		hasGrown = status.Length > inode.Size
-		inode.Size = max(inode.Size, status.Length)
+		hasGrown = length > inode.Size
+		inode.Size = max(inode.Size, length)
 		return nil
 	})
 	if hasGrown {
 		m.enforceQuota(entry)
 	}
 	return err
-}
-
-func (m *Manager) queryStatus(ctx context.Context, query recovery.Fence) (object.Status, error) {
-	if err := m.Leader.WaitDurable(ctx); err != nil {
-		return object.Status{}, err
-	}
-	results, err := m.Registry.Fence([]recovery.Fence{query})
-	if err != nil {
-		return object.Status{}, err
-	}
-	return results[0].Status, results[0].Err
 }

@@ -42,6 +42,11 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		if layout == nil {
 			return nfs4.ErrBadStateID
 		}
+		if mayOutliveReturn(layout, args) && m.Sessions.IsLinuxClient(client) {
+			m.examineReturn(entry, client, args)
+			result.StateID = getRetainedStateID(layout, args)
+			return nil
+		}
 		// The client may still use a grant that it had not seen when it sent this return.
 		if args.StateID.Sequence < layout.GrantSequence {
 			return nfs4.ErrOldStateID

@@ -116,8 +116,13 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 // executeGetAttr returns a result that is valid until its next call.
 func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
 	file, err := c.getCurrentFile()
-	if err == nil && !c.current.isWritten && !args.Mask.Intersect(contentAttributes).IsEmpty() {
-		err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
+	mask := args.Mask
+	if err == nil && c.isOptionalForLinux() && c.layouts.HasUnfinishedWrites(file) {
+		mask = mask.Subtract(contentAttributes)
+	}
+	var minimumSize uint64
+	if err == nil && !c.current.isWritten && !mask.Intersect(contentAttributes).IsEmpty() {
+		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
 	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.
 	if err != nil && !errors.Is(err, syscall.ESTALE) {
@@ -127,8 +132,9 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
+	inode.Size = max(inode.Size, minimumSize)
 	result := &c.attributeResult
-	if err := c.initializeAttributes(&result.Attributes, c.selectCloseAttributes(args.Mask, &inode)); err != nil {
+	if err := c.initializeAttributes(&result.Attributes, c.selectCloseAttributes(mask, &inode)); err != nil {
 		return nil, err
 	}
 	if err := c.fillFileAttributes(&result.Attributes, &inode); err != nil {
@@ -137,7 +143,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if c.isSizeTrustedByLinux(&inode) {
 		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrSize))
 	}
-	if args.Mask.Has(nfs4.AttrChange) {
+	if mask.Has(nfs4.AttrChange) {
 		if err := c.recordRevealedChange(&inode); err != nil {
 			return nil, err
 		}

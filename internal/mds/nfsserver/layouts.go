@@ -58,8 +58,8 @@ type Layouts interface {
 	// SeekContent finds the next data or hole. It may report a hole as data, but never data as a hole.
 	SeekContent(ctx context.Context, file object.FileID, offset uint64, seeksHole bool) (*nfs4.SeekResult, error)
 	// RefreshAttributes makes the size and the change attribute cover the writes
-	// that a Linux host has flushed without a LAYOUTCOMMIT.
-	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) error
+	// that a Linux host has flushed without a LAYOUTCOMMIT. The size for client must be at least minimumSize.
+	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) (minimumSize uint64, err error)
 	// HasUnfinishedWrites reports whether RefreshAttributes can change file without a new open for writing by a Linux host.
 	HasUnfinishedWrites(file object.FileID) bool
 	// RecordLockAttempt reports that a nonblocking LOCK was granted or denied. Linux flushes the file before each one.

@@ -152,11 +152,11 @@ func (f *fakeLayouts) ExtendFile(ctx context.Context, client clientstate.Key, fi
 	return err
 }
 
-func (f *fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object.FileID) error {
+func (f *fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object.FileID) (uint64, error) {
 	if f.refreshAttributes == nil {
-		return nil
+		return 0, nil
 	}
-	return f.refreshAttributes()
+	return 0, f.refreshAttributes()
 }
 
 func (f *fakeLayouts) RecordLockAttempt(clientstate.Key, object.FileID) {}

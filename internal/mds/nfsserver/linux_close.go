@@ -9,10 +9,19 @@ import (
 // NFS4ERR_DELAY could deadlock: it lasts until the stale layout ends, and Linux can defer that
 // layout's recall until the CLOSE succeeds. The next OPEN fetches the attributes.
 func (c *compound) selectCloseAttributes(mask nfs4.Bitmap, inode *namespace.Inode) nfs4.Bitmap {
-	following := c.operations[c.nextIndex+1:]
-	precedesClose := len(following) > 0 && following[0].opcode == nfs4.OpClose
-	if precedesClose && c.checkContentAccess(inode) != nil && c.isCachedByLinux(inode) {
+	if c.precedesClose() && c.checkContentAccess(inode) != nil && c.isCachedByLinux(inode) {
 		return mask.Subtract(contentAttributes)
 	}
 	return mask
+}
+
+func (c *compound) precedesClose() bool {
+	following := c.operations[c.nextIndex+1:]
+	return len(following) > 0 && following[0].opcode == nfs4.OpClose
+}
+
+// isOptionalForLinux reports whether the current GETATTR only updates the cache of a Linux host, so that it should
+// not wait for Layouts.RefreshAttributes. NFS4ERR_DELAY would delay a close, or make Linux repeat a SETXATTR.
+func (c *compound) isOptionalForLinux() bool {
+	return (c.precedesClose() || c.hasExecuted(nfs4.OpSetXattr)) && c.sessions.IsLinuxClient(c.client)
 }

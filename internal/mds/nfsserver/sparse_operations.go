@@ -34,7 +34,7 @@ func (c *compound) seekContent(args *nfs4.SeekArgs) (*nfs4.SeekResult, error) {
 		return nil, err
 	}
 	// The end of the file is a hole, so the size must cover the writes that Linux has not committed.
-	if err := c.layouts.RefreshAttributes(c.ctx, c.client, file); err != nil {
+	if _, err := c.layouts.RefreshAttributes(c.ctx, c.client, file); err != nil {
 		return nil, err
 	}
 	return c.layouts.SeekContent(c.newIOContext(), file, args.Offset, args.SeeksHole)

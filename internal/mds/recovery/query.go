@@ -2,30 +2,34 @@ package recovery
 
 import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
-// PlanStatusQuery returns a call that reports the durable status of a mirror
-// with all saved data, the source if possible. The file must have an intent. The
-// call is a fence at the writer's own epoch, so it refuses none of its writes.
-func (f *File) PlanStatusQuery() (query Fence, found bool) {
-	locations := f.locateAll(f.selectWitnessedMirrors())
-	if len(locations) == 0 {
-		return Fence{}, false
+// MayHaveUncommittedWrites reports whether a Linux host may have saved writes that the size and the change
+// attribute do not cover. That outlasts its intent until the size is recovered, because Linux can lose a layout commit.
+func (f *File) MayHaveUncommittedWrites() bool {
+	return f.Intent.SavesWithoutCommit ||
+		f.MayHaveSavedTail && f.findMirror(func(mirror *Mirror) bool { return mirror.LinuxWriteBoot != 0 }) != nil
+}
+
+// PlanStatusQueries returns a call that reports the durable status of each reachable mirror with all saved
+// data. A call is a fence at the epoch of the latest grant, so it refuses none of its holder's writes.
+func (f *File) PlanStatusQueries() (queries []Fence) {
+	for _, location := range f.locateAll(f.selectWitnessedMirrors()) {
+		queries = append(queries, Fence{
+			Fence: object.Fence{Object: location.Object, Epoch: f.GrantEpoch, Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate},
+			Store: location.Store, Boot: location.Boot,
+		})
 	}
-	location := locations[0]
-	return Fence{
-		Fence: object.Fence{Object: location.Object, Epoch: f.GrantEpoch, Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate},
-		Store: location.Store, Boot: location.Boot,
-	}, true
+	return queries
 }
 
 // IsSavedSizeUnknown reports whether a Linux host may have saved data beyond the recorded size, and the
 // mirrors that could tell are only expected back. A reader with the recorded size would later miss that data.
 func (f *File) IsSavedSizeUnknown() bool {
-	if !f.Intent.SavesWithoutCommit && !f.HasUndecidedWrites {
+	if !f.MayHaveUncommittedWrites() && !f.HasUndecidedWrites {
 		return false
 	}
 	f.ObserveServers()
-	// During the intent a status query tells the size, and afterwards only the choice of a source.
-	if f.HasIntent() && len(f.selectWitnessedMirrors()) > 0 {
+	// A status query tells the size, but after the release of a revoked intent only the choice of a source does.
+	if (f.HasIntent() || !f.HasUndecidedWrites) && len(f.selectWitnessedMirrors()) > 0 {
 		return false
 	}
 	return f.findMirror(func(mirror *Mirror) bool {

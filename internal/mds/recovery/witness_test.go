@@ -101,8 +101,7 @@ func TestConfirmedRestartDoesNotCoverAnEarlierOne(t *testing.T) {
 func TestSizeOfLinuxWritesIsNotTakenFromUnconfirmedMirror(t *testing.T) {
 	require.False(t, newFileAfterPowerLoss(t, 2, false).IsSavedSizeUnknown())
 	f := newFileAfterPowerLoss(t, 2, true)
-	_, found := f.PlanStatusQuery()
-	require.False(t, found)
+	require.Empty(t, f.PlanStatusQueries())
 	require.True(t, f.IsSavedSizeUnknown())
 	f.LoseClient(writer)
 	require.Equal(t, BlockedByServer, f.planPastFences().Blocker.Cause)

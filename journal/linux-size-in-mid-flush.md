@@ -1,0 +1,10 @@
+# A follower read zeros during a Linux flush
+
+- **Found by** the independent test of the Linux client. A FUSE reader got 1 to 8 MiB of zeros from a file to which Linux appended 4 MiB at a time.
+- **Cause:** a GETATTR, and the quota check, published a mirror's length while concurrent WRITEs below it were still missing.
+- **Fix:** a data server reports the length without its unstable writes, and other clients get the least such length of all mirrors. The writer
+  still gets the full length, in its reply only: that reply can arrive after its COMMIT, and Linux would then accept a smaller size.
+  The quota check publishes a flush in progress only once it reaches the limit. A data server that has not been upgraded reports no such length.
+- **Limit:** two overlapping flushes of one file look like a sparse write. The size then covers the synced one, as Linux's own LAYOUTCOMMIT does.
+- **Cost:** one more call to each mirror when a GETATTR finds growth, and one index lookup for each Linux WRITE. Neither was timed.
+- **Tests:** `TestOnlyTheWriterSeesTheSizeOfAnUnfinishedLinuxFlush`, and the script `linux/reader-of-growing-file-gets-zeros`.
