@@ -10,4 +10,4 @@ time was rejected: after a power loss of the whole cluster, it would count the t
 
 **Cost.** One small record a second for each offline server, until it is dead. A change of leader loses at most a second of the outage.
 
-**Test.** `mds/restart-postpones-rebuild` failed 3 of 3 runs of its author at 573aadc, and passes 1 of 1.
+**Test.** `mds/restart-postpones-rebuild` failed 1 of 1 runs at 573aadc, and passes 1 of 1.

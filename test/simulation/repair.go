@@ -143,4 +143,5 @@ var blockerNames = [...]string{
 	recovery.BlockedByDamage:   "blocked by damage",
 
 	recovery.BlockedByRevokedWrites: "blocked by revoked writes",
+	recovery.BlockedByFailedCopy:    "blocked by a failed copy",
 }

@@ -61,9 +61,18 @@ func (m *metadataServer) ChooseServer(placement recovery.Placement) (object.Stor
 	return 0, false
 }
 
-// IsOutOfSpace implements recovery.Environment.
-func (m *metadataServer) IsOutOfSpace() bool {
-	return slices.ContainsFunc(m.servers[:], func(view serverView) bool { return view.state == recovery.ServerUp && view.isFull })
+// ListStores implements recovery.Environment.
+func (m *metadataServer) ListStores() (ids []object.StoreID) {
+	for _, s := range m.stores {
+		ids = append(ids, s.id)
+	}
+	return ids
+}
+
+// RequestSpace implements recovery.Environment. No deletion frees space.
+func (m *metadataServer) RequestSpace(recovery.Shortage) bool {
+	m.checkShortage()
+	return false
 }
 
 // updateServer applies change, and notifies the file if the server's state differs afterwards.

@@ -26,7 +26,7 @@ var (
 	errCanceled  = errors.New("canceled")
 	errWrongBoot = errors.New("wrong boot or not admitted")
 	errNoSpace   = errors.New("no space")
-	errDamaged   = errors.New("damaged block")
+	errDamaged   = control.ErrDamaged
 )
 
 // blockSet has one bit for each block.

@@ -35,13 +35,15 @@ func (m *Manager) overlayPartialMirrors(ctx context.Context, salvage recovery.Sa
 	content = make([]byte, blockCount*object.BlockSize)
 	isWritten = make([]bool, len(content))
 	for _, location := range slices.Backward(salvage.Mirrors) {
-		reply, err := m.Registry.ReadWrittenRanges(ctx, location, salvage.Epoch, offset, blockCount)
+		reply, err := m.Registry.ReadSurvivingRanges(ctx, location, salvage.Epoch, offset, blockCount)
 		if err != nil {
 			return nil, nil, err
 		}
 		if reply.DamagedBlockCount > 0 {
 			// The reply omits writes at unknown offsets, which may have replaced those of older mirrors.
 			clear(isWritten)
+		} else if !location.IsPartial {
+			isWritten = slices.Repeat([]bool{true}, len(content)) // The reply omits only holes.
 		}
 		for _, extent := range reply.Extents {
 			start := extent.Offset - offset

@@ -18,8 +18,8 @@ type trashTable struct {
 	// mutex orders the replacements of retentionByDirectory. The lock of a directory orders the changes of its record.
 	mutex                sync.Mutex
 	retentionByDirectory atomic.Pointer[map[object.FileID]time.Duration]
-	// latestDataTime is at least the deletion time of every entry that is the only name of some data.
-	latestDataTime atomic.Int64
+	// addedBytes is the result of GetAddedTrashBytes.
+	addedBytes atomic.Uint64
 }
 
 func makeRetentionKey(directory object.FileID) []byte {
@@ -38,7 +38,7 @@ func (n *Namespace) loadTrash() error {
 	n.trash.retentionByDirectory.Store(&retentions)
 	oldest, listErr := n.ListOldestTrash(0, 1)
 	if len(oldest) > 0 {
-		n.trash.latestDataTime.Store(n.Now())
+		n.trash.addedBytes.Store(1 << 60)
 	}
 	return errors.Join(scanErr, decodeErr, listErr)
 }

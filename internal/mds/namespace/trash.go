@@ -105,8 +105,8 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 	}
 	if r.file.Type == TypeRegular {
 		r.file.trashCount++
-		if r.file.LinkCount == 1 && r.file.Size > 0 {
-			t.namespace.trash.latestDataTime.Store(now)
+		if r.file.LinkCount == 1 {
+			t.namespace.trash.addedBytes.Add(r.file.GetSpaceUsed())
 		}
 	} else if err := t.namespace.captureRecords(&entry); err != nil {
 		return err

@@ -56,5 +56,6 @@ func (n *Namespace) listTrashIndex(prefix string, startTime, endTime int64, limi
 	return keys, err
 }
 
-// GetLatestTrashDataTime returns about the latest time at which data entered the trash, or 0 if none has.
-func (n *Namespace) GetLatestTrashDataTime() int64 { return n.trash.latestDataTime.Load() }
+// GetAddedTrashBytes returns a sum that grows by the space of each file that enters the trash with its last name.
+// It starts above the capacity of any server if the trash is not empty at the start of the term, and otherwise at 0.
+func (n *Namespace) GetAddedTrashBytes() uint64 { return n.trash.addedBytes.Load() }

@@ -146,6 +146,8 @@ func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
 	case recovery.BlockedByRevokedWrites:
 		return fmt.Sprintf("the remaining mirror on data server %q has unsaved writes of a revoked client; see mirrorfs accept-unsaved",
 			b.Registry.GetView(blocker.Store).Name)
+	case recovery.BlockedByFailedCopy:
+		return fmt.Sprintf("copies to data server %q keep failing; the metadata server logs the error", b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoTarget:
 		return "no data server can take another mirror"
 	}

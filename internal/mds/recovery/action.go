@@ -98,6 +98,8 @@ const (
 	// BlockedByRevokedWrites means that the repair needs the mirror on Blocker.Store,
 	// which has writes of a revoked writer. It waits for AcceptRevokedWrites.
 	BlockedByRevokedWrites
+	// BlockedByFailedCopy means that the copies to Blocker.Store keep failing, and no other server can take its mirror.
+	BlockedByFailedCopy
 )
 
 // Blocker names what a repair or a verification waits for.

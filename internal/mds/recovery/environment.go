@@ -69,8 +69,9 @@ type Environment interface {
 	GetClockSample(object.StoreID) *ClockSample
 	// ChooseServer returns a writable server that is not draining, if there is one.
 	ChooseServer(Placement) (object.StoreID, bool)
-	// IsOutOfSpace reports whether a lack of space, not an outage, limits ChooseServer.
-	IsOutOfSpace() bool
+	ListStores() []object.StoreID
+	// RequestSpace reports whether deletions can end shortage, so that its writer should wait.
+	RequestSpace(Shortage) bool
 	// GetRegistryVersion returns a number that grows whenever a Server changes.
 	GetRegistryVersion() uint64
 }

@@ -138,6 +138,14 @@ type File struct {
 	notBefore time.Time
 	// stalledVersion is the registry version at which the repair ran out of work, or zero.
 	stalledVersion uint64
+	// missingTarget is the placement for which the stalled repair found no server, or nil.
+	missingTarget *Placement
+	// hasPauseFailed means that the latest copy since the latest grant has failed.
+	hasPauseFailed bool
+	// hasOverlayMetDamage means that a damaged block has failed a CopyWrittenRanges.
+	hasOverlayMetDamage bool
+	// suspensionEnd is zero unless a target is suspended; see copyfailure.go.
+	suspensionEnd time.Time
 }
 
 // round is one attempt to fence, compare and copy. All its fences share an epoch.
@@ -150,6 +158,8 @@ type round struct {
 	hasSource bool
 	// hasNoSource means that the latest Plan waits for a mirror with all saved data.
 	hasNoSource bool
+	// hasFailedOverlay means that the composite cannot be written over its first mirror.
+	hasFailedOverlay bool
 	// isPauseOver means that a waiting writer may be granted a layout.
 	isPauseOver bool
 }
@@ -305,7 +315,8 @@ func (f *File) chooseServer(peers []*Mirror, avoided []object.StoreID) (object.S
 }
 
 func (f *File) makePlacement(peers []*Mirror, avoided []object.StoreID) Placement {
-	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.getRequiredBytes()}
+	isLeavingFullServer := f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && f.isOnFullServer(mirror) }) != nil
+	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.getRequiredBytes(isLeavingFullServer)}
 	if source := f.findMirrorBySerial(f.Source); source != nil && source.isFenced() {
 		placement.Length = source.round.status.Length
 	}

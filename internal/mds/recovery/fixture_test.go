@@ -40,6 +40,7 @@ type fixture struct {
 	isClockUnknown  bool
 	clockLag        time.Duration
 	sentFences      []Fence
+	shortages       []Shortage
 }
 
 func newFixture(t *testing.T, mirrorCount uint32) *fixture {
@@ -53,8 +54,15 @@ func newFixture(t *testing.T, mirrorCount uint32) *fixture {
 
 func (f *fixture) Now() time.Time                        { return f.now }
 func (f *fixture) GetServer(store object.StoreID) Server { return f.servers[store] }
-func (f *fixture) IsOutOfSpace() bool                    { return false }
-func (f *fixture) GetRegistryVersion() uint64            { return f.registryVersion }
+func (f *fixture) ListStores() []object.StoreID {
+	return []object.StoreID{storeA, storeB, storeC, storeD}
+}
+func (f *fixture) GetRegistryVersion() uint64 { return f.registryVersion }
+
+func (f *fixture) RequestSpace(shortage Shortage) bool {
+	f.shortages = append(f.shortages, shortage)
+	return false
+}
 
 func (f *fixture) AllocateEpoch() object.Epoch {
 	f.lastEpoch++

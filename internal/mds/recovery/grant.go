@@ -97,7 +97,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	f.consumeReservation(intent)
 	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteInterval), time.Time{}, stalledVersion
-	f.isPauseOptional = f.Evidence != 0
+	f.isPauseOptional, f.hasPauseFailed = f.Evidence != 0, false
 	f.markChanged()
 	return f.DescribeGrant(), nil
 }
@@ -134,13 +134,6 @@ func (f *File) PlaceMirrors() bool {
 	return true
 }
 
-func (f *File) explainShortage() error {
-	if f.environment.IsOutOfSpace() {
-		return ErrNoSpace
-	}
-	return ErrMustWait
-}
-
 // isDegraded reports whether a writer would fail or be slow on mirror.
 func (f *File) isDegraded(mirror *Mirror) bool {
 	server := f.getServer(mirror)
@@ -159,10 +152,16 @@ func (f *File) replaceUnusableMirrors() error {
 				f.addEvidence(EvidenceServerFailure, mirror.Store)
 			}
 		case f.isDegraded(mirror):
-			if !f.markLeaving(mirror, f.avoided) && server.IsFull && f.Evidence == 0 {
-				return f.explainShortage()
+			if !f.markLeaving(mirror, f.avoided) && server.IsFull && len(f.avoided) > 0 {
+				f.markLeaving(mirror, nil)
 			}
 		}
+	}
+	if full := f.findMirror(f.isOnFullServer); full != nil && f.Evidence == 0 {
+		if !f.canOmitFullMirrors(f.selectMirrors((*Mirror).ReceivesWrites)) {
+			return f.explainShortage()
+		}
+		f.addEvidence(EvidenceRelocation, full.Store)
 	}
 	return nil
 }

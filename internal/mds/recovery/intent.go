@@ -237,7 +237,7 @@ func (f *File) RecordRecallAnswer(client clientstate.Key) {
 // file. Its result applies unless it leaves the holder revoked.
 func (f *File) planRecall() Action {
 	now := f.environment.Now()
-	hasRepairWork := f.Evidence != 0 && f.stalledVersion != f.environment.GetRegistryVersion()
+	hasRepairWork := f.Evidence != 0 && !f.isStalled()
 	if f.holder != holderRecalled && !hasRepairWork && !f.hasConflictingWaiter() {
 		return Action{}
 	}

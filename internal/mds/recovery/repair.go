@@ -15,6 +15,9 @@ const slowDiskPauseDivisor = 8
 // planRepair takes a file with evidence through fence, release, source choice,
 // copy and comparison. An unreachable target is kept, so its progress survives a restart.
 func (f *File) planRepair() Action {
+	if f.isSuspensionOver() {
+		f.resumeTargets()
+	}
 	if f.hasNewBlockSource() {
 		f.resetRound()
 	}
@@ -27,6 +30,7 @@ func (f *File) planRepair() Action {
 	if f.HasIntent() && !f.releaseRevokedIntent() {
 		return Action{Blocker: Blocker{Cause: BlockedByNoSource}}
 	}
+	f.dropTargetsOnFullServers()
 	if !f.round.hasSource {
 		f.adoptCandidate()
 		if action := f.establishSource(); !f.round.hasSource {
@@ -40,7 +44,6 @@ func (f *File) planRepair() Action {
 		}
 	}
 
-	f.dropTargetsOnFullServers()
 	source := f.findMirrorBySerial(f.Source)
 	var identical, targets []*Mirror
 	for _, mirror := range f.selectMirrors((*Mirror).isFenced) {
@@ -52,7 +55,7 @@ func (f *File) planRepair() Action {
 		case !f.isRetained(mirror):
 		case isIdentical || mirror.round.isExhausted:
 			identical = append(identical, mirror)
-		case f.getServer(mirror).isWritable():
+		case f.getServer(mirror).isWritable() && !mirror.isSuspended():
 			targets = append(targets, mirror)
 		}
 	}
@@ -61,21 +64,28 @@ func (f *File) planRepair() Action {
 	peers := slices.Concat(identical, targets)
 	switch count := int(f.MirrorCount); {
 	case len(identical) >= count && source.isDamaged():
-		return f.stall(BlockedByDamage)
+		return f.stall(Blocker{Cause: BlockedByDamage})
+	case len(identical) >= count && f.hasWaitingWriter() && f.canOmitFullMirrors(identical[:count]):
+		// The writer can continue without the full mirror only during a repair.
+		return f.stall(Blocker{Cause: BlockedByNoTarget})
 	case len(identical) >= count:
 		f.completeRepair(identical[:count])
 		return Action{}
-	case f.countDomains(peers) < count && (f.addMirror(CoverageEmpty, peers) || f.keepLeavingMirror()):
+	case f.countDomains(peers) < count && (f.addTarget(peers) || f.keepLeavingMirror()):
 		return f.planRepair()
 	case len(targets) == 0:
-		return f.stall(BlockedByNoTarget)
+		action := f.stall(f.explainMissingTarget())
+		if action.Blocker.Cause == BlockedByNoTarget {
+			f.missingTarget = new(f.makePlacement(peers, nil))
+		}
+		return action
 	}
 	// A target outside the layout never catches up with a steady writer, and it can join only
 	// once two mirrors are complete. A partial mirror is therefore finished even if it must leave.
 	if f.CountAvailableCopies() < MinimumMirrorCount && !slices.ContainsFunc(targets, (*Mirror).canJoinLayout) {
 		targets = append(targets, f.selectMirrors(func(mirror *Mirror) bool {
 			return mirror.Coverage == CoveragePartial && mirror.canJoinLayout() && mirror.isFenced() &&
-				!mirror.round.isExhausted && f.getServer(mirror).isWritable()
+				!mirror.round.isExhausted && !mirror.isSuspended() && f.getServer(mirror).isWritable()
 		})...)
 	}
 	return f.planTargetCopy(source, targets)
@@ -89,6 +99,18 @@ func (f *File) hasNewBlockSource() bool {
 	}) != nil
 }
 
+// addTarget adds a copy target outside the failure domains of peers, unless too many have failed.
+func (f *File) addTarget(peers []*Mirror) bool {
+	return len(f.selectMirrors((*Mirror).isSuspended)) < maxSuspendedCount && f.addMirror(CoverageEmpty, peers)
+}
+
+func (f *File) explainMissingTarget() Blocker {
+	if suspended := f.findMirror((*Mirror).isSuspended); suspended != nil {
+		return blockOnFailedCopy(suspended)
+	}
+	return Blocker{Cause: BlockedByNoTarget}
+}
+
 // keepLeavingMirror cancels one replacement, for which no server is left.
 func (f *File) keepLeavingMirror() bool {
 	mirror := f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && mirror.isFenced() })
@@ -100,10 +122,22 @@ func (f *File) keepLeavingMirror() bool {
 }
 
 // stall ends the pause of a repair that can do no more until a server changes.
-func (f *File) stall(cause BlockerCause) Action {
+func (f *File) stall(blocker Blocker) Action {
 	f.round.isPauseOver = true
-	f.stalledVersion = f.environment.GetRegistryVersion()
-	return Action{Blocker: Blocker{Cause: cause}}
+	f.stalledVersion, f.missingTarget = f.environment.GetRegistryVersion(), nil
+	return Action{Blocker: blocker}
+}
+
+// isStalled reports whether the cause of the latest stall persists. The registry version does not cover free space.
+func (f *File) isStalled() bool {
+	if f.stalledVersion != f.environment.GetRegistryVersion() || f.isSuspensionOver() {
+		return false
+	}
+	if f.missingTarget == nil || f.missingTarget.RequiredBytes == 0 {
+		return true
+	}
+	_, hasTarget := f.environment.ChooseServer(*f.missingTarget)
+	return !hasTarget
 }
 
 // planTargetCopy copies to the target that should be closest to the source. A
@@ -116,7 +150,11 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 	}
 	target := targets[max(0, slices.IndexFunc(targets, isFormerMirror))]
 	if !f.hasWaitingWriter() || !f.canGrantDegraded() || slices.ContainsFunc(targets, f.lacksRoomForWriter) {
-		return f.planCopy(object.CopyDifferences, source, target)
+		return f.planCopy(object.CopyDifferences, f.chooseCopySource(source, target), target)
+	}
+	if f.hasPauseFailed {
+		f.round.isPauseOver = true
+		return Action{}
 	}
 	if target.round.copyCount > 0 {
 		target = slices.MinFunc(targets, func(a, b *Mirror) int { return cmp.Compare(a.round.copyCount, b.round.copyCount) })
@@ -131,7 +169,7 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 		}
 		target = joining[0]
 	}
-	action := f.planCopy(object.CopyDifferences, source, target)
+	action := f.planCopy(object.CopyDifferences, f.chooseCopySource(source, target), target)
 	action.Copy.Budget /= time.Duration(len(targets))
 	if f.findMirror(func(mirror *Mirror) bool {
 		return mirror.ReceivesWrites() && !mirror.isFenced() && f.getServer(mirror).IsSlow
@@ -182,22 +220,18 @@ func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 	if started.Epoch != f.round.epoch {
 		return
 	}
-	if err != nil || reply.Source != source.round.status {
-		f.resetRound()
-		f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
+	isDifferent := started.Mode == object.CopyDifferences && !source.isDamaged() && !reply.Target.HasSameContent(reply.Source)
+	if err != nil || reply.Source != source.round.status || reply.IsFinished && isDifferent {
+		f.recordCopyFailure(started, target, err)
 		return
 	}
+	target.failures, f.hasPauseFailed = copyFailures{}, false
 	target.round.status = reply.Target
 	target.round.copyCount++
 	switch {
 	case !reply.IsFinished:
-	case started.Mode == object.CopyDifferences && source.isDamaged():
-		target.round.isExhausted = true
 	case started.Mode == object.CopyDifferences:
-		if !reply.Target.HasSameContent(reply.Source) {
-			f.resetRound()
-			f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
-		}
+		target.round.isExhausted = source.isDamaged()
 	case target.Until == 0:
 		source.round.hasHealed = true
 	default:
@@ -217,6 +251,10 @@ func (f *File) completeRepair(kept []*Mirror) {
 	if f.findMirrorBySerial(f.Source) == nil {
 		f.Source = f.Mirrors[0].Serial
 	}
+	for index := range f.Mirrors {
+		f.Mirrors[index].failures = copyFailures{}
+	}
+	f.suspensionEnd, f.missingTarget, f.hasOverlayMetDamage = time.Time{}, nil, false
 	f.recordEvent(Event{Kind: EventVerified, Value: status.Length})
 	f.effects.IsRepairComplete = true
 	// Readers may have cached unsaved bytes from a mirror that was overwritten or dropped.

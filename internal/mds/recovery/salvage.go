@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -20,6 +21,7 @@ type Salvage struct {
 	Epoch object.Epoch
 	// Mirrors are partial, the newest first. Together they have received every write
 	// since the oldest joined, so the first to which a byte was written has its latest value.
+	// The last may instead be a replaced mirror, which has all other bytes.
 	Mirrors []Location
 	// MissingError is the result of a read of any other byte: ErrMustWait or ErrDataLost.
 	MissingError error
@@ -30,6 +32,12 @@ func (f *File) PlanSalvage() Salvage {
 	salvage := Salvage{Epoch: f.round.epoch, MissingError: ErrMustWait}
 	if f.isDataLost() {
 		salvage.MissingError = ErrDataLost
+	}
+	if parts := f.findReadableComposite(); parts != nil {
+		for _, part := range slices.Backward(parts) {
+			salvage.Mirrors = append(salvage.Mirrors, f.Locate(part))
+		}
+		return salvage
 	}
 	for newer := (*Mirror)(nil); f.round.hasNoSource; {
 		newer = f.findMirror(func(mirror *Mirror) bool {

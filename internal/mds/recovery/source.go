@@ -12,12 +12,16 @@ import (
 func (f *File) establishSource() Action {
 	candidates := f.selectMirrors(func(mirror *Mirror) bool { return mirror.canSupplyData() && mirror.IsComplete() })
 	if len(candidates) == 0 {
-		return f.planComposite((*Mirror).canSupplyData)
+		action := f.planComposite((*Mirror).canSupplyData)
+		if action.Blocker.Cause == BlockedByNoTarget {
+			return f.stall(action.Blocker) // A waiting writer lacks space.
+		}
+		return action
 	}
 	f.confirmAdoptedWrites(candidates)
 	source := slices.MaxFunc(candidates, f.compareSources)
 	if source.isDamaged() {
-		if action := f.planHealing(source, candidates); action.Kind == ActionCopy {
+		if action := f.planHealing(source, candidates); action.Kind != ActionNone {
 			return action
 		}
 		// A complete mirror that could not supply a block ends before it, so the block was never saved.
@@ -88,7 +92,7 @@ func (f *File) compareSources(a, b *Mirror) int {
 // else from a composite of undamaged mirrors.
 func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
 	blockSources := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
-	if len(blockSources) > 0 {
+	if len(blockSources) > 0 && !source.isSuspended() {
 		return f.planCopy(object.CopyDamagedBlocks, slices.MaxFunc(blockSources, f.compareSources), source)
 	}
 	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
@@ -126,46 +130,13 @@ func (f *File) planRollbackCheck(source *Mirror, isCompared bool) (action Action
 			if other.IsSuspect {
 				f.recordUncomparedSource(other)
 			}
+			if source.isSuspended() {
+				return Action{Blocker: blockOnFailedCopy(source)}, true
+			}
 			return f.planCopy(object.CopyWrittenRanges, other, source), true
 		}
 	}
 	return Action{}, false
-}
-
-// planComposite rebuilds a complete mirror from usable mirrors, none of which is
-// complete: it writes the partial mirrors, oldest first, over the newest replaced
-// mirror. It starts only if their coverage reaches the present without a gap.
-// A part that may hide a rollback is used only once no complete
-// mirror is expected back.
-func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
-	blocked := Action{Blocker: Blocker{Cause: BlockedByNoSource}}
-	bases := f.selectMirrors(func(mirror *Mirror) bool { return isUsable(mirror) && mirror.Coverage == CoverageFull })
-	if len(bases) == 0 {
-		return blocked
-	}
-	base := slices.MaxFunc(bases, func(a, b *Mirror) int { return cmp.Compare(a.Until, b.Until) })
-	var first, last *Mirror
-	mayHideRollback := base.mayHideRollback()
-	for covered := base.Until; covered != 0; {
-		next := f.findMirror(func(mirror *Mirror) bool {
-			return isUsable(mirror) && mirror.Coverage == CoveragePartial &&
-				mirror.From <= covered && (mirror.Until == 0 || mirror.Until > covered)
-		})
-		if next == nil {
-			return blocked
-		}
-		first = cmp.Or(first, next)
-		covered = next.Until
-		mayHideRollback = mayHideRollback || next.mayHideRollback()
-		last = next
-	}
-	if awaited := f.findAwaitedMirror(); mayHideRollback && awaited != nil {
-		return blockOnServer(awaited)
-	}
-	if last.IsSuspect {
-		f.recordUncomparedSource(last)
-	}
-	return f.planCopy(object.CopyWrittenRanges, first, base)
 }
 
 // findAwaitedMirror returns a complete mirror whose server is expected back, or nil.

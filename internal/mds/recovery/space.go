@@ -8,8 +8,8 @@ const writerReserveBytes = 1 << 30
 // getRequiredBytes returns the free space that the server of a new mirror must have. A file
 // that leaves a full server needs room to grow by half. Each move is then half larger than
 // the previous one, so all moves of a mirror copy at most 3 times the file's final size.
-func (f *File) getRequiredBytes() uint64 {
-	if f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && f.getServer(mirror).IsFull }) != nil {
+func (f *File) getRequiredBytes(isLeavingFullServer bool) uint64 {
+	if isLeavingFullServer {
 		return f.dataBytes + f.dataBytes/2
 	}
 	return f.dataBytes

@@ -54,19 +54,3 @@ const placementWeight = 64
 func (s *server) getPlacementCost() float64 {
 	return float64(s.recentPlacementCount.Load()+placementWeight) / float64(s.view.Load().Health.FreeBytes+1)
 }
-
-// IsOutOfSpace implements recovery.Environment.
-func (r *Registry) IsOutOfSpace() bool {
-	return !r.hasServerInState(recovery.ServerConnecting) && slices.ContainsFunc(r.servers.Load().list, func(s *server) bool {
-		view := s.view.Load()
-		return view.State == recovery.ServerUp && view.IsFull
-	}) && !r.requestSpace()
-}
-
-// SetSpaceSource makes IsOutOfSpace call request, which must not block. It reports whether space may yet be freed.
-func (r *Registry) SetSpaceSource(request func() bool) { r.spaceSource.Store(&request) }
-
-func (r *Registry) requestSpace() bool {
-	request := r.spaceSource.Load()
-	return request != nil && (*request)()
-}

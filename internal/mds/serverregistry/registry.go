@@ -61,7 +61,7 @@ type Registry struct {
 
 	medianSyncLatency atomic.Int64
 	watermark         atomic.Uint64
-	spaceSource       atomic.Pointer[func() bool]
+	spaceSource       atomic.Pointer[func(recovery.Shortage) bool]
 }
 
 type serverSet struct {

@@ -147,6 +147,7 @@ type server struct {
 	announcements   chan struct{}
 	fences          chan *pendingFence
 	deletions       deletionQueue
+	released        releasedSpace
 
 	mutex      sync.Mutex
 	record     serverRecord

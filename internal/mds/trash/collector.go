@@ -11,6 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -36,19 +37,22 @@ type Config struct {
 // Collector purges the trash for one leadership term.
 type Collector struct {
 	Config
-	// cursorByStore is the deletion time up to which no entry has data on a store. Only Run uses it.
-	cursorByStore map[object.StoreID]int64
 
-	isSpaceRequested atomic.Bool
-	// emptiedTime is the Namespace.GetLatestTrashDataTime up to which all data has been purged.
-	emptiedTime atomic.Int64
-	// purgeTime is when the latest purge for space released a file, or nil.
-	purgeTime atomic.Pointer[time.Time]
+	// shortages holds the requests of waiting writers.
+	shortages chan recovery.Shortage
+	census    atomic.Pointer[census]
+
+	// Only Run uses the remaining fields. cursorByStore is the deletion time up to which no entry has data on a store.
+	cursorByStore      map[object.StoreID]int64
+	previousAddedBytes uint64
+	// hasReleasedFile describes the latest purge for space.
+	hasReleasedFile bool
 }
 
-// NewCollector returns a Collector that makes writers wait instead of fail while the trash holds data.
+// NewCollector returns a Collector that makes writers wait instead of fail while the trash holds the space that they lack.
 func NewCollector(config Config) *Collector {
-	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}}
+	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, shortages: make(chan recovery.Shortage, maxShortageCount)}
+	c.census.Store(&census{})
 	config.Registry.SetSpaceSource(c.requestSpace)
 	return c
 }

@@ -19,38 +19,22 @@ const (
 	goalFreePercent = 15
 	// reportDelay is the time in which a deletion reaches a data server and shows in its free space.
 	reportDelay = 2 * time.Second
-	// cleaningDelay is how long after a purge a full server may still be rewriting its segments.
-	cleaningDelay = 5 * time.Second
-
-	// anyStore stands for all servers, on behalf of a writer that has found no space.
-	anyStore object.StoreID = 0
 )
 
-// requestSpace is called instead of returning ENOSPC. It reports whether the writer should wait.
-func (c *Collector) requestSpace() bool {
-	hasData := c.Namespace.GetLatestTrashDataTime() != c.emptiedTime.Load()
-	c.isSpaceRequested.Store(true)
-	purgeTime := c.purgeTime.Load()
-	return hasData || purgeTime != nil && time.Since(*purgeTime) < cleaningDelay
-}
-
-// findDeficits returns the bytes to free on each server.
-func (c *Collector) findDeficits() map[object.StoreID]int64 {
+// findDeficits returns the bytes to free on each server, given those that waiting writers lack.
+func (c *Collector) findDeficits(writerDeficitByStore map[object.StoreID]uint64) map[object.StoreID]int64 {
 	deficitByStore := map[object.StoreID]int64{}
-	isRequested := c.isSpaceRequested.Swap(false)
 	for _, view := range c.Registry.ListViews() {
-		if view.State != recovery.ServerUp || view.IsDraining {
-			continue
-		}
 		// The capacity can include what other programs use of the disk, which no purge frees.
 		freeBytes := int64(view.Health.FreeBytes)
 		percentBytes := (freeBytes + int64(view.Health.LiveBytes)) / 100
-		if freeBytes < minFreePercent*percentBytes {
+		if view.State == recovery.ServerUp && !view.IsDraining && freeBytes < minFreePercent*percentBytes {
 			deficitByStore[view.Store] = goalFreePercent*percentBytes - freeBytes
 		}
-		// A large file can lack a new server although only its own is short of space.
-		if isRequested {
-			deficitByStore[anyStore] += percentBytes * (goalFreePercent - minFreePercent) / recovery.MinimumMirrorCount
+		if missingBytes, isRequested := writerDeficitByStore[view.Store]; isRequested {
+			// The margin covers the dead blocks that the server does not report as free.
+			deficitByStore[view.Store] = max(deficitByStore[view.Store], int64(missingBytes)+percentBytes*(goalFreePercent-minFreePercent))
+			c.cursorByStore[view.Store] = 0 // A repair may have moved older entries to the server.
 		}
 	}
 	return deficitByStore
@@ -58,9 +42,12 @@ func (c *Collector) findDeficits() map[object.StoreID]int64 {
 
 // freeSpace purges the oldest files that have data on a server with a deficit.
 func (c *Collector) freeSpace(ctx context.Context) error {
-	deficitByStore := c.findDeficits()
-	dataTime := c.Namespace.GetLatestTrashDataTime()
-	previousPurgeTime := c.purgeTime.Load()
+	writerDeficitByStore, err := c.findWriterDeficits(ctx)
+	if err != nil {
+		return err
+	}
+	deficitByStore := c.findDeficits(writerDeficitByStore)
+	c.hasReleasedFile = false
 	// An entry appears shortly after its deletion time, so the cursors stay behind the present.
 	completeTime := time.Now().Add(-time.Second).UnixNano()
 	position := int64(math.MaxInt64)
@@ -83,14 +70,11 @@ func (c *Collector) freeSpace(ctx context.Context) error {
 			c.cursorByStore[store] = max(c.cursorByStore[store], min(position, completeTime))
 		}
 	}
-	if _, isUnsatisfied := deficitByStore[anyStore]; isUnsatisfied && dataTime <= completeTime {
-		c.emptiedTime.Store(dataTime)
-	}
-	if c.purgeTime.Load() != previousPurgeTime {
+	if c.hasReleasedFile {
 		c.Logger.Warn("purged the oldest files of the trash before the end of their retention, because space is short")
 		contexttime.Sleep(ctx, reportDelay)
 		// A request from before the report says nothing about what is still missing.
-		c.isSpaceRequested.Store(false)
+		c.takeShortages()
 	}
 	return nil
 }
@@ -101,7 +85,7 @@ func (c *Collector) purgeIfNeeded(entry *namespace.TrashEntry, deficitByStore ma
 	if err != nil || len(file.Record.Mirrors) == 0 {
 		return err
 	}
-	stores := []object.StoreID{anyStore}
+	var stores []object.StoreID
 	for _, mirror := range file.Record.Mirrors {
 		stores = append(stores, mirror.Store)
 	}
@@ -115,9 +99,11 @@ func (c *Collector) purgeIfNeeded(entry *namespace.TrashEntry, deficitByStore ma
 	if isReleased, err := c.PurgeEntry(entry); !isReleased {
 		return err
 	}
-	c.purgeTime.Store(new(time.Now()))
+	c.hasReleasedFile = true
+	byteCount := max(entry.Inode.GetSpaceUsed(), object.BlockSize)
 	for _, store := range stores {
-		deficitByStore[store] -= int64(max(entry.Inode.Size, file.Record.Length, object.BlockSize))
+		c.Registry.RecordReleasedSpace(store, byteCount)
+		deficitByStore[store] -= int64(byteCount)
 		if deficitByStore[store] <= 0 {
 			delete(deficitByStore, store)
 		}

@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Invariant: an outage is never a lack of space. A writer gets ErrNoSpace only if it could not
+// write even with every server that is expected back, and only servers that it lacks are asked for space.
+
+// minimumDeficitBytes is the free space below which a data server is full.
+const minimumDeficitBytes = 1 << 20
+
+// Deficit is the space that one server must gain before a file can use it.
+type Deficit struct {
+	Store  object.StoreID
+	Server Server
+	Bytes  uint64
+}
+
+// Shortage describes a file that can be written once the Deficits of DomainCount failure domains are covered.
+type Shortage struct {
+	DomainCount int
+	Deficits    []Deficit
+}
+
+// SelectDeficits returns the smallest of the deficits that can be covered, one for each missing
+// failure domain. It returns nil if too few can.
+func (s Shortage) SelectDeficits(canCover func(Deficit) bool) (selected []Deficit) {
+	for _, deficit := range slices.SortedStableFunc(slices.Values(s.Deficits), func(a, b Deficit) int { return cmp.Compare(a.Bytes, b.Bytes) }) {
+		if !canCover(deficit) || slices.ContainsFunc(selected, func(other Deficit) bool { return other.Server.SharesDomain(deficit.Server) }) {
+			continue
+		}
+		if selected = append(selected, deficit); len(selected) == s.DomainCount {
+			return selected
+		}
+	}
+	return nil
+}
+
+// explainShortage returns the refusal for a writer whose layout cannot be formed.
+func (f *File) explainShortage() error {
+	shortage := f.measureShortage()
+	isLackOfSpace := shortage.DomainCount > 0 && shortage.SelectDeficits(func(Deficit) bool { return true }) != nil
+	if isLackOfSpace && !f.environment.RequestSpace(shortage) {
+		return ErrNoSpace
+	}
+	return ErrMustWait
+}
+
+func (f *File) measureShortage() Shortage {
+	hasOutage := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerDown }) != nil
+	// A damaged source cannot be copied in full, so no other server can replace its own.
+	if source := f.findMirrorBySerial(f.Source); f.round.hasSource && source.isDamaged() && !hasOutage {
+		if _, hasComplete := f.selectWriteMirrors(); !hasComplete {
+			return Shortage{DomainCount: 1, Deficits: []Deficit{{Store: source.Store, Server: f.getServer(source), Bytes: minimumDeficitBytes}}}
+		}
+	}
+	var usable []Server
+	var deficits []Deficit
+	for _, store := range f.environment.ListStores() {
+		server := f.environment.GetServer(store)
+		if server.State == ServerDead || server.IsDraining && f.findMirrorOnStore(store) == nil {
+			continue
+		}
+		if missingBytes := f.measureDeficit(store, server); missingBytes == 0 {
+			if !slices.ContainsFunc(usable, server.SharesDomain) {
+				usable = append(usable, server)
+			}
+		} else if server.State == ServerUp {
+			deficits = append(deficits, Deficit{Store: store, Server: server, Bytes: missingBytes})
+		}
+	}
+	deficits = slices.DeleteFunc(deficits, func(deficit Deficit) bool { return slices.ContainsFunc(usable, deficit.Server.SharesDomain) })
+	return Shortage{DomainCount: MinimumMirrorCount - len(usable), Deficits: deficits}
+}
+
+// measureDeficit returns the bytes that server lacks for the file's writer, by its latest report.
+func (f *File) measureDeficit(store object.StoreID, server Server) (missingBytes uint64) {
+	if f.findMirrorOnStore(store) == nil && (server.IsFull || server.FreeBytes != 0) {
+		requiredBytes := f.getRequiredBytes(f.findMirror(f.isOnFullServer) != nil)
+		missingBytes = requiredBytes - min(requiredBytes, server.FreeBytes)
+	}
+	if server.IsFull {
+		return max(missingBytes, minimumDeficitBytes)
+	}
+	return missingBytes
+}
+
+func (f *File) isOnFullServer(mirror *Mirror) bool { return f.getServer(mirror).IsFull }
+
+// canOmitFullMirrors reports whether some of mirrors are on full servers, and the others suffice for a layout.
+func (f *File) canOmitFullMirrors(mirrors []*Mirror) bool {
+	writable := slices.DeleteFunc(slices.Clone(mirrors), f.isOnFullServer)
+	return len(writable) < len(mirrors) && f.countDomains(writable) >= MinimumMirrorCount
+}

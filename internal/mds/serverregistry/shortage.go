@@ -1,0 +1,77 @@
+package serverregistry
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// releaseSeconds is the time in which a deletion reaches a server, is cleaned, and shows in its free space.
+const releaseSeconds = 6
+
+// releasedSpace sums the bytes of one server's recent deletions, for each second.
+type releasedSpace struct {
+	mutex   sync.Mutex
+	buckets [releaseSeconds]struct {
+		unixSeconds int64
+		byteCount   uint64
+	}
+}
+
+func (r *releasedSpace) addBytes(now time.Time, byteCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	bucket := &r.buckets[now.Unix()%releaseSeconds]
+	if bucket.unixSeconds != now.Unix() {
+		bucket.unixSeconds, bucket.byteCount = now.Unix(), 0
+	}
+	bucket.byteCount += byteCount
+}
+
+func (r *releasedSpace) sumBytes(now time.Time) (byteCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, bucket := range r.buckets {
+		if age := now.Unix() - bucket.unixSeconds; age >= 0 && age < releaseSeconds {
+			byteCount += bucket.byteCount
+		}
+	}
+	return byteCount
+}
+
+// RecordReleasedSpace makes writers that lack byteCount bytes on store wait for a deletion that is under way.
+func (r *Registry) RecordReleasedSpace(store object.StoreID, byteCount uint64) {
+	if s := r.findServer(store); s != nil {
+		s.released.addBytes(time.Now(), byteCount)
+	}
+}
+
+// SetSpaceSource makes RequestSpace pass request the deficits that no recent deletion covers. request must not block.
+func (r *Registry) SetSpaceSource(request func(recovery.Shortage) bool) {
+	r.spaceSource.Store(&request)
+}
+
+// RequestSpace implements recovery.Environment.
+func (r *Registry) RequestSpace(shortage recovery.Shortage) bool {
+	shortage.Deficits = slices.Clone(shortage.Deficits)
+	for index := range shortage.Deficits {
+		deficit := &shortage.Deficits[index]
+		deficit.Bytes -= min(deficit.Bytes, r.findServer(deficit.Store).released.sumBytes(time.Now()))
+	}
+	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes == 0 }) != nil {
+		return true
+	}
+	request := r.spaceSource.Load()
+	return request != nil && (*request)(shortage)
+}
+
+// ListStores implements recovery.Environment.
+func (r *Registry) ListStores() (stores []object.StoreID) {
+	for _, s := range r.servers.Load().list {
+		stores = append(stores, s.view.Load().Store)
+	}
+	return stores
+}

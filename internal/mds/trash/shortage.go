@@ -1,0 +1,111 @@
+package trash
+
+import (
+	"context"
+	"errors"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Invariant: a writer causes a purge only on the servers that it lacks, and only if the purge can let it continue.
+
+const (
+	// censusLifetime bounds the error of a census from repairs, which move mirrors, and from open files, which grow.
+	censusLifetime = time.Minute
+	// maxShortageCount limits the requests of one check. Every waiting writer repeats its own.
+	maxShortageCount = 64
+)
+
+// census holds the bytes that a purge of the whole trash would free on each server.
+type census struct {
+	bytesByStore map[object.StoreID]uint64
+	// addedBytes is a result of Namespace.GetAddedTrashBytes that bytesByStore accounts for.
+	addedBytes uint64
+	time       time.Time
+}
+
+// requestSpace is called instead of returning ENOSPC. It reports whether the writer should wait.
+func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
+	latest := c.census.Load()
+	uncountedBytes := c.Namespace.GetAddedTrashBytes() - latest.addedBytes
+	if latest.addedBytes > 0 && time.Since(latest.time) > censusLifetime {
+		uncountedBytes = math.MaxInt64
+	}
+	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool {
+		return deficit.Bytes <= min(latest.bytesByStore[deficit.Store]+uncountedBytes, c.Registry.GetView(deficit.Store).Health.LiveBytes)
+	}) == nil {
+		return false
+	}
+	select {
+	case c.shortages <- shortage:
+	default:
+	}
+	return true
+}
+
+func (c *Collector) takeShortages() (shortages []recovery.Shortage) {
+	for range len(c.shortages) {
+		shortages = append(shortages, <-c.shortages)
+	}
+	return shortages
+}
+
+// findWriterDeficits returns the bytes that waiting writers lack on each server whose trash can supply them.
+func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]uint64, error) {
+	// An entry appears shortly after its bytes are counted, so a census accounts only for those of the previous check.
+	addedBytes := c.previousAddedBytes
+	c.previousAddedBytes = c.Namespace.GetAddedTrashBytes()
+	shortages := c.takeShortages()
+	if len(shortages) == 0 {
+		return nil, nil
+	}
+	bytesByStore, err := c.countBytesByStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.census.Store(&census{bytesByStore: bytesByStore, addedBytes: addedBytes, time: time.Now()})
+	deficitByStore := map[object.StoreID]uint64{}
+	for _, shortage := range shortages {
+		for _, deficit := range shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= bytesByStore[deficit.Store] }) {
+			if deficit.Bytes > 0 {
+				deficitByStore[deficit.Store] = max(deficitByStore[deficit.Store], deficit.Bytes)
+			}
+		}
+	}
+	return deficitByStore, nil
+}
+
+func (c *Collector) countBytesByStore(ctx context.Context) (map[object.StoreID]uint64, error) {
+	bytesByStore := map[object.StoreID]uint64{}
+	for position := int64(0); ; {
+		keys, err := c.Namespace.ListOldestTrash(position, pageLength)
+		if err != nil || len(keys) == 0 {
+			return bytesByStore, err
+		}
+		if err := c.visitEntries(ctx, keys, func(entry *namespace.TrashEntry) error { return c.countEntry(entry, bytesByStore) }); err != nil {
+			return nil, err
+		}
+		position = keys[len(keys)-1].DeletionTime
+	}
+}
+
+// countEntry adds the space of a regular file that has no name outside the trash.
+func (c *Collector) countEntry(entry *namespace.TrashEntry, bytesByStore map[object.StoreID]uint64) error {
+	inode, err := c.Namespace.GetInode(entry.Inode.ID)
+	if errors.Is(err, syscall.ESTALE) {
+		return nil
+	} else if err != nil || inode.LinkCount > 0 {
+		return err
+	}
+	file, err := filestate.LoadStoredFile(c.Leader, inode.ID)
+	for _, mirror := range file.Record.Mirrors {
+		bytesByStore[mirror.Store] += inode.GetSpaceUsed()
+	}
+	return err
+}
