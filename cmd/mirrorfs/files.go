@@ -144,22 +144,12 @@ func newMoveCommand(global *globalFlags) *cobra.Command {
 			if destinationArgument == "" {
 				return errEmptyPath
 			}
-			destination, err := transfer.ResolveDestination(ctx,
+			mover, err := transfer.NewMover(ctx,
 				transfer.Location{FileSystem: transfer.NewRemote(files), Path: toRemotePath(destinationArgument)}, len(sources))
 			if err != nil {
 				return err
 			}
-			return global.changePaths(command, "moved", sources, func(source string) error {
-				info, err := files.Lstat(ctx, source)
-				if err != nil {
-					return err
-				}
-				target, err := destination.GetTarget(source, info.IsDir())
-				if err != nil {
-					return err
-				}
-				return files.Rename(ctx, source, target.Path)
-			})
+			return global.changePaths(command, "moved", sources, func(source string) error { return mover.MovePath(ctx, source) })
 		}),
 	}
 }

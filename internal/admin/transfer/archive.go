@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path"
 	"sync"
@@ -74,7 +73,9 @@ func (t *linkTable) claimCopy(source entry, targetPath string) (first *firstCopy
 
 // copyOrLinkFile is copyFile, but an archive copy writes a file with several names only once.
 func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error {
-	if c.isNewer(source, target) {
+	if isNewer, err := c.isNewer(ctx, source, target); err != nil {
+		return err
+	} else if isNewer {
 		c.recordSkip(source, &c.summary.NewerCount)
 		return nil
 	}
@@ -90,23 +91,36 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 		first.err = c.copyFile(ctx, source, target)
 		return first.err
 	}
-	// Removing a target that may be the source itself could destroy it.
-	if <-first.done; first.err != nil || target.info != nil && source.mayBeSameFile(target) {
+	if <-first.done; first.err != nil {
 		return c.copyFile(ctx, source, target)
 	}
-	if c.isCurrent(source, target) {
-		linked, err := statEntry(ctx, Location{FileSystem: target.FileSystem, Path: first.path}, false)
-		if err == nil && linked.isSameFile(target) {
-			c.recordSkip(source, &c.summary.CurrentCount)
-			return nil
-		}
+	err := c.linkFile(ctx, source, Location{FileSystem: target.FileSystem, Path: first.path}, target)
+	if errors.Is(err, syscall.EXDEV) || errors.Is(err, syscall.EMLINK) {
+		// The link is reported as missing, but the name gets its content.
+		return errors.Join(fmt.Errorf("copy %s as a separate file: %w", source.Path, err), c.copyFile(ctx, source, target))
 	}
+	return err
+}
+
+// linkFile makes target a name of the file at linked. An existing target stays unless that succeeds.
+func (c *copier) linkFile(ctx context.Context, source entry, linked Location, target entry) error {
+	output := &outputFile{Location: target.Location, targetPath: target.Path}
 	if target.info != nil {
-		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
+		existing, err := statEntry(ctx, linked, false)
+		if err != nil {
 			return err
 		}
+		if isLinked, err := isSameFile(ctx, existing, target); err != nil || isLinked {
+			c.recordSkip(source, &c.summary.CurrentCount)
+			return err
+		}
+		output.Location = makeTemporaryLocation(target.Location)
 	}
-	if err := target.FileSystem.Link(ctx, first.path, target.Path); err != nil {
+	defer output.removeUnpublished(ctx)
+	if err := target.FileSystem.Link(ctx, linked.Path, output.Path); err != nil {
+		return err
+	}
+	if err := output.publish(ctx); err != nil {
 		return err
 	}
 	c.updateSummary(func(summary *Summary) { summary.FileCount++ })
@@ -115,16 +129,22 @@ func (c *copier) copyOrLinkFile(ctx context.Context, source, target entry) error
 
 // mustSeparateLinks reports whether the existing target is replaced instead of overwritten, as
 // in cp(1). Its other names may be the targets of other files, or belong to a snapshot.
-func (c *copier) mustSeparateLinks(source, target entry) bool {
-	return c.options.IsArchive && target.info.Mode().IsRegular() && target.getIdentity().LinkCount > 1 && !source.mayBeSameFile(target)
+func (c *copier) mustSeparateLinks(target entry) bool {
+	return c.options.IsArchive && target.info.Mode().IsRegular() && target.getIdentity().LinkCount > 1
 }
 
-// copyXattrs skips the file types that cannot have user attributes.
-func copyXattrs(ctx context.Context, source entry, target Location) error {
-	if !source.info.Mode().IsRegular() && !source.info.IsDir() {
-		return nil
+// readCopiedXattrs returns the xattrs that an archive copy keeps. Only regular files and directories can have any.
+func readCopiedXattrs(ctx context.Context, file entry) (map[string][]byte, error) {
+	if !file.info.Mode().IsRegular() && !file.info.IsDir() {
+		return nil, nil
 	}
-	valueByName, err := source.FileSystem.ReadXattrs(ctx, source.Path)
+	valueByName, err := file.FileSystem.ReadXattrs(ctx, file.Path)
+	delete(valueByName, markerXattrName)
+	return valueByName, err
+}
+
+func copyXattrs(ctx context.Context, source entry, target Location) error {
+	valueByName, err := readCopiedXattrs(ctx, source)
 	for name, value := range valueByName {
 		if setErr := target.FileSystem.SetXattr(ctx, target.Path, name, value); setErr != nil {
 			err = errors.Join(err, fmt.Errorf("attribute %s: %w", name, setErr))
@@ -133,14 +153,14 @@ func copyXattrs(ctx context.Context, source entry, target Location) error {
 	return err
 }
 
-// copyOwner reports whether target has the user and the group of source. As in
-// cp(1), a refusal is an error only for root, and others keep at least the group if they can.
-func copyOwner(ctx context.Context, source entry, target Location) (isKept bool, err error) {
-	owner, isLink := source.getIdentity(), source.info.Mode().Type() == fs.ModeSymlink
-	err = target.FileSystem.SetOwner(ctx, target.Path, owner.UID, owner.GID, isLink)
+// copyOwner gives target the user and the group of source. As in cp(1), a
+// refusal is an error only for root, and others keep at least the group if they can.
+func copyOwner(ctx context.Context, source entry, target Location) error {
+	owner, isLink := source.getIdentity(), source.isSymlink()
+	err := target.FileSystem.SetOwner(ctx, target.Path, owner.UID, owner.GID, isLink)
 	if errors.Is(err, syscall.EPERM) && os.Geteuid() != 0 {
 		_ = target.FileSystem.SetOwner(ctx, target.Path, uint32(os.Geteuid()), owner.GID, isLink) // It needs membership.
-		return false, nil
+		return nil
 	}
-	return err == nil, err
+	return err
 }

@@ -1,7 +1,9 @@
 package transfer
 
 import (
+	"context"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,7 +24,7 @@ func TestArchiveCopySeparatesTargetsWhoseSourcesAreNoLongerLinked(t *testing.T) 
 func TestArchiveCopyOfLinkedFileOntoItselfKeepsIt(t *testing.T) {
 	createFiles(t, "source/a")
 	require.NoError(t, os.Link("source/a", "source/b"))
-	require.NoError(t, copyWithOptions(t, aliasFileSystem{}, archiveOptions, "source/a", "source/b", "source"))
+	require.ErrorContains(t, copyWithOptions(t, aliasFileSystem{}, archiveOptions, "source/a", "source/b", "source"), "are the same file")
 	requireContent(t, "source/a", "source/a")
 	requireContent(t, "source/b", "source/a")
 }
@@ -40,4 +42,18 @@ func TestArchiveCopyDoesNotLinkToAnOverwrittenTarget(t *testing.T) {
 	require.NoError(t, copyWithOptions(t, Local{}, archiveOptions, "first/.", "second/.", "third/.", "target"))
 	requireContent(t, "target/a", "second/a")
 	requireContent(t, "target/b", "first/a")
+}
+
+// linklessFileSystem can create neither kind of link.
+type linklessFileSystem struct{ Local }
+
+func (linklessFileSystem) Link(context.Context, string, string) error    { return syscall.EXDEV }
+func (linklessFileSystem) Symlink(context.Context, string, string) error { return syscall.EDQUOT }
+
+func TestArchiveCopyReportsImpossibleHardLinkAndCopiesContent(t *testing.T) {
+	createFiles(t, "source/a", "target/a", "target/b")
+	require.NoError(t, os.Link("source/a", "source/b"))
+	require.ErrorIs(t, copyWithOptions(t, linklessFileSystem{}, archiveOptions, "source/.", "target"), syscall.EXDEV)
+	requireContent(t, "target/a", "source/a")
+	requireContent(t, "target/b", "source/a")
 }

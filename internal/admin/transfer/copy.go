@@ -50,8 +50,10 @@ type Summary struct {
 // memory use depends on the depth of a tree and on its hard links, but not on its size.
 type copier struct {
 	options Options
-	workers errgroup.Group
-	links   *linkTable
+	// destination is the last argument of Copy.
+	destination Location
+	workers     errgroup.Group
+	links       *linkTable
 	// argumentTemporaries is pendingDirectory.temporaries for the targets of the arguments. It is listed on first use.
 	argumentTemporaries temporaryTable
 
@@ -79,11 +81,11 @@ type pendingDirectory struct {
 // does, it continues after a path fails: such failures are counted in the
 // Summary, and the error is only for an invalid destination or the end of ctx.
 func Copy(ctx context.Context, sources []Location, destination Location, options Options) (Summary, error) {
-	resolved, err := ResolveDestination(ctx, destination, len(sources))
+	resolved, err := resolveDestination(ctx, destination, len(sources))
 	if err != nil {
 		return Summary{}, err
 	}
-	c := &copier{options: options, links: newLinkTable()}
+	c := &copier{options: options, destination: destination, links: newLinkTable()}
 	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
 	isTargetUsed := make(map[string]bool)
 	for _, source := range sources {
@@ -106,7 +108,7 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 	if source.info.IsDir() && !c.options.IsRecursive {
 		return fmt.Errorf("%s is a directory; pass -r to copy it", source.Path)
 	}
-	target, err := destination.GetTarget(source.Path, source.info.IsDir())
+	target, err := destination.getTarget(source.Path, source.info.IsDir())
 	if err != nil {
 		return err
 	}
@@ -137,7 +139,7 @@ func (c *copier) copyEntry(ctx context.Context, source entry, target Location, p
 	parent.acquire()
 	c.workers.Go(func() error {
 		defer c.release(ctx, parent)
-		existing, err := inspectTarget(ctx, source, target, parent)
+		existing, err := c.inspectTarget(ctx, source, target, parent)
 		if err == nil {
 			err = c.copyOrLinkFile(ctx, source, existing)
 		}
@@ -146,33 +148,31 @@ func (c *copier) copyEntry(ctx context.Context, source entry, target Location, p
 	})
 }
 
-// inspectTarget follows a symbolic link only at the target of an argument, so
-// that a link in the target tree cannot redirect writes out of that tree.
-func inspectTarget(ctx context.Context, source entry, location Location, parent *pendingDirectory) (entry, error) {
+// inspectTarget follows a symbolic link in a recursive copy only if that is the
+// destination itself, so that no link inside it can redirect writes out of its tree.
+func (c *copier) inspectTarget(ctx context.Context, source entry, location Location, parent *pendingDirectory) (entry, error) {
 	if parent != nil && parent.isNew {
 		return entry{Location: location}, nil
 	}
-	target, err := statTarget(ctx, location, parent == nil && source.info.Mode().Type() != fs.ModeSymlink)
-	switch {
-	case err != nil || target.info == nil:
+	isWrittenThrough := !c.options.IsRecursive || location == c.destination && !source.isSymlink()
+	target, err := statTarget(ctx, location, isWrittenThrough)
+	if err != nil || target.info == nil {
 		return target, err
-	case source.isSameFile(target):
-		return target, newSameFileError(source, target)
-	case source.info.IsDir() != target.info.IsDir():
+	}
+	target.isWrittenThrough = isWrittenThrough
+	if source.info.IsDir() != target.info.IsDir() {
 		return target, fmt.Errorf("cannot overwrite %s with %s: only one of them is a directory", target.Path, source.Path)
 	}
-	return target, nil
-}
-
-func newSameFileError(source, target entry) error {
-	return fmt.Errorf("%s and %s are the same file", source.Path, target.Path)
+	return target, checkDistinct(ctx, source, target)
 }
 
 func (c *copier) copyDirectory(ctx context.Context, source entry, location Location, parent *pendingDirectory) error {
-	if parent != nil && isInsideItself(source, parent.root) {
-		return fmt.Errorf("cannot copy a directory into itself: %s is the destination", source.Path)
+	if parent != nil {
+		if isDestination, err := isSameFile(ctx, source, parent.root); err != nil || isDestination {
+			return cmp.Or(err, fmt.Errorf("cannot copy a directory into itself: %s is the destination", source.Path))
+		}
 	}
-	target, err := inspectTarget(ctx, source, location, parent)
+	target, err := c.inspectTarget(ctx, source, location, parent)
 	if err != nil {
 		return err
 	}
@@ -204,11 +204,6 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 	return nil
 }
 
-// isInsideItself reports whether the walk has reached the directory that it writes to.
-func isInsideItself(source, root entry) bool {
-	return source.isSameFile(root) || source.mayBeSameFile(root) && source.info.Name() == root.info.Name()
-}
-
 // acquire does nothing on a nil directory.
 func (d *pendingDirectory) acquire() {
 	if d != nil {
@@ -234,15 +229,17 @@ func (c *copier) copyAttributes(ctx context.Context, source entry, target Locati
 	if err != nil {
 		return err
 	}
-	isOwnerKept := source.getIdentity().isOwnedByCaller()
 	var xattrErr, ownerErr error
 	if c.options.IsArchive {
 		// The mode may forbid the xattrs, and a change of owner clears set-ID bits.
 		xattrErr = copyXattrs(ctx, source, target)
-		isOwnerKept, ownerErr = copyOwner(ctx, source, target)
+		ownerErr = copyOwner(ctx, source, target)
 	}
-	if mode.IsRegular() && !isOwnerKept {
-		mode &^= fs.ModeSetuid | fs.ModeSetgid
+	if mode.IsRegular() && mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
+		if actual, err := statEntry(ctx, target, true); err != nil || !actual.hasOwnerOf(source) {
+			mode &^= fs.ModeSetuid | fs.ModeSetgid
+			ownerErr = cmp.Or(ownerErr, err)
+		}
 	}
 	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, mode, source.info.ModTime()))
 }

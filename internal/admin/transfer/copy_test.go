@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -100,7 +101,7 @@ func TestInvalidCopyFailsAndKeepsSource(t *testing.T) {
 
 func TestCopyOntoItselfThroughAnotherFileSystemKeepsContent(t *testing.T) {
 	createFiles(t, "source/a")
-	require.NoError(t, copyPaths(t, aliasFileSystem{}, true, "source", "."))
+	require.ErrorContains(t, copyPaths(t, aliasFileSystem{}, true, "source", "."), "are the same file")
 	requireContent(t, "source/a", "source/a")
 	require.ErrorContains(t, copyPaths(t, aliasFileSystem{}, true, "source", "source/copy"), "into itself")
 }
@@ -154,4 +155,49 @@ func TestMeasureSourcesSumsRegularFiles(t *testing.T) {
 	createFiles(t, "source/a", "source/nested/b")
 	require.NoError(t, os.Symlink("a", "source/link"))
 	require.EqualValues(t, len("source/a")+len("source/nested/b"), MeasureSources(t.Context(), []Location{{Local{}, "source"}}, true))
+}
+
+func TestCopyIntoItselfEndsForSourceNamedDot(t *testing.T) {
+	createFiles(t, "a", "backup/other")
+	require.ErrorContains(t, copyPaths(t, aliasFileSystem{}, true, ".", "backup"), "into itself")
+	require.NoDirExists(t, "backup/backup")
+}
+
+func TestRecursiveCopyFollowsOnlyTheDestinationItself(t *testing.T) {
+	createFiles(t, "source/a", "source/directory/b", "target/other", "outside/a")
+	require.NoError(t, errors.Join(os.Symlink("../outside/a", "target/a"), os.Symlink("../outside", "target/directory")))
+	require.ErrorContains(t, copyPaths(t, Local{}, true, "source/a", "source/directory", "target"), "only one of them is a directory")
+	requireContent(t, "target/a", "source/a")
+	requireContent(t, "outside/a", "outside/a")
+	require.NoFileExists(t, "outside/b")
+
+	require.NoError(t, os.Symlink("outside/a", "link"))
+	require.NoError(t, copyPaths(t, Local{}, true, "source/a", "link"))
+	requireContent(t, "outside/a", "source/a")
+}
+
+func TestUnalignedHolesAreKept(t *testing.T) {
+	const stride, byteCount = chunkSize * 3 / 2, 20
+	createFiles(t)
+	expected := make([]byte, stride*byteCount)
+	for offset := 1; offset < len(expected); offset += stride {
+		expected[offset] = 1
+	}
+	require.NoError(t, os.WriteFile("sparse", expected, 0o644))
+	require.NoError(t, copyPaths(t, Local{}, false, "sparse", "copy"))
+	actual, err := os.ReadFile("copy")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
+	info, err := os.Stat("copy")
+	require.NoError(t, err)
+	require.Less(t, info.Sys().(*syscall.Stat_t).Blocks*512, int64(2*chunkSize))
+}
+
+func TestInterruptEndsWaitForReaderOfFIFO(t *testing.T) {
+	createFiles(t, "source")
+	require.NoError(t, syscall.Mkfifo("fifo", 0o644))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Copy(ctx, []Location{{Local{}, "source"}}, Location{Local{}, "fifo"}, Options{})
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -12,23 +12,23 @@ import (
 	"sync"
 )
 
-// chunkSize is the unit of reads, writes and hole detection, in bytes.
+// chunkSize is the unit of reads and writes, in bytes.
 const chunkSize = 1 << 20
+
+// blockSize is the alignment of the holes at both ends of a chunk, in bytes.
+const blockSize = 4 << 10
 
 var (
 	chunkPool = sync.Pool{New: func() any { return new([chunkSize]byte) }}
-	zeroChunk [chunkSize]byte
+	zeroBlock [blockSize]byte
 )
 
 // writeMode is how the content of a file reaches its target.
 type writeMode int
 
 const (
-	// writeSparse empties the target first, and leaves holes for chunks of zeros.
+	// writeSparse is for an empty file. It leaves holes for the zeros at both ends of each chunk.
 	writeSparse writeMode = iota
-	// writeInPlace writes every byte and sets the size last. It is for a target
-	// that may be the source itself, which it then leaves unchanged.
-	writeInPlace
 	// writeStream only writes, to a pipe or a device.
 	writeStream
 )
@@ -69,15 +69,6 @@ func (c *copier) copySpecialFile(ctx context.Context, source, target entry) erro
 		}
 		create = func() error { return target.FileSystem.Symlink(ctx, linkTarget, output.Path) }
 	}
-	if target.info != nil {
-		// Replacing a file by a link to that file would destroy it.
-		if referent, err := statEntry(ctx, source.Location, true); err == nil && target.info.Mode().IsRegular() && referent.mayBeSameFile(target) {
-			return newSameFileError(source, target)
-		}
-		if err := target.FileSystem.Unlink(ctx, target.Path); err != nil {
-			return err
-		}
-	}
 	defer output.removeUnpublished(ctx)
 	if err := create(); err != nil {
 		return fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
@@ -85,8 +76,30 @@ func (c *copier) copySpecialFile(ctx context.Context, source, target entry) erro
 	return errors.Join(c.copyAttributes(ctx, source, output.Location), output.publish(ctx))
 }
 
+// openEntry opens an existing file. The end of ctx also ends a wait for the other side of a local FIFO.
+func openEntry(ctx context.Context, existing entry, flag int) (File, error) {
+	if existing.info.Mode().Type() != fs.ModeNamedPipe {
+		return existing.FileSystem.Open(ctx, existing.Path, flag, 0)
+	}
+	var file File
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		if file, err = existing.FileSystem.Open(ctx, existing.Path, flag, 0); err == nil {
+			context.AfterFunc(ctx, func() { _ = file.Close() })
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return file, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, error) {
-	input, err := source.FileSystem.Open(ctx, source.Path, os.O_RDONLY, 0)
+	input, err := openEntry(ctx, source, os.O_RDONLY)
 	if err != nil {
 		return 0, err
 	}
@@ -116,13 +129,12 @@ func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, targe
 	if err := cmp.Or(err, output.file.Close()); err != nil {
 		return 0, err
 	}
+	markerErr := output.marker.removeXattr(ctx)
 	if needsAttributes {
 		attributeErr = c.copyAttributes(ctx, source, output.Location)
 	}
-	if output.hasMarker {
-		removeMarker(ctx, output.Location)
-	}
-	return byteCount, errors.Join(attributeErr, output.publish(ctx))
+	output.marker.removeFile(ctx)
+	return byteCount, errors.Join(markerErr, attributeErr, output.publish(ctx))
 }
 
 func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, mode writeMode) (size int64, err error) {
@@ -140,8 +152,8 @@ func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, m
 		if count == 0 {
 			continue
 		}
-		if endsInHole = mode == writeSparse && bytes.Equal(buffer[:count], zeroChunk[:count]); endsInHole {
-			_, err = output.Seek(int64(count), io.SeekCurrent)
+		if mode == writeSparse {
+			endsInHole, err = writeSparseChunk(output, buffer[:count], size)
 		} else {
 			_, err = output.Write(buffer[:count])
 		}
@@ -153,8 +165,27 @@ func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, m
 			c.options.ReportProgress(count)
 		}
 	}
-	if endsInHole || mode == writeInPlace {
+	if endsInHole {
 		return size, output.Truncate(size)
 	}
 	return size, nil
+}
+
+// writeSparseChunk writes chunk at offset, without the blocks of zeros at its ends. Every hole of chunkSize reaches one.
+func writeSparseChunk(output File, chunk []byte, offset int64) (endsInHole bool, err error) {
+	isZero := func(start, end int) bool { return bytes.Equal(chunk[start:end], zeroBlock[:end-start]) }
+	start, end := 0, len(chunk)
+	for start < end && isZero(start, min(start+blockSize, end)) {
+		start += blockSize
+	}
+	if start >= end {
+		return true, nil
+	}
+	for isZero((end-1)&^(blockSize-1), end) {
+		end = (end - 1) &^ (blockSize - 1)
+	}
+	if _, err = output.Seek(offset+int64(start), io.SeekStart); err == nil {
+		_, err = output.Write(chunk[start:end])
+	}
+	return end < len(chunk), err
 }

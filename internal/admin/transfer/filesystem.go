@@ -35,6 +35,10 @@ type FileSystem interface {
 	// ReadXattrs returns the user attributes and the ACLs, by their full names.
 	ReadXattrs(ctx context.Context, path string) (map[string][]byte, error)
 	SetXattr(ctx context.Context, path, name string, value []byte) error
+	HasXattr(ctx context.Context, path, name string) (bool, error)
+	RemoveXattr(ctx context.Context, path, name string) error
+	// GetChangeTime returns the current ctime in nanoseconds, never an outdated one from a cache.
+	GetChangeTime(ctx context.Context, path string, followsLink bool) (int64, error)
 	// GetModeWithoutACL returns the mode that grants nobody more than the file's mode and ACL do.
 	GetModeWithoutACL(path string, mode fs.FileMode) (fs.FileMode, error)
 	// GetIdentity extracts the identity from one of this file system's results.

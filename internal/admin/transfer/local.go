@@ -121,8 +121,7 @@ func (Local) SetOwner(_ context.Context, path string, uid, gid uint32, isLink bo
 	return os.Chown(path, int(uid), int(gid))
 }
 
-// ReadXattrs implements FileSystem.
-func (Local) ReadXattrs(_ context.Context, path string) (map[string][]byte, error) {
+func listLocalXattrs(path string) ([]string, error) {
 	if size, err := unix.Listxattr(path, nil); err == nil && size == 0 || errors.Is(err, unix.ENOTSUP) {
 		return nil, nil
 	}
@@ -131,10 +130,21 @@ func (Local) ReadXattrs(_ context.Context, path string) (map[string][]byte, erro
 	if err != nil {
 		return nil, wrapPathError("list the attributes of", path, err)
 	}
+	return strings.Split(string(buffer[:size]), "\x00"), nil
+}
+
+// ReadXattrs implements FileSystem.
+func (Local) ReadXattrs(_ context.Context, path string) (map[string][]byte, error) {
+	names, err := listLocalXattrs(path)
+	if len(names) == 0 {
+		return nil, err
+	}
+	buffer := make([]byte, maxXattrSize)
 	valueByName := make(map[string][]byte)
-	for name := range strings.SplitSeq(string(buffer[:size]), "\x00") {
+	for _, name := range names {
 		if strings.HasPrefix(name, userXattrPrefix) || strings.HasPrefix(name, aclXattrPrefix) {
-			if size, err = unix.Getxattr(path, name, buffer); err != nil {
+			size, err := unix.Getxattr(path, name, buffer)
+			if err != nil {
 				return nil, wrapPathError("read attribute "+name+" of", path, err)
 			}
 			valueByName[name] = slices.Clone(buffer[:size])
@@ -146,6 +156,28 @@ func (Local) ReadXattrs(_ context.Context, path string) (map[string][]byte, erro
 // SetXattr implements FileSystem.
 func (Local) SetXattr(_ context.Context, path, name string, value []byte) error {
 	return wrapPathError("setxattr", path, unix.Setxattr(path, name, value, 0))
+}
+
+// HasXattr implements FileSystem.
+func (Local) HasXattr(_ context.Context, path, name string) (bool, error) {
+	names, err := listLocalXattrs(path)
+	return slices.Contains(names, name), err
+}
+
+// RemoveXattr implements FileSystem.
+func (Local) RemoveXattr(_ context.Context, path, name string) error {
+	return wrapPathError("removexattr", path, unix.Removexattr(path, name))
+}
+
+// GetChangeTime implements FileSystem.
+func (Local) GetChangeTime(_ context.Context, path string, followsLink bool) (int64, error) {
+	flags := unix.AT_STATX_FORCE_SYNC
+	if !followsLink {
+		flags |= unix.AT_SYMLINK_NOFOLLOW
+	}
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_CTIME, &status)
+	return time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano(), wrapPathError("statx", path, err)
 }
 
 // GetIdentity implements FileSystem.

@@ -34,8 +34,8 @@ type Destination struct {
 	isDirectory bool
 }
 
-// ResolveDestination returns an error if there are several sources and location is not a directory.
-func ResolveDestination(ctx context.Context, location Location, sourceCount int) (Destination, error) {
+// resolveDestination returns an error if there are several sources and location is not a directory.
+func resolveDestination(ctx context.Context, location Location, sourceCount int) (Destination, error) {
 	info, err := location.FileSystem.Stat(ctx, location.Path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Destination{}, err
@@ -47,9 +47,9 @@ func ResolveDestination(ctx context.Context, location Location, sourceCount int)
 	return Destination{location: location, isDirectory: isDirectory}, nil
 }
 
-// GetTarget returns the location that a source gets. Its path ends in "/." if
+// getTarget returns the location that a source gets. Its path ends in "/." if
 // only the contents of the source are to be placed in the destination.
-func (d Destination) GetTarget(sourcePath string, isSourceDirectory bool) (Location, error) {
+func (d Destination) getTarget(sourcePath string, isSourceDirectory bool) (Location, error) {
 	if d.isDirectory {
 		name := path.Base(sourcePath)
 		if name == "/" || name == ".." {
@@ -69,6 +69,8 @@ func (d Destination) GetTarget(sourcePath string, isSourceDirectory bool) (Locat
 type entry struct {
 	Location
 	info fs.FileInfo
+	// isWrittenThrough means that a symbolic link, a pipe or a device at a target receives the content, and is not replaced.
+	isWrittenThrough bool
 }
 
 // statEntry returns the entry at location. After an error, its info is nil.
@@ -95,17 +97,7 @@ func statTarget(ctx context.Context, location Location, followsLink bool) (entry
 
 func (e entry) getIdentity() Identity { return e.FileSystem.GetIdentity(e.info) }
 
-// isSameFile reports whether both entries are certainly one file.
-func (e entry) isSameFile(other entry) bool {
-	return e.mayBeSameFile(other) && e.FileSystem == other.FileSystem
-}
-
-// mayBeSameFile also holds for equal inode numbers in different file systems,
-// because the local path may lead into a mount of the same cluster.
-func (e entry) mayBeSameFile(other entry) bool {
-	if e.info == nil || other.info == nil || e.info.Mode().Type() != other.info.Mode().Type() {
-		return false
-	}
-	left, right := e.getIdentity(), other.getIdentity()
-	return left.Inode == right.Inode && (e.FileSystem != other.FileSystem || left.Device == right.Device)
+// hasOwnerOf compares the user and the group.
+func (e entry) hasOwnerOf(other entry) bool {
+	return e.getIdentity().UID == other.getIdentity().UID && e.getIdentity().GID == other.getIdentity().GID
 }

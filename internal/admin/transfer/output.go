@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -19,18 +20,17 @@ type outputFile struct {
 	targetPath string
 	file       File
 	mode       writeMode
-	// hasMarker means that the target is truncated and overwritten; see markerSuffix.
-	hasMarker bool
+	// marker is the zero value unless the target is truncated and overwritten.
+	marker overwriteMarker
 }
 
 func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputFile, error) {
 	switch {
-	case target.info == nil, target.info.Mode().Type() == fs.ModeSymlink, c.mustSeparateLinks(source, target):
+	case target.info == nil, target.isSymlink(), c.mustSeparateLinks(target), !target.info.Mode().IsRegular() && !target.isWrittenThrough:
 		return createTemporary(ctx, source, target)
 	case !target.info.Mode().IsRegular():
-		return openExisting(ctx, target, 0, writeStream)
-	case source.mayBeSameFile(target):
-		return openExisting(ctx, target, 0, writeInPlace)
+		file, err := openEntry(ctx, target, os.O_WRONLY)
+		return &outputFile{Location: target.Location, targetPath: target.Path, file: file, mode: writeStream}, err
 	case c.options.IsUpdate:
 		// An interrupted overwrite would leave a partial file that the next update skips as newer.
 		return createTemporary(ctx, source, target)
@@ -40,14 +40,23 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 			return output, err
 		}
 	}
-	isMarkerNew := createMarker(ctx, target.Location)
-	output, err := openExisting(ctx, target, os.O_TRUNC, writeSparse)
-	output.hasMarker = true
-	// An interrupted open may have truncated the file.
-	if err != nil && isMarkerNew && ctx.Err() == nil {
-		removeMarker(ctx, target.Location)
+	return openInPlace(ctx, target)
+}
+
+// openInPlace marks and truncates the regular file target, once it is known to be writable.
+func openInPlace(ctx context.Context, target entry) (*outputFile, error) {
+	file, err := openEntry(ctx, target, os.O_WRONLY)
+	if err != nil {
+		return nil, err
 	}
-	return output, err
+	marker, err := markOverwrite(ctx, target)
+	if err == nil {
+		err = file.Truncate(0)
+	}
+	if err != nil {
+		return nil, cmp.Or(err, file.Close())
+	}
+	return &outputFile{Location: target.Location, targetPath: target.Path, file: file, mode: writeSparse, marker: marker}, nil
 }
 
 // isReplaceable reports whether a new file gives the result that overwriting the regular file target
@@ -72,11 +81,6 @@ func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
 func mayInheritOtherGroup(ctx context.Context, target entry) bool {
 	directory, err := statEntry(ctx, target.getParent(), true)
 	return err != nil || directory.info.Mode()&fs.ModeSetgid != 0 && directory.getIdentity().GID != target.getIdentity().GID
-}
-
-func openExisting(ctx context.Context, target entry, flag int, mode writeMode) (*outputFile, error) {
-	file, err := target.FileSystem.Open(ctx, target.Path, os.O_WRONLY|flag, 0)
-	return &outputFile{Location: target.Location, targetPath: target.Path, file: file, mode: mode}, err
 }
 
 func createTemporary(ctx context.Context, source, target entry) (*outputFile, error) {

@@ -65,3 +65,23 @@ func TestOverwriteSucceedsAtFileLimit(t *testing.T) {
 	require.NoError(t, copyPaths(t, quotaFileSystem{}, false, "source", "target"))
 	requireContent(t, "target", "source")
 }
+
+// unmarkableFileSystem has reached its file limit, and has no xattrs.
+type unmarkableFileSystem struct{ quotaFileSystem }
+
+func (unmarkableFileSystem) SetXattr(context.Context, string, string, []byte) error {
+	return syscall.ENOTSUP
+}
+
+func TestTargetIsNotTruncatedWithoutMarker(t *testing.T) {
+	createFiles(t, "source", "target")
+	require.ErrorContains(t, copyPaths(t, unmarkableFileSystem{}, false, "source", "target"), "cannot mark")
+	requireContent(t, "target", "target")
+}
+
+func TestTargetStaysIfItsReplacementCannotBeCreated(t *testing.T) {
+	createFiles(t, "target/link")
+	require.NoError(t, os.Symlink("elsewhere", "link"))
+	require.ErrorIs(t, copyPaths(t, linklessFileSystem{}, true, "link", "target"), syscall.EDQUOT)
+	requireContent(t, "target/link", "target/link")
+}

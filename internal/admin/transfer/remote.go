@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -24,6 +25,18 @@ type remote struct {
 
 // NewRemote returns the file system of the cluster to which files is connected.
 func NewRemote(files *client.Client) FileSystem { return remote{Client: files} }
+
+// Lstat requires a directory before a final "/" or "/.", which the client ignores, and follows a symbolic link there.
+func (r remote) Lstat(ctx context.Context, name string) (fs.FileInfo, error) {
+	if !strings.HasSuffix(name, "/") && !strings.HasSuffix(name, "/.") {
+		return r.Client.Lstat(ctx, name)
+	}
+	info, err := r.Stat(ctx, name)
+	if err == nil && !info.IsDir() {
+		return nil, wrapPathError("lstat", name, syscall.ENOTDIR)
+	}
+	return info, err
+}
 
 func (r remote) ListDirectory(ctx context.Context, name string) iter.Seq2[fs.FileInfo, error] {
 	return func(yield func(fs.FileInfo, error) bool) {
@@ -71,16 +84,28 @@ func (r remote) applyUpdate(ctx context.Context, operation, name string, update 
 		_, err := r.Client.SetAttributes(ctx, r.openFile.Handle(), update)
 		return wrapPathError(operation, name, err)
 	}
-	getInfo := r.Stat
-	if isLink {
-		getInfo = r.Lstat
-	}
-	info, err := getInfo(ctx, name)
+	attributes, err := r.getAttributes(ctx, name, !isLink)
 	if err != nil {
 		return err
 	}
-	_, err = r.Client.SetAttributes(ctx, info.Sys().(*client.Attributes).Handle, update)
+	_, err = r.Client.SetAttributes(ctx, attributes.Handle, update)
 	return wrapPathError(operation, name, err)
+}
+
+func (r remote) getAttributes(ctx context.Context, name string, followsLink bool) (*client.Attributes, error) {
+	file, err := statEntry(ctx, Location{r, name}, followsLink)
+	if err != nil {
+		return nil, err
+	}
+	return file.info.Sys().(*client.Attributes), nil
+}
+
+func (r remote) GetChangeTime(ctx context.Context, name string, followsLink bool) (int64, error) {
+	attributes, err := r.getAttributes(ctx, name, followsLink)
+	if err != nil {
+		return 0, err
+	}
+	return attributes.ChangeTime.UnixNano(), nil
 }
 
 func (r remote) ReadXattrs(ctx context.Context, name string) (map[string][]byte, error) {
@@ -101,16 +126,38 @@ func (r remote) ReadXattrs(ctx context.Context, name string) (map[string][]byte,
 	return valueByName, nil
 }
 
-func (r remote) SetXattr(ctx context.Context, name, xattrName string, value []byte) error {
+// accessXattr calls access with the handle of a file, and with xattrName as the cluster stores it.
+func (r remote) accessXattr(ctx context.Context, operation, name, xattrName string, access func(client.Handle, string) error) error {
 	xattrName, isUserXattr := strings.CutPrefix(xattrName, userXattrPrefix)
 	if !isUserXattr {
-		return wrapPathError("setxattr", name, syscall.ENOTSUP)
+		return wrapPathError(operation, name, syscall.ENOTSUP)
 	}
 	file, err := r.Resolve(ctx, name)
 	if err != nil {
 		return err
 	}
-	return wrapPathError("setxattr", name, r.Client.SetXattr(ctx, file.Handle, xattrName, value, 0))
+	return wrapPathError(operation, name, access(file.Handle, xattrName))
+}
+
+func (r remote) SetXattr(ctx context.Context, name, xattrName string, value []byte) error {
+	return r.accessXattr(ctx, "setxattr", name, xattrName, func(file client.Handle, storedName string) error {
+		return r.Client.SetXattr(ctx, file, storedName, value, 0)
+	})
+}
+
+func (r remote) HasXattr(ctx context.Context, name, xattrName string) (found bool, err error) {
+	err = r.accessXattr(ctx, "list the attributes of", name, xattrName, func(file client.Handle, storedName string) error {
+		storedNames, err := r.ListXattrs(ctx, file)
+		found = slices.Contains(storedNames, storedName)
+		return err
+	})
+	return found, err
+}
+
+func (r remote) RemoveXattr(ctx context.Context, name, xattrName string) error {
+	return r.accessXattr(ctx, "removexattr", name, xattrName, func(file client.Handle, storedName string) error {
+		return r.Client.RemoveXattr(ctx, file, storedName)
+	})
 }
 
 func toPermissionBits(mode fs.FileMode) uint32 {

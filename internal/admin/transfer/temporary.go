@@ -3,23 +3,15 @@ package transfer
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 )
 
 // A temporary name is temporaryPrefix, a hash of the target's name, a dot and a random suffix.
 const temporaryPrefix = ".mirrorfs-cp-"
-
-// markerSuffix ends the temporary name of an empty file that exists while its target is overwritten
-// in place. An interrupted overwrite leaves a new mtime, for which an update would skip the partial file.
-const markerSuffix = ".partial"
 
 // getTemporaryStem returns the part that all temporary names for target share.
 func getTemporaryStem(target Location) string {
@@ -28,31 +20,6 @@ func getTemporaryStem(target Location) string {
 
 func makeTemporaryLocation(target Location) Location {
 	return target.getParent().join(getTemporaryStem(target) + "." + rand.Text())
-}
-
-func getMarkerPath(target Location) string {
-	return target.getParent().join(getTemporaryStem(target) + markerSuffix).Path
-}
-
-// createMarker ignores errors, because a writable file can be in a directory that is not writable.
-func createMarker(ctx context.Context, target Location) (isNew bool) {
-	marker, err := target.FileSystem.Open(ctx, getMarkerPath(target), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	return err == nil && marker.Close() == nil
-}
-
-func removeMarker(ctx context.Context, target Location) {
-	_ = target.FileSystem.Unlink(ctx, getMarkerPath(target)) // createMarker may have failed.
-}
-
-// resetModifyTime makes a partial file older than its source, under all its names.
-func resetModifyTime(ctx context.Context, target Location) error {
-	info, err := target.FileSystem.Stat(ctx, target.Path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return target.FileSystem.SetAttributes(ctx, target.Path, info.Mode(), time.Unix(0, 0))
 }
 
 // temporaryTable holds the names of one directory's temporary files, by their stems.
@@ -83,12 +50,11 @@ func (t temporaryTable) removeFiles(ctx context.Context, target Location) error 
 		return nil
 	}
 	for _, name := range t[getTemporaryStem(target)] {
-		if strings.HasSuffix(name, markerSuffix) {
-			if err := resetModifyTime(ctx, target); err != nil {
-				return fmt.Errorf("an interrupted copy has left %s incomplete: %w", target.Path, err)
-			}
+		if !strings.HasSuffix(name, markerSuffix) {
+			_ = target.FileSystem.Unlink(ctx, target.getParent().join(name).Path) // It may be another user's.
+		} else if err := consumeMarkerFile(ctx, target); err != nil {
+			return err
 		}
-		_ = target.FileSystem.Unlink(ctx, target.getParent().join(name).Path) // It may be another user's.
 	}
 	return nil
 }

@@ -1,10 +1,18 @@
 package transfer
 
-import "context"
+import (
+	"bytes"
+	"context"
+)
 
-// isNewer reports whether an update keeps target because it was changed after source.
-func (c *copier) isNewer(source, target entry) bool {
-	return c.isComparable(source, target) && target.info.ModTime().After(source.info.ModTime())
+// isNewer reports whether an update keeps target because it was changed after source, other than by an interrupted overwrite.
+func (c *copier) isNewer(ctx context.Context, source, target entry) (bool, error) {
+	isNewer := c.isComparable(source, target) && target.info.ModTime().After(source.info.ModTime())
+	if !isNewer || !target.info.Mode().IsRegular() {
+		return isNewer, nil
+	}
+	isPartial, err := target.FileSystem.HasXattr(ctx, target.Path, markerXattrName)
+	return !isPartial, err
 }
 
 // isCurrent reports whether an update keeps target as a complete copy of source.
@@ -20,16 +28,29 @@ func (c *copier) isComparable(source, target entry) bool {
 		(c.options.IsRecursive || source.info.Mode().IsRegular() && target.info.Mode().IsRegular())
 }
 
-// skipCurrent repeats the attributes of an archive copy if the owner or the mode differs, so that
-// a resumption does not hide an earlier failure to set them.
+// skipCurrent repeats the attributes of an archive copy if they differ. They change
+// without the mtime, and a resumption must not hide an earlier failure to set them.
 func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	c.recordSkip(source, &c.summary.CurrentCount)
-	expected := source.getIdentity()
-	actual := target.getIdentity()
-	if !c.options.IsArchive || actual.UID == expected.UID && actual.GID == expected.GID && target.info.Mode() == source.info.Mode() {
+	if !c.options.IsArchive || target.hasOwnerOf(source) && target.info.Mode() == source.info.Mode() && hasXattrsOf(ctx, target, source) {
 		return nil
 	}
 	return c.copyAttributes(ctx, source, target.Location)
+}
+
+// hasXattrsOf reports whether target is known to have every xattr and ACL of source.
+func hasXattrsOf(ctx context.Context, target, source entry) bool {
+	expected, err := readCopiedXattrs(ctx, source)
+	if len(expected) == 0 {
+		return err == nil
+	}
+	actual, _ := readCopiedXattrs(ctx, target) // After an error, none is found.
+	for name, expectedValue := range expected {
+		if value, found := actual[name]; !found || !bytes.Equal(value, expectedValue) {
+			return false
+		}
+	}
+	return true
 }
 
 // recordSkip increments count, which is a field of c.summary.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,4 +97,39 @@ func TestUpdateReplacesFileWhoseOverwriteWasInterrupted(t *testing.T) {
 	entries, err := os.ReadDir("target")
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestUpdateReplacesEveryNameOfPartialFile(t *testing.T) {
+	for name, fileSystem := range map[string]FileSystem{"with a marker file": Local{}, "at the file limit": quotaFileSystem{}} {
+		t.Run(name, func(t *testing.T) {
+			createFiles(t, "source/first", "target/first")
+			content := strings.Repeat("x", 2*chunkSize)
+			writeWithAge(t, "source/first", content, time.Hour)
+			require.NoError(t, os.Link("target/first", "second"))
+			ctx, interrupt := context.WithCancel(t.Context())
+			_, err := Copy(ctx, []Location{{Local{}, "source/first"}}, Location{fileSystem, "second"}, Options{ReportProgress: func(int) { interrupt() }})
+			require.ErrorIs(t, err, context.Canceled)
+
+			require.Zero(t, updateTarget(t).NewerCount)
+			requireContent(t, "target/first", content)
+		})
+	}
+}
+
+func TestUpdateReplacesFormerFIFO(t *testing.T) {
+	createFiles(t, "source/file", "target/other")
+	require.NoError(t, syscall.Mkfifo("target/file", 0o644))
+	require.NoError(t, os.Chtimes("target/file", time.Time{}, time.Unix(1, 0)))
+	updateTarget(t)
+	requireContent(t, "target/file", "source/file")
+}
+
+func TestUpdateCopiesNewXattrOfCurrentFile(t *testing.T) {
+	createFiles(t, "source/file")
+	updateTarget(t)
+	require.NoError(t, Local{}.SetXattr(t.Context(), "source/file", "user.sample", []byte("NA12878")))
+	require.EqualValues(t, 1, updateTarget(t).CurrentCount)
+	xattrs, err := Local{}.ReadXattrs(t.Context(), "target/file")
+	require.NoError(t, err)
+	require.Equal(t, map[string][]byte{"user.sample": []byte("NA12878")}, xattrs)
 }
