@@ -39,6 +39,11 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 			return nil, err
 		}
 	}
+	isWrite := args.IOMode == nfs4.IOModeReadWrite
+	// An open alone must not clear set-ID bits, so the client has to ask again when it writes.
+	if isWrite && inode.Mode&(namespace.ModeSetUID|namespace.ModeSetGID) != 0 && c.isOpenWithGrant() {
+		return nil, nfs4.ErrLayoutTryLater
+	}
 	if c.hasRequest {
 		c.request.NoteLayoutGet(inode.ID)
 		c.recordOpenWithGrant(inode.ID)
@@ -46,9 +51,13 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	result, err := c.layouts.GetLayout(c.newIOContext(), c.client, inode.ID, args)
 	if err == nil {
 		c.current.stateID = result.StateID
-		if args.IOMode == nfs4.IOModeReadWrite && !c.isOpenWithGrant() {
+		if isWrite && !c.isOpenWithGrant() {
 			c.current.isWritten = true
 		}
+	}
+	if err == nil && isWrite {
+		// The layout lets the client change the content without a commit.
+		err = c.namespace.ClearSetIDBits(c.credentials, inode.ID)
 	}
 	return result, err
 }
