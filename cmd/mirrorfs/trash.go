@@ -186,18 +186,20 @@ func printTrashJSON(output io.Writer, entries iter.Seq2[admin.TrashEntry, error]
 func newRestoreTrashCommand(global *globalFlags) *cobra.Command {
 	var maxAge time.Duration
 	var target string
+	var includesWorkingFiles bool
 	command := &cobra.Command{
 		Use:   "restore PATH",
 		Short: "Put a deleted file or tree back",
 		Long: `Put a deleted file or tree back, with its owners, modes, times, xattrs and hard links. Nothing is replaced.
 
 It undoes one series of deletions without a pause of over a minute: the one that deleted PATH, or else the latest below PATH.
-Of several versions of a path, it takes the newest.`,
+Of several versions of a path, it takes the newest. Files below PATH that a program may have removed on purpose,
+such as journals and locks, are listed and stay in the trash: their return could undo a commit in a file beside them.`,
 		Example: `  mirrorfs trash restore --cluster demo /results/run7
   mirrorfs trash restore --cluster demo --since 2d --to /results/recovered /results/run7`,
 		Args: cobra.ExactArgs(1),
 		RunE: global.runWithTrashPath(func(command *cobra.Command, operator *admin.Client, treePath string) error {
-			options := undelete.Options{Path: treePath, ReportError: printError}
+			options := undelete.Options{Path: treePath, IncludesWorkingFiles: includesWorkingFiles, ReportError: printError}
 			if command.Flags().Changed("since") {
 				options.Since = time.Now().Add(-maxAge)
 			}
@@ -217,10 +219,15 @@ Of several versions of a path, it takes the newest.`,
 			if summary.ErrorCount > 0 {
 				return fmt.Errorf("%s could not be restored; --to selects another path", formatCount(summary.ErrorCount, "path"))
 			}
+			isNothingRestored := summary.FileCount+summary.DirectoryCount == 0
+			if summary.WorkingFileCount > summary.EmptyWorkingFileCount || summary.WorkingFileCount > 0 && isNothingRestored {
+				return fmt.Errorf("%s stayed in the trash; restore one by its own path, or all with --all", formatCount(summary.WorkingFileCount, "working file"))
+			}
 			return err
 		}),
 	}
 	command.Flags().DurationVar(&maxAge, "since", 0, "restore everything that was deleted within this time")
+	command.Flags().BoolVar(&includesWorkingFiles, "all", false, "also restore the files that a program may have removed on purpose")
 	command.Flags().StringVar(&target, "to", "", "restore under `PATH` instead of the original path")
 	return command
 }

@@ -21,6 +21,8 @@ type Trash interface {
 	ListTrash(ctx context.Context, position TrashPosition) ([]TrashEntry, error)
 	// RestoreTrash returns one result for each restoration.
 	RestoreTrash(ctx context.Context, restorations []Restoration) ([]RestorationResult, error)
+	// ListDirectory returns the next entries of an existing directory, and none at its end or if there is no such directory.
+	ListDirectory(ctx context.Context, position ListingPosition) ([]DirectoryEntry, error)
 	// PurgeTrash permanently deletes some of the entries at or below path, and returns their number.
 	PurgeTrash(ctx context.Context, path []byte) (int, error)
 }
@@ -51,8 +53,26 @@ type TrashEntry struct {
 	Size        uint64 `json:"size"`
 	UID         uint32 `json:"uid"`
 	DeleterUID  uint32 `json:"deleter_uid"`
+	// FileID is the inode number at the deletion. A file that was created later has a higher one.
+	FileID     uint64 `json:"file_id"`
+	ModifyTime int64  `json:"modify_time"`
 	// ParentModifyTime is the mtime that the entry's directory had before the deletion.
 	ParentModifyTime int64 `json:"parent_modify_time"`
+}
+
+// ListingPosition is a position in the directory at Path. Cookie is 0, or that of the previous entry.
+type ListingPosition struct {
+	Path   []byte `json:"path"`
+	Cookie uint64 `json:"cookie"`
+}
+
+// DirectoryEntry is a file that exists.
+type DirectoryEntry struct {
+	Name       []byte `json:"name"`
+	Cookie     uint64 `json:"cookie"`
+	FileID     uint64 `json:"file_id"`
+	IsRegular  bool   `json:"regular"`
+	ModifyTime int64  `json:"modify_time"`
 }
 
 // Restoration puts one entry at Target.
@@ -62,13 +82,16 @@ type Restoration struct {
 	// KeepsParentTime leaves the mtime of Target's directory. ModifyTime, unless it is 0, is that of a restored directory.
 	KeepsParentTime bool  `json:"keeps_parent_time,omitempty"`
 	ModifyTime      int64 `json:"modify_time,omitempty"`
+	// ParentCount is the number of directories above Target that are created if they are missing.
+	// Each gets the owner and the mode of its counterpart above Path.
+	ParentCount int `json:"parent_count,omitempty"`
 }
 
 // RestorationResult is the outcome of a Restoration.
 type RestorationResult struct {
 	// Failure is empty after a success.
 	Failure string `json:"failure,omitempty"`
-	// IsMerged means that a directory with the same owner exists, and can take the contents.
+	// IsMerged means that a directory exists that has the same owner and grants no more, and takes the contents.
 	IsMerged bool `json:"merged,omitempty"`
 }
 
@@ -77,6 +100,7 @@ const (
 	listRetentionsPath = "/v1/list-retentions"
 	listTrashPath      = "/v1/list-trash"
 	restoreTrashPath   = "/v1/restore-trash"
+	listDirectoryPath  = "/v1/list-directory"
 	purgeTrashPath     = "/v1/purge-trash"
 )
 
@@ -89,6 +113,7 @@ func registerTrash(mux *http.ServeMux, backend Backend) {
 	})
 	registerCall(mux, listTrashPath, backend.ListTrash)
 	registerCall(mux, restoreTrashPath, backend.RestoreTrash)
+	registerCall(mux, listDirectoryPath, backend.ListDirectory)
 	registerCall(mux, purgeTrashPath, backend.PurgeTrash)
 }
 
@@ -113,6 +138,12 @@ func (c *Client) ListTrash(ctx context.Context, position TrashPosition) (entries
 func (c *Client) RestoreTrash(ctx context.Context, restorations []Restoration) (results []RestorationResult, err error) {
 	err = c.call(ctx, restoreTrashPath, restorations, &results)
 	return results, err
+}
+
+// ListDirectory implements Backend.
+func (c *Client) ListDirectory(ctx context.Context, position ListingPosition) (entries []DirectoryEntry, err error) {
+	err = c.call(ctx, listDirectoryPath, position, &entries)
+	return entries, err
 }
 
 // PurgeTrash implements Backend.

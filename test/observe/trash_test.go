@@ -133,3 +133,29 @@ func TestTrashRestoresNoFileWhoseDirectoryWasRenamedAndReplaced(t *testing.T) {
 	require.ErrorContains(t, err, "belonged to user 1001")
 	runCommand(t, cluster, "trash", "restore", "--to", "/renamed/secret", "/private/secret")
 }
+
+func TestTrashRestoresNoFileIntoLessPrivateDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	owner := cluster.NewClient(client.Options{Credentials: &client.Credentials{UID: 1001}})
+	runCommand(t, cluster, "trash", "enable", "/")
+	for _, directory := range []string{"/moved", "/recreated"} {
+		require.NoError(t, owner.Mkdir(t.Context(), directory, 0o700))
+		require.NoError(t, owner.WriteFile(t.Context(), directory+"/secret", []byte("secret"), 0o644))
+		require.NoError(t, owner.Remove(t.Context(), directory+"/secret"))
+	}
+	require.NoError(t, owner.Rename(t.Context(), "/moved", "/renamed"))
+	require.NoError(t, owner.Mkdir(t.Context(), "/moved", 0o755))
+	require.NoError(t, owner.Remove(t.Context(), "/recreated"))
+	require.NoError(t, owner.Mkdir(t.Context(), "/recreated", 0o755))
+	require.NoError(t, owner.Remove(t.Context(), "/recreated"))
+	for _, directory := range []string{"/moved", "/recreated"} {
+		_, err := cluster.RunCommand("trash", "restore", "--all", directory)
+		require.ErrorContains(t, err, "grants more than the original one with mode 0700")
+		_, err = owner.Stat(t.Context(), directory+"/secret")
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
+	require.NoError(t, owner.Chmod(t.Context(), "/recreated", 0o700))
+	runCommand(t, cluster, "trash", "restore", "/recreated")
+	require.Equal(t, []string{"/moved/secret"}, listTrash(t, cluster, "/"))
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,44 +15,69 @@ import (
 // maxGapSeconds is the longest pause within one series of deletions, such as one rm -r.
 const maxGapSeconds = 60
 
-// findLatestSeries returns the start of the series that deleted treePath, or else of the latest one
-// below it. Earlier deletions were separate decisions, and restoring stale lock or journal files can do harm.
-func findLatestSeries(ctx context.Context, trash admin.Trash, treePath string) (time.Time, error) {
-	seconds := map[int64]bool{}
-	var ownSecond, latestSecond int64
+// series selects the deletions from start to end, inclusive, in nanoseconds since the Unix epoch.
+type series struct {
+	start, end int64
+	// pauseStarts holds the ascending times at which the deletions paused for longer than activityWindow.
+	pauseStarts []int64
+}
+
+// findLatestSeries returns the series that deleted treePath, or else the latest one below it.
+// Other deletions were separate decisions.
+func findLatestSeries(ctx context.Context, trash admin.Trash, treePath string) (series, error) {
+	lastTimeBySecond := map[int64]int64{}
+	var ownTime, latestTime int64
 	for entry, err := range admin.ScanTrash(ctx, trash, treePath) {
 		if err != nil {
-			return time.Time{}, err
+			return series{}, err
 		}
 		second := entry.DeletionTime / int64(time.Second)
-		seconds[second] = true
-		latestSecond = max(latestSecond, second)
+		lastTimeBySecond[second] = max(lastTimeBySecond[second], entry.DeletionTime)
+		latestTime = max(latestTime, entry.DeletionTime)
 		if string(entry.Path) == treePath {
-			ownSecond = max(ownSecond, second)
+			ownTime = max(ownTime, entry.DeletionTime)
 		}
 	}
-	if len(seconds) == 0 {
-		return time.Time{}, fmt.Errorf("%w: the trash has nothing at or below %q", admin.ErrNotFound, treePath)
+	if len(lastTimeBySecond) == 0 {
+		return series{}, fmt.Errorf("%w: the trash has nothing at or below %q", admin.ErrNotFound, treePath)
 	}
-	startSecond := cmp.Or(ownSecond, latestSecond)
-	for _, second := range slices.Backward(slices.Sorted(maps.Keys(seconds))) {
-		if second < startSecond && startSecond-second <= maxGapSeconds {
+	result := series{end: cmp.Or(ownTime, latestTime)}
+	startSecond := result.end / int64(time.Second)
+	for _, second := range slices.Backward(slices.Sorted(maps.Keys(lastTimeBySecond))) {
+		if gapSeconds := startSecond - second; gapSeconds > 0 && gapSeconds <= maxGapSeconds {
+			if gapSeconds*int64(time.Second) > activityWindow {
+				result.pauseStarts = append(result.pauseStarts, lastTimeBySecond[second])
+			}
 			startSecond = second
 		}
 	}
-	return time.Unix(startSecond, 0), nil
+	slices.Reverse(result.pauseStarts)
+	result.start = startSecond * int64(time.Second)
+	return result, nil
 }
 
-// visitSelected visits the newest entry of each path if it is not before r.Since, and counts the other paths.
-func (r *restorer) visitSelected(ctx context.Context, visit func(admin.TrashEntry) error) (earlierCount int, err error) {
+// selectDeletions applies Options.Since.
+func (r *restorer) selectDeletions(ctx context.Context) (err error) {
+	if r.selection, err = findLatestSeries(ctx, r.trash, r.Path); !r.Since.IsZero() {
+		r.selection = series{start: r.Since.UnixNano(), end: math.MaxInt64}
+	}
+	return err
+}
+
+// visitSelected visits the newest selected entry of each path, and then its older selected
+// entries with isOlderVersion. It counts the paths that have only earlier entries.
+func (r *restorer) visitSelected(ctx context.Context, visit func(entry admin.TrashEntry, isOlderVersion bool) error) (earlierCount int, err error) {
 	var previousPath string
 	for entry, err := range admin.ScanTrash(ctx, r.trash, r.Path) {
+		isOlderVersion := string(entry.Path) == previousPath
 		switch {
-		case err != nil, string(entry.Path) == previousPath:
-		case entry.DeletionTime < r.Since.UnixNano():
+		case err != nil:
+		case entry.DeletionTime > r.selection.end:
+			continue
+		case entry.DeletionTime >= r.selection.start:
+			err = visit(entry, isOlderVersion)
+		case !isOlderVersion:
 			earlierCount++
-		default:
-			err = visit(entry)
 		}
 		if err != nil {
 			return 0, err

@@ -33,8 +33,8 @@ func TestSeriesOfDeletionsEndsAtAPause(t *testing.T) {
 		for path, second := range secondByPath {
 			trash.entries = append(trash.entries, admin.TrashEntry{TrashKey: admin.TrashKey{Path: []byte(path), DeletionTime: second * int64(time.Second)}})
 		}
-		start, err := findLatestSeries(t.Context(), trash, "/tree")
+		selection, err := findLatestSeries(t.Context(), trash, "/tree")
 		require.NoError(t, err)
-		require.Equal(t, expectedSecond, start.Unix())
+		require.Equal(t, expectedSecond, selection.start/int64(time.Second))
 	}
 }

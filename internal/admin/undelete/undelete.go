@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	// maxBatchBytes keeps a request, with its paths in base64, within the limit of the operator API.
 	maxBatchBytes = 40 << 10
 	// restorationOverheadBytes covers the other fields of a restoration.
-	restorationOverheadBytes = 112
+	restorationOverheadBytes = 132
 )
 
 // Options configures Restore. Paths are absolute and clean.
@@ -27,7 +28,9 @@ type Options struct {
 	Target string
 	// Since selects the files that were deleted at or after it. The zero time selects the latest series of deletions.
 	Since time.Time
-	// ReportError is called for each path that could not be restored.
+	// IncludesWorkingFiles also restores the files below Path that a program may have removed on purpose.
+	IncludesWorkingFiles bool
+	// ReportError is called for each path that could not be restored, and for each working file that stays in the trash.
 	ReportError func(error)
 }
 
@@ -38,15 +41,25 @@ type Summary struct {
 	ErrorCount     int `json:"error_count"`
 	// EarlierCount is the number of paths that stay in the trash because they were deleted earlier.
 	EarlierCount int `json:"earlier_count"`
+	// WorkingFileCount is the number of paths that stay because a program may have removed them
+	// on purpose. EmptyWorkingFileCount counts those among them that hold no data.
+	WorkingFileCount      int `json:"working_file_count"`
+	EmptyWorkingFileCount int `json:"empty_working_file_count"`
 }
 
-// restorer is the state of one Restore. Its memory grows with the directories, but not with the files.
+// restorer is the state of one Restore. Its memory grows with the directories, but not with the deleted files.
 type restorer struct {
 	Options
-	trash   admin.Trash
-	summary Summary
-	// isCreatedByPath has the directories that were created (true) or that failed (false), by their deleted paths.
+	trash     admin.Trash
+	summary   Summary
+	selection series
+	detector  workingFileDetector
+	// isCreatedByPath has the directories that were created, by their deleted paths.
 	isCreatedByPath map[string]bool
+	// failedDeletionByPath has the deletion times of the directories that failed. What they contained stays in the trash.
+	failedDeletionByPath map[string]int64
+	// lastDeletionTime is that of the latest selected entry.
+	lastDeletionTime int64
 	// firstChildByPath has the first selected deletion in each directory.
 	firstChildByPath map[string]admin.TrashEntry
 	// batch holds files that are not sent yet.
@@ -57,14 +70,16 @@ type restorer struct {
 // Restore puts back the newest version of each selected path, and the missing directories above
 // options.Path. It replaces nothing, and continues after a path fails.
 func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary, err error) {
-	r := &restorer{Options: options, trash: trash, isCreatedByPath: map[string]bool{}, firstChildByPath: map[string]admin.TrashEntry{}}
+	r := &restorer{
+		Options: options, trash: trash,
+		isCreatedByPath: map[string]bool{}, failedDeletionByPath: map[string]int64{}, firstChildByPath: map[string]admin.TrashEntry{},
+	}
 	r.Target = cmp.Or(r.Target, r.Path)
-	seriesStart, err := findLatestSeries(ctx, trash, r.Path)
-	if err != nil {
+	if err := r.selectDeletions(ctx); err != nil {
 		return Summary{}, err
 	}
-	r.Since = cmp.Or(r.Since, seriesStart)
-	if r.summary.EarlierCount, err = r.visitSelected(ctx, r.recordFirstChild); err != nil {
+	r.detector = workingFileDetector{trash: trash, pauseStarts: r.selection.pauseStarts, directoryByPath: map[string]existingDirectory{}}
+	if r.summary.EarlierCount, err = r.visitSelected(ctx, r.recordEntry); err != nil {
 		return Summary{}, err
 	}
 	if r.Target == r.Path && len(r.firstChildByPath) > 0 {
@@ -72,7 +87,9 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 			return r.summary, err
 		}
 	}
-	if _, err := r.visitSelected(ctx, func(entry admin.TrashEntry) error { return r.restoreEntry(ctx, entry) }); err != nil {
+	if _, err := r.visitSelected(ctx, func(entry admin.TrashEntry, isOlderVersion bool) error {
+		return r.considerEntry(ctx, entry, isOlderVersion)
+	}); err != nil {
 		return r.summary, err
 	}
 	err = r.sendBatch(ctx)
@@ -81,7 +98,12 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 	return r.summary, err
 }
 
-func (r *restorer) recordFirstChild(entry admin.TrashEntry) error {
+func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) error {
+	if isOlderVersion {
+		return nil
+	}
+	r.detector.recordEntry(entry)
+	r.lastDeletionTime = max(r.lastDeletionTime, entry.DeletionTime)
 	directory := path.Dir(string(entry.Path))
 	if first, found := r.firstChildByPath[directory]; !found || entry.DeletionTime < first.DeletionTime {
 		r.firstChildByPath[directory] = entry
@@ -98,26 +120,64 @@ func (r *restorer) restoreAncestor(ctx context.Context, directory string) error 
 		return err
 	}
 	entries, err := r.trash.ListTrash(ctx, admin.TrashPosition{Path: []byte(directory)})
-	if err != nil || len(entries) == 0 {
-		return err
+	// Only the versions that contained the selected files have the right owner and mode.
+	for _, version := range slices.Backward(entries) {
+		if string(version.Path) == directory && version.IsDirectory && version.DeletionTime >= r.selection.start {
+			if err := r.restoreEntry(ctx, version); err != nil || version.DeletionTime >= r.lastDeletionTime {
+				return err
+			}
+		}
 	}
-	if newest := entries[0]; string(newest.Path) == directory && newest.IsDirectory && newest.DeletionTime >= r.Since.UnixNano() {
-		return r.restoreEntry(ctx, newest)
+	return err
+}
+
+// considerEntry restores a selected entry, unless it is a working file or superseded.
+func (r *restorer) considerEntry(ctx context.Context, entry admin.TrashEntry, isOlderVersion bool) error {
+	firstChild, hasChildren := r.firstChildByPath[string(entry.Path)]
+	switch {
+	case entry.IsDirectory && hasChildren && firstChild.DeletionTime < entry.DeletionTime:
+		// An older version is merged into the newest, if that protects its contents as well.
+	case isOlderVersion:
+		return nil
+	case !r.IncludesWorkingFiles && !hasChildren && string(entry.Path) != r.Path:
+		reason, err := r.detector.findReason(ctx, entry, r.getTargetPath(entry))
+		if err != nil {
+			return err
+		}
+		if reason != "" {
+			r.recordWorkingFile(entry, reason)
+			return nil
+		}
 	}
-	return nil
+	return r.restoreEntry(ctx, entry)
+}
+
+func (r *restorer) recordWorkingFile(entry admin.TrashEntry, reason string) {
+	r.summary.WorkingFileCount++
+	if isEmpty(entry) {
+		r.summary.EmptyWorkingFileCount++
+	}
+	r.ReportError(fmt.Errorf("%q stays in the trash as a program's working file: %s", entry.Path, reason))
+}
+
+func (r *restorer) getTargetPath(entry admin.TrashEntry) string {
+	if r.Target == r.Path {
+		return string(entry.Path)
+	}
+	return path.Join(r.Target, strings.TrimPrefix(string(entry.Path), r.Path))
 }
 
 func (r *restorer) restoreEntry(ctx context.Context, entry admin.TrashEntry) error {
 	deletedPath := string(entry.Path)
 	for ancestor := deletedPath; ancestor != "/"; ancestor = path.Dir(ancestor) {
-		if isCreated, found := r.isCreatedByPath[ancestor]; found && !isCreated {
+		if entry.DeletionTime <= r.failedDeletionByPath[ancestor] {
 			r.summary.ErrorCount++
 			return nil
 		}
 	}
-	restoration := admin.Restoration{TrashKey: entry.TrashKey, Target: entry.Path, KeepsParentTime: r.isCreatedByPath[path.Dir(deletedPath)]}
+	restoration := admin.Restoration{TrashKey: entry.TrashKey, Target: []byte(r.getTargetPath(entry)), KeepsParentTime: r.isCreatedByPath[path.Dir(deletedPath)]}
 	if r.Target != r.Path {
-		restoration.Target = []byte(path.Join(r.Target, strings.TrimPrefix(deletedPath, r.Path)))
+		restoration.ParentCount = strings.Count(deletedPath, "/") - strings.Count(strings.TrimSuffix(r.Path, "/"), "/")
 	}
 	if entry.IsDirectory {
 		restoration.ModifyTime = r.firstChildByPath[deletedPath].ParentModifyTime
@@ -140,7 +200,11 @@ func (r *restorer) restoreDirectory(ctx context.Context, restoration admin.Resto
 	if err != nil || results[0].IsMerged {
 		return err
 	}
-	r.isCreatedByPath[string(restoration.Path)] = results[0].Failure == ""
+	if results[0].Failure == "" {
+		r.isCreatedByPath[string(restoration.Path)] = true
+	} else {
+		r.failedDeletionByPath[string(restoration.Path)] = restoration.DeletionTime
+	}
 	r.recordResult(restoration, results[0], &r.summary.DirectoryCount)
 	return nil
 }

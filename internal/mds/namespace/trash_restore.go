@@ -13,7 +13,7 @@ import (
 type TrashRestoration struct {
 	Target Location
 	// RequiresSameOwner refuses a directory that belongs to another user than the one at the deletion
-	// did. That one's mode may have been all that kept this user from the file.
+	// did, or that grants more. That one's mode may have been all that kept a user from the file.
 	RequiresSameOwner bool
 	// KeepsParentTime leaves the mtime of the target directory, which has just been restored itself.
 	KeepsParentTime bool
@@ -29,15 +29,27 @@ func (n *Namespace) RestoreTrashEntry(key TrashKey, restoration TrashRestoration
 	if err != nil {
 		return err
 	}
+	if restoration.RequiresSameOwner {
+		if err := n.checkMovedAncestors(&entry, restoration.Target.Directory); err != nil {
+			return err
+		}
+	}
 	var newID object.FileID
 	if entry.Inode.Type != TypeRegular {
 		newID = object.FileID(n.leader.AllocateID())
 	}
-	if err := n.linkTrashEntry(&entry, newID, restoration); err != nil || !entry.hasQuota {
+	if err := n.linkTrashEntry(&entry, newID, restoration); err != nil {
 		return err
 	}
-	// Inside another quota's tree, that quota applies instead.
-	if err := n.SetQuota(newID, entry.quotaLimit); !errors.Is(err, ErrInvalidQuota) {
+	return n.restoreQuota(&entry, newID)
+}
+
+// restoreQuota gives directory the quota of entry. Inside another quota's tree, that quota applies instead.
+func (n *Namespace) restoreQuota(entry *TrashEntry, directory object.FileID) error {
+	if !entry.hasQuota {
+		return nil
+	}
+	if err := n.SetQuota(directory, entry.quotaLimit); !errors.Is(err, ErrInvalidQuota) {
 		return err
 	}
 	return nil

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 )
 
-// trashPageLength limits the entries of one ListTrash or PurgeTrash call.
+// trashPageLength limits the entries of one ListTrash, ListDirectory or PurgeTrash call.
 const trashPageLength = 2048
 
 // SetRetention implements admin.Backend.
@@ -52,6 +53,25 @@ func (b *Backend) ListTrash(ctx context.Context, position admin.TrashPosition) (
 			TrashKey:   admin.TrashKey{Path: []byte(entry.Path), DeletionTime: entry.DeletionTime},
 			ExpiryTime: entry.ExpiryTime, IsDirectory: entry.Inode.Type == namespace.TypeDirectory,
 			Size: entry.Inode.Size, UID: entry.Inode.UID, DeleterUID: entry.DeleterUID, ParentModifyTime: entry.ParentModifyTime,
+			FileID: uint64(entry.Inode.ID), ModifyTime: entry.Inode.ModifyTime,
+		})
+	}
+	return page, b.finishCall(ctx, err)
+}
+
+// ListDirectory implements admin.Backend.
+func (b *Backend) ListDirectory(ctx context.Context, position admin.ListingPosition) (page []admin.DirectoryEntry, err error) {
+	directory, err := b.Namespace.ResolvePath(string(position.Path))
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || err == nil && directory.Type != namespace.TypeDirectory {
+		return nil, b.finishCall(ctx, nil)
+	} else if err != nil {
+		return nil, b.finishCall(ctx, err)
+	}
+	entries, _, err := b.Namespace.ReadDirectoryInodes(namespace.Credentials{}, directory.ID, position.Cookie, trashPageLength)
+	for _, entry := range entries {
+		page = append(page, admin.DirectoryEntry{
+			Name: []byte(entry.Name), Cookie: entry.Cookie, FileID: uint64(entry.ID),
+			IsRegular: entry.Type == namespace.TypeRegular, ModifyTime: entry.Inode.ModifyTime,
 		})
 	}
 	return page, b.finishCall(ctx, err)
@@ -82,8 +102,8 @@ func (b *Backend) RestoreTrash(ctx context.Context, restorations []admin.Restora
 }
 
 func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, err error) {
-	directoryPath, name := path.Split(string(restoration.Target))
-	directory, err := b.Namespace.ResolvePath(directoryPath)
+	directoryPath, name := path.Dir(string(restoration.Target)), path.Base(string(restoration.Target))
+	directory, err := b.createDirectories(directoryPath, path.Dir(string(restoration.Path)), restoration.ParentCount)
 	if err != nil {
 		return false, fmt.Errorf("%q: %w", directoryPath, err)
 	}
@@ -107,9 +127,28 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 		return false, nil // The call was repeated after a lost reply.
 	case err != nil || existing.Type != namespace.TypeDirectory || entry.Inode.Type != namespace.TypeDirectory:
 		return false, restoreErr
-	case existing.UID != entry.Inode.UID:
-		// The mode of the deleted directory may have been all that kept that user from its contents.
-		return false, fmt.Errorf("a directory of user %d exists, and the deleted one belonged to user %d", existing.UID, entry.Inode.UID)
 	}
-	return true, nil
+	err = b.Namespace.MergeTrashEntry(&entry, existing.ID)
+	return err == nil, err
+}
+
+// createDirectories returns the inode at directoryPath, and creates up to maxCount missing directories of that path.
+// Each gets the owner and the mode of its counterpart in originalPath, or is private to root if that is gone.
+func (b *Backend) createDirectories(directoryPath, originalPath string, maxCount int) (namespace.Inode, error) {
+	directory, err := b.Namespace.ResolvePath(directoryPath)
+	if maxCount <= 0 || !errors.Is(err, syscall.ENOENT) {
+		return directory, err
+	}
+	parent, err := b.createDirectories(path.Dir(directoryPath), path.Dir(originalPath), maxCount-1)
+	if err != nil {
+		return parent, err
+	}
+	original, err := b.Namespace.ResolvePath(originalPath)
+	if err != nil || original.Type != namespace.TypeDirectory {
+		original = namespace.Inode{Mode: 0o700}
+	}
+	directory, _, err = b.Namespace.Create(namespace.Credentials{}, parent.ID, path.Base(directoryPath), namespace.CreateRequest{
+		Type: namespace.TypeDirectory, Attributes: namespace.Attributes{Mode: &original.Mode, UID: &original.UID, GID: &original.GID},
+	}, nil)
+	return directory, err
 }

@@ -1,0 +1,161 @@
+package undelete
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+)
+
+// activityWindow is the longest time, in nanoseconds, between two steps of one program's update.
+const activityWindow = int64(3 * time.Second)
+
+// workingFileDetector recognizes the files that a program may have removed as a step of its work, such
+// as journals and locks. The absence of such a file has a meaning: for a journal, that of a commit.
+//
+// The trash does not know who made a deletion or why. The evidence is that a working file is removed right
+// after a write, that an older file beside it is written meanwhile, and that it is often named after that file.
+type workingFileDetector struct {
+	trash admin.Trash
+	// pauseStarts is as in series.
+	pauseStarts []int64
+	// latestWriteTime is the latest mtime of the selected files.
+	latestWriteTime int64
+	// prefixFiles holds the visited files whose paths are prefixes of the current one.
+	prefixFiles []admin.TrashEntry
+	// directoryByPath holds the existing directories above the current target.
+	directoryByPath map[string]existingDirectory
+}
+
+// existingDirectory is the content of a directory before the restore.
+type existingDirectory struct {
+	fileByName map[string]admin.DirectoryEntry
+	// regularFiles is ordered by mtime.
+	regularFiles []admin.DirectoryEntry
+}
+
+// recordEntry must receive every selected entry before findReason receives the first.
+func (d *workingFileDetector) recordEntry(entry admin.TrashEntry) {
+	if !entry.IsDirectory && entry.ModifyTime <= entry.DeletionTime {
+		d.latestWriteTime = max(d.latestWriteTime, entry.ModifyTime)
+	}
+}
+
+// findReason returns why entry seems to be a working file, or "". It needs the entries in the order of their paths.
+func (d *workingFileDetector) findReason(ctx context.Context, entry admin.TrashEntry, targetPath string) (string, error) {
+	reason := d.findReasonInTrash(entry)
+	directory, err := d.getDirectory(ctx, path.Dir(targetPath))
+	if _, exists := directory.fileByName[path.Base(targetPath)]; exists || err != nil {
+		return "", err // The restore reports the conflict.
+	}
+	return cmp.Or(directory.findReason(entry), reason), nil
+}
+
+// findReasonInTrash compares entry with the deletions that followed it.
+func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
+	d.prefixFiles = slices.DeleteFunc(d.prefixFiles, func(other admin.TrashEntry) bool { return !strings.HasPrefix(string(entry.Path), string(other.Path)) })
+	others := d.prefixFiles
+	if !entry.IsDirectory {
+		d.prefixFiles = append(d.prefixFiles, entry)
+	}
+	directory, name := path.Split(string(entry.Path))
+	isLock := isShortLived(entry) && isEmpty(entry)
+	for _, other := range others {
+		otherName, isSibling := strings.CutPrefix(string(other.Path), directory)
+		wasWrittenMeanwhile := other.FileID < entry.FileID && other.ModifyTime >= getActivityStart(entry)
+		if isSibling && other.DeletionTime > entry.DeletionTime && (isLock || wasWrittenMeanwhile) && slices.Contains(listStems(name), otherName) {
+			return fmt.Sprintf("it is named after %q, which was in use at its removal", otherName)
+		}
+	}
+	if isLock && d.latestWriteTime > entry.DeletionTime {
+		return "it was removed right after its creation, and other files were written later"
+	}
+	index, _ := slices.BinarySearch(d.pauseStarts, entry.DeletionTime)
+	if isShortLived(entry) && index < len(d.pauseStarts) && d.pauseStarts[index] <= entry.ModifyTime+activityWindow {
+		return "it was removed right after its last write, and before the other deletions began"
+	}
+	return ""
+}
+
+// findReason compares entry with the files whose meaning its return could change.
+func (e existingDirectory) findReason(entry admin.TrashEntry) string {
+	for _, stem := range listStems(path.Base(string(entry.Path))) {
+		if other := e.fileByName[stem]; other.IsRegular && (isShortLived(entry) || other.ModifyTime >= entry.ModifyTime) {
+			return fmt.Sprintf("it is named after %q, which exists and may depend on its absence", stem)
+		}
+	}
+	// Only a file's latest write is known, and that may have followed the one in question.
+	activityEnd := entry.DeletionTime
+	if isShortLived(entry) {
+		activityEnd = math.MaxInt64
+	}
+	index, _ := slices.BinarySearchFunc(e.regularFiles, getActivityStart(entry), func(other admin.DirectoryEntry, start int64) int {
+		return cmp.Compare(other.ModifyTime, start)
+	})
+	for ; index < len(e.regularFiles) && e.regularFiles[index].ModifyTime <= activityEnd; index++ {
+		if other := e.regularFiles[index]; other.FileID < entry.FileID {
+			return fmt.Sprintf("the older file %q was written after it, and may depend on its absence", other.Name)
+		}
+	}
+	return ""
+}
+
+// getDirectory lists a directory once, before any file is restored into it.
+func (d *workingFileDetector) getDirectory(ctx context.Context, directoryPath string) (existingDirectory, error) {
+	if directory, found := d.directoryByPath[directoryPath]; found {
+		return directory, nil
+	}
+	maps.DeleteFunc(d.directoryByPath, func(other string, _ existingDirectory) bool { return !strings.HasPrefix(directoryPath, other) })
+	directory := existingDirectory{fileByName: map[string]admin.DirectoryEntry{}}
+	for position := (admin.ListingPosition{Path: []byte(directoryPath)}); ; {
+		page, err := d.trash.ListDirectory(ctx, position)
+		if err != nil {
+			return directory, fmt.Errorf("list the directory %q: %w", directoryPath, err)
+		}
+		if len(page) == 0 {
+			break
+		}
+		for _, file := range page {
+			directory.fileByName[string(file.Name)], position.Cookie = file, file.Cookie
+			if file.IsRegular {
+				directory.regularFiles = append(directory.regularFiles, file)
+			}
+		}
+	}
+	slices.SortFunc(directory.regularFiles, func(first, second admin.DirectoryEntry) int { return cmp.Compare(first.ModifyTime, second.ModifyTime) })
+	d.directoryByPath[directoryPath] = directory
+	return directory, nil
+}
+
+// listStems returns the names from which name may be derived: "a.db" and "a" for "a.db-journal" or ".a.db.swp".
+func listStems(name string) (stems []string) {
+	isSeparator := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+	for _, variant := range slices.Compact([]string{name, strings.TrimLeftFunc(name, isSeparator)}) {
+		for index, character := range variant {
+			if index > 0 && isSeparator(character) {
+				stems = append(stems, variant[:index])
+			}
+		}
+	}
+	return stems
+}
+
+// getActivityStart returns the earliest time of a write to another file that could have led to the removal of entry.
+func getActivityStart(entry admin.TrashEntry) int64 {
+	return max(entry.ModifyTime, entry.DeletionTime-activityWindow)
+}
+
+func isShortLived(entry admin.TrashEntry) bool {
+	return entry.DeletionTime-activityWindow <= entry.ModifyTime && entry.ModifyTime <= entry.DeletionTime+activityWindow
+}
+
+// isEmpty is only for an entry without selected children.
+func isEmpty(entry admin.TrashEntry) bool { return entry.IsDirectory || entry.Size == 0 }

@@ -1,0 +1,25 @@
+# A restore from the trash brought back journals and locks
+
+**Found by.** The independent test of ordinary use.
+
+**Symptom.** Restoring a directory to get one output back also restored `samples.db-journal`, and SQLite rolled back 1,000
+committed rows of a database that was never deleted.
+
+**Cause.** The selection used only the time of each deletion.
+
+**Fix.** `undelete/workingfile.go` holds back and lists each file that shows the signs of a working file: it is removed right
+after a write, an older file beside it is written meanwhile, or it is named after a file that is in use. Inode numbers give
+the order of creation. The command fails if such a file holds data, and `--all` or the file's own path restores it. It needs
+no change of a stored format.
+
+**Rejected.** The identity of the deleting process would be exact, but NFS does not carry it. Never adding a name to an
+existing directory would refuse the most common restore. Ending a series at every write would split an `rm -r` of a running
+job's tree. Without the order of creation, `echo >a; echo >b; rm a` looks exactly like a commit.
+
+**Limit.** The signs are evidence, not proof. A journal with an unrelated name returns if it had not just been written and
+its database was written again later, or if its whole tree was deleted within 3 s. A wrongly held file is always listed.
+
+**Cost.** One listing of each directory that receives files, which is held in memory.
+
+**Tests.** `user/trash-restore-rolls-back-sqlite` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
+`TestWorkingFilesStayInTheTrash` has a case for each sign, and three that show none.
