@@ -19,6 +19,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/requesthold"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -199,7 +200,7 @@ func (m *Manager) startTask(entry *filestate.Entry, task func()) {
 
 // retryUntilAvailable calls attempt, with entry locked, whenever the file or a
 // server has changed, for as long as it returns recovery.ErrMustWait and
-// holdTimeout has not passed. onFirstWait, which may be nil, runs before the first wait.
+// its requesthold duration has not passed. onFirstWait, which may be nil, runs before the first wait.
 func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entry, attempt func() error, onFirstWait func()) error {
 	var timeout <-chan time.Time
 	for {
@@ -210,7 +211,9 @@ func (m *Manager) retryUntilAvailable(ctx context.Context, entry *filestate.Entr
 		}
 		isFirst := timeout == nil
 		if isFirst {
-			timeout = time.After(holdTimeout)
+			duration, endHold := requesthold.Begin(ctx, holdTimeout)
+			defer endHold()
+			timeout = time.After(duration)
 			if onFirstWait != nil {
 				onFirstWait()
 			}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/requesthold"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/goroutine"
@@ -37,6 +38,7 @@ type peer struct {
 // be nil; it learns when the connection is first used for a session.
 // otherPrograms are served beside NFS.
 func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
+	ctx = requesthold.WithLimit(ctx)
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup), compoundsByUser: new(goroutine.FairQueue[uint32])}
 	defer client.pendingReplies.Wait()
 	defer client.compoundsByUser.WaitForTasks()
