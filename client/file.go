@@ -68,6 +68,20 @@ func (f *File) FileID() uint64 { return f.attributesAtOpen.FileID }
 // AttributesAtOpen returns the attributes that the file had when it was opened.
 func (f *File) AttributesAtOpen() Attributes { return f.attributesAtOpen }
 
+// GetKnownSize returns the newest size that the client has learned, including its unsaved writes. It sends no request.
+func (f *File) GetKnownSize() uint64 {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.getSize()
+}
+
+// HasLostLock reports whether all I/O of the File fails with ErrLockLost.
+func (f *File) HasLostLock() bool {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return errors.Is(f.err, ErrLockLost)
+}
+
 func (f *File) isWritable() bool { return f.access&nfs4.ShareAccessWrite != 0 }
 
 func (f *File) getStateID() nfs4.StateID {

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -130,7 +132,12 @@ func (f *File) Lock(ctx context.Context, lock Lock) error {
 }
 
 func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) error {
-	request := func(lock Lock) error { return f.requestLock(lock, isBlocking) }
+	request := func(lock Lock) error {
+		if err := f.checkDowngrade(lock); err != nil {
+			return err
+		}
+		return f.requestLock(lock, isBlocking)
+	}
 	for attempt := 0; ; attempt++ {
 		notificationCount := f.state.locks.notificationCount.Load()
 		err := f.changeLocks(ctx, lock, request, f.undoLock)
@@ -151,9 +158,24 @@ func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) erro
 }
 
 // Unlock saves the unsaved writes, and releases the owner's locks in the range.
-// It ignores lock.Type.
+// It ignores lock.Type. If writes were discarded, it releases the locks and returns that error.
 func (f *File) Unlock(ctx context.Context, lock Lock) error {
-	return f.wrapError("unlock", translateError(f.changeLocks(ctx, lock, f.requestUnlock, nil)))
+	return f.wrapError("unlock", translateError(f.changeLocks(ctx, lock, func(lock Lock) error {
+		writeErr := f.getLockedWriteError(lock)
+		return cmp.Or(f.requestUnlock(lock), writeErr)
+	}, nil)))
+}
+
+// getLockedWriteError returns the error of the discarded writes that the owner's locks in the
+// range may have protected. Under a write lock, they can be those of another File.
+func (f *File) getLockedWriteError(lock Lock) error {
+	s := f.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isLocked(lock) || !f.isWritable() && !s.isWriteLocked(lock) {
+		return nil
+	}
+	return cmp.Or(f.writeErr, s.locks.ownerByID[lock.Owner].file.writeErr)
 }
 
 // changeLocks runs request exclusively. Once begun, request completes even if ctx
@@ -224,6 +246,25 @@ func (f *File) undoLock(lock Lock, earlier rangelock.Set) (err error) {
 func (s *fileState) isLocked(lock Lock) bool {
 	owner := s.locks.ownerByID[lock.Owner]
 	return owner != nil && owner.ranges.Overlaps(lock.toRangeLock().Range)
+}
+
+// isWriteLocked is isLocked for write locks.
+func (s *fileState) isWriteLocked(lock Lock) bool {
+	owner := s.locks.ownerByID[lock.Owner]
+	return owner != nil && slices.ContainsFunc(owner.ranges, func(held rangelock.Lock) bool {
+		return held.IsExclusive && held.Overlaps(lock.toRangeLock().Range)
+	})
+}
+
+// checkDowngrade refuses to let readers in after the writes under a write lock were discarded.
+func (f *File) checkDowngrade(lock Lock) error {
+	f.state.mutex.Lock()
+	isDowngrade := lock.Type == ReadLock && f.state.isWriteLocked(lock)
+	f.state.mutex.Unlock()
+	if !isDowngrade {
+		return nil
+	}
+	return f.getLockedWriteError(lock)
 }
 
 func (f *File) requestLock(lock Lock, isBlocking bool) error {

@@ -86,7 +86,8 @@ func (s *fileState) isTruncatedSince(view readView) bool {
 
 // beginRead fetches the size again if the read would end at it, unless the size is
 // recent and this File has not yet reported the end. So reading a whole file
-// costs no further request, and polling a growing file always makes one.
+// costs no further request, and polling a growing file always makes one. With the
+// metadata cache the fetch is usually free, so the size is always current.
 func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (readView, error) {
 	s := f.state
 	if err := s.client.session.AwaitLease(ctx); err != nil {
@@ -101,7 +102,7 @@ func (f *File) beginRead(ctx context.Context, offset uint64, minimumCount int) (
 	isAtEnd := exceedsSize()
 	writable := s.layouts.getUsable(nfs4.IOModeReadWrite)
 	isSizeExact := writable != nil && writable.isSizeKnown
-	if s.validatedAt.IsZero() || (isAtEnd && !isSizeExact && (f.hasReportedEOF || time.Since(s.validatedAt) > sizeLifetime)) {
+	if s.validatedAt.IsZero() || (isAtEnd && !isSizeExact && (f.hasReportedEOF || s.client.cache != nil || time.Since(s.validatedAt) > sizeLifetime)) {
 		if err := s.revalidate(ctx); err != nil {
 			return readView{}, err
 		}

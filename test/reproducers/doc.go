@@ -5,7 +5,8 @@
 //
 // A script runs in the root of the checkout. It exits with status 0 for correct
 // behavior, and otherwise names the symptom in its last line. CONTROL=1 leaves
-// out the trigger, in the scripts that mention it.
+// out the trigger, in the scripts that mention it. FUSE_KERNEL=6.1 or 6.12 moves the
+// FUSE mounts of a script's Python program into a guest with that kernel.
 //
 // The second line of a script for a known issue is one of
 //

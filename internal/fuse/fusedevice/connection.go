@@ -51,6 +51,9 @@ type Connection struct {
 	// inlineID is the ID of the request that the reader is serving, or 0.
 	inlineID   atomic.Uint64
 	writeBacks writeBackOrder
+	// markerByID holds a chan requestOrder for each call of AwaitWriteBacks.
+	markerByID   sync.Map
+	lastMarkerID atomic.Uint64
 	// kernel is the kernel's INIT request.
 	kernel fuse.InitIn
 

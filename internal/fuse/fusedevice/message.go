@@ -33,6 +33,7 @@ const (
 	opReleaseDir  = 29
 	opCreate      = 35
 	opIoctl       = 39
+	opNotifyReply = 41
 	opBatchForget = 42
 	opFallocate   = 43
 	opReadDirPlus = 44

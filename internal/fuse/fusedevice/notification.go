@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -13,34 +14,50 @@ import (
 // if the kernel has no such inode. It includes PrepareToWait.
 func (c *Connection) InvalidateInode(nodeID uint64, offset, length int64) error {
 	c.ReleaseReader()
-	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, &fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}, nil)
+	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, &fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}, 0)
 }
 
 // InvalidateAttributes makes the kernel drop the attributes of a node, and ignore those in the
 // replies to earlier requests. It has the errors of InvalidateInode, but waits for no page.
 func (c *Connection) InvalidateAttributes(nodeID uint64) error {
-	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, &fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, nil)
+	return c.sendNotification(fuse.NOTIFY_INVAL_INODE, &fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, 0)
 }
 
-// StoreData copies data into the kernel's pages of a node, and raises the size that the
-// kernel knows to the end of data. It has the errors of InvalidateInode, and includes PrepareToWait.
-func (c *Connection) StoreData(nodeID, offset uint64, data []byte) error {
+// RaiseSize raises the size that the kernel knows to size, which is positive, and changes no page. It has
+// the errors of InvalidateInode, waits for the lock of the last page, and includes PrepareToWait.
+//
+// No notification has only that effect. fuse_notify_store raises the size to the end of its data before it
+// copies them, so this one stores the last byte from an invalid address.
+func (c *Connection) RaiseSize(nodeID, size uint64) error {
 	c.ReleaseReader()
-	return c.sendNotification(fuse.NOTIFY_STORE_CACHE, &fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}, data)
+	err := c.sendNotification(fuse.NOTIFY_STORE_CACHE, &fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size - 1, Size: 1}, 1)
+	if errors.Is(err, syscall.EFAULT) {
+		return nil
+	}
+	return err
 }
 
 // sendNotification takes a code of go-fuse, which is the negated code of the protocol.
-func (c *Connection) sendNotification(code int32, arguments any, data []byte) error {
-	header := &fuse.OutHeader{Length: uint32(replyHeaderSize + binary.Size(arguments) + len(data)), Status: -code}
+// After the arguments come unreadableCount bytes at the address 0.
+func (c *Connection) sendNotification(code int32, arguments any, unreadableCount int) error {
+	header := &fuse.OutHeader{Length: uint32(replyHeaderSize + binary.Size(arguments) + unreadableCount), Status: -code}
 	var encoded []byte
 	var err error
-	for _, part := range []any{header, arguments, data} {
+	for _, part := range []any{header, arguments} {
 		if encoded, err = binary.Append(encoded, binary.NativeEndian, part); err != nil {
 			return err
 		}
 	}
+	vectors := [2]syscall.Iovec{{Base: &encoded[0]}}
+	vectors[0].SetLen(len(encoded))
+	vectors[1].SetLen(unreadableCount)
 	// File.Write would serialize the notifications, and one can wait for a page that needs another.
-	var writeErr error
-	err = c.raw.Control(func(descriptor uintptr) { _, writeErr = syscall.Write(int(descriptor), encoded) })
-	return errors.Join(err, writeErr)
+	var errno syscall.Errno
+	err = c.raw.Control(func(descriptor uintptr) {
+		_, _, errno = syscall.Syscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+	})
+	if errno != 0 {
+		return errno
+	}
+	return err
 }

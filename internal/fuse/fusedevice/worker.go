@@ -77,6 +77,11 @@ func (w *worker) readRequests() {
 			w.ended <- err
 			return
 		}
+		if current.getOpcode() == opNotifyReply {
+			w.passMarker(current)
+			w.releaseReadBuffer()
+			continue
+		}
 		order := w.writeBacks.addRequest(current)
 		if wasInline = current.startsInline() && order.previousDone == nil; !wasInline {
 			other := w.takeWorker()

@@ -1,5 +1,7 @@
 package fusedevice
 
+import "github.com/hanwen/go-fuse/v2/fuse"
+
 // waitingWriteBackMinorVersion is the protocol version of Linux 6.16, the first in
 // which munmap and exit wait for the replies to the write-back of a mapping.
 const waitingWriteBackMinorVersion = 44
@@ -54,5 +56,30 @@ func (o requestOrder) markDone() {
 func (o requestOrder) awaitPrevious() {
 	if o.previousDone != nil {
 		<-o.previousDone
+	}
+}
+
+// AwaitWriteBacks follows InvalidateInode, which in an older kernel does not wait for the write-backs that began
+// before it. The kernel answers a retrieval with a request, which it queues behind those.
+// It has the errors of InvalidateInode.
+func (c *Connection) AwaitWriteBacks(nodeID uint64) error {
+	if !c.writeBacks.isEnabled {
+		return nil
+	}
+	markerID, found := c.lastMarkerID.Add(1), make(chan requestOrder, 1)
+	c.markerByID.Store(markerID, found)
+	defer c.markerByID.Delete(markerID)
+	c.ReleaseReader()
+	if err := c.sendNotification(fuse.NOTIFY_RETRIEVE_CACHE, &fuse.NotifyRetrieveOut{NotifyUnique: markerID, Nodeid: nodeID}, 0); err != nil {
+		return err
+	}
+	(<-found).awaitPrevious()
+	return nil
+}
+
+// passMarker takes the request that AwaitWriteBacks has caused, which needs no reply.
+func (c *Connection) passMarker(marker request) {
+	if found, isAwaited := c.markerByID.Load(marker.getID()); isAwaited {
+		found.(chan requestOrder) <- requestOrder{previousDone: c.writeBacks.lastDone}
 	}
 }

@@ -20,9 +20,7 @@ import (
 
 const (
 	// blockTimeout bounds the wait for a caller that was preempted after it sent its request.
-	blockTimeout = time.Second
-	// asyncBlockTimeout applies to O_DIRECT, whose caller never blocks if the write is asynchronous.
-	asyncBlockTimeout = 200 * time.Microsecond
+	blockTimeout      = time.Second
 	blockPollInterval = 10 * time.Microsecond
 )
 
@@ -30,15 +28,12 @@ const (
 func (f *openFile) writeOrAppend(ctx context.Context, in *fuse.WriteIn, data []byte) (offset uint64, count int, err error) {
 	n := f.node
 	isAppend := in.Flags&syscall.O_APPEND != 0
-	if in.Offset == n.getAttributes().Size && !n.isKernelSizeUnknown.Load() {
+	if isAppend || in.Offset >= n.pages.getSizes().minAppendOffset {
 		// At the end of the file, both modes have the same effect.
 		count, err = f.file.WriteAtEndContext(ctx, data, in.Offset, isAppend)
 		if !errors.Is(err, client.ErrNotAtEnd) {
 			return in.Offset, count, err
 		}
-		n.isKernelSizeUnknown.Store(true)
-	}
-	if isAppend || n.isKernelSizeUnknown.Load() {
 		call := readWriteCall(in)
 		isAppend = call.isAppend(isAppend)
 		if isAppend && call.isSecondPart(in, len(data)) {
@@ -63,12 +58,8 @@ type systemCall struct {
 
 // readWriteCall returns the system call that sent in. That needs the right to trace the caller.
 func readWriteCall(in *fuse.WriteIn) systemCall {
-	timeout := blockTimeout
-	if in.Flags&syscall.O_DIRECT != 0 {
-		timeout = asyncBlockTimeout
-	}
 	line := readThreadFile(in.Pid, "syscall")
-	for start := time.Now(); line == "running\n" && time.Since(start) < timeout; line = readThreadFile(in.Pid, "syscall") {
+	for start := time.Now(); line == "running\n" && time.Since(start) < blockTimeout; line = readThreadFile(in.Pid, "syscall") {
 		// time.Sleep would take a millisecond in an idle process. EINTR only shortens the interval.
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(blockPollInterval.Nanoseconds())), nil)
 	}

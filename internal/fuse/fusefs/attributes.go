@@ -20,7 +20,7 @@ const (
 
 // fillAttributes prepares a reply. Only a grantDecision may give it a timeout.
 func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
-	n.observeChange(attributes.Change)
+	n.recordReportedSize(attributes.Size)
 	*out = fuse.Attr{
 		Ino:     attributes.FileID,
 		Size:    attributes.Size,
@@ -34,9 +34,6 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if out.Size != n.attributes.Size {
-		n.recordRemoteSizeChange()
-	}
 	n.attributes = *out
 }
 
@@ -54,7 +51,7 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	isJustCreated := n.takeCreatorThread(in.Pid)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil {
-		err = errors.Join(fs.dropOverwrittenPages(&attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
+		err = errors.Join(fs.prepareAttributes(ctx, &attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
 	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {
 		// The server keeps no removed directory, but a process can still have it open.
 		out.Attr = known
@@ -70,6 +67,12 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 	n, update := fs.nodes.get(in.NodeId), decodeAttributeUpdate(in)
 	var attributes client.Attributes
 	var err error
+	if update.ModifyTime != nil && update.Size == nil {
+		// A later write-back of earlier stores would replace the mtime.
+		if err = fs.writeMappedPages(ctx, n); err != nil {
+			return fs.toStatus(err)
+		}
+	}
 	if openID, hasOpen := in.GetFh(); hasOpen && update.Size != nil {
 		open := getOpen[openFile](fs, openID)
 		open.isFlushExpected.Store(true)
@@ -78,7 +81,9 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
 	}
 	if err == nil && update.Size != nil {
-		n.recordTruncate(*update.Size)
+		n.recordTruncate(attributes.Size)
+	} else if err == nil {
+		err = fs.prepareAttributes(ctx, &attributes)
 	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }

@@ -9,7 +9,13 @@ func newByteRange(offset uint64, length int) byteRange {
 	return byteRange{offset, offset + uint64(length)}
 }
 
-func (r byteRange) contains(offset uint64) bool { return r.start <= offset && offset < r.end }
+// extendTo returns the smallest range that covers r and other, which is not empty.
+func (r byteRange) extendTo(other byteRange) byteRange {
+	if r.start == r.end {
+		return other
+	}
+	return byteRange{min(r.start, other.start), max(r.end, other.end)}
+}
 
 // byteRangeSet is a set of offsets. The zero value is empty.
 type byteRangeSet struct {
@@ -31,7 +37,7 @@ func (s *byteRangeSet) listTouching(r byteRange) (touching []byteRange) {
 func (s *byteRangeSet) addRange(added byteRange) {
 	for _, old := range s.listTouching(added) {
 		s.startByEnd.Delete(old.end)
-		added = byteRange{min(added.start, old.start), max(added.end, old.end)}
+		added = added.extendTo(old)
 	}
 	s.startByEnd.Set(added.end, added.start)
 }
@@ -60,4 +66,14 @@ func (s *byteRangeSet) listGaps(r byteRange) (gaps []byteRange) {
 		gaps = append(gaps, r)
 	}
 	return gaps
+}
+
+// listOverlaps returns the parts of r that are in the set, in order.
+func (s *byteRangeSet) listOverlaps(r byteRange) (overlaps []byteRange) {
+	for _, member := range s.listTouching(r) {
+		if overlap := (byteRange{max(member.start, r.start), min(member.end, r.end)}); overlap.start < overlap.end {
+			overlaps = append(overlaps, overlap)
+		}
+	}
+	return overlaps
 }

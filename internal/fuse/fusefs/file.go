@@ -1,12 +1,13 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,16 +23,19 @@ type openFile struct {
 	node                   *node
 	file                   *client.File
 	isReadable, isWritable bool
-	// isDirect means that reads and writes bypass the page cache. A write-only
-	// file saves a copy that way, and only the client knows an append's offset.
-	// If another host is updating the file, old pages would be mixed with new ones.
+	// isDirect means that reads and writes bypass the page cache; see bypassesCache.
 	isDirect       bool
 	openerThreadID uint32
 	// isFlushExpected means that a descriptor is known to be open, whose close will save the file.
 	isFlushExpected atomic.Bool
+	// writeBackErr is the first failure of a write-back of the node during this open.
+	writeBackErr atomic.Pointer[error]
 }
 
-func newOpenFile(n *node, file *client.File, flags uint32, openerThreadID uint32) *openFile {
+// executionFlag is __FMODE_EXEC, which marks the open of execve(2).
+const executionFlag = 0x20
+
+func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, openerThreadID uint32) *openFile {
 	access := flags & syscall.O_ACCMODE
 	return &openFile{
 		node:           n,
@@ -39,21 +43,66 @@ func newOpenFile(n *node, file *client.File, flags uint32, openerThreadID uint32
 		openerThreadID: openerThreadID,
 		isReadable:     access != syscall.O_WRONLY,
 		isWritable:     access != syscall.O_RDONLY,
-		isDirect:       access == syscall.O_WRONLY || (access == syscall.O_RDWR && flags&syscall.O_APPEND != 0) || file.IsUpdatedRemotely(),
+		isDirect:       fs.bypassesCache(file, flags),
 	}
+}
+
+// bypassesCache is true for every descriptor if the kernel can still share its mappings, which Linux 6.6 introduced.
+// An older kernel caches, except for appends, whose offset only the client knows, and for a reader beside another
+// host's updates, which would mix old pages with new ones.
+func (fs *fileSystem) bypassesCache(file *client.File, flags uint32) bool {
+	switch access := flags & syscall.O_ACCMODE; {
+	case flags&executionFlag != 0:
+		// A program is only mapped, and a private mapping of a direct open drops the pages of all its processes.
+		return false
+	case access == syscall.O_WRONLY || fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
+		return true
+	case access == syscall.O_RDWR:
+		return flags&syscall.O_APPEND != 0
+	default:
+		return file.IsUpdatedRemotely()
+	}
+}
+
+func (f *openFile) canDirtyPages() bool { return f.isReadable && f.isWritable }
+
+func (f *openFile) addToNode() {
+	f.adjustOpenCounts(1)
+	f.node.opensMutex.Lock()
+	defer f.node.opensMutex.Unlock()
+	f.node.opens = append(f.node.opens, f)
+}
+
+func (f *openFile) removeFromNode() {
+	f.node.opensMutex.Lock()
+	f.node.opens = slices.DeleteFunc(f.node.opens, func(open *openFile) bool { return open == f })
+	f.node.opensMutex.Unlock()
+	f.adjustOpenCounts(-1)
+	f.node.releaseOutdatedRanges()
 }
 
 func (f *openFile) adjustOpenCounts(delta int32) {
 	if f.isReadable {
 		f.node.readerCount.Add(delta)
 	}
-	if f.isWritable && f.node.writerCount.Add(delta) == 0 {
-		f.node.isKernelSizeUnknown.Store(false)
+	if f.isWritable {
+		f.node.writerCount.Add(delta)
 	}
-	if f.isReadable && f.isWritable {
+	if f.canDirtyPages() {
 		f.node.readWriterCount.Add(delta)
-		f.node.releaseOutdatedRanges()
 	}
+}
+
+func (f *openFile) getWriteBackError() error {
+	if err := f.writeBackErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// saveWrites returns nil if all writes and write-backs that the mount has received during this open are saved.
+func (f *openFile) saveWrites(ctx context.Context) error {
+	return cmp.Or(f.file.SyncContext(ctx), f.getWriteBackError())
 }
 
 // toClientFlags omits O_APPEND and O_SYNC: fcntl can change them, so each WRITE states them.
@@ -76,11 +125,11 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	if walk := fs.findRepeatedWalk(in.Pid); walk != nil && in.Pid != 0 {
 		walk.end()
 	}
-	return fs.toStatus(fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Pid), out))
+	return fs.toStatus(fs.finishOpen(ctx, fs.newOpenFile(n, file, in.Flags, in.Pid), out))
 }
 
-// openNode opens again after the close queue of another host has emptied, if bypassing the
-// page cache would slow many reads or, before Linux 6.6, rule out a shared mapping.
+// openNode opens again after the close queue of another host has emptied, if the lack of
+// read-ahead would slow many reads or, before Linux 6.6, a shared mapping would be ruled out.
 func (fs *fileSystem) openNode(ctx context.Context, n *node, flags int) (*client.File, error) {
 	file, err := fs.openAndTruncate(ctx, n, flags)
 	if err != nil || !file.IsUpdatedRemotely() {
@@ -109,9 +158,7 @@ func (fs *fileSystem) openAndTruncate(ctx context.Context, n *node, flags int) (
 		return nil, err
 	}
 	n.recordTruncate(0)
-	if n.readWriterCount.Load() > 0 {
-		n.pages.markOutdated(byteRange{0, math.MaxUint64})
-	}
+	n.pages.markOutdated(newOpenRange(0))
 	return file, nil
 }
 
@@ -126,8 +173,9 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 	if err != nil {
 		return fs.toDirectoryStatus(&in.InHeader, err)
 	}
-	n := fs.fillEntry(&out.EntryOut, &in.InHeader, name, new(file.AttributesAtOpen()))
-	if err = fs.finishOpen(ctx, newOpenFile(n, file, in.Flags, in.Pid), &out.OpenOut); err != nil {
+	attributes := file.AttributesAtOpen()
+	n := fs.fillEntry(&out.EntryOut, &in.InHeader, name, &attributes)
+	if err = fs.finishOpen(ctx, fs.newOpenFile(n, file, in.Flags, in.Pid), &out.OpenOut); err != nil {
 		fs.nodes.release(n.id, 1)
 		if errors.Is(err, syscall.ESTALE) {
 			// ESTALE would make the kernel repeat the creation.
@@ -135,6 +183,10 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 		}
 		return fs.toStatus(err)
 	}
+	// Another host may have created the file, and other opens may have raised the kernel's size since.
+	sizes, _ := n.observeSize()
+	attributes.Size = sizes.valid
+	fillAttributes(&out.Attr, n, &attributes)
 	n.creatorThreadID.Store(new(in.Pid))
 	return fuse.OK
 }
@@ -143,11 +195,11 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 // kernel, by omitting FOPEN_KEEP_CACHE, would let a concurrent open overtake it.
 func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.OpenOut) error {
 	// The counts come first, so that a concurrent write drops its pages if the revalidation does not.
-	open.adjustOpenCounts(1)
+	open.addToNode()
 	// No further grant follows; see node.acceptsGrant.
 	fs.kernelCache.revokeAttributes(open.node.id)
-	if err := fs.revalidate(ctx, open, new(open.file.AttributesAtOpen())); err != nil {
-		open.adjustOpenCounts(-1)
+	if err := fs.revalidate(ctx, open.node, open.file.AttributesAtOpen().Change); err != nil {
+		open.removeFromNode()
 		return errors.Join(err, open.file.CloseContext(ctx))
 	}
 	// A close during a prefetch rules out the reuse of its open, so a file that nobody reads is prefetched only once.
@@ -167,31 +219,25 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
 	// The kernel names a lock owner only in a read that bypasses the page cache.
-	fillsPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0
-	requested := newByteRange(in.Offset, int(in.Size))
-	if fillsPages {
-		open.node.wasCached.Store(true)
+	filledCount := -1
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		requested := newByteRange(in.Offset, int(in.Size))
 		open.node.wasFetched.Store(true)
-		open.node.pages.beginFill(requested)
+		minSize := open.node.pages.beginFill(requested)
+		defer func() { open.node.pages.endFill(requested, filledCount, minSize) }()
 	}
 	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fs.toStatus(err)
 	}
-	if fillsPages {
-		size := open.node.getAttributes().Size
-		open.node.pages.endFill(requested, count, size)
-		if in.Offset+uint64(count) < min(requested.end, size) {
-			open.node.recordRemoteSizeChange() // The kernel takes the end of a short read as the size.
-		}
-	}
+	filledCount = count
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
 
 func (fs *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	return fs.toStatus(getOpen[openFile](fs, in.Fh).file.SyncContext(ctx))
+	return fs.toStatus(getOpen[openFile](fs, in.Fh).saveWrites(ctx))
 }
 
 // SyncFS is syncfs(2). The kernel has already written the dirty pages back.
@@ -203,7 +249,7 @@ func (fs *fileSystem) SyncFS(header *fuse.InHeader) fuse.Status {
 		if open, isFile := value.(*openFile); isFile && open.isWritable {
 			saves.Go(func() error {
 				// A file that was closed meanwhile is saved.
-				if err := open.file.SyncContext(ctx); !errors.Is(err, os.ErrClosed) {
+				if err := open.saveWrites(ctx); !errors.Is(err, os.ErrClosed) {
 					return err
 				}
 				return nil
@@ -221,7 +267,7 @@ func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.
 	var err error
 	if open.isWritable {
 		open.isFlushExpected.Store(false)
-		err = open.file.SyncContext(ctx)
+		err = open.saveWrites(ctx)
 	}
 	return fs.toStatus(errors.Join(err, fs.releaseProcessLocks(ctx, open, in.LockOwner)))
 }
@@ -230,7 +276,7 @@ func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	open := getOpen[openFile](fs, in.Fh)
 	fs.openByID.Delete(in.Fh)
-	open.adjustOpenCounts(-1)
+	open.removeFromNode()
 	if hasLockOwners := open.node.locks.recordClose(open, true); !hasLockOwners {
 		fs.releasedFiles.addFile(open)
 		return

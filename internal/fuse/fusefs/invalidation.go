@@ -1,94 +1,135 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
-// observeChange records that the kernel is given attributes with this change attribute.
-func (n *node) observeChange(change uint64) {
-	if change != n.cachedChange.Load() {
-		n.isStale.Store(true)
-	}
-}
-
-// dropOverwrittenPages precedes a reply with attributes. If they show that another host
-// has overwritten an open file, a program that sees the new mtime must not read the
-// old data. The kernel drops the pages itself if the size has changed.
-func (fs *fileSystem) dropOverwrittenPages(attributes *client.Attributes) error {
+// prepareAttributes precedes each reply with the attributes of a file that may be open. The kernel would
+// raise its size before it drops the old last page, and it can ignore the reply. So the mount raises the
+// size first, and the reply changes nothing. Only a reply can lower it, which no notification may void.
+func (fs *fileSystem) prepareAttributes(ctx context.Context, attributes *client.Attributes) error {
 	n := fs.nodes.get(attributes.FileID)
-	if n == nil || n.readerCount.Load() == 0 || n.writerCount.Load() > 0 {
+	if n == nil {
 		return nil
 	}
-	if known := n.getAttributes(); known.Size != attributes.Size || known.ModTime().Equal(attributes.ModifyTime) {
+	sizes, isOpen := n.observeSize()
+	if !isOpen {
 		return nil
 	}
-	return fs.dropStaleCache(n, attributes.Change)
+	// A program that sees the mtime of another host's overwrite must not find the old data in a page.
+	isOverwritten := n.writerCount.Load() == 0 && !new(n.getAttributes()).ModTime().Equal(attributes.ModifyTime)
+	if sizes.observed >= sizes.unreported && (sizes.observed > sizes.valid || isOverwritten) {
+		if err := fs.revalidate(ctx, n, attributes.Change); err != nil {
+			return err
+		}
+		if sizes, isOpen = n.observeSize(); !isOpen {
+			return nil
+		}
+	}
+	attributes.Size = min(sizes.observed, max(attributes.Size, sizes.valid))
+	return nil
 }
 
-// revalidate is dropStaleCache for an open or a lock. It saves the dirty pages that this
-// writes back, because the munmap that would have saved them finds them clean.
-func (fs *fileSystem) revalidate(ctx context.Context, open *openFile, attributes *client.Attributes) error {
-	if open.isReadable && attributes.Size > open.node.getAttributes().Size {
-		if err := fs.raiseKernelSize(ctx, open, attributes.Size); err != nil {
+// revalidate makes the kernel's pages and size of an open file at least as new as change.
+func (fs *fileSystem) revalidate(ctx context.Context, n *node, change uint64) error {
+	// The holder can be waiting for a page whose READ has not been read from the device yet.
+	if err := acquireSemaphore(ctx, n.revalidationLock); err != nil {
+		return err
+	}
+	isStale := n.isStale.Swap(false) || change > n.cachedChange
+	n.cachedChange = max(n.cachedChange, change)
+	if sizes, _ := n.observeSize(); !isStale && sizes.observed <= sizes.valid {
+		n.revalidationLock.Release(1)
+		return nil
+	}
+	// A page can stay locked throughout an outage, and no signal ends a notification's wait for it.
+	err := runUntilDone(ctx, func() error {
+		defer n.revalidationLock.Release(1)
+		var stale byteRange
+		if isStale {
+			stale = newOpenRange(0)
+			n.wasFetched.Store(false)
+		}
+		err := fs.refreshPages(n, stale)
+		if err != nil {
+			n.isStale.Store(true)
+		}
+		return err
+	})
+	return cmp.Or(err, n.saveDroppedPages(ctx))
+}
+
+// refreshPages drops the pages of stale, and raises the kernel's size to the client's.
+func (fs *fileSystem) refreshPages(n *node, stale byteRange) error {
+	sizes, _ := n.observeSize()
+	if err := fs.dropPages(n, stale); err != nil || sizes.observed <= sizes.valid {
+		return err
+	}
+	// The first drop keeps the new size from exposing padding, and voids every reply with an older size.
+	padded := newOpenRange(sizes.valid)
+	if err := fs.dropPages(n, padded); err != nil {
+		return err
+	}
+	if err := translateNotificationError(n, fs.connection.RaiseSize(n.id, sizes.observed)); err != nil {
+		return err
+	}
+	n.pages.raiseMinSize(sizes, sizes.observed)
+	// A page that was filled in between has been beyond the kernel's size.
+	if n.pages.hasPages() {
+		if err := fs.dropPages(n, padded); err != nil {
 			return err
 		}
 	}
-	if err := fs.dropStaleCache(open.node, attributes.Change); err != nil || !open.node.hasUnsavedPages.Swap(false) {
-		return err
-	}
-	return open.file.SyncContext(ctx)
+	n.pages.raiseValidSize(sizes)
+	return nil
 }
 
-// raiseKernelSize follows another host's growth of a file. An access to a mapping fetches no
-// attributes: past the old size it would get SIGBUS, or its store would be discarded. The
-// replies to OPEN and SETLK have no size, but storing the file's last byte sets it.
-func (fs *fileSystem) raiseKernelSize(ctx context.Context, open *openFile, size uint64) error {
-	lastByte := make([]byte, 1)
-	if _, err := open.file.ReadAtContext(ctx, lastByte, int64(size-1)); errors.Is(err, io.EOF) {
-		return nil // The file has been truncated since.
-	} else if err != nil {
-		return err
-	}
-	defer open.node.isStale.Store(true)
-	open.node.raiseSize(size)
-	return translateNotificationError(open.node, fs.connection.StoreData(open.node.id, size-1, lastByte))
-}
-
-// dropStaleCache drops the kernel's attributes and pages of n, unless they are as new as change.
-func (fs *fileSystem) dropStaleCache(n *node, change uint64) error {
-	if !n.cacheMutex.TryLock() {
-		// The holder can be waiting for a page whose READ has not been read from the device yet.
-		fs.connection.ReleaseReader()
-		n.cacheMutex.Lock()
-	}
-	defer n.cacheMutex.Unlock()
-	if n.cachedChange.Swap(change) != change {
-		n.isStale.Store(true)
-	}
-	if !n.isStale.Swap(false) {
+// dropPages makes the kernel write back and drop the pages that r overlaps, mapped or not, and ignore the attributes
+// in the replies to earlier requests. The kernel locks each page, so the handler of a READ must not call it. Nor must
+// that of a truncate, during which the kernel sends no write-back.
+func (fs *fileSystem) dropPages(n *node, r byteRange) error {
+	if r.start >= r.end {
 		return nil
 	}
-	n.wasFetched.Store(false)
-	err := fs.invalidate(n, 0, 0)
-	if err != nil {
-		n.isStale.Store(true)
+	if !n.pages.hasPages() {
+		// A fill that has not begun will read the present data.
+		return translateNotificationError(n, fs.connection.InvalidateAttributes(n.id))
 	}
-	return err
+	defer n.pages.beginDrop(r)()
+	return translateNotificationError(n, fs.connection.InvalidateInode(n.id, int64(r.start), int64(r.end-r.start)))
 }
 
-// invalidate makes the kernel write back and drop the pages of a range, mapped or
-// not, and drop the attributes. A length of 0 extends to the end. The kernel locks
-// each page, so a request that holds page locks (READ, a cached WRITE) must not call it.
-func (fs *fileSystem) invalidate(n *node, offset, length uint64) error {
-	n.invalidationCount.Add(1)
-	defer n.invalidationCount.Add(-1)
-	return translateNotificationError(n, fs.connection.InvalidateInode(n.id, int64(offset), int64(length)))
+// writeMappedPages hands the stores through mappings to the client.
+func (fs *fileSystem) writeMappedPages(ctx context.Context, n *node) error {
+	if n.readWriterCount.Load() == 0 || !n.pages.hasPages() {
+		return nil
+	}
+	err := runUntilDone(ctx, func() error {
+		if err := fs.dropPages(n, newOpenRange(0)); err != nil {
+			return err
+		}
+		return translateNotificationError(n, fs.connection.AwaitWriteBacks(n.id))
+	})
+	return cmp.Or(err, n.saveDroppedPages(ctx))
+}
+
+// saveDroppedPages saves the dirty pages that a drop has written back, because the munmap that would have
+// saved them finds them clean. If they are discarded, the client tells the opens that could have made them.
+func (n *node) saveDroppedPages(ctx context.Context) error {
+	if n.hasUnsavedPages.Swap(false) {
+		for _, open := range n.listOpens() {
+			if open.canDirtyPages() && open.file.SyncContext(ctx) == nil {
+				break
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 func translateNotificationError(n *node, err error) error {

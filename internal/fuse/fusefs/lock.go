@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -28,6 +29,8 @@ const (
 type lockOwners struct {
 	mutex     sync.Mutex
 	ownerByID map[uint64]lockOwner
+	// unlockDoneByOwner holds a channel that is closed when releaseProcessLocks has ended.
+	unlockDoneByOwner map[uint64]chan struct{}
 }
 
 type lockOwner struct {
@@ -138,12 +141,15 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	open, lock := getOpen[openFile](fs, in.Fh), decodeLock(in)
+	if err := open.node.locks.awaitUnlock(ctx, lock.Owner); err != nil {
+		return err
+	}
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return fs.unlock(ctx, open, lock)
 	}
 	if lock.Type == client.ReadLock {
 		// This may downgrade a write lock.
-		if err := fs.writeMappedPages(open.node, lock.Owner); err != nil {
+		if err := fs.writeLockedPages(ctx, open, lock.Owner); err != nil {
 			return err
 		}
 	}
@@ -155,7 +161,7 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 	if err != nil {
 		return err
 	}
-	return fs.revalidate(ctx, open, &attributes)
+	return fs.revalidate(ctx, open.node, attributes.Change)
 }
 
 // acquireLock starts a blocking request with the wait, because TryLock would overtake the server's queue.
@@ -194,31 +200,81 @@ func (f *openFile) tryLock(ctx context.Context, lock client.Lock) error {
 	}
 }
 
+// unlock releases the lock even if it reports discarded writes.
 func (fs *fileSystem) unlock(ctx context.Context, open *openFile, lock client.Lock) error {
-	if err := fs.writeMappedPages(open.node, lock.Owner); err != nil {
-		return err
+	writeErr := fs.writeLockedPages(ctx, open, lock.Owner)
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
 	err := open.file.Unlock(ctx, lock)
 	if err == nil && (lock.Offset == flockOffset || (lock.Offset == 0 && lock.Length == flockOffset)) {
 		open.node.locks.remove(lock.Owner)
 	}
-	return err
+	return cmp.Or(err, writeErr)
 }
 
-// writeMappedPages hands the pages that an owner may have dirtied through a mapping
+// writeLockedPages hands the pages that an owner may have dirtied through a mapping
 // to the client, which saves them before it gives up a lock.
-func (fs *fileSystem) writeMappedPages(n *node, ownerID uint64) error {
-	if owner, _ := n.locks.get(ownerID); !owner.mayHoldForWrite || n.readWriterCount.Load() == 0 {
+func (fs *fileSystem) writeLockedPages(ctx context.Context, open *openFile, ownerID uint64) error {
+	if owner, _ := open.node.locks.get(ownerID); !owner.mayHoldForWrite {
 		return nil
 	}
-	return fs.invalidate(n, 0, 0)
+	return cmp.Or(fs.writeMappedPages(ctx, open.node), open.getWriteBackError())
 }
 
 // releaseProcessLocks releases the fcntl locks of a process that closes any descriptor of the file.
+// If the process is killed, the release continues after its exit.
 func (fs *fileSystem) releaseProcessLocks(ctx context.Context, open *openFile, ownerID uint64) error {
-	open.node.locks.recordClose(open, false)
-	if _, found := open.node.locks.get(ownerID); !found {
+	locks := &open.node.locks
+	locks.recordClose(open, false)
+	if _, found := locks.get(ownerID); !found {
 		return nil
 	}
-	return fs.unlock(ctx, open, client.Lock{Owner: ownerID, Length: flockOffset})
+	previous, endUnlock := locks.beginUnlock(ownerID)
+	return runUntilDone(ctx, func() error {
+		defer endUnlock()
+		if previous != nil {
+			<-previous
+		}
+		// The closed open can be released meanwhile, whereas the owner's locks end with the open that took them.
+		owner, found := locks.get(ownerID)
+		if !found {
+			return nil
+		}
+		return fs.unlock(context.WithoutCancel(ctx), owner.open, client.Lock{Owner: ownerID, Length: flockOffset})
+	})
+}
+
+// beginUnlock records the release of an owner's locks. previous is nil, or is closed when an earlier release has ended.
+func (l *lockOwners) beginUnlock(ownerID uint64) (previous <-chan struct{}, endUnlock func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.unlockDoneByOwner == nil {
+		l.unlockDoneByOwner = make(map[uint64]chan struct{})
+	}
+	previous, done := l.unlockDoneByOwner[ownerID], make(chan struct{})
+	l.unlockDoneByOwner[ownerID] = done
+	return previous, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if close(done); l.unlockDoneByOwner[ownerID] == done {
+			delete(l.unlockDoneByOwner, ownerID)
+		}
+	}
+}
+
+// awaitUnlock waits for the release that a killed process has left, because the kernel reuses its owner ID.
+func (l *lockOwners) awaitUnlock(ctx context.Context, ownerID uint64) error {
+	l.mutex.Lock()
+	done := l.unlockDoneByOwner[ownerID]
+	l.mutex.Unlock()
+	if done == nil {
+		return nil
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

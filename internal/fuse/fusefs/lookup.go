@@ -133,7 +133,7 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 		}
 		walk.lastNodeID.Store(attributes.FileID)
 	}
-	if err := fs.dropOverwrittenPages(&attributes); err != nil {
+	if err := fs.prepareAttributes(ctx, &attributes); err != nil {
 		return err
 	}
 	if err := fs.setLookupTimeouts(ctx, header, name, &attributes, out); err != nil {

@@ -6,7 +6,9 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,8 +16,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
@@ -27,6 +31,8 @@ const (
 	// maxBackgroundRequests bounds the kernel's concurrent read-ahead, write-back
 	// and RELEASE requests.
 	maxBackgroundRequests = 1024
+	// writeBackTimeout bounds the write-back of mapped pages after a signal.
+	writeBackTimeout = 30 * time.Second
 )
 
 // Options configures a mount.
@@ -88,10 +94,14 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
+	device, err := mountpoint.ReadDevice(mountPoint)
+	if err != nil {
+		return errors.Join(err, mountpoint.Detach(mountPoint))
+	}
 	if fs.kernelCache, err = newKernelCache(files, fs.connection); err != nil {
 		fs.logger.Warn("path lookups are slow, because the kernel cannot cache names", "error", err)
 	}
-	if err := raiseKernelReadAhead(mountPoint); err != nil {
+	if err := raiseKernelReadAhead(device); err != nil {
 		fs.logger.Debug("keeping the kernel's read-ahead size", "error", err)
 	}
 	fs.logger.Info("mounted", "path", mountPoint)
@@ -101,8 +111,26 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	case err := <-unmounted:
 		return err
 	case <-ctx.Done():
-		return mountpoint.Detach(mountPoint)
+		return errors.Join(mountpoint.DetachDevice(mountPoint, device), fs.writeAllMappedPages())
 	}
+}
+
+// writeAllMappedPages hands the stores through all mappings to the client. A lazy unmount writes none back.
+func (fs *fileSystem) writeAllMappedPages() error {
+	ctx, cancel := context.WithTimeout(context.Background(), writeBackTimeout)
+	defer cancel()
+	var writes errgroup.Group
+	for _, value := range fs.openByID.Range {
+		if open, isFile := value.(*openFile); isFile && open.canDirtyPages() {
+			writes.Go(func() error {
+				if err := cmp.Or(fs.writeMappedPages(ctx, open.node), open.getWriteBackError()); err != nil {
+					return fmt.Errorf("save the mapped pages of file %d: %w", open.node.id, err)
+				}
+				return nil
+			})
+		}
+	}
+	return writes.Wait()
 }
 
 func (o Options) toMountOptions() *fuse.MountOptions {
@@ -127,10 +155,11 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_ASYNC_DIO |
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP |
 			fuse.CAP_READDIRPLUS_AUTO | fusedevice.CapabilitySyncFS,
 		// With AUTO_INVAL_DATA, a read after a write costs a GETATTR and the whole page cache.
-		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_PASSTHROUGH,
+		// With ASYNC_DIO, the parts of one append are concurrent requests, and outlast the inode's lock.
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PASSTHROUGH,
 		Debug:                o.LogRequests,
 		Logger:               slog.NewLogLogger(o.Logger.Handler(), slog.LevelInfo),
 	}

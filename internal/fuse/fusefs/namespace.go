@@ -72,6 +72,9 @@ func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name st
 			return fs.toWalkStatus(&in.InHeader, err)
 		}
 	}
+	if err == nil {
+		err = fs.prepareAttributes(ctx, &attributes)
+	}
 	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }
 

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,8 +16,8 @@ const nodeShardCount = 64
 
 // node is an inode that the kernel knows.
 //
-// Unless isStale is set, all attributes and pages that the kernel has cached are
-// at least as new as the change attribute in cachedChange.
+// Unless isStale is set or a revalidation is in progress, all pages that the kernel
+// has cached are at least as new as the change attribute in cachedChange.
 type node struct {
 	id     uint64
 	handle client.Handle
@@ -35,30 +36,28 @@ type node struct {
 	names                directoryNames
 	permissionBackoffEnd kernelcache.Time
 
-	// cacheMutex is held during a revalidation, so that none overtakes another.
-	cacheMutex   sync.Mutex
-	cachedChange atomic.Uint64
-	isStale      atomic.Bool
+	// opensMutex guards opens. It may be held when calling the client.
+	opensMutex sync.Mutex
+	opens      []*openFile
+
+	// revalidationLock is held during a revalidation, so that none overtakes another. It guards cachedChange.
+	revalidationLock *semaphore.Weighted
+	cachedChange     uint64
+	isStale          atomic.Bool
 	// wasFetched means that the file was read or prefetched since the last revalidation that dropped its pages.
 	wasFetched atomic.Bool
 	// readerCount counts the opens that can fill the page cache, and
 	// readWriterCount those of them that can dirty it through a mapping.
 	readerCount, readWriterCount atomic.Int32
 	writerCount                  atomic.Int32
-	// wasCached is false as long as the kernel has never had a page of the file.
-	wasCached atomic.Bool
-	// invalidationCount counts the invalidations in progress. hasUnsavedPages means that one has written pages back.
-	invalidationCount atomic.Int32
-	hasUnsavedPages   atomic.Bool
+	// hasUnsavedPages means that an invalidation has written pages back.
+	hasUnsavedPages atomic.Bool
 
 	// writeLock makes a write and its effect on pages one step.
 	writeLock *semaphore.Weighted
 	pages     pageContents
 	// lastWriteEnd is the offset in the file after the latest write. writeLock guards it.
 	lastWriteEnd uint64
-	// isKernelSizeUnknown means that another host may have changed the size since the first of the current
-	// opens for writing. The kernel ignores a size that overlaps a write, so attributes.Size may not be its own.
-	isKernelSizeUnknown atomic.Bool
 
 	locks lockOwners
 }
@@ -78,25 +77,10 @@ func (n *node) takeCreatorThread(threadID uint32) bool {
 	return creator != nil && *creator == threadID && n.creatorThreadID.CompareAndSwap(creator, nil)
 }
 
-// raiseSize records that the kernel knows the file to have at least size bytes.
-func (n *node) raiseSize(size uint64) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.attributes.Size = max(n.attributes.Size, size)
-}
-
-// recordTruncate records the size that the kernel takes after this host's truncate.
-func (n *node) recordTruncate(size uint64) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.attributes.Size = size
-}
-
-// recordRemoteSizeChange precedes a reply that shows the kernel another size than attributes.Size.
-func (n *node) recordRemoteSizeChange() {
-	if n.writerCount.Load() > 0 {
-		n.isKernelSizeUnknown.Store(true)
-	}
+func (n *node) listOpens() []*openFile {
+	n.opensMutex.Lock()
+	defer n.opensMutex.Unlock()
+	return slices.Clone(n.opens)
 }
 
 // nodeTable holds each node from the first reply that names it until the kernel
@@ -124,8 +108,11 @@ func (t *nodeTable) acquire(attributes *client.Attributes) *node {
 		if shard.nodeByID == nil {
 			shard.nodeByID = make(map[uint64]*node)
 		}
-		acquired = &node{id: attributes.FileID, handle: attributes.Handle, writeLock: semaphore.NewWeighted(1)}
-		acquired.cachedChange.Store(attributes.Change)
+		acquired = &node{
+			id: attributes.FileID, handle: attributes.Handle, cachedChange: attributes.Change,
+			revalidationLock: semaphore.NewWeighted(1), writeLock: semaphore.NewWeighted(1),
+		}
+		acquired.pages.sizes = newSizeBounds(attributes.Size)
 		shard.nodeByID[acquired.id] = acquired
 	}
 	acquired.lookupCount++

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"sync"
 )
@@ -13,100 +14,159 @@ func (r byteRange) expandToPages() byteRange {
 	return byteRange{r.start &^ (pageSize - 1), (r.end + pageSize - 1) &^ (pageSize - 1)}
 }
 
-// pageContents records where the kernel's pages of a file can differ from the file
-// without a store through a mapping. The kernel writes a dirty page back whole, so
-// those bytes would otherwise overwrite newer data. The zero value is ready for use.
+// newOpenRange returns the offsets from start on.
+func newOpenRange(start uint64) byteRange { return byteRange{start, math.MaxInt64} }
+
+// pageContents records where the kernel's pages of a file can differ from the file without a
+// store through a mapping. The kernel writes a dirty page back whole, so those bytes would
+// otherwise overwrite newer data. It relies only on the requests that the mount has served,
+// never on whether the kernel has applied a reply; see docs/page-cache.md.
 type pageContents struct {
 	mutex sync.Mutex
-	// outdated holds the bytes that a write changed without changing their page. The
+	sizes sizeBounds
+	// wasCached is false as long as the kernel has never had data of the file in a page.
+	wasCached bool
+	// outdated holds the bytes that a write has changed since their page's last fill. The
 	// page is dropped before that write returns, so a later store must first fill it again.
 	outdated byteRangeSet
-	// padding is the part of the last page that the kernel filled with zeros, because the
-	// file ended there. Another host may have appended since. Leaving out its zeros
-	// loses no store: without such an append, the file has zeros there too.
-	padding byteRange
-	// extension holds the bytes of a write in progress that the kernel's size does not include yet.
-	// A write-back zeroes them in their page, so they stay outdated even if the page is filled again.
-	extension byteRange
+	// padding holds the bytes that the kernel may have zeroed since their page's last fill, because
+	// they were beyond its size. Their pages are dropped before sizes.valid includes them.
+	padding byteRangeSet
+	// filled holds the pages whose fill began after their last drop began. filledByDrop holds
+	// those that a drop in progress has taken from it.
+	filled       byteRangeSet
+	filledByDrop map[*byteRangeSet]struct{}
+	// fillCount counts the fills in progress.
+	fillCount int
+}
+
+func (p *pageContents) hasPages() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.wasCached
+}
+
+// recordCachedWrite precedes a write that the kernel has already copied into its pages.
+func (p *pageContents) recordCachedWrite() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wasCached = true
 }
 
 func (p *pageContents) markOutdated(r byteRange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outdated.addRange(r)
-}
-
-func (p *pageContents) setExtension(r byteRange) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.extension = r
-	p.markExtensionOutdated()
-}
-
-// markExtensionOutdated requires the mutex.
-func (p *pageContents) markExtensionOutdated() {
-	if p.extension != (byteRange{}) {
-		p.outdated.addRange(p.extension)
+	if p.wasCached && r.start < r.end {
+		p.outdated.addRange(r)
 	}
 }
 
 // beginFill precedes the read of the requested pages, because a write during the read
 // outdates them again. The kernel asks only after the write-back of their previous copies.
-func (p *pageContents) beginFill(requested byteRange) {
+// It returns the argument for endFill.
+func (p *pageContents) beginFill(requested byteRange) (minSize uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outdated.removeRange(requested.expandToPages())
-	p.markExtensionOutdated()
-}
-
-// endFill follows a read that gave count bytes to the requested pages. Those after kernelSize
-// count as padding, because a write-back zeroes them.
-func (p *pageContents) endFill(requested byteRange, count int, kernelSize uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	filled := newByteRange(requested.start, count)
-	if filled.contains(kernelSize) && kernelSize%pageSize != 0 {
-		filled.end = kernelSize
+	pages := requested.expandToPages()
+	p.wasCached = true
+	p.fillCount++
+	p.filled.addRange(pages)
+	p.outdated.removeRange(pages)
+	p.padding.removeRange(pages)
+	if p.sizes.min < pages.end {
+		p.padding.addRange(byteRange{max(p.sizes.min, pages.start), pages.end})
 	}
-	if filled.end%pageSize != 0 {
-		p.padding = byteRange{filled.end, filled.expandToPages().end}
-	} else if requested.expandToPages().contains(p.padding.start) {
-		p.padding = byteRange{}
-	}
+	return p.sizes.min
 }
 
-// recordCachedWrite follows a write that the kernel has also copied into its pages.
-func (p *pageContents) recordCachedWrite(written byteRange) {
+// endFill follows a fill with count bytes, which is negative after an error.
+func (p *pageContents) endFill(requested byteRange, count int, minSizeAtBegin uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outdated.removeRange(written)
-	p.shortenPadding(written)
-}
-
-// shortenPadding requires the mutex.
-func (p *pageContents) shortenPadding(written byteRange) {
-	if written.start < p.padding.end && p.padding.start < written.end {
-		p.padding.start = min(written.end, p.padding.end)
+	p.fillCount--
+	// The kernel takes the end of a short read as the size.
+	if end := requested.start + uint64(count); count >= 0 && end < min(requested.end, minSizeAtBegin) {
+		p.recordShrink(end)
 	}
 }
 
-// selectStoredRanges returns the parts of a write-back that can hold stores.
-func (p *pageContents) selectStoredRanges(offset uint64, data []byte) []byteRange {
+func (p *pageContents) isFilling() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.fillCount > 0
+}
+
+// beginDrop precedes the invalidation of the pages that r overlaps. Call endDrop after it.
+func (p *pageContents) beginDrop(r byteRange) (endDrop func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	taken := new(byteRangeSet)
+	for _, filled := range p.filled.listOverlaps(r.expandToPages()) {
+		taken.addRange(filled)
+		p.filled.removeRange(filled)
+	}
+	if p.filledByDrop == nil {
+		p.filledByDrop = make(map[*byteRangeSet]struct{})
+	}
+	p.filledByDrop[taken] = struct{}{}
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.filledByDrop, taken)
+	}
+}
+
+// isDropping reports whether an invalidation is in progress.
+func (p *pageContents) isDropping() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.filledByDrop) > 0
+}
+
+// mayBeFilled is false if no page of r holds the result of a READ.
+func (p *pageContents) mayBeFilled(r byteRange) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for taken := range p.filledByDrop {
+		if len(taken.listOverlaps(r)) > 0 {
+			return true
+		}
+	}
+	return len(p.filled.listOverlaps(r)) > 0
+}
+
+// selectStoredRanges returns the parts of a write-back that can hold stores. Leaving out the final
+// zeros of the padding loses no store: unless the file has grown since, it has zeros there too.
+func (p *pageContents) selectStoredRanges(offset uint64, data []byte) (stored []byteRange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	written := newByteRange(offset, len(data))
-	if written.contains(p.padding.start) && written.end <= p.padding.end {
-		written.end = p.padding.start + uint64(len(bytes.TrimRight(data[p.padding.start-offset:], "\x00")))
+	var zeros byteRangeSet
+	for _, padding := range p.padding.listOverlaps(written) {
+		for start := padding.start; start < padding.end; {
+			end := min(start&^(pageSize-1)+pageSize, padding.end)
+			storedEnd := start + uint64(len(bytes.TrimRight(data[start-offset:end-offset], "\x00")))
+			if start < storedEnd {
+				// The file now has these bytes, so a later store of zeros changes it.
+				p.padding.removeRange(byteRange{start, storedEnd})
+			}
+			if storedEnd < end {
+				zeros.addRange(byteRange{storedEnd, end})
+			}
+			start = end
+		}
 	}
-	p.shortenPadding(written)
-	return p.outdated.listGaps(written)
+	for _, candidate := range zeros.listGaps(written) {
+		stored = append(stored, p.outdated.listGaps(candidate)...)
+	}
+	return stored
 }
 
-// releaseOutdatedRanges frees the memory of the ranges if no open can dirty a page.
+// releaseOutdatedRanges frees the memory of the ranges if no open can use a page. The next open drops the pages.
 func (n *node) releaseOutdatedRanges() {
 	n.pages.mutex.Lock()
 	defer n.pages.mutex.Unlock()
-	if n.readWriterCount.Load() == 0 {
+	if n.readerCount.Load() == 0 {
 		n.pages.outdated.startByEnd.Clear()
 	}
 }

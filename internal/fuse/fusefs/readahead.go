@@ -12,11 +12,7 @@ import (
 const kernelReadAheadSize = maxRequestSize
 
 // raiseKernelReadAhead needs root, because the FUSE protocol can only lower the value.
-func raiseKernelReadAhead(mountPoint string) error {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
-		return fmt.Errorf("statx %s: %w", mountPoint, err)
-	}
-	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", status.Dev_major, status.Dev_minor)
+func raiseKernelReadAhead(device uint64) error {
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	return os.WriteFile(path, []byte(strconv.Itoa(kernelReadAheadSize>>10)), 0)
 }

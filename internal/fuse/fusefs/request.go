@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
@@ -90,4 +91,24 @@ func runWithTimeout(timeout time.Duration, work func()) {
 		work()
 	}()
 	<-ctx.Done()
+}
+
+// runUntilDone returns the result of work, or leaves it running if ctx ends first.
+func runUntilDone(ctx context.Context, work func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// acquireSemaphore avoids ctx.Done unless it must wait; see requestContext.
+func acquireSemaphore(ctx context.Context, lock *semaphore.Weighted) error {
+	if lock.TryAcquire(1) {
+		return nil
+	}
+	return lock.Acquire(ctx, 1)
 }

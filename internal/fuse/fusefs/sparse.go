@@ -1,6 +1,8 @@
 package fusefs
 
 import (
+	"cmp"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +18,9 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	if err := open.file.Allocate(ctx, int64(in.Offset), int64(in.Length)); err != nil {
 		return fs.toStatus(err)
 	}
-	open.node.raiseSize(in.Offset + in.Length)
-	return fuse.OK
+	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
+	err := runUntilDone(ctx, func() error { return fs.refreshPages(open.node, byteRange{}) })
+	return fs.toStatus(cmp.Or(err, open.node.saveDroppedPages(ctx)))
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other values of whence.
@@ -26,15 +29,8 @@ func (fs *fileSystem) Lseek(interrupted <-chan struct{}, in *fuse.LseekIn, out *
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
 	// A store through a mapping can fill a hole, and the kernel does not write its page back before this request.
-	if n := open.node; n.readWriterCount.Load() > 0 && n.wasCached.Load() {
-		if err := fs.invalidate(n, 0, 0); err != nil {
-			return fs.toStatus(err)
-		}
-		if n.hasUnsavedPages.Swap(false) {
-			if err := open.file.SyncContext(ctx); err != nil {
-				return fs.toStatus(err)
-			}
-		}
+	if err := fs.writeMappedPages(ctx, open.node); err != nil {
+		return fs.toStatus(err)
 	}
 	findOffset := open.file.FindData
 	if in.Whence == unix.SEEK_HOLE {

@@ -7,50 +7,57 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
 // pageLockTimeout bounds the wait for an invalidation that the request's own page lock may block.
-const pageLockTimeout = 100 * time.Millisecond
+const pageLockTimeout = 250 * time.Millisecond
 
 func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	open := getOpen[openFile](fs, in.Fh)
+	n := open.node
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return uint32(len(data)), fs.toStatus(fs.writeDirtyPages(open, in.Offset, data))
+		fs.writeDirtyPages(open, in.Offset, data)
+		return uint32(len(data)), fuse.OK
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		if err := fs.clearSetIDBits(ctx, open.node); err != nil {
-			return 0, fs.toStatus(err)
+	defer n.pages.recordWriteEnd()
+	written, outdated, err := fs.writeData(ctx, open, in, data)
+	count := int(written.end - written.start)
+	switch {
+	case !bypassesPageCache(in):
+		err = errors.Join(err, fs.dropCopiedPages(n, newByteRange(in.Offset, len(data)), written, outdated))
+	case count > 0:
+		n.recordExtension(in.Offset + uint64(count))
+		if n.readerCount.Load() > 0 {
+			err = errors.Join(err, fs.refreshPages(n, outdated))
 		}
 	}
-	// The kernel runs no other write beside one that extends the file.
-	isExtension := bypassesPageCache(in) && open.node.readWriterCount.Load() > 0 && in.Offset+uint64(len(data)) > open.node.getAttributes().Size
-	written, err := open.writeData(ctx, in, data, isExtension)
-	if isExtension && written.start < written.end {
-		err = errors.Join(err, fs.publishExtension(open.node, written, data))
-	}
-	if written.start < written.end {
-		err = errors.Join(err, fs.dropOutdatedPages(open.node, in, written))
+	if err == nil {
+		err = n.saveDroppedPages(ctx)
 	}
 	// The kernel follows a synchronous write with FSYNC only if the open is cached.
 	if err == nil && open.isDirect && in.Flags&syscall.O_DSYNC != 0 {
 		err = open.file.SyncContext(ctx)
 	}
-	return uint32(written.end - written.start), fs.toStatus(err)
+	return uint32(count), fs.toStatus(err)
 }
 
 // bypassesPageCache is true for an open with FOPEN_DIRECT_IO, and for O_DIRECT, which
 // fcntl can change. The kernel names a lock owner only in those writes.
 func bypassesPageCache(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 }
 
-// lockWrites avoids ctx.Done unless it must wait; see requestContext.
-func (n *node) lockWrites(ctx context.Context) error {
-	if n.writeLock.TryAcquire(1) {
-		return nil
+// recordExtension precedes a reply after which the kernel raises its size to end, and voids older replies.
+// With a reader, refreshPages does that earlier.
+func (n *node) recordExtension(end uint64) {
+	if sizes, _ := n.observeSize(); n.readerCount.Load() == 0 {
+		n.pages.raiseMinSize(sizes, end)
 	}
-	return n.writeLock.Acquire(ctx, 1)
 }
+
+func (n *node) lockWrites(ctx context.Context) error { return acquireSemaphore(ctx, n.writeLock) }
 
 func (n *node) unlockWrites() {
 	// If the write is later discarded, the change attribute will not show it.
@@ -58,96 +65,101 @@ func (n *node) unlockWrites() {
 	n.writeLock.Release(1)
 }
 
-// writeData passes the data of a system call to the client, and updates node.pages.
-func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte, isExtension bool) (written byteRange, err error) {
-	n := f.node
-	if err := n.lockWrites(ctx); err != nil {
-		return byteRange{}, err
+// writeData passes the data of a system call to the client. outdated covers the bytes in which a page can now
+// differ from the file: those that were written, and those into which the kernel has copied data, refused or not.
+func (fs *fileSystem) writeData(ctx context.Context, open *openFile, in *fuse.WriteIn, data []byte) (written, outdated byteRange, err error) {
+	n := open.node
+	if !bypassesPageCache(in) {
+		n.pages.recordCachedWrite()
+		outdated = newByteRange(in.Offset, len(data))
+	}
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		err = fs.clearSetIDBits(ctx, n)
+	}
+	if err == nil {
+		err = n.lockWrites(ctx)
+	}
+	if err != nil {
+		n.pages.markOutdated(outdated)
+		return byteRange{}, outdated, err
 	}
 	defer n.unlockWrites()
-	offset, count, err := f.writeOrAppend(ctx, in, data)
-	if count == 0 {
-		return byteRange{}, err
+	offset, count, err := open.writeOrAppend(ctx, in, data)
+	if count > 0 {
+		written = newByteRange(offset, count)
+		n.lastWriteEnd = written.end
+		outdated = outdated.extendTo(written)
 	}
-	written = newByteRange(offset, count)
-	n.lastWriteEnd = written.end
-	n.raiseSize(in.Offset + uint64(count))
-	if isExtension {
-		n.pages.setExtension(written)
-	}
-	if !bypassesPageCache(in) {
-		n.wasCached.Store(true)
-		n.pages.recordCachedWrite(newByteRange(in.Offset, count))
-	}
-	if outdated, found := findOutdatedRange(n, in, written); found && n.readWriterCount.Load() > 0 {
+	// Without a reader, the next open drops the pages.
+	if n.isStale.Store(true); n.readerCount.Load() > 0 {
 		n.pages.markOutdated(outdated)
 	}
-	return written, err
+	return written, outdated, err
 }
 
-// publishExtension raises the kernel's size before the pages are dropped. The kernel would do so only
-// after the reply, and a page that is filled in between could lose the new bytes; see pageContents.extension.
-func (fs *fileSystem) publishExtension(n *node, written byteRange, data []byte) error {
-	defer n.pages.setExtension(byteRange{})
-	count := written.end - written.start
-	n.raiseSize(written.end)
-	// A page whose only byte is stored needs no READ, so it would stay outdated unless it is dropped.
-	n.wasCached.Store(true)
-	return translateNotificationError(n, fs.connection.StoreData(n.id, written.end-1, data[count-1:count]))
-}
-
-// findOutdatedRange returns the bytes in which the kernel's pages can differ from the
-// file after a write. If an append is not at the offset that the kernel expected,
-// that includes the bytes in between, which other hosts have changed.
-func findOutdatedRange(n *node, in *fuse.WriteIn, written byteRange) (outdated byteRange, found bool) {
-	expectedEnd := in.Offset + written.end - written.start
-	outdated = byteRange{min(written.start, in.Offset), max(written.end, expectedEnd)}
-	return outdated, n.wasCached.Load() && (bypassesPageCache(in) || written.start != in.Offset)
-}
-
-// dropOutdatedPages follows a write. Without a reader it leaves the pages to the next open.
-func (fs *fileSystem) dropOutdatedPages(n *node, in *fuse.WriteIn, written byteRange) error {
-	outdated, found := findOutdatedRange(n, in, written)
-	if !found || n.readerCount.Load() == 0 {
-		return nil
+// dropCopiedPages follows a write through the page cache, which only Linux before 6.6 makes. The kernel has copied
+// the data to copied, but has unlocked those pages, so a READ may have filled them with the old data since.
+// The exception is an incomplete last page that held no data: that one stays locked until the reply.
+func (fs *fileSystem) dropCopiedPages(n *node, copied, written, outdated byteRange) error {
+	// The kernel raises its size itself. A notification could wait for the locked page.
+	sizes, _ := n.observeSize()
+	if end := copied.start + written.end - written.start; written.start < written.end {
+		n.pages.raiseMinSize(sizes, end)
+		if end > sizes.min {
+			outdated = outdated.extendTo(byteRange{sizes.min, end})
+		}
 	}
-	dropPages := func() error { return fs.invalidate(n, outdated.start, outdated.end-outdated.start) }
-	if bypassesPageCache(in) {
-		return dropPages()
+	if copied.end%pageSize == 0 {
+		return fs.dropPages(n, outdated)
 	}
-	// O_APPEND was set after the open, and the kernel cached the data at the end that it
-	// knew. It keeps the last page locked until the reply if that page is incomplete.
-	// Nobody can read an incomplete page, so its invalidation may end after the reply.
-	runWithTimeout(pageLockTimeout, func() { fs.toStatus(dropPages()) })
-	return nil
+	lastPage := byteRange{copied.end - 1, copied.end}.expandToPages()
+	err := errors.Join(fs.dropPages(n, byteRange{outdated.start, lastPage.start}), fs.dropPages(n, byteRange{lastPage.end, outdated.end}))
+	if !n.pages.mayBeFilled(lastPage) {
+		return err
+	}
+	// Unless the kernel has evicted the page since, it is not locked. Otherwise nobody can read it before its next fill.
+	dropped := make(chan error, 1)
+	go func() { dropped <- fs.dropPages(n, lastPage) }()
+	for {
+		select {
+		case dropErr := <-dropped:
+			return errors.Join(err, dropErr)
+		case <-time.After(pageLockTimeout):
+			if !n.pages.isFilling() {
+				return err
+			}
+		}
+	}
 }
 
-// writeDirtyPages takes pages that were changed through a mapping.
+// writeDirtyPages takes pages that were changed through a mapping. It reports a failure to the
+// opens, because the kernel would tell only the first process that closes or reads the file.
 //
 // If the descriptor is already closed, this is the last request before the process
 // exits, because the kernel does not wait for RELEASE. So it saves the pages too.
-func (fs *fileSystem) writeDirtyPages(open *openFile, offset uint64, data []byte) error {
+func (fs *fileSystem) writeDirtyPages(open *openFile, offset uint64, data []byte) {
 	n := open.node
 	if err := open.writeStoredRanges(offset, data); err != nil {
-		return err
+		fs.logger.Warn("discarding stores through a mapping", "file", n.id, "error", err)
+		for _, other := range n.listOpens() {
+			other.writeBackErr.CompareAndSwap(nil, &err)
+		}
+		return
 	}
 	switch {
 	case open.isFlushExpected.Load() && n.readWriterCount.Load() == 1:
 		// With several opens, the request can name another one than the mapping's.
-		return nil
-	case n.invalidationCount.Load() > 0:
+		return
+	case n.pages.isDropping():
 		// An invalidation writes one page at a time. Its caller saves them together.
 		n.hasUnsavedPages.Store(true)
-		return nil
+		return
 	}
 	// The request names no thread. The opener is the likeliest to be waiting for it.
 	ctx, end := fs.beginRequest(nil, &fuse.InHeader{Caller: fuse.Caller{Pid: open.openerThreadID}})
 	defer end()
-	if err := open.file.SyncContext(ctx); ctx.Err() == nil {
-		return err
-	}
-	// The opener was killed. The client saves the pages in the background.
-	return nil
+	// The client reports discarded writes to every open. If the opener was killed, it saves the pages in the background.
+	_ = open.file.SyncContext(ctx)
 }
 
 // writeStoredRanges has no context, because the pages can hold the stores of any process.
@@ -156,6 +168,12 @@ func (f *openFile) writeStoredRanges(offset uint64, data []byte) error {
 		return err
 	}
 	defer f.node.unlockWrites()
+	// The kernel names the open of the newest mapping, but the stores can be those of an open that has lost its lock.
+	for _, other := range f.node.listOpens() {
+		if other.canDirtyPages() && other.file.HasLostLock() {
+			return client.ErrLockLost
+		}
+	}
 	for _, stored := range f.node.pages.selectStoredRanges(offset, data) {
 		if _, err := f.file.WriteAt(data[stored.start-offset:stored.end-offset], int64(stored.start)); err != nil {
 			return err

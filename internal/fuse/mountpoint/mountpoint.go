@@ -3,6 +3,7 @@ package mountpoint
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,4 +33,21 @@ func Detach(mountPoint string) error {
 		return fmt.Errorf("unmount %s: %w: %s", mountPoint, err, bytes.TrimSpace(output))
 	}
 	return nil
+}
+
+// ReadDevice returns the device number of the file system that path leads to.
+func ReadDevice(path string) (uint64, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
+		return 0, fmt.Errorf("statx %s: %w", path, err)
+	}
+	return unix.Mkdev(status.Dev_major, status.Dev_minor), nil
+}
+
+// DetachDevice is Detach unless the mount of device has been detached already. Another can have taken its path.
+func DetachDevice(mountPoint string, device uint64) error {
+	if current, err := ReadDevice(mountPoint); errors.Is(err, unix.ENOENT) || err == nil && current != device {
+		return nil
+	}
+	return Detach(mountPoint)
 }

@@ -27,8 +27,8 @@ const (
 	maxCrashReportBytes    = 6 << 10
 )
 
-// crashPattern matches the first line of a report by the Go runtime.
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
+// crashPattern matches the first line of a report by the Go runtime, or by go-fuse, which turns a panic into EIO.
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in FS handler`)
 
 // Options configures a test cluster. The default is 3 data servers.
 type Options = localcluster.Config

@@ -1,0 +1,113 @@
+package fusefs
+
+// sizeBounds holds what is certain about the kernel's size of a file. The kernel ignores the size in
+// a reply that overlaps another change of the inode, so a reply can only widen the bounds.
+// pageContents.mutex guards it.
+type sizeBounds struct {
+	// min is a lower bound of the kernel's size. No reply that the kernel can still apply has a smaller one.
+	min uint64
+	// valid is at most min. No page holds padding before it.
+	valid uint64
+	// minAppendOffset is a lower bound of the offset that the kernel gives to the next append.
+	// It chooses that offset before the mount sees the request, so only a write raises this bound.
+	minAppendOffset uint64
+	// unreported is the largest size that the kernel was given since the last reply with attributes.
+	unreported uint64
+	// observed is the client's size at the latest observation. shrinkCount counts its decreases.
+	observed, shrinkCount uint64
+}
+
+func newSizeBounds(size uint64) sizeBounds {
+	return sizeBounds{min: size, valid: size, minAppendOffset: size, unreported: size, observed: size}
+}
+
+func (p *pageContents) getSizes() sizeBounds {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.sizes
+}
+
+// recordShrink precedes anything that can lower the kernel's size to size. It requires the mutex.
+func (p *pageContents) recordShrink(size uint64) {
+	s := &p.sizes
+	s.min, s.valid, s.minAppendOffset = min(s.min, size), min(s.valid, size), min(s.minAppendOffset, size)
+	s.shrinkCount++
+	if p.wasCached {
+		p.padding.addRange(newOpenRange(size))
+	}
+}
+
+// recordObservation requires the mutex.
+func (p *pageContents) recordObservation(size uint64) {
+	if size < max(p.sizes.observed, p.sizes.min) {
+		p.recordShrink(size)
+	}
+	p.sizes.observed = size
+}
+
+// observeSize reads the size of an open file from the client, whose knowledge is at least as new
+// as any reply. A smaller size than before therefore always means a truncate.
+func (n *node) observeSize() (sizes sizeBounds, isOpen bool) {
+	n.opensMutex.Lock()
+	defer n.opensMutex.Unlock()
+	if len(n.opens) == 0 {
+		return sizeBounds{}, false
+	}
+	size := n.opens[0].file.GetKnownSize()
+	n.pages.mutex.Lock()
+	defer n.pages.mutex.Unlock()
+	n.pages.recordObservation(size)
+	return n.pages.sizes, true
+}
+
+// recordReportedSize precedes a reply with attributes. For an open file, observeSize has lowered the bounds.
+func (n *node) recordReportedSize(size uint64) {
+	n.pages.mutex.Lock()
+	defer n.pages.mutex.Unlock()
+	if !n.isOpen() {
+		n.pages.recordObservation(size)
+	}
+	n.pages.sizes.unreported = size
+}
+
+// raiseMinSize records that the kernel's size is at least size, unless the file has shrunk since observation.
+func (p *pageContents) raiseMinSize(observation sizeBounds, size uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sizes.unreported = max(p.sizes.unreported, size)
+	if p.sizes.shrinkCount == observation.shrinkCount {
+		p.sizes.min = max(p.sizes.min, min(size, observation.observed))
+	}
+}
+
+// raiseValidSize follows raiseMinSize, and then the drop of the pages from observation.valid on.
+func (p *pageContents) raiseValidSize(observation sizeBounds) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sizes.shrinkCount == observation.shrinkCount {
+		p.sizes.valid = max(p.sizes.valid, observation.observed)
+	}
+}
+
+// recordWriteEnd ends a WRITE. The kernel holds the inode's lock, so it begins no append before the reply.
+func (p *pageContents) recordWriteEnd() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sizes.minAppendOffset = p.sizes.min
+}
+
+// recordTruncate precedes the reply to this host's truncate. The kernel never ignores
+// that size, and drops all pages if its own differs.
+func (n *node) recordTruncate(size uint64) {
+	observation, _ := n.observeSize()
+	p := &n.pages
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if size < observation.min || size > observation.unreported {
+		p.filled = byteRangeSet{}
+	}
+	if size < p.sizes.min {
+		p.recordShrink(size)
+	}
+	p.sizes.min, p.sizes.unreported = size, size
+}

@@ -1,0 +1,22 @@
+# The mount inferred the kernel's size and pages
+
+**Found by** the independent tests of the clients, of users' work and of recorded histories. With no fault, followers read zeros or an early end
+of file, `SEEK_END` under a lock gave an old size, locked or synced stores were lost, and refused bytes were read. Seventeen scripts showed it.
+
+**Cause.** The mount took the size in its last reply for the kernel's, although the kernel ignores a reply that overlaps a write, a notification or
+another reply. It corrected the size by storing the file's last byte, which could undo a store, and it assumed that a cached write's page stays current.
+
+**Fix.** [docs/page-cache.md](../docs/page-cache.md) has the design. Descriptors bypass the page cache from Linux 6.6. Mappings, `SEEK_END` and older kernels
+need the size and pages all the same, so the size now grows only by a notification without data, between two drops of the old last page. That replaced
+`raiseKernelSize`, `publishExtension`, `dropOverwrittenPages` and `isKernelSizeUnknown`. A direct read at the end of a file now fetches the size, as the kernel's GETATTR did.
+
+| Rejected, on paper | Reason |
+|---|---|
+| Direct I/O alone | It passed 10 of the 17 scripts in the testers' trial, and gives `ENODEV` for shared mappings before 6.6. |
+| A store of length 0 to raise the size | `fuse_write_update_attr` ignores it. |
+| A copy of each page, and a write of the difference | The mount never learns of an eviction, so the copies would grow to the size of the file. |
+| `AUTO_INVAL_DATA` before 6.6, for a request before each read | The kernel would drop pages unknown to the mount, which then cannot tell whether a write holds its last page locked. |
+| A `stat` by the mount itself, to lower the size | A killed mount would wait for its own reply. |
+
+**Tests.** `client/concurrent-calls-match-model` is a seeded mix of calls by nine processes on three mounts. On 573aadc it failed for seeds 1 to 3
+with 1,500 calls for each process, but passed seed 1 with 400.
