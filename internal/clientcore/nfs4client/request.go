@@ -174,6 +174,8 @@ type exchange struct {
 	compound Compound
 	// sentAt is the time since Session.startedAt at which the compound was first sent.
 	sentAt time.Duration
+	// sentWallTime is the same moment in Unix nanoseconds.
+	sentWallTime int64
 	// connection carried the latest transmission. The connections of earlier ones have ended.
 	connection *connection
 }
@@ -187,7 +189,8 @@ func (e *exchange) build() {
 		SessionID: e.table.sessionID, SequenceID: e.slot.sequenceID, SlotID: e.slot.id,
 		HighestSlotID: e.table.slotCount - 1, CacheThis: slices.ContainsFunc(c.Operations, isUnrepeatable),
 	}
-	e.sentAt = time.Since(e.session.startedAt)
+	now := time.Now()
+	e.sentAt, e.sentWallTime = now.Sub(e.session.startedAt), now.UnixNano()
 }
 
 // complete sends the compound, unchanged and on its own session, until a server
@@ -245,6 +248,7 @@ func (e *exchange) transmit(ctx context.Context) (err error) {
 func (e *exchange) apply() {
 	e.slot.sequenceID++
 	e.session.renewedAt.Store(int64(e.sentAt))
+	e.session.renewedWallTime.Store(e.sentWallTime)
 	const backchannelFlags = nfs4.SequenceCallbackPathDown | nfs4.SequenceCallbackPathDownSession
 	if e.compound.sequenceResult.StatusFlags&backchannelFlags != 0 {
 		e.session.requestBinding()

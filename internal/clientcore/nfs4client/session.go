@@ -76,9 +76,11 @@ type Session struct {
 
 	startedAt time.Time
 	// renewedAt is the time since startedAt at which the last answered request was sent.
-	renewedAt   atomic.Int64
-	leasePeriod atomic.Int64
-	isEnding    atomic.Bool
+	renewedAt atomic.Int64
+	// renewedWallTime is the same moment in Unix nanoseconds. The monotonic clock stops while the host is suspended.
+	renewedWallTime atomic.Int64
+	leasePeriod     atomic.Int64
+	isEnding        atomic.Bool
 
 	// current is nil during recovery.
 	current atomic.Pointer[slotTable]
@@ -138,7 +140,8 @@ func (s *Session) AwaitLease(ctx context.Context) error {
 }
 
 func (s *Session) getTimeSinceRenewal() time.Duration {
-	return time.Since(s.startedAt) - time.Duration(s.renewedAt.Load())
+	now := time.Now()
+	return max(now.Sub(s.startedAt)-time.Duration(s.renewedAt.Load()), time.Duration(now.UnixNano()-s.renewedWallTime.Load()))
 }
 
 func (s *Session) recordFailure(err error) {
