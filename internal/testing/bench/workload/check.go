@@ -117,7 +117,11 @@ func (c comparison) getFindings(path string, err error) (findings Findings) {
 		findings.AddError("check %s: %v", path, err)
 		return findings
 	}
-	findings.addWrongBytes(path, c.wrongByteCount+c.unreadByteCount)
+	findings.addWrongBytes(path, c.wrongByteCount)
+	if c.unreadByteCount > 0 {
+		problem := fmt.Sprintf("%s: no mirror returned %d bytes", path, c.unreadByteCount)
+		findings.Merge(Findings{WrongByteCount: c.unreadByteCount, UnreadByteCount: c.unreadByteCount, Problems: []string{problem}})
+	}
 	for _, problem := range c.Problems {
 		findings.AddError("%s: %s", path, problem)
 	}

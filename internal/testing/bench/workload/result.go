@@ -16,7 +16,9 @@ type Findings struct {
 	// ErrorCount counts failed operations, and files with a wrong name, size or redundancy.
 	ErrorCount uint64 `json:"error_count"`
 	// WrongByteCount counts saved bytes that are missing or different on a mirror or in a read.
-	WrongByteCount   uint64 `json:"wrong_byte_count"`
+	WrongByteCount uint64 `json:"wrong_byte_count"`
+	// UnreadByteCount is the part of WrongByteCount that no mirror returned.
+	UnreadByteCount  uint64 `json:"unread_byte_count"`
 	CheckedFileCount uint64 `json:"checked_file_count"`
 	CheckedByteCount uint64 `json:"checked_byte_count"`
 	// SampledFileCount is the number of files that were checked just before their deletion.
@@ -29,6 +31,7 @@ type Findings struct {
 func (f *Findings) Merge(other Findings) {
 	f.ErrorCount += other.ErrorCount
 	f.WrongByteCount += other.WrongByteCount
+	f.UnreadByteCount += other.UnreadByteCount
 	f.CheckedFileCount += other.CheckedFileCount
 	f.CheckedByteCount += other.CheckedByteCount
 	f.SampledFileCount += other.SampledFileCount
