@@ -49,23 +49,34 @@ func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery)
 
 // Reopen opens the files whose reclaim was refused, because the lease had expired.
 func (h stateHolder) Reopen(ctx context.Context, recovery *nfs4client.Recovery) error {
-	if err := h.reopenFiles(ctx, recovery, true); err != nil {
-		return err
+	for _, method := range []reopenMethod{reopenAsOpener, reopenAsClient, reopenAsOwner} {
+		if err := h.reopenFiles(ctx, recovery, method); err != nil {
+			return err
+		}
 	}
-	// A file's mode does not affect an existing open. If it now denies the opener, as
-	// that of a file created with 0444 does, the client's own identity may still suffice.
-	return h.reopenFiles(ctx, recovery, false)
+	return nil
 }
 
-func (h stateHolder) reopenFiles(ctx context.Context, recovery *nfs4client.Recovery, isAsOpener bool) error {
+// reopenMethod is one attempt to replace a lost open. A file's mode does not affect an existing
+// open, so there are several: the mode can deny the opener, as that of a file created with 0444 does.
+type reopenMethod int
+
+const (
+	reopenAsOpener reopenMethod = iota + 1
+	reopenAsClient
+	// reopenAsOwner is the last one. It needs no trust in the client's root.
+	reopenAsOwner
+)
+
+func (h stateHolder) reopenFiles(ctx context.Context, recovery *nfs4client.Recovery, method reopenMethod) error {
 	return h.runTasks(ctx, recovery, func(s *fileState, tasks *taskList) {
 		for _, file := range s.opens {
-			credential := h.client.credential
-			if isAsOpener {
-				credential = file.credential
+			credential := file.credential
+			if method == reopenAsClient {
+				credential = h.client.credential
 			}
 			if file.isStateLost && file.err == nil {
-				tasks.add(credential, &openTask{file: file, claim: nfs4.ClaimFH, hasFallback: isAsOpener})
+				tasks.add(credential, &openTask{file: file, claim: nfs4.ClaimFH, method: method})
 			}
 		}
 	})
@@ -122,8 +133,8 @@ type openTask struct {
 	claim   nfs4.ClaimType
 	result  nfs4.OpenResult
 	version *nfs4.GetAttrResult
-	// hasFallback means that another attempt follows if access is denied.
-	hasFallback bool
+	// method is zero in a reclaim.
+	method reopenMethod
 	// layout, if not nil, follows the reclaim of the open.
 	layout *layoutReclaim
 }
@@ -131,6 +142,9 @@ type openTask struct {
 func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 	args := t.file.newOpenArgs(t.claim)
 	args.Owner.ClientID = compound.ClientID
+	if t.method == reopenAsOwner {
+		args.ShareAccess |= nfs4.ShareAccessAsOwner
+	}
 	compound.Add(&t.file.state.putFH, nil)
 	compound.Add(&args, &t.result)
 	if t.claim == nfs4.ClaimFH {
@@ -160,7 +174,7 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		s.abandon(translateError(results.Status))
 	case results.Status != nfs4.OK && t.claim == nfs4.ClaimPrevious:
 		s.loseOpen(file)
-	case results.Status == nfs4.ErrAccess && t.hasFallback:
+	case results.Status == nfs4.ErrAccess && t.method != reopenAsOwner:
 	case results.Status != nfs4.OK:
 		file.err = fmt.Errorf("reopen after the lease expired: %w", translateError(results.Status))
 		if file.isWritable() {

@@ -31,7 +31,7 @@ type opening struct {
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
-	access &^= delegationPreferenceBits
+	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner
 	if access == 0 || access > nfs4.ShareAccessBoth || deny > nfs4.ShareDenyBoth {
 		return 0, 0, nfs4.ErrInval
 	}
@@ -103,6 +103,10 @@ func (o *opening) openByHandle(file object.FileID) error {
 	}
 	if !o.request.IsReclaim {
 		err = o.checkOpenable(&inode)
+		// The owner could change the mode, so this grants no new right.
+		if errors.Is(err, syscall.EACCES) && o.args.ShareAccess&nfs4.ShareAccessAsOwner != 0 && o.credentials.UID == inode.UID {
+			err = nil
+		}
 	} else if err = checkRegularFile(&inode); err == nil {
 		err = o.checkReclaimPermission(&inode, o.request.Access)
 	}

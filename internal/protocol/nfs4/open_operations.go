@@ -14,6 +14,8 @@ const (
 	ShareAccessDelegationMask   ShareAccess = 0xff00
 	ShareAccessNoDelegation     ShareAccess = 0x0400
 	ShareAccessCancelDelegation ShareAccess = 0x0500
+	// ShareAccessAsOwner is private. With ClaimFH, it opens a file for its owner whatever its mode.
+	ShareAccessAsOwner ShareAccess = 0x40000000
 )
 
 // ShareDeny is the access that an open denies to other opens.
