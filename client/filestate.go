@@ -49,14 +49,14 @@ type fileState struct {
 // fileVersion holds the attributes that tell whether a file's data changed.
 type fileVersion struct {
 	change, size uint64
-	// modifyTime is only reported to the application.
-	modifyTime time.Time
+	// The times are only reported to the application.
+	modifyTime, changeTime time.Time
 }
 
-var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeModify)}
+var getVersionArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify)}
 
 func decodeVersion(wire *nfs4.Attributes) fileVersion {
-	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify)}
+	return fileVersion{wire.Change, wire.Size, decodeTime(wire.TimeModify), decodeTime(wire.TimeMetadata)}
 }
 
 func newFileState(client *Client, handle Handle) *fileState {
@@ -149,12 +149,15 @@ func (s *fileState) mergeAttributes(attributes *Attributes) {
 		s.id = attributes.FileID
 	}
 	s.wereAttributesRead = true
-	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime})
+	s.applyVersion(fileVersion{attributes.Change, attributes.Size, attributes.ModifyTime, attributes.ChangeTime})
 	holeBytes := attributes.Size - min(attributes.SpaceUsed, attributes.Size)
-	attributes.Size, attributes.ModifyTime = s.getSize(), s.version.modifyTime
+	attributes.Size, attributes.ModifyTime, attributes.ChangeTime = s.getSize(), s.version.modifyTime, s.version.changeTime
 	attributes.SpaceUsed = max(attributes.SpaceUsed, attributes.Size-min(holeBytes, attributes.Size))
 	if writeTime := s.writes.log.GetWriteTime(); writeTime != 0 {
 		attributes.ModifyTime = time.Unix(0, writeTime)
+		if attributes.ModifyTime.After(attributes.ChangeTime) {
+			attributes.ChangeTime = attributes.ModifyTime
+		}
 	}
 }
 

@@ -105,8 +105,10 @@ func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeT
 		if lastWrite.Compare(inode.CommittedWrite) > 0 {
 			inode.CommittedWrite = lastWrite
 		}
-		inode.ChangeTime = m.Namespace.Now()
-		inode.ModifyTime = file.ChooseModifyTime(writeTime, inode.ModifyTime, inode.ChangeTime)
+		now := m.Namespace.Now()
+		inode.ModifyTime = file.ChooseModifyTime(writeTime, inode.ModifyTime, now)
+		// The writer has already shown this ctime to its programs.
+		inode.ChangeTime = max(min(inode.ChangeTime, now), inode.ModifyTime)
 		return nil
 	})
 	return hasGrown, err

@@ -9,8 +9,10 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // The write happened after its grant and the earlier writes, and before its commit. A
 // writeTime outside those bounds comes from a wrong clock, so the server's own applies.
 // A current mtime in the future was set explicitly, and is no bound.
+// A commit whose reply was lost is repeated under a later grant, with the time that it has already set.
 func (f *File) ChooseModifyTime(writeTime, current, now int64) int64 {
-	isTooEarly := writeTime <= f.earliestWriteTime || writeTime < current && current <= now
+	isRepeated := writeTime != 0 && writeTime == current
+	isTooEarly := writeTime <= f.earliestWriteTime && !isRepeated || writeTime < current && current <= now
 	if isTooEarly || writeTime > now {
 		return now
 	}

@@ -56,6 +56,7 @@ func TestModifyTimeComesFromTheClientUnlessItsClockIsWrong(t *testing.T) {
 		"after a future mtime":     {grant + 50, now + 1, grant + 50},
 		"absent":                   {0, grant - 1, now},
 		"before the grant":         {grant - 1, grant - 2, now},
+		"repeated commit":          {grant - 1, grant - 1, grant - 1},
 		"before the mtime":         {grant + 50, grant + 60, now},
 		"after the commit":         {now + 1, grant - 1, now},
 	} {
