@@ -20,3 +20,7 @@ need the size and pages all the same, so the size now grows only by a notificati
 
 **Tests.** `client/concurrent-calls-match-model` is a seeded mix of calls by nine processes on three mounts. On 573aadc it failed for seeds 1 to 3
 with 1,500 calls for each process, but passed seed 1 with 400.
+`client/concurrent-calls-on-linux-6-1` and `-6-12` run it in guests.
+
+**Wrong guess.** The first version took a cached write that ends at a page boundary to hold no page lock. One that begins inside that page does,
+and the test deadlocked on 6.1.

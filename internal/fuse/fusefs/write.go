@@ -109,10 +109,10 @@ func (fs *fileSystem) dropCopiedPages(n *node, copied, written, outdated byteRan
 			outdated = outdated.extendTo(byteRange{sizes.min, end})
 		}
 	}
-	if copied.end%pageSize == 0 {
+	lastPage := byteRange{copied.end - 1, copied.end}.expandToPages()
+	if copied.start <= lastPage.start && copied.end == lastPage.end {
 		return fs.dropPages(n, outdated)
 	}
-	lastPage := byteRange{copied.end - 1, copied.end}.expandToPages()
 	err := errors.Join(fs.dropPages(n, byteRange{outdated.start, lastPage.start}), fs.dropPages(n, byteRange{lastPage.end, outdated.end}))
 	if !n.pages.mayBeFilled(lastPage) {
 		return err
