@@ -27,4 +27,4 @@ Such reads pass through the MDS. They wait if a Linux host may have saved a tail
 
 ## Tests
 
-Both scripts failed 1 of 1 runs at 573aadc. The first passes 1 of 1, and the second 1 of 1. `recovery/copyfailure_test.go` has both cases without processes.
+Both scripts failed 1 of 1 runs at 573aadc. The first passes 3 of 3, and the second 1 of 1. `recovery/copyfailure_test.go` has both cases without processes.

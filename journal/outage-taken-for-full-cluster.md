@@ -34,5 +34,5 @@ server, so no copy could replace it. That shortage is real, and the check allows
 
 ## Tests
 
-Each script failed 1 of 1 runs at 573aadc, and passes 1 of 1. `recovery/shortage_test.go` has the decisions without processes, and every simulated
+Each script failed 1 of 1 runs at 573aadc, and passes 3 of 3. `recovery/shortage_test.go` has the decisions without processes, and every simulated
 schedule checks the invariant "true shortage".

@@ -15,20 +15,22 @@ import (
 //
 // The scrub can take many copies, and none replaces a block before it has finished.
 // The known damage thereby remains as the durable reason to repeat it after a restart.
+// It ends at the length that the target had at its start, because a writer could outrun it.
 func (t *transfer) scrubTarget(ctx context.Context) (isFinished bool, err error) {
-	var offset uint64
+	offset, end := uint64(0), t.targetStatus.Length
 	if stored, isStarted := t.service.scrubOffsets.Load(t.request.Target); isStarted {
-		offset = stored.(uint64)
+		remaining := stored.(object.Range)
+		offset, end = remaining.Offset, min(end, getEnd(remaining))
 	} else if t.targetStatus.DamagedBlockCount == 0 {
 		return true, nil
 	}
-	for offset < t.targetStatus.Length {
+	for offset < end {
 		offset, err = t.store.ScrubObject(t.request.Target, offset)
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return false, err
 		}
-		t.service.scrubOffsets.Store(t.request.Target, offset)
-		if offset >= t.targetStatus.Length {
+		t.service.scrubOffsets.Store(t.request.Target, object.Range{Offset: min(offset, end), Length: end - min(offset, end)})
+		if offset >= end {
 			break
 		}
 		if mayContinue, err := t.acquireScrubStep(ctx); !mayContinue {

@@ -50,7 +50,7 @@ type Config struct {
 
 // Service runs the copies of one data server. It is safe for concurrent use.
 type Service struct {
-	// scrubOffsets maps the object.ID of a damaged target to the uint64 offset that scrubTarget has reached.
+	// scrubOffsets maps the object.ID of a damaged target to the object.Range that scrubTarget has yet to read.
 	scrubOffsets sync.Map
 
 	config Config

@@ -102,6 +102,9 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 	var faulty []object.StoreID
 	for _, failure := range deviceErrors {
 		store, boot := parseDeviceID(failure.DeviceID)
+		if failure.Opcode == nfs4.OpWrite && failure.Status == nfs4.ErrIO {
+			file.ReportDamagedWrite(client, store)
+		}
 		switch {
 		case boot != m.Registry.GetServer(store).Boot:
 		case failure.Opcode == nfs4.OpRead && failure.Status == nfs4.ErrIO:

@@ -138,7 +138,7 @@ func (f *File) RemoveTornAppend() bool {
 	if !f.hasPendingAppend() {
 		return true
 	}
-	if f.HasIntent() || f.Evidence != 0 && !f.round.hasSource {
+	if f.HasIntent() || f.Evidence != 0 && !f.round.hasSource && !f.isDataLost() {
 		return false
 	}
 	f.truncatePendingAppend()

@@ -57,6 +57,9 @@ type Placement struct {
 	Length uint64
 	// RequiredBytes is the free space without which a copy cannot finish. It excludes holes.
 	RequiredBytes uint64
+	File          object.FileID
+	// ReservedBytes of the chosen server are kept from other files until the repair of File completes or stalls.
+	ReservedBytes uint64
 }
 
 // Environment is a File's view of the clock and of the data servers. No method blocks.

@@ -85,12 +85,15 @@ func (f *File) ReportDamage(store object.StoreID) bool {
 		return true
 	}
 	damaged := f.findMirrorOnStore(store)
-	if damaged == nil || f.Evidence&EvidenceDamage != 0 {
+	if damaged == nil || f.isDamageKnown(damaged) {
 		return false
 	}
+	damaged.isDamageReported = true
 	f.addEvidence(EvidenceDamage, store)
 	// A writer can delay the repair, and until then readers have only the source.
-	other := f.findMirror(func(mirror *Mirror) bool { return mirror != damaged && isCertainlyComplete(mirror) })
+	other := f.findMirror(func(mirror *Mirror) bool {
+		return mirror != damaged && isCertainlyComplete(mirror) && !mirror.isDamageReported
+	})
 	if damaged.Serial == f.Source && other != nil {
 		f.designateSource(other)
 	}

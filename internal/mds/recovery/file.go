@@ -65,6 +65,8 @@ type Effects struct {
 	Dropped []Mirror
 	// Released mirrors leave the file, but their objects stay as orphans.
 	Released []Mirror
+	// RemovedBytes is the size by which a truncate has shortened the file.
+	RemovedBytes uint64
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
 	// HasBecomeVerified means that the mirrors were found identical, with DataBytes outside holes.
@@ -144,6 +146,7 @@ type File struct {
 	hasPauseFailed bool
 	// hasOverlayMetDamage means that a damaged block has failed a CopyWrittenRanges.
 	hasOverlayMetDamage bool
+	damagedWrites       damagedWrites
 	// suspensionEnd is zero unless a target is suspended; see copyfailure.go.
 	suspensionEnd time.Time
 }
@@ -210,6 +213,7 @@ func (f *File) Truncate(previousSize, size uint64) {
 	// Read layouts carry the size, so they are stale even if no mirror changes.
 	f.invalidateReaders()
 	f.dataBytes = 0
+	f.effects.RemovedBytes += previousSize - min(previousSize, size)
 	switch {
 	case len(f.Mirrors) == 0 || f.IsVerified() && size >= max(f.Length, previousSize):
 	case size == 0:
@@ -316,7 +320,9 @@ func (f *File) chooseServer(peers []*Mirror, avoided []object.StoreID) (object.S
 
 func (f *File) makePlacement(peers []*Mirror, avoided []object.StoreID) Placement {
 	isLeavingFullServer := f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && f.isOnFullServer(mirror) }) != nil
-	placement := Placement{Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.getRequiredBytes(isLeavingFullServer)}
+	placement := Placement{
+		File: f.ID, Excluded: slices.Clone(avoided), Length: max(f.Length, f.round.recordedSize), RequiredBytes: f.getRequiredBytes(isLeavingFullServer),
+	}
 	if source := f.findMirrorBySerial(f.Source); source != nil && source.isFenced() {
 		placement.Length = source.round.status.Length
 	}
@@ -331,9 +337,16 @@ func (f *File) makePlacement(peers []*Mirror, avoided []object.StoreID) Placemen
 
 // addMirror adds an object that does not exist yet, if a server outside the failure domains of peers can take it.
 func (f *File) addMirror(coverage Coverage, peers []*Mirror) bool {
-	store, found := f.chooseServer(peers, f.avoided)
+	reserveServer := func(avoided []object.StoreID) (object.StoreID, bool) {
+		placement := f.makePlacement(peers, avoided)
+		if coverage == CoverageEmpty {
+			placement.ReservedBytes = addStoreOverhead(f.dataBytes)
+		}
+		return f.environment.ChooseServer(placement)
+	}
+	store, found := reserveServer(f.avoided)
 	if !found && len(f.avoided) > 0 {
-		store, found = f.chooseServer(peers, nil)
+		store, found = reserveServer(nil)
 	}
 	if !found {
 		return false

@@ -48,6 +48,9 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	case !isHolder && (f.HasIntent() || !f.hasNextGrant(intent.Client)), f.isCopying:
 		return Grant{}, ErrMustWait
 	}
+	if err := f.checkDamagedWrites(intent.Client); err != nil {
+		return Grant{}, err
+	}
 	if !f.resolvePendingAppend(intent.Client) {
 		return Grant{}, ErrMustWait
 	}

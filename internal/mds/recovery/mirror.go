@@ -57,8 +57,10 @@ type Mirror struct {
 
 	// wasUnreachable is the server's condition at the latest ObserveServers.
 	wasUnreachable bool
-	round          mirrorRound
-	failures       copyFailures
+	// isDamageReported lasts until the mirror is found undamaged.
+	isDamageReported bool
+	round            mirrorRound
+	failures         copyFailures
 }
 
 // mirrorRound is what the current round of fences and copies has learned about a mirror.

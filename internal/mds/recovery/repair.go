@@ -50,6 +50,7 @@ func (f *File) planRepair() Action {
 		isIdentical := mirror == source || mirror.round.status.HasSameContent(source.round.status)
 		if isIdentical {
 			f.publish(mirror)
+			mirror.isDamageReported = mirror.isDamaged()
 		}
 		switch {
 		case !f.isRetained(mirror):
@@ -74,9 +75,10 @@ func (f *File) planRepair() Action {
 	case f.countDomains(peers) < count && (f.addTarget(peers) || f.keepLeavingMirror()):
 		return f.planRepair()
 	case len(targets) == 0:
+		placement := f.makePlacement(peers, nil)
 		action := f.stall(f.explainMissingTarget())
 		if action.Blocker.Cause == BlockedByNoTarget {
-			f.missingTarget = new(f.makePlacement(peers, nil))
+			f.missingTarget = &placement
 		}
 		return action
 	}
@@ -94,7 +96,7 @@ func (f *File) planRepair() Action {
 // hasNewBlockSource reports whether a mirror that may hold the source's damaged blocks
 // has become reachable since the source was chosen.
 func (f *File) hasNewBlockSource() bool {
-	return f.round.hasSource && f.findMirrorBySerial(f.Source).isDamaged() && f.findMirror(func(mirror *Mirror) bool {
+	return f.hasDamagedSource() && f.findMirror(func(mirror *Mirror) bool {
 		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && f.getServer(mirror).State == ServerUp
 	}) != nil
 }
@@ -123,6 +125,11 @@ func (f *File) keepLeavingMirror() bool {
 
 // stall ends the pause of a repair that can do no more until a server changes.
 func (f *File) stall(blocker Blocker) Action {
+	// No copy will complete the append, and a lock would wait for its removal, which needs this round.
+	if f.round.hasSource && f.HasAbandonedAppend() {
+		f.truncatePendingAppend()
+		return f.planRepair()
+	}
 	f.round.isPauseOver = true
 	f.stalledVersion, f.missingTarget = f.environment.GetRegistryVersion(), nil
 	return Action{Blocker: blocker}

@@ -42,7 +42,7 @@ func (f *File) ReturnUnfinished(client clientstate.Key) {
 
 // RecordCommit records that the holder has saved data up to the offset end, so it may reserve further grants.
 func (f *File) RecordCommit(end uint64) {
-	f.reservation = reservation{}
+	f.reservation, f.damagedWrites = reservation{}, damagedWrites{}
 	// A revoked holder's commit can arrive between its fence and the choice of the source.
 	f.round.recordedSize = max(f.round.recordedSize, end)
 	if f.hasPendingAppend() && end > f.PendingAppend.Offset {

@@ -53,7 +53,7 @@ func (f *File) explainShortage() error {
 func (f *File) measureShortage() Shortage {
 	hasOutage := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerDown }) != nil
 	// A damaged source cannot be copied in full, so no other server can replace its own.
-	if source := f.findMirrorBySerial(f.Source); f.round.hasSource && source.isDamaged() && !hasOutage {
+	if source := f.findMirrorBySerial(f.Source); f.hasDamagedSource() && !hasOutage {
 		if _, hasComplete := f.selectWriteMirrors(); !hasComplete {
 			return Shortage{DomainCount: 1, Deficits: []Deficit{{Store: source.Store, Server: f.getServer(source), Bytes: minimumDeficitBytes}}}
 		}

@@ -45,7 +45,7 @@ func TestShortageNamesOnlyServersThatTheWriterLacks(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoSpace)
 	require.Equal(t, []Shortage{{DomainCount: 1, Deficits: []Deficit{
 		{Store: storeB, Server: f.servers[storeB], Bytes: minimumDeficitBytes},
-		{Store: storeC, Server: f.servers[storeC], Bytes: dataBytes*3/2 - freeBytes},
+		{Store: storeC, Server: f.servers[storeC], Bytes: dataBytes*3/2 + minimumDeficitBytes - freeBytes},
 	}}}, f.shortages)
 }
 
@@ -70,6 +70,6 @@ func TestFreedSpaceResumesRepairOfOpenFile(t *testing.T) {
 	f.resumeWriter()
 	require.Equal(t, ActionNone, f.planPastWaits().Kind)
 
-	f.servers[storeD].FreeBytes = 2 * object.BlockSize
+	f.servers[storeD].FreeBytes = 2 * minimumDeficitBytes
 	require.Equal(t, BlockedByRecall, f.planPastWaits().Blocker.Cause)
 }

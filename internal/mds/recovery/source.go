@@ -46,6 +46,9 @@ func (f *File) establishSource() Action {
 	f.recordEvent(Event{Kind: EventSource, Store: source.Store})
 	f.dataBytes = source.round.status.DataBlockCount * object.BlockSize
 	f.round.hasSource, f.HasUndecidedWrites = true, false
+	for _, mirror := range f.selectMirrors((*Mirror).isFenced) {
+		mirror.isDamageReported = mirror.isDamaged()
+	}
 	return Action{}
 }
 

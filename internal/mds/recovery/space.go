@@ -5,14 +5,20 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // writerReserveBytes is about what one writer adds to a file between two pauses.
 const writerReserveBytes = 1 << 30
 
+// addStoreOverhead returns the space that dataBytes take with their frame headers and index entries.
+func addStoreOverhead(dataBytes uint64) uint64 { return dataBytes + dataBytes/32 }
+
 // getRequiredBytes returns the free space that the server of a new mirror must have. A file
 // that leaves a full server needs room to grow by half. Each move is then half larger than
 // the previous one, so all moves of a mirror copy at most 3 times the file's final size.
 func (f *File) getRequiredBytes(isLeavingFullServer bool) uint64 {
-	if isLeavingFullServer {
-		return f.dataBytes + f.dataBytes/2
+	switch {
+	case f.dataBytes == 0:
+		return 0
+	case isLeavingFullServer:
+		return f.dataBytes + f.dataBytes/2 + minimumDeficitBytes
 	}
-	return f.dataBytes
+	return addStoreOverhead(f.dataBytes) + minimumDeficitBytes
 }
 
 // lacksRoomForWriter reports whether a writer could fill the server of target before its copy

@@ -12,6 +12,9 @@ import (
 // releaseSeconds is the time in which a deletion reaches a server, is cleaned, and shows in its free space.
 const releaseSeconds = 6
 
+// cleaningDivisor gives the share of its data that a full server must lose before it rewrites its segments.
+const cleaningDivisor = 100
+
 // releasedSpace sums the bytes of one server's recent deletions, for each second.
 type releasedSpace struct {
 	mutex   sync.Mutex
@@ -59,7 +62,11 @@ func (r *Registry) RequestSpace(shortage recovery.Shortage) bool {
 	shortage.Deficits = slices.Clone(shortage.Deficits)
 	for index := range shortage.Deficits {
 		deficit := &shortage.Deficits[index]
-		deficit.Bytes -= min(deficit.Bytes, r.findServer(deficit.Store).released.sumBytes(time.Now()))
+		s := r.findServer(deficit.Store)
+		if deficit.Server.IsFull {
+			deficit.Bytes = max(deficit.Bytes, s.view.Load().Health.LiveBytes/cleaningDivisor)
+		}
+		deficit.Bytes -= min(deficit.Bytes, s.released.sumBytes(time.Now()))
 	}
 	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes == 0 }) != nil {
 		return true

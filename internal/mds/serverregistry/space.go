@@ -2,18 +2,34 @@ package serverregistry
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
-const diskPollInterval = time.Second
+const (
+	diskPollInterval = time.Second
+	diskPollTimeout  = 4 * time.Second
+	// maxUnansweredPollCount is above 1, because a pause of this process can expire one poll.
+	maxUnansweredPollCount = 2
+)
 
-// pollDisk keeps View.Disk current until admitted ends.
+// pollDisk keeps View.Disk current until admitted ends. It closes admitted if the polls get no reply, so
+// that the monitor dials again: the network can lose this connection and keep that of the probes.
 func (s *server) pollDisk(ctx context.Context, admitted *connection) {
-	for {
-		if disk, err := admitted.DescribeDisk(ctx, admitted.header); err == nil {
+	for unansweredCount := 0; ; {
+		pollCtx, cancel := context.WithTimeout(ctx, diskPollTimeout)
+		disk, err := admitted.DescribeDisk(pollCtx, admitted.header)
+		cancel()
+		if err == nil {
 			s.update(func() { s.disk = disk })
+		}
+		if unansweredCount++; !errors.Is(err, context.DeadlineExceeded) {
+			unansweredCount = 0
+		} else if unansweredCount == maxUnansweredPollCount {
+			s.registry.config.Logger.Warn("control connection gets no reply and is dialed again", "server", s.view.Load().Name)
+			admitted.Close()
 		}
 		select {
 		case <-time.After(diskPollInterval):

@@ -1,0 +1,85 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+func TestStalledRepairHealsNewDamage(t *testing.T) {
+	f := newVerifiedFile(t, 3)
+	f.setState(storeC, ServerDown)
+	f.setState(storeD, ServerDown)
+	for _, stores := range [][2]object.StoreID{{storeA, storeB}, {storeB, storeA}} {
+		damaged, intact := stores[0], stores[1]
+		f.statuses[damaged].DamagedBlockCount = 1
+		require.True(t, f.ReportDamage(damaged))
+		require.False(t, f.ReportDamage(damaged))
+		f.runCopy(f.requireCopy(object.CopyDifferences, intact, damaged), true)
+		require.Equal(t, BlockedByNoTarget, f.planPastFences().Blocker.Cause)
+	}
+}
+
+// newFileWithDamagedSource returns a file on storeA, which is damaged, and storeB, which is down. Its repair has stalled.
+func newFileWithDamagedSource(t *testing.T) *fixture {
+	f := newVerifiedFile(t, 2)
+	f.statuses[storeA].DamagedBlockCount = 1
+	f.setState(storeB, ServerDown)
+	require.True(t, f.ReportDamage(storeA))
+	require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
+	return f
+}
+
+func TestDamageIsFinalOnlyWithoutOfflineMirror(t *testing.T) {
+	f := newFileWithDamagedSource(t)
+	require.False(t, f.ReportDamage(storeA))
+	require.Equal(t, []object.StoreID{storeA}, listStores(f.LocateBlockSources()))
+	require.True(t, f.MayHealDamage())
+	f.setState(storeB, ServerDead)
+	require.False(t, f.MayHealDamage())
+}
+
+func TestRepeatedWriteToLostBlockIsRefused(t *testing.T) {
+	f := newFileWithDamagedSource(t)
+	for range maxDamagedWriteCount {
+		f.resumeWriter()
+		f.ReportDamagedWrite(writer, storeA)
+		require.True(t, f.ReportWriteErrors(writer, []object.StoreID{storeA}))
+		f.ReturnUnfinished(writer)
+	}
+	f.AddWaiter(writer)
+	f.runToEnd(true)
+	f.requireNoGrant(writer)
+
+	f.setState(storeB, ServerDead)
+	_, err := f.requestGrant(writer)
+	require.ErrorIs(t, err, ErrDataLost)
+	f.RecordRefusal(writer)
+	f.runToEnd(true)
+	f.requireGrant(writer)
+}
+
+func TestUnreachableSourceOfOpenFileIsReplaced(t *testing.T) {
+	f := newFixture(t, 3)
+	f.requireGrant(writer)
+	for _, store := range []object.StoreID{storeA, storeB, storeC, storeA} {
+		require.Equal(t, []object.StoreID{store}, f.listReadableStores())
+		f.ReportUnreachable(store)
+	}
+	require.Zero(t, f.Evidence)
+}
+
+func TestStalledRepairRemovesAbandonedAppend(t *testing.T) {
+	f := newVerifiedFile(t, 3)
+	f.requireGrant(writer)
+	f.AnnounceAppend(f.size, f.size+2, f.size)
+	f.statuses[storeA].Length++
+	f.setState(storeC, ServerDown)
+	f.setState(storeD, ServerDown)
+	f.LoseClient(writer)
+	require.Equal(t, BlockedByNoTarget, f.runToEnd(true).Blocker.Cause)
+	require.False(t, f.HasAbandonedAppend())
+	require.Equal(t, f.size, f.statuses[storeA].Length)
+}
