@@ -1,7 +1,10 @@
 package harness
 
 import (
+	"github.com/stretchr/testify/require"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // linuxPageBytes is the length for which Linux asks in the LAYOUTGET of a flush.
@@ -17,19 +20,39 @@ func (f *ScriptedFile) GetContentAttributes() (size, change uint64) {
 
 // TryGetFlushLayout sends the LAYOUTGET of a Linux mount that has pages to write and no layout.
 func (f *ScriptedFile) TryGetFlushLayout() (nfs4.LayoutGetResult, error) {
-	return f.requestFlushLayout(f.openStateID)
+	return f.requestWriteLayout(f.openStateID, linuxPageBytes)
 }
 
 // OvertakeLayoutReturn sends the LAYOUTGET of a flush, but does not record its reply. It returns a function that does.
 func (f *ScriptedFile) OvertakeLayoutReturn() (recordReply func(), err error) {
-	result, err := f.requestFlushLayout(f.layoutStateID)
+	result, err := f.requestWriteLayout(f.layoutStateID, linuxPageBytes)
 	return func() { f.layoutStateID = result.StateID }, err
 }
 
-func (f *ScriptedFile) requestFlushLayout(stateID nfs4.StateID) (result nfs4.LayoutGetResult, err error) {
+// IsLayoutRecalled sends the LAYOUTGET of a Linux host's OPEN, which does not change an existing layout.
+func (f *ScriptedFile) IsLayoutRecalled() bool {
+	_, err := f.requestWriteLayout(f.openStateID, nfs4.LengthToEOF)
+	return nfs4.ToStatus(err) == nfs4.ErrRecallConflict
+}
+
+func (f *ScriptedFile) requestWriteLayout(stateID nfs4.StateID, length uint64) (result nfs4.LayoutGetResult, err error) {
 	err = f.call(NewContext(f.cluster.t), newOperation(&nfs4.LayoutGetArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: nfs4.IOModeReadWrite,
-		Length: linuxPageBytes, MinimumLength: linuxPageBytes, StateID: stateID, MaxCount: maxLayoutBytes,
+		Length: length, MinimumLength: linuxPageBytes, StateID: stateID, MaxCount: maxLayoutBytes,
 	}, &result))
 	return result, err
+}
+
+// TryWriteThroughMDS sends one WRITE to the MDS, as Linux does after NFS4ERR_LAYOUTUNAVAILABLE.
+func (f *ScriptedFile) TryWriteThroughMDS(offset uint64, data []byte) error {
+	return f.call(NewContext(f.cluster.t), newOperation(&nfs4.WriteArgs{StateID: f.openStateID, Offset: offset, Data: data}, new(nfs4.WriteResult)))
+}
+
+// ReconnectLostSession connects to the active MDS member, but keeps the session from before its restart.
+func (c *ScriptedClient) ReconnectLostSession() {
+	c.cluster.t.Helper()
+	c.Disconnect()
+	conn, err := rpc.Dial(NewContext(c.cluster.t), c.cluster.GetStatus().MDSAddress, rpc.Config{})
+	require.NoError(c.cluster.t, err)
+	c.conn = conn
 }

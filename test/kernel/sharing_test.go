@@ -105,7 +105,7 @@ func writeConcurrently(t *testing.T, name string, mounts []*mount, blockCount in
 	}
 	require.NoError(t, writers.Wait())
 	for _, m := range mounts {
-		require.Empty(t, m.guest.readTrace(t).selectEvents(fallbackPattern), "Linux can hang if a flush moves to the metadata server")
+		require.Empty(t, m.guest.readTrace(t).selectEvents(lateFallbackPattern), "Linux can hang if a flush moves to the metadata server halfway")
 	}
 	t.Logf("%d saved writes in %s", blockCount*len(mounts), time.Since(start))
 }

@@ -192,9 +192,7 @@ func TestInterruptedLinuxFlushLetsCurrentWriterFinish(t *testing.T) {
 	time.Sleep(observationPeriod)
 	writer.Restore(mirrorAddress)
 
-	revoked.GetLayout()
-	revoked.SaveData(2, []byte("c"))
-	revoked.ReturnLayoutWithStatistics(1, 1)
+	harness.WaitUntil(t, "the Linux host has written", func() bool { return revoked.TryWriteThroughMDS(2, []byte("c")) == nil })
 	revoked.Close()
 	require.NoError(t, writer.Close())
 	require.Equal(t, "abc", readLogFile(t, c))

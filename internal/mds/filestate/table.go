@@ -33,6 +33,8 @@ type Entry struct {
 	// ChangeCount is the number of queued requests to write or truncate; package layout maintains it.
 	ChangeCount    int
 	ChangeCoverage ChangeCoverage
+	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
+	ContentionTime time.Time
 	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.
 	InvalidationCount uint32
 	// ReadRotation selects the first mirror of a read layout; package layout maintains it.
@@ -68,6 +70,8 @@ type Layout struct {
 	LinuxGrant *flushbarrier.Grant
 	// MayBeShared means that a Linux host has asked for the layout again as if it had none, as a second mount does.
 	MayBeShared bool
+	// IsFlushExcluded means that the holder's own truncate has preceded the recall. Linux blocks writes during that call.
+	IsFlushExcluded bool
 	// IsRecallDeferred means that a goroutine waits for the moment to recall LinuxGrant.
 	IsRecallDeferred bool
 	// CancelWrite stops the write of recovery.ServerWriter.

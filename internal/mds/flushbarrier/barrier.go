@@ -28,6 +28,12 @@ type Mark struct {
 	Suspect *Grant
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
+	// IsFlushRestarted means that the host has abandoned the interrupted flush, so that it can be refused a layout.
+	IsFlushRestarted bool
+	// recallTime is the time of the latest recall of an unconfirmed mark, and otherwise zero.
+	recallTime time.Time
+	// firstRequestTime is the start of the first write request since the latest interruption, or zero.
+	firstRequestTime time.Time
 	// requestTime is the start of the latest write request, whose data the mirrors may not have seen yet.
 	requestTime  time.Time
 	lockAttempts lockAttempts
@@ -54,6 +60,9 @@ func (m *Mark) IsExemptFromQuota(size uint64) bool {
 // Barrier holds the marks of one file. Its zero value has none.
 type Barrier struct {
 	Marks map[clientstate.Key]*Mark
+	// reclaimers is the set of hosts whose reclaim still delays changes.
+	reclaimers         map[clientstate.Key]bool
+	changeRefusalTimes map[clientstate.Key]time.Time
 }
 
 // AddMark records that a flush of client was interrupted or, if suspect is not nil, that it may have been.
@@ -71,6 +80,9 @@ func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant)
 	}
 	mark.resetTimer(now)
 	mark.lockAttempts = lockAttempts{}
+	mark.IsFlushRestarted = false
+	mark.recallTime = time.Time{}
+	mark.firstRequestTime = time.Time{}
 	return mark, isNew
 }
 
@@ -105,6 +117,9 @@ func (b *Barrier) createMark(client clientstate.Key) *Mark {
 func (b *Barrier) RecordWriteRequest(now time.Time, client clientstate.Key) {
 	if mark := b.Marks[client]; mark != nil {
 		mark.requestTime = now
+		if mark.firstRequestTime.IsZero() {
+			mark.firstRequestTime = now
+		}
 	}
 }
 
@@ -129,5 +144,5 @@ func (b *Barrier) IsEndingBeforeRetry(now, refusalTime time.Time) bool {
 			return false
 		}
 	}
-	return true
+	return len(b.Marks) > 0
 }

@@ -52,12 +52,17 @@ func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
 	return mirrors.isIdle() && !isFlushStarting && now.Sub(g.Time) >= idlePeriod
 }
 
+// HasReportedFailure reports whether the grant's LAYOUTRETURN shows that the program gets an error for its writes.
+// Linux counts bytes as not delivered only if it has received a stable reply with a count of 0.
+func (g *Grant) HasReportedFailure(report *nfs4.FlexFilesReturn) bool {
+	return g.Policy == object.FailAllWrites && report.HasUndeliveredWrites()
+}
+
 // WasInterrupted reports whether the ff_iostats4 in the grant's LAYOUTRETURN show an interrupted flush.
 // Linux counts bytes as requested when it sends a WRITE, and as completed once they are stable.
 func (g *Grant) WasInterrupted(report *nfs4.FlexFilesReturn, wasRecalled bool) bool {
-	// Linux counts bytes as not delivered only if it has received a stable reply with a count of 0.
-	if g.Policy == object.FailAllWrites && report.HasUndeliveredWrites() {
-		return false // The program gets an error, and a mark would exempt it from its quota.
+	if g.HasReportedFailure(report) {
+		return false // A mark would exempt the program from its quota.
 	}
 	var requestedBytes, readCount uint64
 	writtenMirrorCount := 0

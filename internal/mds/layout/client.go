@@ -30,7 +30,7 @@ type clientState struct {
 	isUndecided    atomic.Bool
 	fileByLayout   map[uint64]object.FileID
 	delayedFlushes flushbarrier.DelayedFlushes
-	// heldRequestCount is the number of requests that wait for a mark beyond holdTimeout.
+	// heldRequestCount is the number of requests that wait for a mark.
 	heldRequestCount atomic.Int32
 	// faultTimes holds the latest failure of each mirror, and avoidTimes that of
 	// each server on which one mirror failed twice.

@@ -53,6 +53,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	hasLayoutStateID := parseStateID(args.StateID) != 0
 	// Only a request with the layout's own stateid tells the client that the layout has ended.
 	if hasLayoutStateID && isRecallStalled(findLayout(entry, client, args.StateID)) {
+		if entry.Layouts[client].HasWrite {
+			m.markWriter(entry, client)
+		}
 		m.abandonLayout(entry, client)
 	}
 	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
@@ -84,6 +87,12 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
 		isFlushing := isLinux && !isInLinuxOpen
+		if isLinux && m.isContended(entry, client) {
+			if isFlushing {
+				return m.divertFlush(entry, client, args)
+			}
+			return nil, nfs4.ErrLayoutTryLater
+		}
 		if isFlushing {
 			// After two lease periods of NFS4ERR_LAYOUTTRYLATER, Linux acts as if it were refused.
 			retryStatus = nfs4.ErrDelay
@@ -116,7 +125,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			}
 			return err
 		})
-		if isFlushing {
+		if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
+			return m.divertFlush(entry, client, args)
+		} else if isFlushing {
 			m.recordFlushResult(entry, client, err)
 		}
 	} else {

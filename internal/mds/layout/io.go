@@ -99,10 +99,10 @@ func (m *Manager) Write(ctx context.Context, client clientstate.Key, file object
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
 			err := m.writeOnce(ctx, entry, client, offset, data)
-			m.recordFlushResult(entry, client, err)
+			m.recordWriteResult(entry, client, err)
 			return err
 		})
-		if !errors.Is(err, recovery.ErrMustWait) || time.Now().After(deadline) || ctx.Err() != nil {
+		if !errors.Is(err, recovery.ErrMustWait) || errors.Is(err, errTooManyWaiters) || time.Now().After(deadline) || ctx.Err() != nil {
 			return toStatus(err, nfs4.ErrDelay)
 		}
 	}

@@ -3,6 +3,7 @@ package layout
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"syscall"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // maxHeldRequestCount limits clientState.heldRequestCount, because each request occupies a session slot.
 const maxHeldRequestCount = 8
+
+// errTooManyWaiters is recovery.ErrMustWait for a request that is not held at all.
+var errTooManyWaiters = fmt.Errorf("%d requests of the client already wait for a mark: %w", maxHeldRequestCount, recovery.ErrMustWait)
 
 // awaitFlushes delays a request of client for the size and the change attribute, which
 // precedes the reads after an open or a lock, while another host may have unsaved pages.
@@ -80,11 +84,31 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 	if isWrite && entry.Barrier.Marks[client] != nil {
 		entry.Barrier.RecordWriteRequest(time.Now(), client)
 	}
+	if !isWrite {
+		m.recordOwnFlush(entry, client)
+	}
 	err := m.queueChange(ctx, entry, client, waiter, attempt)
 	if err != nil && isWrite {
 		entry.Barrier.PostponeMark(time.Now(), client)
+	} else if errors.Is(err, recovery.ErrMustWait) && m.Sessions.IsLinuxClient(client) {
+		entry.Barrier.RecordRefusedChange(time.Now(), client)
 	}
 	return err
+}
+
+// recordOwnFlush accounts for the flush that precedes a truncate by a Linux host, or a change of the mtime.
+func (m *Manager) recordOwnFlush(entry *filestate.Entry, client clientstate.Key) {
+	layout := entry.Layouts[client]
+	if layout != nil && layout.HasWrite {
+		if layout.Returned != nil || layout.MayBeShared {
+			return
+		}
+		// The recall for this request makes the host report any interruption of that flush.
+		layout.IsFlushExcluded = true
+	}
+	if entry.Barrier.IsFlushedByChange(time.Now(), client) {
+		m.removeMark(entry, client)
+	}
 }
 
 func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
@@ -95,7 +119,9 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	isContinuing := func() bool {
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
 	}
-	isBlocked := func() bool { return barrier.IsBlocking(client) && !isContinuing() || isBehindOwnMark() }
+	isBlocked := func() bool {
+		return barrier.IsBlockingChanges(client, entry.File.Intent.Client) && !isContinuing() || isBehindOwnMark()
+	}
 	if err := m.awaitMarks(ctx, entry, client, isBlocked); err != nil {
 		return err
 	}
@@ -105,6 +131,7 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 			return errFlushInterrupted
 		}
 		if intent := entry.File.Intent; intent.SavesWithoutCommit && intent.Client != client {
+			m.recordContention(entry)
 			m.deferRecall(entry)
 		} else if intent.SavesWithoutCommit && waiter != client {
 			// The holder's own request follows its flush, or is part of it.
@@ -138,15 +165,15 @@ func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, client
 		}
 		return nil
 	}
-	err := m.retryUntilAvailable(ctx, entry, checkMarks, nil)
-	if !errors.Is(err, recovery.ErrMustWait) || !m.Sessions.IsLinuxClient(client) {
-		return err
+	if !m.Sessions.IsLinuxClient(client) {
+		return m.retryUntilAvailable(ctx, entry, checkMarks, nil)
 	}
 	heldRequestCount := &m.getClient(client).heldRequestCount
 	defer heldRequestCount.Add(-1)
-	if heldRequestCount.Add(1) > maxHeldRequestCount {
-		return err
+	if heldRequestCount.Add(1) > maxHeldRequestCount && isBlocked() {
+		return errTooManyWaiters
 	}
+	err := m.retryUntilAvailable(ctx, entry, checkMarks, nil)
 	refusalTime := time.Now()
 	for errors.Is(err, recovery.ErrMustWait) && ctx.Err() == nil && m.ctx.Err() == nil && entry.Barrier.IsEndingBeforeRetry(time.Now(), refusalTime) {
 		err = m.retryUntilAvailable(ctx, entry, checkMarks, nil)

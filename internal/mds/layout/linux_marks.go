@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -25,6 +27,7 @@ const (
 // Opens is what the Manager needs to know about open files. No entry may be locked during a call.
 type Opens interface {
 	HasWriteOpen(clientstate.Key, object.FileID) bool
+	HasOtherWriteOpen(clientstate.Key, object.FileID) bool
 }
 
 // RunFlushChecks ends marks and adapts the policy of Linux layouts, until the term ends.
@@ -32,6 +35,55 @@ func (m *Manager) RunFlushChecks(opens Opens) {
 	m.opens = opens
 	close(m.opensAttached)
 	m.watchSpareSpace()
+}
+
+// awaitOpens reports whether m.opens is valid. That is false only after the end of the term.
+func (m *Manager) awaitOpens() bool {
+	select {
+	case <-m.opensAttached:
+		return true
+	case <-m.ctx.Done():
+		return false
+	}
+}
+
+// RecordRefusedFlush implements nfsserver.Layouts.
+func (m *Manager) RecordRefusedFlush(client clientstate.Key, file object.FileID) {
+	m.notifyFile(file, func(entry *filestate.Entry) { m.recordRefusedFlush(entry, client) })
+}
+
+// RecordRefusedDevice implements nfsserver.Layouts. The request names no file, so it concerns every write layout with device.
+func (m *Manager) RecordRefusedDevice(client clientstate.Key, device nfs4.DeviceID) {
+	store, _ := parseDeviceID(device)
+	isOnDevice := func(mirror recovery.Mirror) bool { return mirror.Store == store }
+	for _, file := range m.getClient(client).storedIntents {
+		m.notifyFile(file, func(entry *filestate.Entry) {
+			if entry.File.IsHeldBy(client) && slices.ContainsFunc(entry.File.Mirrors, isOnDevice) {
+				m.markWriter(entry, client)
+			}
+		})
+	}
+}
+
+// recordRefusedFlush marks a Linux host whose flush must ask for its layout again, which an exiting process does not do.
+func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.Key) {
+	if !entry.IsDeleted() {
+		m.markWriter(entry, client)
+	}
+}
+
+// delayChangesAfterReclaim follows the reclaim of an open for writing.
+func (m *Manager) delayChangesAfterReclaim(entry *filestate.Entry, client clientstate.Key) {
+	if m.Sessions.IsLinuxClient(client) {
+		entry.Barrier.RecordReclaimedOpen(client)
+		m.scheduleTask(entry, flushbarrier.ReclaimDelay, func() { endReclaimDelay(entry, client) })
+	}
+}
+
+func endReclaimDelay(entry *filestate.Entry, client clientstate.Key) {
+	if entry.Barrier.EndReclaimDelay(client) {
+		entry.WakeWaiters()
+	}
 }
 
 // markWriter records that a flush of client was interrupted, if it is a Linux host.
@@ -56,7 +108,7 @@ func (m *Manager) suspectReclaimer(entry *filestate.Entry, client clientstate.Ke
 	}
 }
 
-// examineReturn marks client if args, which returns its layout, shows an interrupted flush.
+// examineReturn marks client if args, which returns its layout, shows an interrupted flush or follows a recall.
 func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutReturnArgs) {
 	layout := entry.Layouts[client]
 	grant := layout.LinuxGrant
@@ -66,8 +118,13 @@ func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, 
 	if args.FlexFiles.HasUndeliveredWrites() {
 		m.recordDiscardedPages(entry, client)
 	}
-	if grant.WasInterrupted(&args.FlexFiles, layout.Returned != nil) {
+	wasRecalled := layout.Returned != nil
+	switch {
+	case grant.WasInterrupted(&args.FlexFiles, wasRecalled):
 		m.addMark(entry, client, nil)
+	case wasRecalled && !layout.IsFlushExcluded && !grant.HasReportedFailure(&args.FlexFiles):
+		mark, isNew := entry.Barrier.AddUnconfirmedMark(time.Now(), client)
+		m.applyMark(entry, client, mark, isNew)
 	}
 }
 
@@ -92,9 +149,7 @@ func (m *Manager) watchMark(entry *filestate.Entry, client clientstate.Key, mark
 	// The pin keeps the mark in memory.
 	m.Files.Pin(entry)
 	time.AfterFunc(delay, func() {
-		select {
-		case <-m.opensAttached:
-		case <-m.ctx.Done():
+		if !m.awaitOpens() {
 			return
 		}
 		m.Files.Resume(entry)
@@ -117,6 +172,7 @@ func (m *Manager) removeMark(entry *filestate.Entry, client clientstate.Key) {
 // page references its open file, so Linux closes it only after the last write.
 // The opens of a lost client end too, but after its record.
 func (m *Manager) closeMark(entry *filestate.Entry, client clientstate.Key) {
+	endReclaimDelay(entry, client)
 	if mark := entry.Barrier.Marks[client]; mark != nil && !mark.IsWriterLost && m.Sessions.HasClient(client) {
 		m.removeMark(entry, client)
 	}
@@ -124,6 +180,7 @@ func (m *Manager) closeMark(entry *filestate.Entry, client clientstate.Key) {
 
 // loseLinuxWriter records that client will not repeat an interrupted flush.
 func (m *Manager) loseLinuxWriter(entry *filestate.Entry, client clientstate.Key) {
+	endReclaimDelay(entry, client)
 	m.suspectWriter(entry, client)
 	if mark := entry.Barrier.Marks[client]; mark != nil {
 		mark.IsWriterLost = true

@@ -18,7 +18,7 @@ import (
 func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key) error {
 	quotaErr := m.Namespace.CheckWriteQuota(entry.File.ID)
 	mark := entry.Barrier.Marks[client]
-	if quotaErr == nil || mark == nil {
+	if quotaErr == nil || mark == nil || mark.IsUnconfirmed() {
 		return quotaErr
 	}
 	if inode, err := m.Namespace.GetInode(entry.File.ID); err != nil || mark.IsExemptFromQuota(inode.Size) {
@@ -27,9 +27,18 @@ func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key
 	return quotaErr
 }
 
-// recordFlushResult records the consequences of err, the result of a request with pages to write.
+// recordFlushResult records the consequences of err, the result of a flush's LAYOUTGET.
 func (m *Manager) recordFlushResult(entry *filestate.Entry, client clientstate.Key, err error) {
-	m.getClient(client).recordFlushDelay(entry.File.ID, errors.Is(err, recovery.ErrMustWait) || errors.Is(err, nfs4.ErrRecallConflict))
+	isDelayed := errors.Is(err, recovery.ErrMustWait) || errors.Is(err, nfs4.ErrRecallConflict)
+	m.getClient(client).recordFlushDelay(entry.File.ID, isDelayed)
+	if isDelayed {
+		m.recordRefusedFlush(entry, client)
+	}
+	m.recordWriteResult(entry, client, err)
+}
+
+// recordWriteResult records the consequences of err, the result of any request with pages to write.
+func (m *Manager) recordWriteResult(entry *filestate.Entry, client clientstate.Key, err error) {
 	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {
 		m.recordDiscardedPages(entry, client)
 	}
@@ -37,7 +46,7 @@ func (m *Manager) recordFlushResult(entry *filestate.Entry, client clientstate.K
 
 // recordDiscardedPages records a loss if client is marked, because no program may be left to get the error.
 func (m *Manager) recordDiscardedPages(entry *filestate.Entry, client clientstate.Key) {
-	if mark := entry.Barrier.Marks[client]; mark != nil && mark.Suspect == nil {
+	if mark := entry.Barrier.Marks[client]; mark != nil && mark.Suspect == nil && !mark.IsUnconfirmed() {
 		m.FlushRecords.RecordLoss(entry.File.ID)
 	}
 }

@@ -124,6 +124,7 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 	markAnswered := sync.OnceFunc(func() { close(layout.RecallAnswered) })
 	defer markAnswered()
 	latestSequence := stateID.Sequence
+	wasAccepted := false
 	for delay := minimumRecallDelay; ; delay = min(2*delay, maximumRecallDelay) {
 		ctx, cancel := context.WithTimeout(m.ctx, callbackTimeout)
 		err := m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID)
@@ -131,12 +132,17 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 		// Linux answers NFS4ERR_BAD_STATEID if it knows only another layout of the file.
 		if errors.Is(err, nfs4.ErrNoMatchingLayout) || errors.Is(err, nfs4.ErrBadStateID) {
 			m.notifyFile(file, func(entry *filestate.Entry) {
-				if entry.Layouts[client] == layout {
-					m.abandonLayout(entry, client)
+				if entry.Layouts[client] != layout {
+					return
 				}
+				if wasAccepted && layout.HasWrite && entry.Barrier.Marks[client] == nil {
+					m.markWriter(entry, client) // The layout was in use, and its return is lost.
+				}
+				m.abandonLayout(entry, client)
 			})
 			return
 		} else if err == nil {
+			wasAccepted = true
 			markAnswered()
 			delay = max(delay, acceptedRecallDelay)
 		}

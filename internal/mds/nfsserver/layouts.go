@@ -35,6 +35,10 @@ type Layouts interface {
 	// RecordLostReports receives the errors, other than those of READ, from a
 	// compound that was rejected with NFS4ERR_BADSESSION.
 	RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError)
+	// RecordRefusedFlush receives the LAYOUTGET of a Linux host's flush from such a compound.
+	RecordRefusedFlush(client clientstate.Key, file object.FileID)
+	// RecordRefusedDevice receives a Linux host's GETDEVICEINFO from such a compound.
+	RecordRefusedDevice(client clientstate.Key, device nfs4.DeviceID)
 	GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error)
 	TestStateID(client clientstate.Key, stateID nfs4.StateID) error
 	FreeStateID(client clientstate.Key, stateID nfs4.StateID) error

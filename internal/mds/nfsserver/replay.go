@@ -140,7 +140,7 @@ func (c *compound) handleLostSession() {
 		if err == nil {
 			err = nfs4.ErrBadSession
 		}
-		if hasReports := c.recordLostReports(); !hasReports && !isCreateRecorded {
+		if hasReports := c.recordLostReports() || c.recordLostFlush(); !hasReports && !isCreateRecorded {
 			c.skipCommitWait()
 		}
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)

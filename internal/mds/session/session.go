@@ -2,10 +2,12 @@ package session
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -68,6 +70,8 @@ func (m *Manager) CreateSession(caller Caller, args *nfs4.CreateSessionArgs) (*n
 		m.confirmClient(c)
 	}
 	s.client = c
+	binary.BigEndian.PutUint64(s.id[:], uint64(c.key))
+	result.SessionID = s.id
 	c.lastCreation = *result
 	c.referenceCount.Add(1)
 	c.sessions.Store(new(append(slices.Clone(c.getSessions()), s)))
@@ -92,7 +96,6 @@ func newSession(caller Caller, args *nfs4.CreateSessionArgs) (*session, *nfs4.Cr
 	s.referenceCount.Store(1)
 	s.bindings.Store(new([]binding))
 	result := &nfs4.CreateSessionResult{
-		SessionID:   s.id,
 		SequenceID:  args.SequenceID,
 		Flags:       args.Flags & nfs4.SessionBackchannel,
 		ForeChannel: s.limits,
@@ -120,6 +123,11 @@ func (m *Manager) findSession(id nfs4.SessionID) *session {
 	value, _ := m.sessionByID.Load(id)
 	s, _ := value.(*session)
 	return s
+}
+
+// GetSessionOwner returns the client that created a session, even one that has ended. The rest of the ID is random.
+func GetSessionOwner(id nfs4.SessionID) clientstate.Key {
+	return clientstate.Key(binary.BigEndian.Uint64(id[:]))
 }
 
 // HasSession reports whether a session exists or still executes a request.

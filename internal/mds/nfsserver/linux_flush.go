@@ -1,0 +1,37 @@
+package nfsserver
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// HasOtherWriteOpen reports whether a client other than client has file open for writing.
+func (s *Server) HasOtherWriteOpen(client clientstate.Key, file object.FileID) bool {
+	return len(s.opens.ListOtherWriters(client, file)) > 0
+}
+
+// recordLostFlush reports whether a compound that is rejected with NFS4ERR_BADSESSION is one that
+// a Linux host's flush needs, and passes that on. An exiting process gives up its flush then.
+func (c *compound) recordLostFlush() bool {
+	client := session.GetSessionOwner(c.sequence.SessionID)
+	if c.peer.access.IsReadOnly || !c.sessions.IsLinuxClient(client) || len(c.operations) < 2 {
+		return false
+	}
+	switch first := c.operations[1].args.(type) {
+	case *nfs4.GetDeviceInfoArgs:
+		if c.awaitFiles() == nil {
+			c.layouts.RecordRefusedDevice(client, first.DeviceID)
+			return true
+		}
+	case *nfs4.PutFHArgs:
+		args, isLayoutGet := c.operations[len(c.operations)-1].args.(*nfs4.LayoutGetArgs)
+		file, err := c.namespace.Handles.Decode(first.FileHandle)
+		if isLayoutGet && args.IOMode == nfs4.IOModeReadWrite && !c.isOpenWithGrant() && err == nil && c.awaitFiles() == nil {
+			c.layouts.RecordRefusedFlush(client, file)
+			return true
+		}
+	}
+	return false
+}
