@@ -68,6 +68,9 @@ func (s Status) listProblems() []string {
 			problems = append(problems, fmt.Sprintf("%d %s %s", count, noun, condition))
 		}
 	}
+	if s.IsUnconfirmed {
+		problems = append(problems, "too few data servers are reachable to confirm the metadata")
+	}
 	addProblem(s.LostFlushCount, "file", "with a lost flush")
 	addProblem(s.Repair.AtRiskFileCount, "file", "at risk")
 	addProblem(s.Repair.OfflineMirrorFileCount, "file", "with an offline mirror")

@@ -17,6 +17,8 @@ type Status struct {
 	Term        uint64      `json:"term"`
 	Grace       GraceStatus `json:"grace"`
 	ClientCount int         `json:"client_count"`
+	// IsUnconfirmed means that the MDS serves no client and admits no data server until more of them have confirmed its metadata.
+	IsUnconfirmed bool `json:"unconfirmed"`
 	// CapacityBytes and FreeBytes cover the data servers that are not dead. A disk that several share counts once.
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	FreeBytes     uint64 `json:"free_bytes"`

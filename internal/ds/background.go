@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
@@ -21,6 +22,8 @@ const (
 	scrubStepBytes = 1 << 20
 	// maxScrubDelay makes a small store finish a pass well within the scrub period.
 	maxScrubDelay = time.Minute
+	// A step that fails maxScrubAttemptCount times is skipped, so that every pass ends.
+	maxScrubAttemptCount = 3
 
 	repeatedWarningInterval = 30 * time.Second
 )
@@ -60,27 +63,40 @@ func (s *server) runStateSaves(ctx context.Context) {
 	}
 }
 
-// runScrub checks the stored blocks, evenly over Config.ScrubPeriod. The store
-// marks damaged blocks, and probes report their objects.
+// runScrub checks the stored blocks at an even rate. The store marks damaged blocks, and probes report their objects.
 func (s *server) runScrub(ctx context.Context) {
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
-	for stepBytes := uint64(scrubStepBytes); contexttime.Sleep(ctx, s.computeScrubDelay(stepBytes)); {
-		if !s.admission.isAdmitted() {
+	// passBytes is the most that the store has held in this pass, so deletions behind the cursor do not slow the rest.
+	var passBytes uint64
+	failureCount := 0
+	for stepBytes, stepTime := uint64(scrubStepBytes), time.Now(); ; {
+		passBytes = max(passBytes, s.store.GetStatistics().LiveBytes)
+		if !contexttime.Sleep(ctx, s.computeScrubDelay(stepBytes, passBytes)-time.Since(stepTime)) || ctx.Err() != nil {
+			return
+		}
+		if stepTime = time.Now(); !s.admission.isAdmitted() {
 			continue
 		}
 		cursor, bytesRead, err := s.store.Scrub(s.state.getCurrentState().scrubCursor, scrubStepBytes)
 		if err != nil {
 			warningLimit.Do(func() { s.config.Logger.Warn("scrub failed", "error", err) })
-			continue
+			if failureCount++; failureCount < maxScrubAttemptCount {
+				continue
+			}
 		}
 		s.state.changeState(func(state *serviceState) { state.scrubCursor = cursor })
-		stepBytes = max(bytesRead, scrubStepBytes)
+		stepBytes, failureCount = max(bytesRead, scrubStepBytes), 0
+		if cursor == (objectstore.ScrubCursor{}) {
+			passBytes = 0
+		}
 	}
 }
 
-func (s *server) computeScrubDelay(stepBytes uint64) time.Duration {
-	fraction := float64(stepBytes) / float64(max(s.store.GetStatistics().LiveBytes, stepBytes))
-	return min(time.Duration(fraction*float64(s.config.ScrubPeriod)), maxScrubDelay)
+// computeScrubDelay spreads passBytes over half of Config.ScrubPeriod,
+// because a block that is written during one pass may wait for the end of the next.
+func (s *server) computeScrubDelay(stepBytes, passBytes uint64) time.Duration {
+	fraction := float64(stepBytes) / float64(max(passBytes, stepBytes))
+	return min(time.Duration(fraction*float64(s.config.ScrubPeriod/2)), maxScrubDelay)
 }
 
 // isProbed reports whether a probe has been accepted within probeTimeout.

@@ -28,6 +28,14 @@ func (s controlService) Admit(_ context.Context, request control.AdmitRequest) e
 	return nil
 }
 
+func (s controlService) EndRun(header control.Header) error {
+	err := s.admission.checkBoot(header.Boot)
+	if err == nil {
+		s.endRun(errRunEnded)
+	}
+	return err
+}
+
 func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (control.ProbeReply, error) {
 	if err := s.admission.checkHeader(request.Header); err != nil {
 		return control.ProbeReply{}, err
@@ -35,11 +43,12 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 	s.lastProbeTime.Store(new(time.Now()))
 	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
 	s.store.RaiseWatermark(request.Watermark)
+	history := s.state.getDurableState().history
 	statistics := s.store.GetStatistics()
 	return control.ProbeReply{
 		Sequence: statistics.Sequence, CapacityBytes: statistics.CapacityBytes, FreeBytes: statistics.FreeBytes,
 		UsedBytes: statistics.UsedBytes, LiveBytes: statistics.LiveBytes, ObjectCount: statistics.ObjectCount, IsFull: statistics.IsFull,
-		SyncLatency: statistics.SyncLatency, Damaged: statistics.Damaged,
+		SyncLatency: statistics.SyncLatency, Damaged: statistics.Damaged, DamageCount: statistics.DamageCount, History: history,
 		BytesRead: s.bytesRead.Load(), BytesWritten: s.bytesWritten.Load(), BytesCopied: s.copies.GetBytesCopied(),
 		CopyRate: s.throttle.GetRate(), Latency: s.getCombinedLatency(), Uptime: time.Since(s.startTime),
 	}, nil
@@ -81,13 +90,21 @@ func (s controlService) Copy(ctx context.Context, request control.CopyRequest) (
 }
 
 func (s controlService) List(_ context.Context, request control.ListRequest) (control.ListReply, error) {
+	return s.listPage(request, s.store.ListObjects)
+}
+
+func (s controlService) ListDamaged(_ context.Context, request control.ListRequest) (control.ListReply, error) {
+	return s.listPage(request, s.store.ListDamagedObjects)
+}
+
+func (s controlService) listPage(request control.ListRequest, listObjects func(after object.ID, limit int) ([]object.ID, error)) (control.ListReply, error) {
 	if err := s.admission.checkHeader(request.Header); err != nil {
 		return control.ListReply{}, err
 	}
 	if request.Limit == 0 {
 		return control.ListReply{}, errors.New("list limit is 0, so the reply would look like the end of the list")
 	}
-	objects, err := s.store.ListObjects(request.After, int(min(request.Limit, control.MaxListCount)))
+	objects, err := listObjects(request.After, int(min(request.Limit, control.MaxListCount)))
 	return control.ListReply{Objects: objects}, addControlCode(err)
 }
 

@@ -4,31 +4,34 @@ import (
 	"context"
 	"errors"
 	"net"
-	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
+
+var errRunEnded = errors.New("the metadata server found that this run has resumed from a snapshot")
 
 // runWithRestart starts a second run after a failure that opening the store repairs: it
 // rebuilds a damaged index, and releases the reserve on a full disk. Any later failure
-// ends the process, so that a failing disk does not flap.
+// ends the process, so that a failing disk does not flap. A run that the MDS has ended is always replaced.
 func runWithRestart(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	borrowNFSListener := shareListener(ctx, config.NFSListener)
 	borrowControlListener := shareListener(ctx, config.ControlListener)
-	runOnce := func() error {
+	var storeID object.StoreID
+	for hasFailed := false; ; {
 		config.NFSListener = borrowNFSListener()
 		config.ControlListener = borrowControlListener()
-		return runWithStore(ctx, config)
+		err := runWithStore(ctx, config, &storeID)
+		isRepairable := errors.Is(err, objectstore.ErrIndexDamaged) || diskerror.IsFull(err)
+		if ctx.Err() != nil || !errors.Is(err, errRunEnded) && (!isRepairable || hasFailed) {
+			return err
+		}
+		hasFailed = hasFailed || isRepairable
+		config.Logger.Error("restarting the data server", "name", config.Name, "cause", err)
 	}
-	err := runOnce()
-	isRepairable := errors.Is(err, objectstore.ErrIndexDamaged) || errors.Is(err, syscall.ENOSPC)
-	if !isRepairable || ctx.Err() != nil {
-		return err
-	}
-	config.Logger.Error("restarting the data server", "name", config.Name, "cause", err)
-	return runOnce()
 }
 
 type acceptResult struct {

@@ -67,3 +67,24 @@ func TestServerThatReadsDamagedIndexRestartsWithAllObjects(t *testing.T) {
 	}
 	require.NoError(t, s.stop())
 }
+
+func TestEndedRunIsReplacedOnTheSameStore(t *testing.T) {
+	s := startServer(t, Config{})
+	require.ErrorIs(t, s.control.EndRun(t.Context(), control.Header{Boot: s.identity.Boot + 1}), control.ErrWrongBoot)
+	for range 2 {
+		ended := s.identity
+		_ = s.control.EndRun(t.Context(), s.getHeader()) // The run may end before its reply.
+		<-s.control.Done()
+		require.Eventually(t, func() bool {
+			client, err := control.Dial(t.Context(), s.config.ControlListener.Addr().String(), testKey.ClientTLSConfig())
+			if err == nil {
+				defer client.Close()
+				s.identity, err = client.Identify(t.Context())
+			}
+			return err == nil && s.identity.Boot != ended.Boot
+		}, testTimeout, pollInterval)
+		require.Equal(t, ended.Store, s.identity.Store)
+		s.control = s.dialControl()
+	}
+	require.NoError(t, s.stop())
+}

@@ -57,6 +57,9 @@ type server struct {
 	requestMemory    *rpc.MemoryPool
 	copySourceMemory *rpc.MemoryPool
 
+	// endRun stops the run with a cause.
+	endRun context.CancelCauseFunc
+
 	sequenceRecords  *sequencewitness.Records
 	sequenceReporter *sequencewitness.Reporter
 
@@ -84,20 +87,24 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func runWithStore(ctx context.Context, config Config) (err error) {
+// runWithStore sets storeID once the store is open. If it is already set, no other store is opened or created.
+func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (err error) {
 	if err := config.checkValues(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
-		return err
+	if *storeID == 0 {
+		if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+			return err
+		}
 	}
 	store, err := objectstore.Open(objectstore.Config{
 		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
-		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval,
+		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID,
 	})
 	if err != nil {
 		return err
 	}
+	*storeID = store.GetID()
 	defer func() {
 		if closeError := store.Close(); err == nil {
 			err = closeError
@@ -139,6 +146,8 @@ func runWithStore(ctx context.Context, config Config) (err error) {
 
 // serveUntilDone returns once no goroutine uses the store.
 func (s *server) serveUntilDone(ctx context.Context) error {
+	ctx, s.endRun = context.WithCancelCause(ctx)
+	defer s.endRun(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	tlsConfig := s.config.Key.ServerTLSConfig()
 	group.Go(func() error {
@@ -164,6 +173,9 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 		case <-s.store.Done():
 			return fmt.Errorf("store stopped: %w", s.store.Err())
 		case <-ctx.Done():
+			if cause := context.Cause(ctx); errors.Is(cause, errRunEnded) {
+				return cause
+			}
 			return nil
 		}
 	})
@@ -212,6 +224,6 @@ func (s *server) getIdentity() control.Identity {
 		Name: s.config.Name, FailureDomain: s.config.FailureDomain,
 		NFSAddress: s.config.AdvertisedNFSAddress, ControlAddress: s.config.AdvertisedControlAddress,
 		ClusterID: state.clusterID, History: state.history, IsProbed: s.isProbed(),
-		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.state.getDurableState().bootSequence,
+		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.state.getDurableState().bootSequence, Sequence: s.store.GetSequence(),
 	}
 }

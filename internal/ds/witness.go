@@ -1,8 +1,12 @@
 package ds
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,10 +20,14 @@ import (
 
 const witnessFormatVersion = 1
 
+// lostExclusion stands for that of a damaged record. Every exclusion that a leader writes replaces it.
+var lostExclusion = witness.Exclusion{Sequence: math.MaxUint64}
+
 // witnessStore holds the records for the members of the metadata server, each in the file witness-LINEAGE.
 type witnessStore struct {
 	fileSystem vfs.FS
 	directory  string
+	logger     *slog.Logger
 	mutex      sync.Mutex
 	// durable is the record of the last successful write. A file with other content may be
 	// the unsynced result of a failed write, or of an earlier process.
@@ -30,7 +38,7 @@ func newWitnessStore(config Config) *witnessStore {
 	if config.FileSystem == nil {
 		config.FileSystem = vfs.Default
 	}
-	return &witnessStore{fileSystem: config.FileSystem, directory: config.Directory}
+	return &witnessStore{fileSystem: config.FileSystem, directory: config.Directory, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
 }
 
 func (w *witnessStore) mergeRecord(update witness.Record) (witness.Record, error) {
@@ -39,10 +47,18 @@ func (w *witnessStore) mergeRecord(update witness.Record) (witness.Record, error
 	path := w.fileSystem.PathJoin(w.directory, fmt.Sprintf("witness-%016x", update.LineageID))
 	file := recordfile.File{FileSystem: w.fileSystem, Path: path, FormatVersion: witnessFormatVersion}
 	var stored witness.Record
-	if err := file.ReadRecord(&stored); err != nil {
-		return witness.Record{}, err
+	readErr := file.ReadRecord(&stored)
+	if errors.Is(readErr, recordfile.ErrDamaged) {
+		w.logger.Error("witness record is damaged; the leader's next write replaces it", "error", readErr)
+		stored, w.durable = witness.Record{Exclusion: lostExclusion}, witness.Record{}
+	} else if readErr != nil {
+		return witness.Record{}, readErr
 	}
 	merged := update.Merge(stored)
+	// A write needs nothing of the earlier record, but a read must not miss it.
+	if isRead := update == (witness.Record{LineageID: update.LineageID}); isRead && merged.Exclusion == lostExclusion {
+		return witness.Record{}, fmt.Errorf("witness record %s was damaged, and no leader has replaced it: %w", path, cmp.Or(readErr, recordfile.ErrDamaged))
+	}
 	if merged != w.durable {
 		if err := file.ReplaceRecord(&merged); err != nil {
 			return witness.Record{}, err

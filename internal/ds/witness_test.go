@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
@@ -38,4 +39,17 @@ func TestDamagedWitnessRecordGivesNoAnswer(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	_, err = store.mergeRecord(witness.Record{})
 	require.ErrorContains(t, err, "checksum")
+
+	// An election can use the witness at once, but a read needs the exclusion of the new leader.
+	_, err = store.mergeRecord(witness.Record{ElectionTerm: 2})
+	require.NoError(t, err)
+	store = newWitnessStore(Config{Directory: directory})
+	_, err = store.mergeRecord(witness.Record{})
+	require.ErrorIs(t, err, recordfile.ErrDamaged)
+	expected := witness.Record{ElectionTerm: 2, Exclusion: witness.Exclusion{Term: 2, MemberID: 1}}
+	_, err = store.mergeRecord(expected)
+	require.NoError(t, err)
+	actual, err := store.mergeRecord(witness.Record{})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

@@ -41,7 +41,7 @@ type service struct {
 	advisor   *proxy.Advisor
 	// awaitFiles precedes every use of files and layouts. Clients reconnect and create sessions meanwhile.
 	awaitFiles func() error
-	// confirmed is closed once a data server has confirmed that the metadata is current.
+	// confirmed is closed once the data servers have confirmed that the metadata is current.
 	confirmed chan struct{}
 }
 
@@ -147,7 +147,7 @@ func (s *service) awaitConfirmation() bool {
 		return true
 	case <-s.ctx.Done():
 	case <-time.After(proxy.LeaderTimeout):
-		s.config.Logger.Warn("no client is served until a data server is reachable")
+		s.config.Logger.Warn("no client is served until enough data servers are reachable to confirm the metadata; declare a lost one dead")
 	}
 	return false
 }

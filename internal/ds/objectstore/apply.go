@@ -90,16 +90,27 @@ func (s *Store) applyBlockChanges(r *record, dataStart location, total *summary)
 			return err
 		}
 	}
-	err = s.setPointers(r.object, r.damagedBlocks, total, func(uint64) blockPointer {
-		return blockPointer{location: damagedLocation}
-	})
-	if err != nil {
+	if err := s.applyDamage(r, total); err != nil {
 		return err
 	}
 	s.space.addLiveBlocks(dataStart.getSegment(), len(r.checksums))
 	return s.setPointers(r.object, span{r.firstBlock, r.firstBlock + uint64(len(r.checksums))}, total, func(block uint64) blockPointer {
 		return blockPointer{location: dataStart + location(block-r.firstBlock), checksum: r.checksums[block-r.firstBlock]}
 	})
+}
+
+func (s *Store) applyDamage(r *record, total *summary) error {
+	marked := blockPointer{location: damagedLocation}
+	if r.isUnreadable {
+		current, err := s.getPage(r.object, r.damagedBlocks.start/pageBlocks)
+		if err != nil {
+			return err
+		}
+		if pointer := current.getPointer(r.damagedBlocks.start); pointer.isStored() {
+			marked = blockPointer{location: pointer.location | unreadableFlag, checksum: pointer.checksum}
+		}
+	}
+	return s.setPointers(r.object, r.damagedBlocks, total, func(uint64) blockPointer { return marked })
 }
 
 // setPointers remaps blocks, releases their old locations, and updates the object's total.
@@ -130,11 +141,12 @@ func (s *Store) setPointers(id object.ID, blocks span, total *summary, getPointe
 		var releasedSegment segmentID
 		releasedCount := 0
 		for end := min(blocks.end, getPageSpan(number).end); block < end; block++ {
-			previous := current.setPointer(block, getPointer(block))
-			if !previous.isStored() {
+			next := getPointer(block)
+			previous := current.setPointer(block, next)
+			if !previous.occupiesSpace() || previous.location == next.getOccupiedLocation() {
 				continue
 			}
-			if segment := previous.location.getSegment(); segment != releasedSegment {
+			if segment := previous.getOccupiedLocation().getSegment(); segment != releasedSegment {
 				s.space.addLiveBlocks(releasedSegment, -releasedCount)
 				releasedSegment, releasedCount = segment, 0
 			}

@@ -81,7 +81,12 @@ func (m *blockMover) movePages(ctx context.Context, pages pageList, isSelected f
 	return nil
 }
 
-func (s *Store) listStoredBlocks(reference pageReference, isSelected func(location) bool) (blocks []blockMove, err error) {
+// listStoredBlocks omits unreadable blocks, which keep their segment until they are restored or replaced.
+func (s *Store) listStoredBlocks(reference pageReference, isSelected func(location) bool) ([]blockMove, error) {
+	return s.listBlocks(reference, func(pointer blockPointer) bool { return pointer.isStored() && isSelected(pointer.location) })
+}
+
+func (s *Store) listBlocks(reference pageReference, isSelected func(blockPointer) bool) (blocks []blockMove, err error) {
 	lock := s.getObjectLock(reference.object)
 	lock.RLock()
 	defer lock.RUnlock()
@@ -90,7 +95,7 @@ func (s *Store) listStoredBlocks(reference pageReference, isSelected func(locati
 		return nil, err
 	}
 	for slot, pointer := range current.pointers {
-		if pointer.isStored() && isSelected(pointer.location) {
+		if isSelected(pointer) {
 			blocks = append(blocks, blockMove{block: reference.page*pageBlocks + uint64(slot), pointer: pointer})
 		}
 	}
@@ -193,16 +198,16 @@ func (s *Store) commitMove(move pageMove) error {
 		if current.getPointer(candidate.block) != candidate.pointer {
 			continue
 		}
-		isIntact := computeChecksum(candidate.content) == candidate.pointer.checksum
-		if !isIntact {
-			if isIntact, err = s.rereadBlock(candidate.pointer, candidate.content); err != nil {
+		var failure *blockFailure
+		if computeChecksum(candidate.content) != candidate.pointer.checksum {
+			if failure, err = s.rereadBlock(candidate.block, candidate.pointer, candidate.content); err != nil {
 				return err
 			}
 		}
-		if isIntact {
+		if failure == nil {
 			live = append(live, candidate)
 		} else {
-			failures = append(failures, blockFailure{candidate.block, candidate.pointer.location})
+			failures = append(failures, *failure)
 		}
 	}
 	for len(live) > 0 {
@@ -217,5 +222,6 @@ func (s *Store) commitMove(move pageMove) error {
 			return err
 		}
 	}
-	return o.markDamaged(failures)
+	_, err = o.markDamaged(failures)
+	return err
 }

@@ -165,20 +165,14 @@ func (s *Store) ListDamagedRanges(id object.ID, epoch object.Epoch, offset uint6
 		return nil, nil
 	}
 	blocks := span{offset / blockSize, maxBlockCount}
-	var damagedPages []uint64
-	err = s.scanSummaries(id, blocks, func(number uint64, pageSummary summary) bool {
-		if pageSummary.damagedCount > 0 {
-			damagedPages = append(damagedPages, number)
-		}
-		return true
-	})
+	damagedPages, err := s.listDamagedPages(id, blocks)
 	if err != nil {
 		return nil, err
 	}
 	var spans []span
 	err = o.visitPointers(damagedPages, blocks, func(block uint64, pointer blockPointer) bool {
 		switch last := len(spans) - 1; {
-		case pointer.location != damagedLocation:
+		case !pointer.isDamaged():
 		case last >= 0 && spans[last].end == block*blockSize:
 			spans[last].end += blockSize
 		case len(spans) < limit:

@@ -131,9 +131,18 @@ func TestRecoveryTellsTornTailFromDamage(t *testing.T) {
 			require.Zero(t, status.DamagedBlockCount)
 		}
 	})
-	t.Run("damaged header is refused", func(t *testing.T) {
-		requireRefusal(t, corrupt(t, 1, header, false))
-		requireRefusal(t, corrupt(t, 2, header, true))
+	t.Run("damaged header ends the log and makes the disk old", func(t *testing.T) {
+		for block, isConfirmed := range map[uint64]bool{1: false, 2: true} {
+			fileSystem := corrupt(t, block, header, isConfirmed).CrashClone(vfs.CrashCloneCfg{})
+			openStore(t, makeConfig(fileSystem))
+			store := reopenAfterCrash(t, fileSystem)
+			require.Zero(t, store.GetBootSequence())
+			require.Equal(t, block*blockSize, getStatus(t, store, objectA).Length)
+			requireContent(t, store, objectA, 0, generateData(1, 3*blockSize)[:block*blockSize])
+			requireConsistentSpaceMap(t, store)
+			require.NoError(t, store.SetServiceState(nil))
+			require.Positive(t, reopenAfterCrash(t, store.config.FileSystem.(*diskMeter).FS.(*vfs.MemFS)).GetBootSequence())
+		}
 	})
 	t.Run("damaged data block is marked", func(t *testing.T) {
 		requireDamagedBlock(t, reopenAfterCrash(t, corrupt(t, 1, dataBlock, false)), 1)
@@ -165,6 +174,22 @@ func TestIndexOlderThanSuperblockIsRebuilt(t *testing.T) {
 	requireContent(t, store, objectA, 0, data)
 	require.NoError(t, store.Close())
 	require.Contains(t, log.String(), rebuildMessage)
+}
+
+func TestDamagedSuperblockIsReplacedFromItsCopy(t *testing.T) {
+	store, fileSystem, data := openWithThreeWrites(t)
+	require.NoError(t, store.writeCheckpoint())
+	flipByte(t, fileSystem, path.Join(testDirectory, superblockName), int64(len(superblockMagic))+3)
+	reopened := reopenAfterCrash(t, fileSystem)
+	require.Equal(t, store.GetID(), reopened.GetID())
+	requireContent(t, reopened, objectA, 0, data)
+}
+
+func TestSuperblockOfFirstFormatIsRead(t *testing.T) {
+	expected := newSuperblock()
+	decoded, err := decodeSuperblock(expected.encodeVersion(firstFormatVersion))
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
 }
 
 func TestSuperblockRefusesDamageAndNewerVersion(t *testing.T) {

@@ -1,10 +1,13 @@
 package objectstore
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
@@ -12,6 +15,7 @@ const (
 	operationBytes = 1 << 20
 	// A read that is faster than minDiskReadDuration came from the page cache, or found no queue.
 	minDiskReadDuration = 2 * time.Millisecond
+	maxHoldDuration     = time.Second
 )
 
 // diskMeter is a file system that counts the work which competes with the log for
@@ -19,6 +23,24 @@ const (
 type diskMeter struct {
 	vfs.FS
 	workBytes atomic.Int64
+	// readCount counts the finished reads that went to the disk, and activeReadCount all unfinished ones.
+	readCount, activeReadCount atomic.Int64
+	// hold is not nil while new reads must wait for its end.
+	hold atomic.Pointer[context.Context]
+}
+
+// runWithoutReads calls run once no read is active, unless that takes maxHoldDuration. New reads wait meanwhile, for at most that long.
+func (m *diskMeter) runWithoutReads(run func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), maxHoldDuration)
+	defer cancel()
+	m.hold.Store(&ctx)
+	defer m.hold.Store(nil)
+	for m.activeReadCount.Load() > 0 {
+		if !contexttime.Sleep(ctx, time.Millisecond) {
+			return
+		}
+	}
+	run()
 }
 
 // countOperations returns the number of operations so far.
@@ -47,9 +69,15 @@ type meteredFile struct {
 }
 
 func (f meteredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if hold := f.meter.hold.Load(); hold != nil {
+		<-(*hold).Done()
+	}
+	f.meter.activeReadCount.Add(1)
+	defer f.meter.activeReadCount.Add(-1)
 	startTime := time.Now()
 	count, err := f.File.ReadAt(buffer, offset)
 	if time.Since(startTime) >= minDiskReadDuration {
+		f.meter.readCount.Add(1)
 		f.meter.workBytes.Add(int64(max(count, operationBytes)))
 	}
 	return count, err

@@ -107,7 +107,10 @@ func (o *lockedObject) replaceHeader(header objectHeader) error {
 
 	r := makeRemovalRecord(header, span{header.Length, o.entry.header.Length})
 	lastBlock, err := o.truncateLastBlock(header.Length)
-	if err != nil {
+	if errors.Is(err, ErrDamaged) {
+		// An unreadable block loses its location, or a later read would restore the truncated bytes.
+		r.damagedBlocks = span{header.Length / blockSize, countBlocks(header.Length)}
+	} else if err != nil {
 		return err
 	}
 	if lastBlock != nil {
@@ -118,15 +121,13 @@ func (o *lockedObject) replaceHeader(header objectHeader) error {
 }
 
 // truncateLastBlock returns the block that contains offset length, zeroed from
-// there on. It returns nil if that block needs no change or is damaged.
+// there on. It returns nil if that block needs no change.
 func (o *lockedObject) truncateLastBlock(length uint64) ([]byte, error) {
 	if length%blockSize == 0 {
 		return nil, nil
 	}
 	block := make([]byte, blockSize)
-	if err := o.readBlockForUpdate(length/blockSize, block); errors.Is(err, ErrDamaged) {
-		return nil, nil
-	} else if err != nil {
+	if err := o.readBlockForUpdate(length/blockSize, block); err != nil {
 		return nil, err
 	}
 	removed := block[length%blockSize:]

@@ -118,7 +118,7 @@ func getBlockAt(data []byte, index int) []byte { return data[index*blockSize:][:
 
 // scanFrames visits the intact frame headers of a segment, from start on, with
 // their data blocks. It searches block by block after a damaged header. Data
-// beyond the end of the file reads as zeros.
+// beyond the end of the file, and unreadable blocks, read as zeros.
 func scanFrames(files *segmentFiles, start location, salt uint64, visit func(header *frameHeader, data []byte) error) error {
 	return scanSegment(files, start, salt, maxFrameBlocks, func(header *frameHeader, frame []byte) error {
 		return visit(header, frame[blockSize:header.countBlocks()*blockSize])
@@ -149,7 +149,7 @@ func scanSegment(files *segmentFiles, start location, salt uint64, minBlockCount
 	var windowEnd location
 	for next := start; next.getFileOffset() < info.Size(); {
 		if next+minBlockCount > windowEnd {
-			if err := readPadded(file, window, next); err != nil {
+			if err := readAroundErrors(file, window, next); err != nil {
 				return err
 			}
 			windowEnd = next + windowBlocks

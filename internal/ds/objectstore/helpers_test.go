@@ -132,8 +132,8 @@ func requireConsistentSpaceMap(t testing.TB, store *Store) {
 	expected, actual := map[segmentID]uint32{}, map[segmentID]uint32{}
 	require.NoError(t, scanValues(store.index, indexKey{table: pageTable}, getTableEnd(pageTable), decodePage, func(_ indexKey, p *page) bool {
 		for _, pointer := range p.pointers {
-			if pointer.isStored() {
-				expected[pointer.location.getSegment()]++
+			if pointer.occupiesSpace() {
+				expected[pointer.getOccupiedLocation().getSegment()]++
 			}
 		}
 		return true

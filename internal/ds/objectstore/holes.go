@@ -70,12 +70,12 @@ func (s *Store) findHoles(segment segmentID, usage segmentUsage) (holes holeList
 	}
 	isLive := make([]bool, usage.blockCount)
 	for _, reference := range pages.sortUnique() {
-		blocks, err := s.listStoredBlocks(reference, segment.containsBlock)
+		blocks, err := s.listBlocks(reference, func(pointer blockPointer) bool { return segment.containsBlock(pointer.getOccupiedLocation()) })
 		if err != nil {
 			return nil, 0, err
 		}
 		for _, block := range blocks {
-			isLive[block.pointer.location.getBlock()] = true
+			isLive[block.pointer.getOccupiedLocation().getBlock()] = true
 		}
 	}
 	for _, frame := range frames {

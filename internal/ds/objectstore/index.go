@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/pebbledb"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -87,7 +88,10 @@ func openIndex(s *Store, name string, mode openMode) (*index, error) {
 		L0CompactionThreshold: indexCompactionThreshold,
 		L0StopWritesThreshold: 2 * indexCompactionThreshold,
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// A salvage ignores the filter blocks. They hold no data, and verifyChecksums does not cover them.
+	if mode != openForSalvage {
+		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	}
 	// Checksums make up most of the index, and do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	fail := func(err error) { _ = x.fail(err) }
@@ -107,7 +111,7 @@ func openIndex(s *Store, name string, mode openMode) (*index, error) {
 // isDamage reports whether err means that a database has lost some of its content.
 func isDamage(err error) bool {
 	pathError, hasPath := errors.AsType[*fs.PathError](err)
-	isUnreadable := hasPath && pathError.Op == "read" && errors.Is(err, syscall.EIO)
+	isUnreadable := hasPath && pathError.Op == "read" && diskerror.IsUnreadable(err)
 	return isUnreadable || pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
 

@@ -55,6 +55,9 @@ type writeLog struct {
 	// currentBatch is zero while the writing goroutine is idle.
 	currentBatch batch
 	syncLatency  time.Duration
+	// isolatedLatency was measured at isolationTime. No later sync has been faster.
+	isolatedLatency time.Duration
+	isolationTime   time.Time
 }
 
 // startWriteLog continues the log at head, which starts a segment, after the durable frame sequence.
@@ -235,9 +238,10 @@ func (l *writeLog) runWriter() {
 		start, firstBlock := time.Now(), l.writer.end
 		group := l.nextSync
 		l.writeQueue()
-		// The measurement of a large batch may wait for the disk, and its many replies would delay the next one.
-		isLarge := l.currentBatch.isLarge()
-		if group != nil && isLarge {
+		// A measurement may wait for the disk, and the many replies of a large batch would delay the next one.
+		needsIsolation := group != nil && l.needsIsolation()
+		repliesEarly := l.currentBatch.isLarge() || needsIsolation
+		if group != nil && repliesEarly {
 			go l.completeGroup(group)
 		}
 		l.finishBatch(group != nil)
@@ -247,7 +251,10 @@ func (l *writeLog) runWriter() {
 		pause := l.pacer.computePause(time.Since(start), uint64(l.writer.end-firstBlock))
 		// A single writer has nothing to share a sync with.
 		isShared := len(group.waiters) > 1 || l.nextSync != nil
-		if !isLarge {
+		if needsIsolation {
+			l.measureIsolatedLatency()
+		}
+		if !repliesEarly {
 			l.mutex.Unlock()
 			l.completeGroup(group)
 			l.mutex.Lock()

@@ -21,6 +21,8 @@ const (
 	// These locations are in segment 0, which does not exist.
 	holeLocation    location = 0
 	damagedLocation location = 1
+	// unreadableFlag is added to the location of an unreadable block. See damage.go.
+	unreadableFlag location = 1 << 62
 )
 
 var zeroBlockChecksum = computeChecksum(make([]byte, blockSize))
@@ -28,7 +30,7 @@ var zeroBlockChecksum = computeChecksum(make([]byte, blockSize))
 func computeChecksum(block []byte) uint64 { return xxh3.Hash(block) }
 
 // blockPointer maps one block of an object. The zero blockPointer is a hole.
-// A hole and a damaged block have no checksum.
+// A hole and a block at damagedLocation have no checksum.
 type blockPointer struct {
 	location location
 	checksum uint64
@@ -36,10 +38,25 @@ type blockPointer struct {
 
 const blockPointerBytes = 16
 
-func (p blockPointer) isStored() bool { return p.location > damagedLocation }
+func (p blockPointer) isStored() bool     { return p.occupiesSpace() && !p.isUnreadable() }
+func (p blockPointer) isUnreadable() bool { return p.location&unreadableFlag != 0 }
+func (p blockPointer) isDamaged() bool    { return p.location == damagedLocation || p.isUnreadable() }
+
+// occupiesSpace reports whether the block counts as live in the segment of getOccupiedLocation.
+func (p blockPointer) occupiesSpace() bool           { return p.location > damagedLocation }
+func (p blockPointer) getOccupiedLocation() location { return p.location &^ unreadableFlag }
+
+// discardIfUnreadable makes the damage of an unreadable block permanent.
+func (p blockPointer) discardIfUnreadable() blockPointer {
+	if p.isUnreadable() {
+		return blockPointer{location: damagedLocation}
+	}
+	return p
+}
 
 // getSummary returns the contribution of the block with the given number.
 func (p blockPointer) getSummary(block uint64) summary {
+	p = p.discardIfUnreadable()
 	if p.location == holeLocation || p.checksum == zeroBlockChecksum {
 		return summary{}
 	}
@@ -144,7 +161,7 @@ func (p *page) appendEncoding(buffer []byte) []byte {
 	var previous location
 	for _, pointer := range p.pointers {
 		buffer = binary.AppendVarint(buffer, int64(pointer.location-previous))
-		if pointer.isStored() {
+		if pointer.occupiesSpace() {
 			buffer = binary.LittleEndian.AppendUint64(buffer, pointer.checksum)
 		}
 		previous = pointer.location
@@ -160,7 +177,7 @@ func decodePage(d *decoder) *page {
 		zigzag := d.readInteger()
 		current += location(zigzag>>1 ^ -(zigzag & 1))
 		p.pointers[i].location = current
-		if p.pointers[i].isStored() {
+		if p.pointers[i].occupiesSpace() {
 			p.pointers[i].checksum = d.readWord()
 		}
 	}

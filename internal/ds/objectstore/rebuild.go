@@ -8,8 +8,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
 
-// rollbackMarkerName exists from a rebuild that may have lost changes until the next SetServiceState.
+// rollbackMarkerName exists from a rebuild or a replay that may have lost changes until the next SetServiceState.
 const rollbackMarkerName = "rolled-back"
+
+func (s *Store) writeRollbackMarker() error {
+	return durabledir.ReplaceLockedFile(s.config.FileSystem, s.getPath(rollbackMarkerName), nil)
+}
 
 // rebuilder makes a new index in two steps. It replays the frame headers of the
 // remaining segments, which finds every live block. Then it applies the changes
@@ -37,7 +41,7 @@ func (s *Store) rebuildIndex(segments []segmentID) (checkpoint checkpointState, 
 			return err
 		}
 		s.config.Logger.Error("rebuilt index may lack changes; the store will be treated as an old disk")
-		return durabledir.ReplaceLockedFile(s.config.FileSystem, s.getPath(rollbackMarkerName), nil)
+		return s.writeRollbackMarker()
 	})
 	if err != nil {
 		return checkpoint, err
@@ -85,6 +89,10 @@ func (r *rebuilder) replaySegments(segments []segmentID, head location) (sequenc
 			}
 			r.hasGap = r.hasGap || header.sequence != sequence+1
 			sequence = header.sequence
+			// The record that discarded an unreadable block may be gone, and no summary reveals that.
+			for index := range header.records {
+				header.records[index].isUnreadable = false
+			}
 			end = header.location + location(header.countBlocks())
 			if err := errors.Join(r.store.replayFrame(header), r.store.index.limitChanges()); err != nil {
 				return err

@@ -157,7 +157,7 @@ func (r *rebuilder) restorePage(id object.ID, number uint64, replayed *page, exp
 	restored := &page{}
 	for block := blocks.start; block < blocks.end && restored.summary != expected; block++ {
 		if pointer := stored.getPointer(block); stored != nil && !pointer.isStored() {
-			restored.setPointer(block, pointer)
+			restored.setPointer(block, pointer.discardIfUnreadable())
 		} else {
 			restored.setPointer(block, replayed.getPointer(block))
 		}

@@ -216,3 +216,29 @@ func TestRebuildMarksBlocksOfDamagedFrameHeader(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Equal(t, []object.ID{objectA}, store.GetStatistics().Damaged)
 }
+
+// Only a lookup reads a filter block, so an intact scan does not cover it.
+func TestBackupThatPassesItsCheckGivesExactRebuild(t *testing.T) {
+	t.Parallel()
+	intact, expected := createStoreWithRemovedRecords(t, 100)
+	removeDatabases(t, intact, indexName)
+	names, err := intact.List(path.Join(testDirectory, backupName))
+	require.NoError(t, err)
+	checkedCount := 0
+	for _, name := range names {
+		tablePath := path.Join(testDirectory, backupName, name)
+		info, err := intact.Stat(tablePath)
+		require.NoError(t, err)
+		for offset := int64(0); strings.HasSuffix(name, ".sst") && offset < info.Size(); offset += 100 {
+			damaged := intact.CrashClone(vfs.CrashCloneCfg{})
+			flipByte(t, damaged, tablePath, offset)
+			config, _ := makeLoggedConfig(damaged)
+			backup, err := openIndex(&Store{config: config, lifetime: t.Context()}, backupName, openForSalvage)
+			if err == nil && errors.Join(backup.verifyChecksums(), backup.close()) == nil {
+				requireExactStore(t, damaged, expected)
+				checkedCount++
+			}
+		}
+	}
+	require.Positive(t, checkedCount)
+}

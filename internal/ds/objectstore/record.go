@@ -47,6 +47,8 @@ type record struct {
 	clearedBlocks span
 	// damagedBlocks become damaged.
 	damagedBlocks span
+	// isUnreadable means that damagedBlocks is one block, which keeps its location and checksum.
+	isUnreadable bool
 	// checksums has one entry for each data block, from firstBlock on.
 	firstBlock uint64
 	checksums  []uint64
@@ -59,11 +61,22 @@ type record struct {
 	watermark object.Epoch
 }
 
+// The first integer of a record is its kind.
+const (
+	objectRecordKind = iota
+	serviceStateRecordKind
+	unreadableRecordKind
+)
+
 func (r *record) appendEncoding(buffer []byte) []byte {
 	if r.isServiceState {
-		return append(appendIntegers(buffer, encodeBool(true), uint64(len(r.serviceState))), r.serviceState...)
+		return append(appendIntegers(buffer, serviceStateRecordKind, uint64(len(r.serviceState))), r.serviceState...)
 	}
-	buffer = appendIntegers(buffer, encodeBool(false), uint64(r.object.File), uint64(r.object.Serial), uint64(r.watermark))
+	kind := uint64(objectRecordKind)
+	if r.isUnreadable {
+		kind = unreadableRecordKind
+	}
+	buffer = appendIntegers(buffer, kind, uint64(r.object.File), uint64(r.object.Serial), uint64(r.watermark))
 	buffer = r.header.appendEncoding(buffer)
 	for _, field := range [...]span{r.clearedBlocks, r.damagedBlocks, r.unwrittenBytes, r.writtenBytes} {
 		buffer = appendIntegers(buffer, field.start, field.end-field.start)
@@ -77,11 +90,13 @@ func (r *record) appendEncoding(buffer []byte) []byte {
 
 // decodeRecord returns a record that does not alias the input.
 func decodeRecord(d *decoder) record {
-	if d.readBool() {
+	kind := d.readBoundedInteger(unreadableRecordKind)
+	if kind == serviceStateRecordKind {
 		state := d.readBytes(d.readBoundedInteger(MaxServiceStateBytes))
 		return record{isServiceState: true, serviceState: append([]byte(nil), state...)}
 	}
 	r := record{
+		isUnreadable:   kind == unreadableRecordKind,
 		object:         object.ID{File: object.FileID(d.readInteger()), Serial: object.Epoch(d.readInteger())},
 		watermark:      object.Epoch(d.readInteger()),
 		header:         decodeObjectHeader(d),

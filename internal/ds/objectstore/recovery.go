@@ -20,6 +20,13 @@ func (s *Store) recoverState() error {
 	s.config.FileSystem = meter
 	fileSystem, directory := s.config.FileSystem, s.config.Directory
 	s.files = newSegmentFiles(meter, fileSystem.PathJoin(directory, "segments"))
+	if expected := s.config.ExpectedID; expected != 0 {
+		if found, err := readSuperblock(fileSystem, directory); err != nil {
+			return fmt.Errorf("store %016x is no longer accessible: %w", expected, err)
+		} else if found.id != expected {
+			return fmt.Errorf("the directory holds store %016x, expected %016x", found.id, expected)
+		}
+	}
 	if err := durabledir.Create(fileSystem, s.files.directory); err != nil {
 		return err
 	}
@@ -63,6 +70,9 @@ func (s *Store) recoverState() error {
 	if err := s.writeCheckpoint(); err != nil {
 		return err
 	}
+	if err := s.writeSuperblockCopy(makeLocation(head, 0)); err != nil {
+		return err
+	}
 	if err := s.removeUnusedSpace(segments, checkpoint.head.getSegment()); err != nil {
 		return err
 	}
@@ -73,7 +83,9 @@ func (s *Store) recoverState() error {
 			}
 		}
 	}
-	return errors.Join(s.growReserve(), s.refreshDamagedObjects())
+	err = errors.Join(s.growReserve(), s.refreshDamagedObjects())
+	s.damageCount.Add(uint64(len(*s.damagedObjects.Load())))
+	return err
 }
 
 // loadCheckpoint opens the superblock, the index and the space map. A new store has the zero checkpoint.
@@ -173,8 +185,8 @@ func verifyFrame(header *frameHeader, data []byte) tailFrame {
 //
 // The log ends at the first frame that is missing or has a bad data block,
 // unless a later frame attests that it was durable. Then it is damage, not a
-// torn write: a bad data block is replayed and marked, and a missing frame is
-// an error, because its changes are unknown.
+// torn write: a bad data block is replayed and marked, and a missing frame still
+// ends the log, because its changes are unknown. The store is then an old disk.
 func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]tailFrame, error) {
 	if checkpoint.head == 0 {
 		return nil, nil
@@ -213,7 +225,12 @@ func (s *Store) readTail(checkpoint checkpointState, segments []segmentID) ([]ta
 		sequence++
 	}
 	if sequence < durableSequence {
-		return nil, fmt.Errorf("log frame %d is unreadable, but frames up to %d were durable: %w", sequence+1, durableSequence, ErrCorrupt)
+		s.config.Logger.Error("the log has lost durable frames; the store will be treated as an old disk",
+			"damaged_frame", sequence+1, "last_durable_frame", durableSequence)
+		s.isRolledBack.Store(true)
+		if err := s.writeRollbackMarker(); err != nil {
+			return nil, err
+		}
 	}
 	return frames[:sequence-checkpoint.sequence], nil
 }

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 )
 
 // The store leaves part of its disk free, but another program can take that part.
@@ -36,7 +38,7 @@ func (s *Store) releaseReserve() error {
 		return err
 	}
 	err := s.allocateReserve(startupBytes)
-	if errors.Is(err, syscall.ENOSPC) {
+	if diskerror.IsFull(err) {
 		err = fmt.Errorf("the store needs %d free bytes to start; remove other files from its disk: %w", startupBytes, err)
 	}
 	return errors.Join(err, s.config.FileSystem.RemoveAll(s.getPath(reserveName)))
@@ -49,7 +51,7 @@ func (s *Store) growReserve() error {
 	cleaningBytes := min(totals.usedBytes/16, reservedSegmentCount*s.space.segmentBlocks*blockSize)
 	sizeBytes := min(minReserveBytes+cleaningBytes, (totals.diskUsedBytes+totals.diskFreeBytes)/16)
 	hasRoom := totals.diskFreeBytes+s.reserveBytes > 3*sizeBytes
-	if !hasRoom || totals.diskFreeBytes > maxAvailableBytesForReserve || sizeBytes < s.reserveBytes+startupBytes {
+	if !hasRoom || s.hasHiddenQuota || totals.diskFreeBytes > maxAvailableBytesForReserve || sizeBytes < s.reserveBytes+startupBytes {
 		return nil
 	}
 	// A checkpoint's measurement between the next two calls would drop the allocation.
@@ -57,6 +59,10 @@ func (s *Store) growReserve() error {
 	defer s.checkpointMutex.Unlock()
 	s.space.addAllocation(sizeBytes - s.reserveBytes)
 	err := s.allocateReserve(sizeBytes)
+	if s.hasHiddenQuota = errors.Is(err, syscall.EDQUOT); s.hasHiddenQuota {
+		// The failed call may have taken the rest of the quota, and so would each further attempt.
+		return s.config.FileSystem.RemoveAll(s.getPath(reserveName))
+	}
 	if errors.Is(err, syscall.ENOSPC) {
 		return nil
 	}

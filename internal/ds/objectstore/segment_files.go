@@ -189,8 +189,12 @@ func (f *segmentFiles) openDirect(segment segmentID) (vfs.File, error) {
 type directOption struct{}
 
 func (directOption) Apply(file vfs.File) {
-	if file.Fd() != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	if file.Fd() == vfs.InvalidFd {
+		return
+	}
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		// A failed sync leaves clean pages that the disk lacks. A replay or a scrub must not trust them.
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	}
 }
 

@@ -28,6 +28,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -57,6 +58,9 @@ type Config struct {
 	// Directory is created if absent. The store uses only the names LOCK, reserve and segments
 	// in it, and those that start with superblock, index or rolled-back.
 	Directory string
+	// ExpectedID, if not zero, is the store that Directory must already hold. An
+	// unmounted disk then gives an error instead of a new store below its mount point.
+	ExpectedID object.StoreID
 	// CapacityBytes limits the store's size. Zero means the size of the disk.
 	CapacityBytes uint64
 	// SyncInterval is the least time between the starts of two small syncs while several writers
@@ -96,6 +100,8 @@ type Store struct {
 	hasPunchFailed atomic.Bool
 	// reserveBytes is the size of the reserve file. After Open, only runCheckpoints uses it.
 	reserveBytes uint64
+	// hasHiddenQuota means that a quota which statfs(2) does not show has refused the reserve.
+	hasHiddenQuota bool
 
 	objectLocks [objectLockCount]objectLock
 	// changeGate is held shared while a record is appended and applied, and
@@ -110,6 +116,9 @@ type Store struct {
 	serviceStateMutex sync.Mutex
 	serviceState      atomic.Pointer[[]byte]
 	damagedObjects    atomic.Pointer[[]object.ID]
+	// damageCount is Statistics.DamageCount.
+	damageCount atomic.Uint64
+	scrubBounds scrubBounds
 	// damagedSegments has a segmentID key for each segment that runNeighborScrubs must check.
 	damagedSegments sync.Map
 	// idleTickCount is the number of maintenance intervals since the last Write.
@@ -134,23 +143,25 @@ func Open(config Config) (*Store, error) {
 	if config.FileSystem == nil {
 		config.FileSystem = vfs.Default
 	}
-	s, err := recoverStore(config)
+	s, err := recoverStore(&config)
 	// A recovery that meets damage in the index or in the backup has marked it for the next one.
 	for range 2 {
 		if errors.Is(err, ErrIndexDamaged) {
 			config.Logger.Error("recovery met a damaged index", "error", err)
-			s, err = recoverStore(config)
+			s, err = recoverStore(&config)
 		}
 	}
 	return s, err
 }
 
-func recoverStore(config Config) (*Store, error) {
-	s := &Store{config: config, clock: newRunClock(readSuspendedDuration), backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
+// recoverStore sets config.ExpectedID for the next attempt.
+func recoverStore(config *Config) (*Store, error) {
+	s := &Store{config: *config, clock: newRunClock(readSuspendedDuration), backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
 	if err := s.recoverState(); err != nil {
 		s.stop(err)
+		config.ExpectedID = s.superblock.id
 		return nil, fmt.Errorf("open object store %s: %w", config.Directory, errors.Join(err, s.releaseResources()))
 	}
 	ctx, cancel := context.WithCancel(s.lifetime)
@@ -158,6 +169,7 @@ func recoverStore(config Config) (*Store, error) {
 	s.background.Go(func() { s.stopOnError(s.runCheckpoints(ctx)) })
 	s.background.Go(func() { s.stopOnError(s.runReclamation(ctx)) })
 	s.background.Go(func() { s.runNeighborScrubs(ctx) })
+	s.background.Go(func() { s.runUnreadableRetries(ctx) })
 	return s, nil
 }
 
@@ -207,7 +219,7 @@ func (s *Store) Err() error { return context.Cause(s.lifetime) }
 func (s *Store) GetID() object.StoreID { return s.superblock.id }
 
 // GetBootSequence returns the durable sequence number that Open recovered. After a
-// rebuild that may have lost changes it returns zero, as an old disk would return a low
+// rebuild or a replay that may have lost changes it returns zero, as an old disk would return a low
 // number. That lasts across restarts, until the caller records it with SetServiceState.
 func (s *Store) GetBootSequence() uint64 {
 	if s.isRolledBack.Load() {
@@ -240,7 +252,10 @@ func (s *Store) SetServiceState(state []byte) error {
 	if err := s.Sync(); err != nil || !s.isRolledBack.Swap(false) {
 		return err
 	}
-	return s.config.FileSystem.Remove(s.getPath(rollbackMarkerName))
+	if err := s.config.FileSystem.Remove(s.getPath(rollbackMarkerName)); err != nil {
+		return err
+	}
+	return durabledir.Sync(s.config.FileSystem, s.config.Directory)
 }
 
 // RaiseWatermark expires older read accesses, and older accesses to absent
@@ -275,6 +290,8 @@ type Statistics struct {
 	SyncLatency time.Duration
 	// Damaged lists some objects that have damaged blocks. It is refreshed in the background.
 	Damaged []object.ID
+	// DamageCount grows after each addition to the result of ListDamagedObjects. It is zero while that has been empty since Open.
+	DamageCount uint64
 }
 
 // GetStatistics never waits for the disk.
@@ -294,6 +311,7 @@ func (s *Store) GetStatistics() Statistics {
 		ObjectCount:   uint64(s.objectCount.Load()),
 		IsFull:        isFull,
 		SyncLatency:   s.log.getSyncLatency(),
+		DamageCount:   s.damageCount.Load(),
 		Damaged:       slices.Clone(*s.damagedObjects.Load()),
 	}
 }

@@ -4,20 +4,26 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const (
 	// formatVersion covers the superblock, the log and the index schema.
-	formatVersion      = 3
+	formatVersion = 4
+	// firstFormatVersion differs only in that it has no unreadable blocks.
+	firstFormatVersion = 3
 	superblockName     = "superblock"
+	// superblockCopyName has the superblock of the last start, and replaces one that is damaged.
+	superblockCopyName = "superblock-copy"
 	superblockMagic    = "mirrorfs objects"
 	maxSuperblockBytes = 4096
 )
@@ -42,8 +48,10 @@ func newSuperblock() superblock {
 	}
 }
 
-func (b superblock) encode() []byte {
-	content := appendIntegers([]byte(superblockMagic), formatVersion, uint64(b.id), b.salt, uint64(b.checkpoint))
+func (b superblock) encode() []byte { return b.encodeVersion(formatVersion) }
+
+func (b superblock) encodeVersion(version uint64) []byte {
+	content := appendIntegers([]byte(superblockMagic), version, uint64(b.id), b.salt, uint64(b.checkpoint))
 	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
 }
 
@@ -57,19 +65,33 @@ func decodeSuperblock(content []byte) (superblock, error) {
 	version := d.readInteger()
 	hasVersion := d.err == nil
 	decoded := superblock{id: object.StoreID(d.readInteger()), salt: d.readInteger(), checkpoint: location(d.readInteger())}
-	expected := decoded.encode()
-	// If the checksum is that of the supported version, the version field is damaged.
-	if hasVersion && version != formatVersion && !bytes.HasSuffix(content, expected[len(expected)-8:]) {
-		return superblock{}, fmt.Errorf("format version is %d, but this program supports only version %d", version, formatVersion)
+	hasKnownChecksum := false
+	for known := uint64(firstFormatVersion); known <= formatVersion; known++ {
+		expected := decoded.encodeVersion(known)
+		if bytes.Equal(content, expected) {
+			return decoded, nil
+		}
+		hasKnownChecksum = hasKnownChecksum || bytes.HasSuffix(content, expected[len(expected)-8:])
 	}
-	if !bytes.Equal(content, expected) {
-		return superblock{}, fmt.Errorf("superblock of %d bytes fails its checksum: %w", len(content), ErrCorrupt)
+	// If the checksum is that of a supported version, the version field is damaged.
+	if hasVersion && (version < firstFormatVersion || version > formatVersion) && !hasKnownChecksum {
+		return superblock{}, fmt.Errorf("format version is %d, but this program supports only versions %d to %d", version, firstFormatVersion, formatVersion)
 	}
-	return decoded, nil
+	return superblock{}, fmt.Errorf("superblock of %d bytes fails its checksum: %w", len(content), ErrCorrupt)
 }
 
 func readSuperblock(fileSystem vfs.FS, directory string) (superblock, error) {
-	file, err := fileSystem.Open(fileSystem.PathJoin(directory, superblockName))
+	block, err := readSuperblockFile(fileSystem, fileSystem.PathJoin(directory, superblockName))
+	if errors.Is(err, ErrCorrupt) || diskerror.IsUnreadable(err) {
+		if copied, copyErr := readSuperblockFile(fileSystem, fileSystem.PathJoin(directory, superblockCopyName)); copyErr == nil {
+			return copied, nil
+		}
+	}
+	return block, err
+}
+
+func readSuperblockFile(fileSystem vfs.FS, path string) (superblock, error) {
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return superblock{}, err
 	}
@@ -83,4 +105,11 @@ func readSuperblock(fileSystem vfs.FS, directory string) (superblock, error) {
 
 func writeSuperblock(fileSystem vfs.FS, directory string, block superblock) error {
 	return durabledir.ReplaceLockedFile(fileSystem, fileSystem.PathJoin(directory, superblockName), block.encode())
+}
+
+// writeSuperblockCopy requires an index that is durable up to checkpoint.
+func (s *Store) writeSuperblockCopy(checkpoint location) error {
+	copied := s.superblock
+	copied.checkpoint = checkpoint
+	return durabledir.ReplaceLockedFile(s.config.FileSystem, s.getPath(superblockCopyName), copied.encode())
 }

@@ -10,6 +10,14 @@ import (
 // operationBytes may take. A disk below about 3 MiB/s is slow even if its syncs are fast.
 const transferFactor = 8
 
+const (
+	// A batch is hung after hungBatchDuration plus a second for each operationBytes, however many reads complete meanwhile.
+	hungBatchDuration = 10 * time.Second
+	// The intervals between two measurements without reads, after a fast and after a slow result.
+	isolationInterval     = 10 * time.Second
+	slowIsolationInterval = 500 * time.Millisecond
+)
+
 // batch is the work of the log's writer between two looks at its queue.
 //
 // The duration of a batch grows with the load: 32 MiB take 640 ms on a healthy disk of
@@ -20,10 +28,11 @@ type batch struct {
 	byteCount int
 	// initialOperationCount is diskMeter.countOperations at startTime.
 	initialOperationCount int
+	initialReadCount      int64
 }
 
 func startBatch(meter *diskMeter, byteCount int) batch {
-	return batch{startTime: time.Now(), byteCount: byteCount, initialOperationCount: meter.countOperations()}
+	return batch{startTime: time.Now(), byteCount: byteCount, initialOperationCount: meter.countOperations(), initialReadCount: meter.readCount.Load()}
 }
 
 func (b batch) isLarge() bool { return b.byteCount > maxPacedBlockCount*blockSize }
@@ -34,12 +43,42 @@ func (b batch) estimateLatency(meter *diskMeter, writeCount int) time.Duration {
 	return 2 * time.Since(b.startTime) / time.Duration(operationCount)
 }
 
+// needsIsolation reports whether reads may hide a slow disk. estimateLatency assumes that they
+// delayed the current batch, but a disk that serves requests in parallel can be slow for each.
+func (l *writeLog) needsIsolation() bool {
+	interval := isolationInterval
+	if l.isolatedLatency > control.SlowSyncLatency {
+		interval = slowIsolationInterval
+	}
+	return l.writer.files.meter.readCount.Load() > l.currentBatch.initialReadCount &&
+		time.Since(l.currentBatch.startTime) > control.SlowSyncLatency && time.Since(l.isolationTime) > interval
+}
+
+// measureIsolatedLatency times a small write while no read competes with it. It releases l.mutex meanwhile.
+func (l *writeLog) measureIsolatedLatency() {
+	meter := l.writer.files.meter
+	l.currentBatch = startBatch(meter, blockSize)
+	var latency time.Duration
+	l.runUnlocked(func() (err error) {
+		meter.runWithoutReads(func() {
+			measured := startBatch(meter, blockSize)
+			err = l.writer.syncUnusedBlock()
+			latency = measured.estimateLatency(meter, 1)
+		})
+		return err
+	})
+	l.currentBatch, l.isolatedLatency, l.isolationTime = batch{}, latency, time.Now()
+}
+
 // finishBatch measures the sync latency after the current batch. If that was large and took
 // long, only a small write tells a failing disk from one of low bandwidth. finishBatch
 // releases l.mutex during that write.
 func (l *writeLog) finishBatch(isSynced bool) {
 	finished := l.currentBatch
 	defer func() { l.currentBatch = batch{} }()
+	if isSynced {
+		l.isolatedLatency = min(l.isolatedLatency, time.Since(finished.startTime))
+	}
 	meter := l.writer.files.meter
 	estimate := finished.estimateLatency(meter, max(1, finished.byteCount/operationBytes))
 	if !finished.isLarge() || max(estimate, l.syncLatency) <= control.SlowSyncLatency {
@@ -82,10 +121,14 @@ func (w *segmentWriter) syncUnusedBlock() error {
 func (l *writeLog) getSyncLatency() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.computeSyncLatency()
+	current := l.currentBatch
+	if age := time.Since(current.startTime); !current.startTime.IsZero() && age > hungBatchDuration+time.Duration(current.byteCount/operationBytes)*time.Second {
+		return age
+	}
+	return max(l.computeSyncLatency(), l.isolatedLatency)
 }
 
-// computeSyncLatency is getSyncLatency for a caller that holds l.mutex.
+// computeSyncLatency returns the estimate from the batches alone. It needs l.mutex.
 func (l *writeLog) computeSyncLatency() time.Duration {
 	current := l.currentBatch
 	isInTime := current.isLarge() && time.Since(current.startTime) < 2*l.queue.drainDuration

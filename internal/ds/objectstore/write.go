@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
@@ -65,7 +66,9 @@ func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte
 		if isPartial {
 			r.writtenBytes = chunk
 		}
-		if err := o.writeChunk(r, chunk, data[chunk.start-offset:chunk.end-offset]); err != nil {
+		if err := o.writeChunk(r, chunk, data[chunk.start-offset:chunk.end-offset]); errors.Is(err, ErrDamaged) && access.Mode == fencing.Copy {
+			return errors.Join(err, o.discardUnreadableBlocks(chunk.scaleDown(blockSize)))
+		} else if err != nil {
 			return err
 		}
 		bytes.start = chunk.end
@@ -146,8 +149,10 @@ func (o *lockedObject) readBlockForUpdate(block uint64, destination []byte) erro
 	if err != nil || len(failures) == 0 {
 		return err
 	}
-	if err := o.markDamaged(failures); err != nil {
+	if isRestored, err := o.markDamaged(failures); err != nil {
 		return err
+	} else if isRestored {
+		return o.readBlockForUpdate(block, destination)
 	}
 	return newDamagedError(o.id, failures)
 }

@@ -13,9 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
+
+// ErrDamaged means that a file is unreadable or fails its checksum.
+var ErrDamaged = errors.New("record is damaged")
+
+var errUnsupportedVersion = errors.New("unsupported format")
+
+// A version above maxFormatVersion is damage, not the record of a later program.
+const maxFormatVersion = 15
 
 // File is the location and the format of a record. Its user must exclude concurrent accesses.
 type File struct {
@@ -27,8 +36,10 @@ type File struct {
 func (f File) frameRecord(record xdr.Value) xdr.Value {
 	return xdr.Func(func(c *xdr.Codec) {
 		version := f.FormatVersion
-		if xdr.Uint32(c, &version); version != f.FormatVersion {
-			c.Fail(fmt.Errorf("format version %d, expected %d", version, f.FormatVersion))
+		if xdr.Uint32(c, &version); version > f.FormatVersion && version <= maxFormatVersion {
+			c.Fail(fmt.Errorf("%w: version %d, expected %d", errUnsupportedVersion, version, f.FormatVersion))
+		} else if version != f.FormatVersion {
+			c.FailInvalid("format version", version)
 		}
 		record.CodeXDR(c)
 		expectedChecksum := xxh3.Hash(xdr.Marshal(record))
@@ -49,8 +60,13 @@ func (f File) ReadRecord(record xdr.Value) error {
 	}
 	defer file.Close()
 	content, err := io.ReadAll(file)
+	isDamaged := diskerror.IsUnreadable(err)
 	if err == nil {
 		err = xdr.Unmarshal(content, f.frameRecord(record))
+		isDamaged = err != nil && !errors.Is(err, errUnsupportedVersion)
+	}
+	if isDamaged {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", f.Path, err)

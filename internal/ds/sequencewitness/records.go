@@ -1,6 +1,7 @@
 package sequencewitness
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -42,6 +43,13 @@ func (r *Records) MergeSequence(update control.SequenceRecord) (control.Sequence
 	file := recordfile.File{FileSystem: r.fileSystem, Path: path, FormatVersion: recordFormatVersion}
 	var stored control.SequenceRecord
 	err := file.ReadRecord(&stored)
+	if errors.Is(err, recordfile.ErrDamaged) {
+		// A subject writes only after the check of its disk, so its number replaces all earlier ones.
+		if update.Sequence == 0 {
+			return update, fmt.Errorf("%w: %w", control.ErrDamaged, err)
+		}
+		stored, state.isNameDurable, err = control.SequenceRecord{}, false, nil
+	}
 	merged := update
 	merged.Sequence = max(update.Sequence, stored.Sequence)
 	switch {

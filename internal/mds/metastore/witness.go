@@ -162,6 +162,14 @@ func (l *Leader) SetWitnesses(ctx context.Context, witnesses []Witness) error {
 	return nil
 }
 
+// RefreshWitnesses repeats the latest record, which replaces one that a witness has found damaged.
+func (l *Leader) RefreshWitnesses(ctx context.Context) error {
+	if l.witnesses == nil {
+		return nil
+	}
+	return l.witnesses.writeRecord(ctx, witness.Record{})
+}
+
 // HasWitnessQuorum reports whether two members can elect a leader and commit
 // with only the committed witnesses for which isAvailable is true.
 func (l *Leader) HasWitnessQuorum(isAvailable func(Witness) bool) (bool, error) {

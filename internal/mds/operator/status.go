@@ -23,7 +23,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	pendingServerCount := b.Repairs.CountPendingServers() + b.Repairs.CountPendingDomainScans()
 	counts, counters := b.Files.GetCounts(), b.Layouts.GetCounters()
 	status := admin.Status{
-		MDSAddress: b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(),
+		MDSAddress: b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(), IsUnconfirmed: !b.Registry.IsConfirmed(),
 		Grace: admin.GraceStatus{
 			IsActive:       sessions.IsGraceActive || hasUndecidedIntents,
 			RemainingMS:    sessions.GraceRemaining.Milliseconds(),

@@ -16,6 +16,13 @@ const stopScanPageLength = 4096
 
 // FindUnreadableFile implements admin.Backend.
 func (b *Backend) FindUnreadableFile(ctx context.Context, scan admin.StopScan) (page admin.StopScanPage, err error) {
+	// A server with unreported damage may lack a block of any file. Once it is reported, the records below have the evidence.
+	unusable := slices.Clone(scan.Stopped)
+	for _, view := range b.Registry.ListViews() {
+		if b.Repairs.HasUnreportedDamage(view) {
+			unusable = append(unusable, view.Store)
+		}
+	}
 	ids, err := filestate.ListStoreFiles(b.Leader, scan.Store, scan.After, stopScanPageLength)
 	for _, id := range ids {
 		file, err := filestate.LoadStoredFile(b.Leader, id)
@@ -23,7 +30,7 @@ func (b *Backend) FindUnreadableFile(ctx context.Context, scan admin.StopScan) (
 			return page, b.finishCall(ctx, err)
 		}
 		page.Last = id
-		if !file.Record.StaysReadableWithout(scan.Stopped, b.Registry) {
+		if !file.Record.StaysReadableWithout(unusable, b.Registry) {
 			page.IsUnreadable = true
 			page.Path = b.findPath(id)
 			break

@@ -38,6 +38,8 @@ type Scheduler struct {
 	bytesCopied atomic.Uint64
 	meter       rateMeter
 	rebalancer  rebalancer
+	// reportedDamage maps a store to the damageVersion of its last complete scan.
+	reportedDamage sync.Map
 
 	mutex     sync.Mutex
 	copySlots map[copyClass]*copySlots
@@ -70,6 +72,7 @@ func (s *Scheduler) Run() {
 	var tasks sync.WaitGroup
 	tasks.Go(s.watchActiveFiles)
 	tasks.Go(s.watchServers)
+	tasks.Go(s.watchDamage)
 	tasks.Go(s.watchFailureDomains)
 	tasks.Go(s.measureRate)
 	for priority := range s.rescans {

@@ -124,7 +124,7 @@ func (s *Scheduler) getUnscannedCondition(view *serverregistry.View) (serverCond
 // CountPendingServers returns the number of servers with failures that are not yet in the queue.
 func (s *Scheduler) CountPendingServers() (count int) {
 	for _, view := range s.Registry.ListViews() {
-		if _, isUnscanned := s.getUnscannedCondition(view); isUnscanned {
+		if _, isUnscanned := s.getUnscannedCondition(view); isUnscanned || s.HasUnreportedDamage(view) {
 			count++
 		}
 	}

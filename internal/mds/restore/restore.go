@@ -143,7 +143,7 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		return Summary{}, err
 	}
 	for _, server := range servers {
-		if err := serverregistry.RecordRestoredServer(leader, server.identity, server.sequence); err != nil {
+		if err := serverregistry.RecordRestoredServer(leader, server.identity, server.sequence, term); err != nil {
 			return Summary{}, err
 		}
 	}

@@ -156,7 +156,7 @@ func (s *dataServer) fillPage(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("fence the objects of data server %q: %w", s.identity.Name, err)
 	}
-	isRolledBack := s.identity.Boot != s.stored.Boot && s.identity.BootSequence < s.stored.Sequence
+	isRolledBack := s.stored.HasOldDisk(s.identity)
 	for index, id := range listed.Objects {
 		s.page = append(s.page, foundObject{
 			id: id, status: fenced.Statuses[index], store: s.identity.Store, boot: s.identity.Boot,

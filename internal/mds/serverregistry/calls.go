@@ -126,11 +126,22 @@ func (r *Registry) Copy(planned recovery.Copy) (object.CopyResult, error) {
 
 // ListObjects returns the next objects of store with IDs above after; none at the end.
 func (r *Registry) ListObjects(store object.StoreID, after object.ID) ([]object.ID, error) {
+	return r.listPage(store, after, (*control.Client).List)
+}
+
+// ListDamagedObjects is ListObjects for the objects that have damaged blocks.
+func (r *Registry) ListDamagedObjects(store object.StoreID, after object.ID) ([]object.ID, error) {
+	return r.listPage(store, after, (*control.Client).ListDamaged)
+}
+
+func (r *Registry) listPage(
+	store object.StoreID, after object.ID, list func(*control.Client, context.Context, control.ListRequest) (control.ListReply, error),
+) ([]object.ID, error) {
 	const pageLength = 1024
 	current := r.GetView(store).connection
 	if current == nil {
 		return nil, errUnavailable
 	}
-	reply, err := current.List(r.ctx, control.ListRequest{Header: current.header, After: after, Limit: pageLength})
+	reply, err := list(current.Client, r.ctx, control.ListRequest{Header: current.header, After: after, Limit: pageLength})
 	return reply.Objects, err
 }

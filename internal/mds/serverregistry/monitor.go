@@ -38,6 +38,7 @@ func (s *server) monitor() {
 		}
 		s.update(func() {
 			s.recordOutage(err)
+			s.recordLag()
 			s.connection = nil
 		})
 		retry := time.After(probeInterval)
@@ -73,7 +74,11 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	var client *control.Client
 	var identity control.Identity
 	address := s.view.Load().ControlAddress
-	err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
+	expected, err := s.loadRecord()
+	if err != nil {
+		return err
+	}
+	err = s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
 		if client, err = control.Dial(ctx, address, s.registry.config.TLS); err == nil {
 			identity, err = client.Identify(ctx)
 		}
@@ -88,7 +93,7 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	if previous := s.view.Load().connection; previous != nil && previous.header.Boot != identity.Boot {
 		return errors.New("the server has restarted") // It counts as down until its admission.
 	}
-	if err := s.admit(ctx, client, identity); err != nil {
+	if err := s.admit(ctx, client, identity, expected); err != nil {
 		return err
 	}
 	s.registry.tasks.Go(func() {
@@ -102,10 +107,11 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 }
 
 // admit checks the server's identity and history, records its run, and lets it serve.
-func (s *server) admit(ctx context.Context, client *control.Client, identity control.Identity) error {
+// expected is the record from before the request for identity.
+func (s *server) admit(ctx context.Context, client *control.Client, identity control.Identity, expected serverRecord) error {
 	r := s.registry
-	if expected := s.view.Load().Store; identity.Store != expected {
-		return fmt.Errorf("store %016x answers at %s, expected %016x", identity.Store, identity.ControlAddress, expected)
+	if identity.Store != expected.Store {
+		return fmt.Errorf("store %016x answers at %s, expected %016x", identity.Store, identity.ControlAddress, expected.Store)
 	}
 	if err := r.checkCluster(identity); err != nil {
 		return err
@@ -116,15 +122,17 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		}
 		return err
 	}
+	hasOldDisk, isNewRun := expected.isAheadOf(identity), identity.Boot != expected.Boot
+	if err := s.confirmMetadata(ctx, client, identity, hasOldDisk); err != nil {
+		return err
+	}
+	if hasOldDisk && !isNewRun {
+		return s.endRevertedRun(ctx, client, identity)
+	}
 	err := s.updateRecordWithReceipts(func(record *serverRecord) {
 		record.setFailureDomain(identity.FailureDomain)
-		if record.Boot != identity.Boot && identity.BootSequence < record.Sequence {
-			r.config.Logger.Error("data server has an old disk; its files will be checked and repaired",
-				"server", identity.Name, "sequence", identity.BootSequence, "expected_sequence", record.Sequence)
-			record.RollbackEpoch = r.AllocateEpoch()
-		}
-		if record.Boot != identity.Boot {
-			record.beginRun(identity.Boot, identity.BootSequence)
+		if isNewRun {
+			s.recordNewRun(identity)
 		}
 		record.Name, record.NFSAddress = identity.Name, identity.NFSAddress
 		record.IsReplaced = false
@@ -137,8 +145,9 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 			other.updateRecord(func(record *serverRecord) { record.IsReplaced = true })
 		}
 	}
-	// The admission makes the server forget its boot sequence number, the only sign of a rollback.
-	if s.view.Load().NeedsRollbackScan {
+	// The admission makes the server forget its boot sequence number, a sign of a rollback.
+	// The commit of a new run also raises the log position above all that another disk of this store has.
+	if isNewRun || s.view.Load().NeedsRollbackScan {
 		if err := r.config.Leader.WaitDurable(ctx); err != nil {
 			return err
 		}
@@ -160,6 +169,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 	var slowUntil time.Time
 	for outlierCount, isPublished := 0, false; ; isPublished = true {
 		var health control.ProbeReply
+		expected, _ := s.getRecord()
 		err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) (err error) {
 			if isPublished && probeClient == admitted.Client {
 				dialed, err := control.Dial(ctx, address, s.registry.config.TLS)
@@ -176,6 +186,10 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 		})
 		if err != nil {
 			return err
+		}
+		if health.Sequence < expected.Sequence {
+			s.recordRevertedRun()
+			return errRevertedRun
 		}
 		isOutlier := health.SyncLatency > max(control.SlowSyncLatency, outlierFactor*time.Duration(s.registry.medianSyncLatency.Load()))
 		if isOutlier && health.SyncLatency > hungLatency {
@@ -196,7 +210,10 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			}
 			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
 			s.record.Sequence = max(s.record.Sequence, health.Sequence)
-			s.record.OfflineDuration = 0
+			s.record.OfflineDuration, s.record.IsLagging = 0, false
+			if s.record.History.Precedes(health.History) {
+				s.record.History = health.History
+			}
 		})
 		signal(s.deletions.wake)
 		select {

@@ -39,12 +39,16 @@ func (r *serverRecord) beginRun(boot object.BootID, bootSequence uint64) {
 	r.Sequence = bootSequence
 }
 
+func makeReceiptKey(store object.StoreID) []byte {
+	return records.MakeKey(records.PrefixReceipt, uint64(store))
+}
+
 // loadReceiptSequence adds the receipts of earlier terms to the record, once. It needs s.mutex.
 func (s *server) loadReceiptSequence() (err error) {
 	if s.receiptSequence != nil {
 		return nil
 	}
-	s.receiptSequence, err = s.registry.config.Leader.LoadCounter(records.MakeKey(records.PrefixReceipt, uint64(s.record.Store)))
+	s.receiptSequence, err = s.registry.config.Leader.LoadCounter(makeReceiptKey(s.record.Store))
 	if err == nil {
 		s.record.Sequence = max(s.record.Sequence, uint64(s.receiptSequence.GetValue()))
 	}

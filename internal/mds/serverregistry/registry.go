@@ -53,6 +53,8 @@ type Registry struct {
 	tasks   sync.WaitGroup
 	history *history
 
+	confirmation confirmation
+
 	// servers is replaced, never modified, under mutex.
 	servers atomic.Pointer[serverSet]
 	mutex   sync.Mutex
@@ -80,15 +82,20 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 		return nil, err
 	}
 	r := &Registry{config: config, ctx: ctx, history: history}
+	r.confirmation = confirmation{startTime: time.Now(), done: make(chan struct{}), foreignDomains: map[uint64]domainSet{}}
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
 	r.version.Store(1)
 	r.watermark.Store(uint64(config.InitialWatermark))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	// A monitor must not count the confirmations of an incomplete list.
+	r.confirmation.mutex.Lock()
 	for _, record := range records {
 		r.addServer(record)
 	}
+	r.confirmation.mutex.Unlock()
+	r.tasks.Go(r.runConfirmation)
 	r.tasks.Go(r.updateStatistics)
 	r.tasks.Go(r.reportPositions)
 	return r, nil
@@ -137,56 +144,6 @@ func (r *Registry) Announce(identity control.Identity) error {
 		r.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress})
 	}
 	return nil
-}
-
-// checkCluster refuses a store of another cluster. If this metadata server has
-// never admitted a store, its own directory is the wrong or empty one, and it stops.
-func (r *Registry) checkCluster(identity control.Identity) error {
-	if identity.ClusterID == 0 || identity.ClusterID == r.history.clusterID {
-		return nil
-	}
-	err := fmt.Errorf("data server %q belongs to cluster %016x, but the metadata belongs to cluster %016x",
-		identity.Name, identity.ClusterID, r.history.clusterID)
-	if !r.hasAdmittedServer() {
-		r.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
-	}
-	return err
-}
-
-// AwaitFirstContact returns once every known server has been admitted or has
-// failed, or shortly after the first admission. An outdated metadata server
-// therefore stops before it answers a client.
-func (r *Registry) AwaitFirstContact(ctx context.Context) {
-	const remainingServerTimeout = 50 * time.Millisecond
-	var deadline <-chan time.Time
-	for changed := r.Changed(); r.hasServerInState(recovery.ServerConnecting); changed = r.Changed() {
-		if deadline == nil && r.hasServerInState(recovery.ServerUp) {
-			deadline = time.After(remainingServerTimeout)
-		}
-		select {
-		case <-changed:
-		case <-deadline:
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// AwaitConfirmation returns once a data server has confirmed that the metadata is
-// current, or ctx has ended. A cluster that has never had one needs no confirmation.
-func (r *Registry) AwaitConfirmation(ctx context.Context) {
-	for changed := r.Changed(); r.hasAdmittedServer() && !r.hasServerInState(recovery.ServerUp); changed = r.Changed() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (r *Registry) hasAdmittedServer() bool {
-	return slices.ContainsFunc(r.servers.Load().list, func(s *server) bool { return s.view.Load().Boot != 0 })
 }
 
 func (r *Registry) hasServerInState(state recovery.ServerState) bool {

@@ -13,10 +13,16 @@ import (
 type StoredServer struct {
 	Name, ControlAddress string
 	Boot                 object.BootID
-	Sequence             uint64
 	RollbackEpoch        object.Epoch
 	// IsRetired means that the store was declared dead, replaced or removed.
 	IsRetired bool
+
+	record serverRecord
+}
+
+// HasOldDisk reports whether the disk of identity lacks something that the metadata has recorded.
+func (s *StoredServer) HasOldDisk(identity control.Identity) bool {
+	return s.record.isAheadOf(identity)
 }
 
 // LoadStoredServers returns the cluster ID and the stores of metadata that has no running Registry.
@@ -27,7 +33,7 @@ func LoadStoredServers(leader *metastore.Leader) (clusterID uint64, servers map[
 	servers = map[object.StoreID]StoredServer{}
 	for _, record := range loaded {
 		servers[record.Store] = StoredServer{
-			Name: record.Name, ControlAddress: record.ControlAddress, Boot: record.Boot, Sequence: record.Sequence,
+			Name: record.Name, ControlAddress: record.ControlAddress, Boot: record.Boot, record: record,
 			RollbackEpoch: record.RollbackEpoch, IsRetired: record.IsReplaced || record.Policy == PolicyDead,
 		}
 	}
@@ -35,8 +41,8 @@ func LoadStoredServers(leader *metastore.Leader) (clusterID uint64, servers map[
 }
 
 // RecordRestoredServer submits the record of a server whose objects a restore has
-// examined up to the durable sequence number sequence.
-func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, sequence uint64) error {
+// examined up to the durable sequence number sequence, after its admission in term.
+func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, sequence, term uint64) error {
 	var record serverRecord
 	key := records.MakeKey(records.PrefixServer, uint64(identity.Store))
 	if _, err := records.GetValue(leader, key, &record); err != nil {
@@ -45,6 +51,7 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.Store, record.Name, record.FailureDomain = identity.Store, identity.Name, identity.FailureDomain
 	record.NFSAddress, record.ControlAddress = identity.NFSAddress, identity.ControlAddress
 	record.Boot, record.Sequence, record.IsReplaced = identity.Boot, sequence, false
+	record.History, record.IsLagging = control.HistoryPosition{Term: term}, false
 	// The server may have had other runs and witnesses since the backup.
 	record.Witnesses = sequenceWitnesses{}
 	record.IsPreviousBootConfirmed = false
@@ -52,6 +59,7 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.NeedsDomainScan, record.OfflineDuration = true, 0
 	var batch metastore.Batch
 	records.SetValue(&batch, key, &record)
+	batch.Delete(makeReceiptKey(identity.Store)) // An old disk is below the backup's receipts.
 	leader.Submit(&batch)
 	return nil
 }

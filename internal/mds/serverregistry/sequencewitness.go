@@ -2,6 +2,7 @@ package serverregistry
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ func (k *witnessKeeper) checkPreviousRun(ctx context.Context, checked serverReco
 			isOld = true
 		case err == nil:
 			confirmingCount++
-		case witness.State != recovery.ServerDead:
+		case witness.State != recovery.ServerDead && !errors.Is(err, control.ErrDamaged):
 			pendingCount++
 		}
 	}

@@ -51,6 +51,10 @@ type serverRecord struct {
 	NeedsDomainScan bool
 	// OfflineDuration is about how long all leaders together have found the server unreachable, up to just above Config.DeadTimeout.
 	OfflineDuration time.Duration
+	// History is the latest log position that the store is known to have persisted. See rollback.go.
+	History control.HistoryPosition
+	// IsLagging means that the log has advanced with other servers while this one was unreachable. See confirmation.go.
+	IsLagging bool
 }
 
 // previousBootVersion is the first format version whose server records have a PreviousBoot.
@@ -59,7 +63,7 @@ const previousBootVersion = 4
 // witnessesVersion is the first format version whose server records have Witnesses.
 const witnessesVersion = 5
 
-// domainScanVersion is the first one with NeedsDomainScan and OfflineDuration. Earlier programs could misplace mirrors.
+// domainScanVersion is the first one with NeedsDomainScan and the fields after it. Earlier programs could misplace mirrors.
 const domainScanVersion = 6
 
 // CodeXDR implements xdr.Value.
@@ -85,6 +89,8 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 	if c.FormatVersion == 0 || c.FormatVersion >= domainScanVersion {
 		xdr.Bool(c, &r.NeedsDomainScan)
 		xdr.Int64(c, &r.OfflineDuration)
+		r.History.CodeXDR(c)
+		xdr.Bool(c, &r.IsLagging)
 	} else {
 		r.NeedsDomainScan = true
 	}
@@ -137,6 +143,7 @@ type connection struct {
 type server struct {
 	registry    *Registry
 	view        atomic.Pointer[View]
+	contact     atomic.Pointer[contact]
 	clockSample atomic.Pointer[recovery.ClockSample]
 	// recentPlacementCount decays; it stands for the load of new files.
 	recentPlacementCount atomic.Int64

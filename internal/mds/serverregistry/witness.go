@@ -19,6 +19,8 @@ const (
 	minWitnessCount = 3
 	// maxWitnessCount bounds the connections that an election opens.
 	maxWitnessCount = 8
+	// witnessRefreshInterval bounds the time for which a witness has a damaged record.
+	witnessRefreshInterval = time.Minute
 )
 
 // NewWitnessCall returns the function with which a member calls a data server as its witness.
@@ -36,6 +38,8 @@ func NewWitnessCall(tlsConfig *tls.Config) metastore.WitnessCall {
 // RunWitnessSelection keeps reachable data servers as the witnesses of the members until the term ends.
 func (r *Registry) RunWitnessSelection() {
 	var current []metastore.Witness
+	refresh := time.NewTicker(witnessRefreshInterval)
+	defer refresh.Stop()
 	for r.ctx.Err() == nil {
 		changed := r.Changed()
 		var retry <-chan time.Time
@@ -50,6 +54,8 @@ func (r *Registry) RunWitnessSelection() {
 		select {
 		case <-changed:
 		case <-retry:
+		case <-refresh.C:
+			_ = r.config.Leader.RefreshWitnesses(r.ctx) // It fails only for unreachable servers.
 		case <-r.ctx.Done():
 		}
 	}

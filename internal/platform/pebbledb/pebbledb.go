@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -56,5 +57,9 @@ func (l Logger) Infof(format string, values ...any) { l.Logf(slog.LevelDebug, fo
 // Errorf logs at error level.
 func (l Logger) Errorf(format string, values ...any) { l.Logf(slog.LevelError, format, values...) }
 
-// Fatalf panics, because it must not return. Pebble calls it when it cannot write its manifest.
-func (l Logger) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }
+// Fatalf ends the process with status 1, as for any other disk failure. Pebble calls it when it cannot write
+// its manifest. It must not return, and Pebble then holds locks that a shutdown would wait for forever.
+func (l Logger) Fatalf(format string, values ...any) {
+	fmt.Fprintf(os.Stderr, "mirrorfs: database failure: %s\n", fmt.Sprintf(format, values...))
+	os.Exit(1)
+}

@@ -77,6 +77,16 @@ func (c *Client) List(ctx context.Context, request ListRequest) (ListReply, erro
 	return callProcedure[ListReply](ctx, c, procedureList, &request, nil)
 }
 
+// ListDamaged is List for the objects that have damaged blocks.
+func (c *Client) ListDamaged(ctx context.Context, request ListRequest) (ListReply, error) {
+	return callProcedure[ListReply](ctx, c, procedureListDamaged, &request, nil)
+}
+
+// EndRun makes the DS end the run header.Boot and start another, which expires its filehandles. It needs no admission.
+func (c *Client) EndRun(ctx context.Context, header Header) error {
+	return c.sendCall(ctx, procedureEndRun, &header, nil, nil)
+}
+
 // BeginCopy announces a copy to its source.
 func (c *Client) BeginCopy(ctx context.Context, notice CopyNotice) (object.Status, error) {
 	status, err := callProcedure[statusReply](ctx, c, procedureBeginCopy, &notice, nil)

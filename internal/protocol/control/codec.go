@@ -1,6 +1,8 @@
 package control
 
 import (
+	"math"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -9,6 +11,9 @@ import (
 const MaxTextLength = 1024
 
 const maxDamagedObjectCount = 1024
+
+// hasMoreFields is false at the end of an earlier release's reply. That release in turn ignores the added fields.
+func hasMoreFields(c *xdr.Codec) bool { return !c.IsDecoding() || len(c.Remaining()) > 0 }
 
 func codeID(c *xdr.Codec, v *object.ID) {
 	xdr.Uint64(c, &v.File)
@@ -73,6 +78,11 @@ func (v *Identity) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.BootSequence)
 	v.History.CodeXDR(c)
 	xdr.Bool(c, &v.IsProbed)
+	if hasMoreFields(c) {
+		xdr.Uint64(c, &v.Sequence)
+	} else {
+		v.Sequence = math.MaxUint64
+	}
 }
 
 // CodeXDR implements xdr.Value.
@@ -108,6 +118,10 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 	}
 	xdr.Int64(c, &v.Uptime)
 	xdr.SliceFunc(c, &v.Damaged, maxDamagedObjectCount, codeID)
+	if hasMoreFields(c) {
+		xdr.Uint64(c, &v.DamageCount)
+		v.History.CodeXDR(c)
+	}
 }
 
 func codeFence(c *xdr.Codec, v *object.Fence) {

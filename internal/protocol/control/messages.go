@@ -25,6 +25,11 @@ type HistoryPosition struct {
 	Index uint64 `json:"index"`
 }
 
+// Precedes reports whether p is before other in one log.
+func (p HistoryPosition) Precedes(other HistoryPosition) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
 // Identity describes a DS. It is the reply to Identify and the body of an announcement.
 type Identity struct {
 	Name           string `json:"name"`
@@ -38,7 +43,10 @@ type Identity struct {
 	// BootSequence is the store's durable sequence number when this run started.
 	// A value below one that the MDS has seen reveals a rollback.
 	BootSequence uint64 `json:"boot_sequence"`
-	// History is the latest position that the DS has persisted.
+	// Sequence is the current durable sequence number. It reveals a run that has resumed
+	// from a snapshot of its memory. It is math.MaxUint64 if the DS does not report it.
+	Sequence uint64 `json:"-"`
+	// History is the latest position that the DS has persisted or this run has received.
 	History HistoryPosition `json:"history"`
 	// IsProbed means that an MDS has probed the DS within the last second.
 	IsProbed bool `json:"probed"`
@@ -89,6 +97,10 @@ type ProbeReply struct {
 	Uptime  time.Duration
 	// Damaged lists some of the objects that have blocks with a wrong checksum.
 	Damaged []object.ID
+	// DamageCount grows after each addition to the result of ListDamaged. It is zero while that has been empty in this run.
+	DamageCount uint64
+	// History is the latest position that the DS has persisted.
+	History HistoryPosition
 }
 
 // SlowSyncLatency is the ProbeReply.SyncLatency above which a disk can be slow.

@@ -40,6 +40,8 @@ const (
 	procedureMergeSequence
 	procedureTakeUsage
 	procedureDescribeDisk
+	procedureListDamaged
+	procedureEndRun
 )
 
 const (
@@ -59,6 +61,8 @@ type Service interface {
 	Fence(context.Context, FenceRequest) (FenceReply, error)
 	Copy(context.Context, CopyRequest) (object.CopyResult, error)
 	List(context.Context, ListRequest) (ListReply, error)
+	ListDamaged(context.Context, ListRequest) (ListReply, error)
+	EndRun(Header) error
 	QueryFlush(context.Context, FlushQuery) (object.FlushState, error)
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 	AssignWitnesses(context.Context, WitnessAssignment) (AssignmentReply, error)
@@ -125,6 +129,13 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		})
 	case procedureList:
 		serveCall(ctx, call, service.List)
+	case procedureListDamaged:
+		serveCall(ctx, call, service.ListDamaged)
+	case procedureEndRun:
+		var header Header
+		if call.Decode(&header) {
+			call.Reply(newEnvelope(nil, service.EndRun(header)))
+		}
 	case procedureMergeWitnessRecord:
 		serveCall(ctx, call, service.MergeWitnessRecord)
 	case procedureAssignWitnesses:

@@ -1,0 +1,227 @@
+package serverregistry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+)
+
+// Only a data server that has seen a later log position can reveal outdated metadata, so one that has been
+// down proves nothing. Until enough of them have confirmed the metadata, a term serves no client and admits
+// no server, because an admission would store the position of a history that is about to be refused.
+
+const (
+	// recentPeriod is how long an unreachable server still counts as recent. Data servers save their position that often.
+	recentPeriod = time.Second
+	// announcementPeriod is the time in which every running data server announces itself to a new leader.
+	announcementPeriod = time.Second
+)
+
+// contact is what a server's first answer in a term says about the metadata. The log contains its position.
+type contact struct {
+	name, failureDomain string
+	hasOldDisk          bool
+}
+
+// confirmationVote is the part of a server that decides whether the metadata is confirmed.
+type confirmationVote struct {
+	record serverRecord
+	// contact is nil until the server has answered.
+	contact *contact
+}
+
+// domainSet says for each failure domain whether a server in it has confirmed.
+type domainSet map[string]bool
+
+func (d domainSet) addServer(domain string, hasConfirmed bool) {
+	d[domain] = d[domain] || hasConfirmed
+}
+
+// getMargin returns the number of domains that have confirmed, minus the number of the others.
+func (d domainSet) getMargin() (margin int) {
+	for _, hasConfirmed := range d {
+		if hasConfirmed {
+			margin++
+		} else {
+			margin--
+		}
+	}
+	return margin
+}
+
+// hasConfirmationQuorum requires half of the failure domains of the recent servers, or a majority of all.
+// Half, because one of two domains may be lost. It ignores the servers that can never confirm.
+func hasConfirmationQuorum(votes []confirmationVote, restoreTerm uint64) bool {
+	contactedNames := map[string]bool{}
+	for _, vote := range votes {
+		if vote.contact != nil {
+			contactedNames[vote.contact.name] = true
+		}
+	}
+	all, recent := domainSet{}, domainSet{}
+	for _, vote := range votes {
+		record, hasConfirmed := &vote.record, vote.contact != nil
+		isRetired := record.IsReplaced || record.Policy == PolicyDead || contactedNames[record.Name]
+		if record.Boot == 0 || hasConfirmed && vote.contact.hasOldDisk || !hasConfirmed && isRetired {
+			continue
+		}
+		all.addServer(record.FailureDomain, hasConfirmed)
+		// A restore has skipped the servers that lack its term.
+		if !record.IsLagging && record.History.Term >= restoreTerm {
+			recent.addServer(record.FailureDomain, hasConfirmed)
+		}
+	}
+	if len(recent) == 0 {
+		recent = all
+	}
+	return recent.getMargin() >= 0 || all.getMargin() > 0
+}
+
+// confirmation holds the state of a term's confirmation.
+type confirmation struct {
+	startTime time.Time
+	// done is closed once the metadata is confirmed.
+	done chan struct{}
+
+	mutex sync.Mutex
+	// foreignDomains has the failure domains of the servers of each other cluster that have answered.
+	foreignDomains map[uint64]domainSet
+}
+
+// IsConfirmed reports whether enough data servers have confirmed that the metadata is current.
+func (r *Registry) IsConfirmed() bool {
+	select {
+	case <-r.confirmation.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// runConfirmation repeats the check, because time and the operator's policies change its result.
+func (r *Registry) runConfirmation() {
+	for r.checkConfirmation(); !r.IsConfirmed() && contexttime.Sleep(r.ctx, probeTick); {
+		r.checkConfirmation()
+	}
+}
+
+func (r *Registry) checkConfirmation() {
+	r.confirmation.mutex.Lock()
+	defer r.confirmation.mutex.Unlock()
+	if r.IsConfirmed() || r.ctx.Err() != nil {
+		return
+	}
+	var votes []confirmationVote
+	domains := r.listAdmittedDomains()
+	for _, s := range r.servers.Load().list {
+		record, _ := s.getRecord()
+		vote := confirmationVote{record: record, contact: s.contact.Load()}
+		if votes = append(votes, vote); vote.contact != nil {
+			domains.addServer(vote.contact.failureDomain, true)
+		}
+	}
+	// Metadata with fewer domains holds no file content, so it may be an empty disk that does not know the real servers.
+	mayBeEmptyDisk := len(domains) < recovery.MinimumMirrorCount && time.Since(r.confirmation.startTime) < announcementPeriod
+	if !mayBeEmptyDisk && hasConfirmationQuorum(votes, r.history.restoreTerm) {
+		close(r.confirmation.done)
+		r.notifyChange()
+	}
+}
+
+func (r *Registry) listAdmittedDomains() domainSet {
+	domains := domainSet{}
+	for _, s := range r.servers.Load().list {
+		if view := s.view.Load(); view.Boot != 0 {
+			domains.addServer(view.FailureDomain, true)
+		}
+	}
+	return domains
+}
+
+// confirmMetadata counts a server whose position the log contains, and waits for the quorum.
+func (s *server) confirmMetadata(ctx context.Context, client *control.Client, identity control.Identity, hasOldDisk bool) error {
+	r := s.registry
+	if r.IsConfirmed() {
+		return nil
+	}
+	s.contact.Store(&contact{name: identity.Name, failureDomain: identity.FailureDomain, hasOldDisk: hasOldDisk})
+	r.checkConfirmation()
+	r.notifyChange()
+	select {
+	case <-r.confirmation.done:
+		return nil
+	case <-client.Done():
+		return rpc.ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// recordLag follows a failed contact, and needs s.mutex. The last servers to fail stay recent.
+func (s *server) recordLag() {
+	if time.Since(s.downTime) > recentPeriod && s.registry.hasServerInState(recovery.ServerUp) {
+		s.record.IsLagging = true
+	}
+}
+
+// checkCluster refuses a store of another cluster. If that cluster has at least as many failure domains
+// as this metadata has admitted, the metadata directory is the wrong or empty one, and the server stops.
+func (r *Registry) checkCluster(identity control.Identity) error {
+	if identity.ClusterID == 0 || identity.ClusterID == r.history.clusterID {
+		return nil
+	}
+	err := fmt.Errorf("data server %q belongs to cluster %016x, but the metadata belongs to cluster %016x",
+		identity.Name, identity.ClusterID, r.history.clusterID)
+	c := &r.confirmation
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.foreignDomains[identity.ClusterID] == nil {
+		c.foreignDomains[identity.ClusterID] = domainSet{}
+	}
+	foreign := c.foreignDomains[identity.ClusterID]
+	if foreign.addServer(identity.FailureDomain, true); len(foreign) >= len(r.listAdmittedDomains()) {
+		r.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
+	}
+	return err
+}
+
+// AwaitFirstContact returns once every known server has been admitted, has failed or waits for the
+// confirmation, or shortly after the first admission.
+func (r *Registry) AwaitFirstContact(ctx context.Context) {
+	const remainingServerTimeout = 50 * time.Millisecond
+	isPending := func(s *server) bool {
+		return s.view.Load().State == recovery.ServerConnecting && (s.contact.Load() == nil || r.IsConfirmed())
+	}
+	var deadline <-chan time.Time
+	for changed := r.Changed(); slices.ContainsFunc(r.servers.Load().list, isPending); changed = r.Changed() {
+		if deadline == nil && r.hasServerInState(recovery.ServerUp) {
+			deadline = time.After(remainingServerTimeout)
+		}
+		select {
+		case <-changed:
+		case <-deadline:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// AwaitConfirmation returns once the metadata is confirmed and a data server is up, or
+// ctx has ended. A cluster that has never had a data server needs none.
+func (r *Registry) AwaitConfirmation(ctx context.Context) {
+	for changed := r.Changed(); !r.IsConfirmed() || len(r.listAdmittedDomains()) > 0 && !r.hasServerInState(recovery.ServerUp); changed = r.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# One stale or empty data server confirmed outdated metadata
+
+- **Found by** the independent tests of the metadata server and the operator's tools.
+- **Symptom:** an MDS on an old or empty disk answered `ENOENT` for saved files, and created other files at their names.
+- **Cause:** any one admitted server confirmed the metadata, however long it had been down. Its admission also stored the
+  outdated term on it. One admitted empty store disabled the check of the cluster ID.
+
+## Fix
+
+- A term admits no server and serves no client until half of the failure domains of the *recent* servers, or a majority of all,
+  have confirmed its log. A server is recent unless it has been unreachable for over 1 s while another was up.
+- The MDS stops if the stores of another cluster span at least as many domains as its own.
+- Metadata with fewer than two domains waits 1 s for announcements, so an empty MDS does not answer between its restarts.
+
+| Option, judged on paper | Result |
+|---|---|
+| Any one recent server | It may have failed just after the image was taken, as in a shutdown of the whole cluster. |
+| A majority of the servers | The loss of one host of two, or of most servers some time ago, would stop the cluster. |
+| All servers | Exact, but saved data must be readable with one server down. |
+| Stop for any store of an older cluster | One leftover disk would stop a cluster with data. |
+
+**Cost:** if more than half of the domains fail together with the MDS, it waits for them or for `set-server-state NAME dead`. With
+two domains, it also waits if only the one that failed over 1 s earlier returns. A failover waits for half of the domains, not one server.
+
+**What remains:** an old image is accepted if a quorum of domains has been down ever since it was taken. Those servers cannot tell
+that from a real crash at that time. The MDS stops when any other server returns.
+
+## Tests
+
+`TestOnlyEnoughRecentServersConfirmMetadata`, `TestMetadataWithFewerDomainsThanAnotherClusterStops`. The scripts
+`mds/old-metadata-disk-serves` and `operator/empty-metadata-server-serves` each failed 1 of 1 runs before, and passed 3 of 3 after.

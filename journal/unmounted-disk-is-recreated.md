@@ -1,0 +1,9 @@
+# An unmounted disk was recreated below its mount point
+
+- **Found by** the independent test of the data server.
+- **Symptom:** after a lazy unmount during a checkpoint, a new empty store appeared on the root file system.
+- **Cause:** the missing files counted as index damage, and the second run of the process created its directory.
+- **Fix:** every attempt after the first opens only the store with the same ID, and creates nothing before it has read that ID.
+- **Cost:** none.
+- **Tests:** `TestExpectedStoreIsNeverCreated`. The script `ds/unmounted-disk-is-recreated` failed 1 of 1 runs before, and passed
+  1 of 1 after.
