@@ -17,6 +17,8 @@ type memberReport struct {
 	IsSeed bool
 	// IsVoter is memberState.IsVoter. IsWaiting is true until the member has joined.
 	IsVoter, IsWaiting bool
+	// IsStuck means that the member has joined, but has found no leader from which to catch up.
+	IsStuck bool
 	// Certificate is the latest one that the member has issued.
 	Certificate certificate
 	// Version is that of the program, padded with zeros.
@@ -54,6 +56,14 @@ type admission struct {
 func (a *admission) recordReport(peerID uint64, report memberReport) {
 	if !a.hasJoined || report.Last.compare(a.floorsByPeer[peerID].Last) < 0 {
 		a.floorsByPeer[peerID] = report
+	}
+}
+
+// applyCertificate replaces the floors with report, which certifies this member. A peer that has failed cannot
+// lower its floor, which may include entries that no other log has. A restart would have the same effect.
+func (a *admission) applyCertificate(peerID uint64, report memberReport) {
+	if a.hasJoined && len(a.floorsByPeer) > 1 {
+		a.floorsByPeer = map[uint64]memberReport{peerID: report}
 	}
 }
 

@@ -39,3 +39,13 @@ func TestFloorFollowsALostSuffixButNotNewEntries(t *testing.T) {
 	a.recordReport(2, memberReport{Last: entryID{2, 9}})
 	require.True(t, a.updateCaughtUp(entryID{2, 9}))
 }
+
+func TestCertificateRemovesFloorOfFailedPeer(t *testing.T) {
+	issuer := memberReport{Last: entryID{2, 8}}
+	a, _ := joinWithReports(t, memberState{}, memberReport{Last: entryID{2, 10}}, issuer)
+	require.False(t, a.updateCaughtUp(entryID{2, 8}))
+	a.applyCertificate(3, issuer)
+	a.recordReport(2, memberReport{Last: entryID{2, 10}})
+	require.False(t, a.allowsVote(true, entryID{2, 7}))
+	require.True(t, a.updateCaughtUp(entryID{2, 8}))
+}

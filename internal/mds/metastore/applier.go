@@ -200,6 +200,6 @@ func (a *applier) readConsistently(read func(entryID, *pebble.Iterator) error) e
 	if err != nil {
 		return err
 	}
-	defer iterator.Close()
+	defer func() { _ = current.database.checkReadError(iterator.Close()) }() // read returns the same error.
 	return read(current.id, iterator)
 }

@@ -20,14 +20,14 @@ type certificate struct {
 	ElectionTerm uint64
 }
 
-// certifyIfRequired reads the witnesses if the only connected peer is waiting to join.
+// certifyIfRequired reads the witnesses if the only connected peer is waiting to join, or a peer is stuck.
 func (n *node) certifyIfRequired(waiting *peer) {
 	incarnation := waiting.report.Incarnation
-	if !waiting.report.IsWaiting || !n.state.IsVoter || n.isCertifying || n.certificate.Incarnation == incarnation {
+	if !waiting.report.IsWaiting && !waiting.report.IsStuck || !n.state.IsVoter || n.isCertifying || n.certificate.Incarnation == incarnation {
 		return
 	}
 	for _, other := range n.peersByID {
-		if other != waiting && other.outbox != nil {
+		if other != waiting && other.outbox != nil && !waiting.report.IsStuck {
 			return
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 )
 
 // positionKey holds the databasePosition.
@@ -36,6 +38,17 @@ type database struct {
 	// references is twice the number of users, plus 1 until close is called.
 	references atomic.Int64
 	unused     chan struct{}
+	// onFailure stops the store.
+	onFailure func(error)
+}
+
+// checkReadError stops the store if the disk has failed a read, so that another member leads. It returns err.
+func (d *database) checkReadError(err error) error {
+	if diskerror.IsUnreadable(err) {
+		d.onFailure(fmt.Errorf("database read: %w", err))
+		return fmt.Errorf("%w: %w", ErrNotLeader, err)
+	}
+	return err
 }
 
 // acquire keeps the engine open until release. It returns false if close has been called.
@@ -70,7 +83,7 @@ func (d *database) getValue(key []byte) (value []byte, found bool, err error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {
-		return nil, false, fmt.Errorf("get key %q: %w", string(key), err)
+		return nil, false, fmt.Errorf("get key %q: %w", string(key), d.checkReadError(err))
 	}
 	value = bytes.Clone(value)
 	return value, true, closer.Close()

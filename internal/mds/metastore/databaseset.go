@@ -114,7 +114,7 @@ func (s *databaseSet) openDatabase(generation uint64, mustExist bool) (*database
 		return nil, err
 	}
 	scheduler.startGranting()
-	opened := &database{engine: engine, generation: generation, unused: make(chan struct{}, 1)}
+	opened := &database{engine: engine, generation: generation, unused: make(chan struct{}, 1), onFailure: s.onFailure}
 	opened.references.Store(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -145,7 +145,7 @@ func (l *Leader) Scan(lower, upper []byte, visit func(key, value []byte) bool) e
 		return errors.Join(ErrNotLeader, iterator.Close())
 	}
 	visitMerged(view.collectRange(lower, upper), iterator, visit)
-	if err := iterator.Close(); err != nil {
+	if err := l.database.checkReadError(iterator.Close()); err != nil {
 		return fmt.Errorf("scan from key %q: %w", lower, err)
 	}
 	return nil

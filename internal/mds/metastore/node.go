@@ -71,6 +71,8 @@ type node struct {
 	pendingRequestCount int
 	// logAgeTicks is the time since the log writer last became busy or finished a request.
 	logAgeTicks int
+	// leaderlessTicks is the time for which raft has known no leader.
+	leaderlessTicks int
 	// leadership is nil unless raft is in the leader state.
 	leadership  *leadership
 	election    earlyElection
@@ -205,6 +207,9 @@ func (n *node) handleTick() {
 	n.tickLeaderProbe()
 	n.pinLog()
 	n.logAgeTicks++
+	if n.leaderlessTicks++; n.leaderID.getValue() != raft.None {
+		n.leaderlessTicks = 0
+	}
 	if n.pendingRequestCount == 0 && n.logAgeTicks >= idleFrameTicks && n.state != n.requestedState {
 		n.requestLogWrite(logRequest{mustSync: true})
 	}
@@ -344,6 +349,7 @@ func (n *node) publishState() {
 		Incarnation: n.incarnation, Term: n.state.Term, Last: n.lastID, LineageID: n.state.LineageID,
 		IsSeed:  n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
 		IsVoter: n.state.IsVoter, IsWaiting: n.raft == nil, Certificate: n.certificate,
+		IsStuck: !n.admission.isCaughtUp && n.leaderlessTicks > 2*electionTicks,
 	})
 	status := Status{MemberID: n.config.MemberID, Role: RoleWaiting, Term: n.state.Term, WaitReason: n.waitReason}
 	if n.raft != nil {

@@ -40,6 +40,9 @@ func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftp
 		sender.report, sender.outbox = report, outbox
 		sender.versionErr = nil
 		n.admission.recordReport(peerID, report)
+		if report.Certificate.Incarnation == n.incarnation {
+			n.admission.applyCertificate(peerID, report)
+		}
 		n.certifyIfRequired(sender)
 		if n.raft == nil {
 			n.tryJoin()

@@ -31,7 +31,7 @@ func (l *Leader) GetSorted(keys [][]byte, visit func(index int, value []byte) er
 	if l.queue.isStopped.Load() {
 		return errors.Join(ErrNotLeader, iterator.Close())
 	}
-	return errors.Join(visitSorted(keys, view.collectRange(lower, upper), iterator, visit), iterator.Close())
+	return errors.Join(visitSorted(keys, view.collectRange(lower, upper), iterator, visit), l.database.checkReadError(iterator.Close()))
 }
 
 // visitSorted looks each key up in pending, and then in iterator.
