@@ -89,6 +89,10 @@ func (t *Table) Flush(entry *Entry) {
 	t.addEffects(&batch, entry, effects, size)
 	if changesInode {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
+			if effects.TruncatedSize != 0 {
+				inode.SetSize(effects.TruncatedSize, 0)
+				inode.ModifyTime = t.namespace.Now()
+			}
 			inode.Size = max(inode.Size, effects.MinimumSize)
 			recoverTimes(inode, effects.LastWrite, t.namespace.Now)
 			return nil

@@ -3,6 +3,8 @@ package recovery
 import (
 	"cmp"
 	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // adoptCandidate makes the best fenced CoverageCandidate mirror complete, with
@@ -23,6 +25,7 @@ func (f *File) adoptCandidate() {
 	}
 	f.Source = best.Serial
 	f.MayHaveSavedTail = true // The size is that of the backup.
+	f.recordChangesSinceBackup(best.round.status)
 	f.Mirrors = slices.DeleteFunc(f.Mirrors, func(mirror Mirror) bool {
 		if mirror.Coverage != CoverageFull {
 			f.effects.Released = append(f.effects.Released, mirror)
@@ -30,4 +33,28 @@ func (f *File) adoptCandidate() {
 		return mirror.Coverage != CoverageFull
 	})
 	f.markChanged()
+}
+
+// recordChangesSinceBackup makes the size and the mtime describe the adopted content.
+func (f *File) recordChangesSinceBackup(status object.Status) {
+	if status.Length == f.Length && status.Digest == f.Digest {
+		return
+	}
+	if status.Length < f.Length {
+		f.Length, f.effects.TruncatedSize, f.round.recordedSize = status.Length, status.Length, status.Length
+	}
+	f.effects.LastWrite = LastWrite{Position: status.GetLastWrite()}
+	f.effects.IsContentChanged = true
+	f.invalidateReaders()
+}
+
+// releaseCandidate makes the object of an untrusted candidate an orphan, which can
+// be extracted. A new, empty mirror takes its place, so that the file reads as lost.
+func (f *File) releaseCandidate(mirror *Mirror) {
+	f.effects.Released = append(f.effects.Released, *mirror)
+	replacement := f.makeMirror(mirror.Store, CoverageLost)
+	if f.Source == mirror.Serial {
+		f.Source = replacement.Serial
+	}
+	*mirror = replacement
 }

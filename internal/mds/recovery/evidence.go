@@ -201,6 +201,9 @@ func (f *File) ObserveServers() {
 
 // markLost records that mirror can no longer be trusted to hold saved data.
 func (f *File) markLost(mirror *Mirror) {
+	if mirror.Coverage == CoverageCandidate {
+		f.releaseCandidate(mirror)
+	}
 	if mirror.Coverage != CoverageEmpty {
 		mirror.Coverage = CoverageLost
 	}

@@ -69,6 +69,8 @@ type Effects struct {
 	RemovedBytes uint64
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
+	// TruncatedSize, unless it is zero, is the size to which the file was shortened after a restored backup.
+	TruncatedSize uint64
 	// HasBecomeVerified means that the mirrors were found identical, with DataBytes outside holes.
 	HasBecomeVerified bool
 	DataBytes         uint64

@@ -190,7 +190,9 @@ func (f *File) checkAgainstRecord(mirror *Mirror) {
 	switch {
 	case isKnownContent && status.HasSameContent(object.Status{Length: f.Length, Digest: f.Digest}):
 		f.publish(mirror)
-	case (mirror.Coverage == CoverageFull || mirror.Coverage == CoverageCandidate) && (isKnownContent || status.Length < f.Length):
+	case mirror.Coverage == CoverageFull && (isKnownContent || status.Length < f.Length),
+		// A shorter candidate was truncated after the backup, but an empty one was deleted.
+		mirror.Coverage == CoverageCandidate && status.Length == 0:
 		f.markLost(mirror)
 	}
 }

@@ -49,8 +49,8 @@ type backupFile struct {
 
 // reconciliation is the state of a file after the restore.
 //
-// Invariant: record has no intent and no truncate length, and the objects that it lists have the same
-// content or are candidates. No repair can therefore overwrite or drop other content.
+// Invariant: record has no intent, no truncate that could cut newer data, and the objects that it lists have
+// the same content or are candidates. No repair can therefore overwrite or drop other content.
 type reconciliation struct {
 	record  recovery.Record
 	outcome Outcome
@@ -130,8 +130,25 @@ func (f *backupFile) findSource() (foundObject, bool) {
 	return f.objects[0], true
 }
 
-// compareSources prefers an undamaged object, then a changed one, then the latest
-// write. Between equal writes, an applied truncate wins.
+// findLastWrite returns the latest client write that led to the content of found. A copy transfers none.
+func (f *backupFile) findLastWrite(found foundObject) object.WritePosition {
+	last := found.status.GetLastWrite()
+	for _, other := range f.objects {
+		if other.status.HasSameContent(found.status) && other.status.GetLastWrite().Compare(last) > 0 {
+			last = other.status.GetLastWrite()
+		}
+	}
+	return last
+}
+
+// mayHaveRevokedWrites reports whether a revoked writer could reach found at the backup, and no later grant has used it.
+func (f *backupFile) mayHaveRevokedWrites(found foundObject) bool {
+	mirror, _ := f.findMirror(found)
+	return mirror.UnfencedState.RevokeTime != 0 && f.findLastWrite(found).Epoch <= f.record.GrantEpoch
+}
+
+// compareSources prefers an undamaged object, then one that no revoked writer could reach,
+// then a changed one, then the latest write. Between equal writes, an applied truncate wins.
 func (f *backupFile) compareSources(a, b foundObject) int {
 	getRank := func(isPreferred bool) int {
 		if isPreferred {
@@ -141,9 +158,9 @@ func (f *backupFile) compareSources(a, b foundObject) int {
 	}
 	return cmp.Or(
 		cmp.Compare(b.status.DamagedBlockCount, a.status.DamagedBlockCount),
+		cmp.Compare(getRank(!f.mayHaveRevokedWrites(a)), getRank(!f.mayHaveRevokedWrites(b))),
 		cmp.Compare(getRank(!f.hasVerifiedContent(a)), getRank(!f.hasVerifiedContent(b))),
-		cmp.Compare(a.status.WriteEpoch, b.status.WriteEpoch),
-		cmp.Compare(a.status.WriteCount, b.status.WriteCount),
+		f.findLastWrite(a).Compare(f.findLastWrite(b)),
 		cmp.Compare(b.status.Length, a.status.Length))
 }
 
@@ -181,12 +198,42 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 	}
 	result.mirroredObjectCount, result.isContentUnknown = len(record.Mirrors), !f.hasVerifiedContent(source)
 	result.size = f.chooseSize(source)
-	hasNewerWrite := !f.record.IsUnverified || source.status.WriteEpoch > f.record.GrantEpoch || source.status.Length != f.inode.Size
-	if f.hasOtherContent(source) {
+	switch length := f.findPendingTruncate(source); {
+	case length < source.status.Length:
+		for index := range record.Mirrors {
+			record.Mirrors[index].TruncateLength = length
+		}
+		record.Length, record.IsUnverified, result.isContentUnknown = length, true, false
+		record.Evidence |= recovery.EvidenceServerFailure // It queues the repair that applies the truncate.
+	case f.hasOtherContent(source) || f.mayHaveRevokedWrites(source):
 		result.outcome = OutcomeConflict
-	} else if result.isContentUnknown && hasNewerWrite {
+	case result.isContentUnknown && f.mayHaveChanged(source):
 		result.outcome = OutcomeUpdated
 	}
+}
+
+// mayHaveChanged reports whether source, whose content the backup does not vouch for, may differ from the backup's file.
+func (f *backupFile) mayHaveChanged(source foundObject) bool {
+	last := f.findLastWrite(source)
+	// The writer of the backup's time goes on under the same grant.
+	hasUncommittedWrite := f.record.HasIntent() && last.Epoch == f.record.GrantEpoch && last.Compare(f.inode.CommittedWrite) > 0
+	return !f.record.IsUnverified || last.Epoch > f.record.GrantEpoch || hasUncommittedWrite || source.status.Length != f.inode.Size
+}
+
+// findPendingTruncate returns the length of a truncate from before the backup that has reached
+// no mirror, or object.NoTruncate. It requires proof that the file has not changed since.
+func (f *backupFile) findPendingTruncate(source foundObject) uint64 {
+	isUntouched := !f.record.HasIntent() && len(f.objects) == len(f.record.Mirrors) && !f.hasOtherContent(source) &&
+		f.findLastWrite(source).Epoch <= f.record.GrantEpoch
+	length := uint64(0)
+	for _, found := range f.objects {
+		mirror, isListed := f.findMirror(found)
+		if !isUntouched || !isListed {
+			return object.NoTruncate
+		}
+		length = max(length, mirror.TruncateLength)
+	}
+	return length
 }
 
 // recordMissingData gives the file only mirrors that no copy can overwrite,
@@ -204,7 +251,7 @@ func (f *backupFile) recordMissingData(result *reconciliation) {
 		result.outcome = OutcomeLost
 		record.Mirrors = []recovery.Mirror{{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost, TruncateLength: object.NoTruncate}}
 	}
-	record.Source, record.Length = record.Mirrors[0].Serial, f.record.Length
+	record.Source, record.Length, record.Digest = record.Mirrors[0].Serial, f.record.Length, f.record.Digest
 	record.IsUnverified, record.Evidence = true, recovery.EvidenceDataLoss
 	if f.record.IsUnverified {
 		record.Length = max(record.Length, f.inode.Size)

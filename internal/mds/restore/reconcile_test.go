@@ -101,3 +101,33 @@ func TestTrailingHoleStaysUnlessObjectsShowATruncate(t *testing.T) {
 		require.Equal(t, expectedSize, file.reconcile().size)
 	}
 }
+
+func TestOverwriteUnderGrantOfBackupIsReported(t *testing.T) {
+	for writeCount, expectedOutcome := range map[uint64]Outcome{5: OutcomeUnchanged, 6: OutcomeUpdated} {
+		file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, backupLength, backupEpoch))
+		file.record.IsUnverified, file.record.Intent.Client = true, 7
+		file.inode.CommittedWrite = object.WritePosition{Epoch: backupEpoch, Count: 5}
+		file.objects[0].status.WriteCount, file.objects[1].status.WriteCount = writeCount, writeCount
+		requireReconciliation(t, file, expectedOutcome, backupLength, 1, 2)
+	}
+}
+
+func TestMirrorThatRevokedWriterCouldReachIsNotPreferred(t *testing.T) {
+	file := newBackupFile(newObject(1, 300, backupEpoch), newObject(2, backupLength, backupEpoch))
+	file.record.IsUnverified, file.record.Mirrors[0].UnfencedState.RevokeTime, file.objects[0].status.WriteCount = true, 1, 9
+	requireReconciliation(t, file, OutcomeConflict, backupLength, 2)
+}
+
+func TestCopyRanksByTheWritesOfItsSource(t *testing.T) {
+	file := newBackupFile(newObject(1, 300, 20), newObject(2, 50, 0), newObject(3, 50, 20))
+	requireReconciliation(t, file, OutcomeConflict, 50, 2, 3)
+}
+
+func TestTruncateThatHadReachedNoMirrorStaysPending(t *testing.T) {
+	file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, backupLength, backupEpoch))
+	file.record.IsUnverified, file.record.Length, file.inode.Size = true, 50, 50
+	file.record.Mirrors[0].TruncateLength, file.record.Mirrors[1].TruncateLength = 50, 50
+	result := file.reconcile()
+	require.False(t, result.isContentUnknown)
+	require.Equal(t, [2]uint64{50, 50}, [2]uint64{result.record.Mirrors[0].TruncateLength, result.record.Mirrors[1].TruncateLength})
+}
