@@ -1,10 +1,12 @@
 package layout
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -29,11 +31,20 @@ func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent
 		m.startRecall(entry, intent.Client, entry.Layouts[intent.Client])
 		return 0, nfs4.ErrRecallConflict
 	}
-	sizeLimit, err := m.Namespace.ReserveQuota(file.ID, desiredSize)
+	sizeLimit, err := m.Namespace.ReserveQuota(file.ID, desiredSize, getAcceptedSize(file, intent.Client, desiredSize))
 	if errors.Is(err, syscall.EAGAIN) {
 		return 0, nfs4.ErrLayoutTryLater
 	}
 	return sizeLimit, err
+}
+
+// getAcceptedSize returns the part of desiredSize that client may have accepted under its unfinished
+// grant. A limit may have been set or lowered since then, or the file moved into another quota.
+func getAcceptedSize(file *recovery.File, client clientstate.Key, desiredSize uint64) uint64 {
+	if file.InterruptedWriter != client && !file.IsHeldBy(client) {
+		return 0
+	}
+	return min(desiredSize, cmp.Or(file.GetSizeLimit(), object.MaxLength))
 }
 
 func (m *Manager) restoreReservation(entry *filestate.Entry) {

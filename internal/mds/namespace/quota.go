@@ -74,6 +74,7 @@ type quota struct {
 	// admissionMutex is held from the check of a new file until it is charged. It follows the
 	// inode locks and precedes quotaTable.mutex.
 	admissionMutex sync.Mutex
+	orphans        orphanSet
 }
 
 // quotaTable holds all quotas. Their trees are disjoint.
@@ -86,6 +87,8 @@ type quotaTable struct {
 	hasSettled   atomic.Bool
 	scanRequests chan struct{}
 	reservations reservationTable
+	// formerQuotaByOrphan maps the object.FileID of each file of UnchargeOrphan to its quotaID.
+	formerQuotaByOrphan sync.Map
 }
 
 func makeQuotaKey(id quotaID) []byte {

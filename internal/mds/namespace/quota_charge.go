@@ -84,6 +84,9 @@ func (t *transaction) chargeQuotas() (isLocked bool) {
 		}
 		t.settleCharge(m)
 	}
+	for i := range t.members {
+		table.trackOrphan(&t.members[i])
+	}
 	return isLocked
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// checkSpace returns EDQUOT if the quota, which may be nil, cannot take addition.
-func (q *quota) checkSpace(addition QuotaAmount) error {
+// checkSpace returns EDQUOT if the quota, which may be nil, cannot take addition after the release of released.
+func (q *quota) checkSpace(addition, released QuotaAmount) error {
 	if q == nil {
 		return nil
 	}
@@ -16,16 +16,16 @@ func (q *quota) checkSpace(addition QuotaAmount) error {
 		return limit != 0 && added != 0 && added > limit-min(used, limit)
 	}
 	record := q.record.Load()
-	if exceeds(q.usedBytes.Load(), addition.Bytes, record.limit.Bytes) ||
-		exceeds(record.settled.FileCount, addition.FileCount, record.limit.FileCount) {
+	if exceeds(subtractSaturating(q.usedBytes.Load(), released.Bytes), addition.Bytes, record.limit.Bytes) ||
+		exceeds(subtractSaturating(record.settled.FileCount, released.FileCount), addition.FileCount, record.limit.FileCount) {
 		return syscall.EDQUOT
 	}
 	return nil
 }
 
-// checkAdmission is checkSpace, but returns EAGAIN if addition needs reserved bytes. It needs q.admissionMutex.
+// checkAdmission is checkSpaceAfterCloses, and also returns EAGAIN if addition needs reserved bytes. It needs q.admissionMutex.
 func (table *quotaTable) checkAdmission(q *quota, addition QuotaAmount) error {
-	err := q.checkSpace(addition)
+	err := q.checkSpaceAfterCloses(addition)
 	if err == nil && q.hasByteLimit() {
 		_, err = table.checkUnreserved(q, addition.Bytes, 0)
 	}
@@ -55,7 +55,7 @@ func (n *Namespace) IsInQuota(id object.FileID) bool {
 // CheckQuotaGrowth returns EDQUOT if the quota of inode does not let it grow to size. The change
 // function of Update may call it.
 func (n *Namespace) CheckQuotaGrowth(inode *Inode, size uint64) error {
-	return n.quotas.find(inode.quota.id).checkSpace(QuotaAmount{Bytes: size - min(size, inode.Size)})
+	return n.quotas.find(inode.quota.id).checkSpace(QuotaAmount{Bytes: size - min(size, inode.Size)}, QuotaAmount{})
 }
 
 // CheckWriteQuota returns EDQUOT if the quota of file id has reached its byte limit.

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -97,8 +98,9 @@ func (table *quotaTable) checkUnreserved(q *quota, byteCount, ownByteCount uint6
 
 // ReserveQuota returns the size up to which a writer of file id may write, or NoSizeLimit. That is
 // below desiredSize only if the quota does not allow it, and is never below an unreleased earlier result.
-// EAGAIN means that other reservations prevent the answer, and EDQUOT that the file must stay empty.
-func (n *Namespace) ReserveQuota(id object.FileID, desiredSize uint64) (sizeLimit uint64, err error) {
+// EAGAIN means that other reservations or removed files prevent the answer, and EDQUOT that the file must stay empty.
+// The result covers acceptedSize even beyond the limit, because the writer has accepted those writes before the limit applied.
+func (n *Namespace) ReserveQuota(id object.FileID, desiredSize, acceptedSize uint64) (sizeLimit uint64, err error) {
 	inode, q := n.findByteLimit(id)
 	held := n.quotas.reservations.findReservation(id)
 	if held.quota != q {
@@ -111,12 +113,21 @@ func (n *Namespace) ReserveQuota(id object.FileID, desiredSize uint64) (sizeLimi
 	q.admissionMutex.Lock()
 	defer q.admissionMutex.Unlock()
 	ownedSize := max(inode.Size, held.sizeLimit)
-	if n.CheckQuotaGrowth(&inode, desiredSize) != nil {
+	if acceptedSize > ownedSize {
+		n.quotas.reservations.setReservation(q, &inode, acceptedSize)
+		held, ownedSize = n.quotas.reservations.findReservation(id), acceptedSize
+	}
+	checkGrowth := func() error {
+		return q.checkSpaceAfterCloses(QuotaAmount{Bytes: subtractSaturating(desiredSize, inode.Size)})
+	}
+	if err = checkGrowth(); errors.Is(err, syscall.EDQUOT) || err != nil && desiredSize <= ownedSize {
 		// Shorter writes may still fit, and a layout cannot be empty.
-		desiredSize = 1
-		if err := n.CheckQuotaGrowth(&inode, desiredSize); err != nil && ownedSize == 0 {
-			return 0, err
+		if desiredSize, err = 1, nil; ownedSize == 0 {
+			err = checkGrowth()
 		}
+	}
+	if err != nil {
+		return 0, err
 	}
 	addedBytes := subtractSaturating(desiredSize, ownedSize)
 	committedBytes := subtractSaturating(held.byteCount, ownedSize-inode.Size)

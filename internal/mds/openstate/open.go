@@ -49,6 +49,11 @@ func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
 	if err := t.checkOpen(f, request); err != nil {
 		return nfs4.StateID{}, err
 	}
+	if f.openCount == 0 && f.id < t.firstNewFile {
+		if err := t.inodes.RechargeOrphan(f.id); err != nil {
+			return nfs4.StateID{}, err
+		}
+	}
 	h := f.ensureHolder(request.Client)
 	index := slices.IndexFunc(h.opens, func(o *open) bool { return o.owner == request.Owner })
 	if index < 0 {

@@ -46,6 +46,8 @@ type Clients interface {
 type Inodes interface {
 	GetInode(file object.FileID) (namespace.Inode, error)
 	ScanOrphans(visit func(object.FileID) bool) error
+	UnchargeOrphan(file object.FileID) error
+	RechargeOrphan(file object.FileID) error
 }
 
 // DataObserver manages the data of files. Its methods run under the Table's lock of
@@ -285,6 +287,8 @@ func (t *Table) deleteIfUnused(f *file) error {
 	}
 	if isUnused {
 		t.observer.DeleteFile(f.id)
+	} else if f.openCount == 0 && t.mayHaveUnreclaimedOpen(f) {
+		return t.inodes.UnchargeOrphan(f.id)
 	}
 	return nil
 }

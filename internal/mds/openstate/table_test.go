@@ -35,6 +35,8 @@ func (fakeEnvironment) IsGraceActive() bool { return false }
 
 func (fakeEnvironment) CheckExclusion(object.FileID) error { return nil }
 
+func (fakeEnvironment) RechargeOrphan(object.FileID) error { return nil }
+
 func (fakeEnvironment) GetInode(id object.FileID) (namespace.Inode, error) {
 	return namespace.Inode{ID: id, LinkCount: 1}, nil
 }
