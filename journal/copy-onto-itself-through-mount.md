@@ -24,3 +24,6 @@ cluster, are refused too.
 `copy-into-itself-never-ends` and `copy-between-clusters-changes-snapshot` failed in 1 of 1 runs before the fix, and passed 3
 of 3 with it. Two unit tests that expected success for a copy onto itself now expect the refusal, and still check the
 content.
+
+`cmd/mirrorfs/comparison_test.go` compares both commands with GNU's on 400 seeded trees, 100 of them with an interruption.
+Its first run found one difference, which stays: cp refuses a destination that is a loop of symbolic links.

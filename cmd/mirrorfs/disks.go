@@ -39,6 +39,19 @@ func (d *diskFlags) validate() error {
 	return nil
 }
 
+// checkPortRanges refuses listening addresses with which only some of the disks could start.
+func (f *dsFlags) checkPortRanges() error {
+	addresses := []string{f.nfsAddress, f.controlAddress, f.pprofAddress, f.metricsAddress}
+	for index, address := range addresses {
+		for _, other := range addresses[:index] {
+			if diskCount := len(f.disks.directories); setup.HasOverlappingPorts(address, other, diskCount) {
+				return fmt.Errorf("the listening addresses %s and %s must be at least %d ports apart, because each disk adds its index", other, address, diskCount)
+			}
+		}
+	}
+	return nil
+}
+
 // superviseDisks repeats the command line of this process once for each disk.
 func (d *diskFlags) superviseDisks(ctx context.Context, logger *slog.Logger) error {
 	// This path stays valid, and keeps its version, while a package upgrade replaces the file.

@@ -71,7 +71,7 @@ func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
 		return errors.New("--disk cannot be combined with --directory")
 	}
 	for _, address := range []*string{&f.nfsAddress, &f.controlAddress} {
-		if *address, err = setup.ResolveListenAddress(*address, global.adminAddresses[0]); err != nil {
+		if *address, err = setup.ResolveListenAddress(*address, global.adminAddresses); err != nil {
 			return err
 		}
 	}
@@ -81,7 +81,7 @@ func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
 		}
 	}
 	f.config.FailureDomain = cmp.Or(f.config.FailureDomain, f.config.Name)
-	return f.disks.validate()
+	return cmp.Or(f.disks.validate(), f.checkPortRanges())
 }
 
 func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error) {

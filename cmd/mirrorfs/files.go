@@ -8,8 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -20,14 +22,19 @@ import (
 // changePaths applies change to every argument. With --json it prints the changed paths under key.
 func (g *globalFlags) changePaths(command *cobra.Command, key string, arguments []string, change func(path string) error) error {
 	changedPaths := []string{}
+	result := map[string]any{}
+	var rawPaths [][]byte
 	err := applyToPaths(command.Context(), arguments, func(path string) error {
 		err := change(path)
 		if err == nil {
-			changedPaths = append(changedPaths, path)
+			changedPaths, rawPaths = append(changedPaths, path), append(rawPaths, []byte(path))
 		}
 		return err
 	})
-	return errors.Join(err, g.printResult(command, map[string][]string{key: changedPaths}, func(io.Writer) {}))
+	if result[key] = changedPaths; slices.ContainsFunc(changedPaths, func(path string) bool { return !utf8.ValidString(path) }) {
+		result["path_base64"] = rawPaths
+	}
+	return errors.Join(err, g.printResult(command, result, func(io.Writer) {}))
 }
 
 func newCatCommand(global *globalFlags) *cobra.Command {
@@ -59,7 +66,7 @@ type jsonChunkWriter struct {
 }
 
 func (w *jsonChunkWriter) Write(data []byte) (int, error) {
-	if err := w.encoder.Encode(map[string]any{"path": w.path, "offset": w.offset, "data": data}); err != nil {
+	if err := w.encoder.Encode(addJSONPath(w.path, map[string]any{"offset": w.offset, "data": data})); err != nil {
 		return 0, err
 	}
 	w.offset += len(data)

@@ -2,18 +2,21 @@ package main
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin/transfer"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
@@ -152,4 +155,34 @@ func TestFileCommands(t *testing.T) {
 		requireFailure(t, cluster, "/removed: no such file", "stat", "/removed")
 		runCommand(t, cluster, "rm", "-f", "/missing")
 	})
+}
+
+func TestJSONKeepsPathThatIsNotUTF8(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	const directory, file = "/\xff\xfe", "/\xff\xfe/file"
+	requireRawPath := func(path string, arguments ...string) {
+		output := runCommand(t, cluster, append(arguments, path, "--json")...)
+		require.Regexp(t, `"path_base64":[\s\[]*"`+regexp.QuoteMeta(base64.StdEncoding.EncodeToString([]byte(path))), output)
+	}
+	requireRawPath(directory, "mkdir")
+	uploadFile(t, cluster, file, "content")
+	requireRawPath(directory, "quota", "set")
+	requireRawPath(directory, "trash", "enable")
+	requireRawPath(file, "cat")
+	requireRawPath(file, "rm")
+}
+
+func TestVerifySkipsHoles(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	file, err := cluster.NewClient(client.Options{}).Create(t.Context(), "/sparse")
+	require.NoError(t, err)
+	for _, offset := range []int64{5 << 20, 1<<45 + 7} {
+		_, err = file.WriteAt([]byte("data"), offset)
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.Close())
+	cluster.WaitUntilVerified()
+	require.Contains(t, runCommand(t, cluster, "verify", "/"), "(32 TiB): 0 problems")
 }

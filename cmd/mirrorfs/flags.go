@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -117,10 +118,14 @@ func validateAddresses(flagName string, addresses []string) error {
 // byteSize is a flag value that accepts sizes such as 4096, 4KiB and 1.5GB.
 type byteSize uint64
 
+var thousandsSeparatorPattern = regexp.MustCompile(`(?:,\d{3})+(\D|$)`)
+
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
-	if err != nil {
-		return errors.New("expected a size such as 4096, 4KiB or 2GB")
+	// ParseBytes drops every comma, and rounds down. A size of 0 often means no limit.
+	hasDecimalComma := strings.Contains(thousandsSeparatorPattern.ReplaceAllString(text, "$1"), ",")
+	if err != nil || hasDecimalComma || size == 0 && strings.ContainsAny(text, "123456789") {
+		return errors.New("expected a size such as 4096, 4KiB or 1.5GB")
 	}
 	*s = byteSize(size)
 	return nil
@@ -136,6 +141,18 @@ func (s *byteSize) String() string {
 }
 
 func (s *byteSize) Type() string { return "size" }
+
+// decimalCount is a flag value in which a leading zero does not select octal.
+type decimalCount uint64
+
+func (c *decimalCount) Set(text string) error {
+	count, err := strconv.ParseUint(strings.ReplaceAll(text, "_", ""), 10, 64)
+	*c = decimalCount(count)
+	return err
+}
+
+func (c *decimalCount) String() string { return strconv.FormatUint(uint64(*c), 10) }
+func (c *decimalCount) Type() string   { return "uint" }
 
 // registerMDSTimeouts defines the flags that the up and mds commands share.
 func registerMDSTimeouts(flags *pflag.FlagSet, leasePeriod, gracePeriod, recallTimeout, deadServerTimeout, extraMirrorTimeout *time.Duration) {

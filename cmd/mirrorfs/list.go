@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -53,9 +52,7 @@ func formatMode(mode fs.FileMode) string {
 // fileReport is the output of stat, and of ls for one entry.
 type fileReport struct {
 	Name string `json:"name"`
-	Path string `json:"path"`
-	// RawPath is set if Path is not valid UTF-8, which a JSON string cannot hold.
-	RawPath    []byte    `json:"path_base64,omitempty"`
+	jsonPath
 	Type       string    `json:"type"`
 	Size       uint64    `json:"size"`
 	Mode       string    `json:"mode"`
@@ -74,14 +71,11 @@ type fileReport struct {
 func newFileReport(ctx context.Context, files *client.Client, path, name string, attributes *client.Attributes) (report fileReport, err error) {
 	fileMode := attributes.FileMode()
 	report = fileReport{
-		Name: name, Path: path, Type: fileTypeByMode[fileMode.Type()].name, Size: attributes.Size,
+		Name: name, jsonPath: newJSONPath(path), Type: fileTypeByMode[fileMode.Type()].name, Size: attributes.Size,
 		Mode: fmt.Sprintf("%04o", attributes.Mode&permissionMask), FileID: attributes.FileID,
 		LinkCount: attributes.LinkCount, UID: attributes.UID, GID: attributes.GID,
 		AccessTime: attributes.AccessTime, ModifyTime: attributes.ModifyTime, ChangeTime: attributes.ChangeTime,
 		fileMode: fileMode,
-	}
-	if !utf8.ValidString(path) {
-		report.RawPath = []byte(path)
 	}
 	if fileMode.Type() == fs.ModeSymlink {
 		if report.LinkTarget, err = files.ReadlinkHandle(ctx, attributes.Handle); err != nil {

@@ -27,13 +27,13 @@ func newSetMirrorsCommand(global *globalFlags) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return global.printLine(command, map[string]any{"path": path, "mirror_count": count, "file_count": fileCount},
+				return global.printLine(command, addJSONPath(path, map[string]any{"mirror_count": count, "file_count": fileCount}),
 					"The mirror count of %s and of %s below it is %d.", path, formatCount(fileCount, "file"), count)
 			}
 			if err := operator.SetMirrorCount(command.Context(), path, uint32(count)); err != nil {
 				return err
 			}
-			return global.printLine(command, map[string]any{"path": path, "mirror_count": count}, "The mirror count of %s is %d.", path, count)
+			return global.printLine(command, addJSONPath(path, map[string]any{"mirror_count": count}), "The mirror count of %s is %d.", path, count)
 		}),
 	}
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "also change every existing file and directory below PATH")
@@ -52,7 +52,7 @@ func newMoveMirrorCommand(global *globalFlags) *cobra.Command {
 			if err := operator.MoveMirror(command.Context(), path, serverName); err != nil {
 				return err
 			}
-			return global.printLine(command, map[string]any{"path": path, "server_name": serverName}, "Moving the mirror of %s off %s.", path, serverName)
+			return global.printLine(command, addJSONPath(path, map[string]any{"server_name": serverName}), "Moving the mirror of %s off %s.", path, serverName)
 		}),
 	}
 }
@@ -114,7 +114,7 @@ and can replace older data. They replace nothing that was written after the revo
 			if err := operator.AcceptUnsavedWrites(command.Context(), path); err != nil {
 				return err
 			}
-			return global.printLine(command, map[string]any{"path": path}, "Accepted the unsaved writes to %s.", path)
+			return global.printLine(command, newJSONPath(path), "Accepted the unsaved writes to %s.", path)
 		}),
 	}
 }

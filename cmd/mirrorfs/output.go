@@ -104,3 +104,25 @@ func formatCount[Count int | int64 | uint32 | uint64](count Count, noun string) 
 func formatExactSize(size uint64) string {
 	return fmt.Sprintf("%s (%s)", formatCount(size, "byte"), humanize.IBytes(size))
 }
+
+// jsonPath is the path in a JSON result.
+type jsonPath struct {
+	Path string `json:"path"`
+	// RawPath is set if Path is not valid UTF-8, which a JSON string cannot hold.
+	RawPath []byte `json:"path_base64,omitempty"`
+}
+
+func newJSONPath(path string) jsonPath {
+	if utf8.ValidString(path) {
+		return jsonPath{Path: path}
+	}
+	return jsonPath{Path: path, RawPath: []byte(path)}
+}
+
+// addJSONPath adds the fields of a jsonPath to result, and returns that.
+func addJSONPath(path string, result map[string]any) map[string]any {
+	if result["path"] = path; !utf8.ValidString(path) {
+		result["path_base64"] = []byte(path)
+	}
+	return result
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // newProgressBar returns a bar on standard error that is visible only on a terminal. A total of -1 selects a spinner.
@@ -91,13 +92,20 @@ func applyToServers(ctx context.Context, operator *admin.Client, name string, ap
 
 func (g *globalFlags) drainServer(ctx context.Context, operator *admin.Client, name string) error {
 	var totalCount int64
-	err := applyToServers(ctx, operator, name, func(server admin.DataServer) error {
-		totalCount += int64(server.ObjectCount)
-		if server.State == admin.ServerDead {
+	isDrainedByStore := map[object.StoreID]bool{}
+	startDrain := func(server admin.DataServer) (err error) {
+		if isDrainedByStore[server.Store] || !server.HasName(name) {
 			return nil
 		}
-		return operator.SetServerState(ctx, server.Name, admin.ServerDraining)
-	})
+		if server.State != admin.ServerDead || server.IsTimedOut {
+			err = operator.SetServerState(ctx, server.Name, admin.ServerDraining)
+		}
+		if isDrainedByStore[server.Store] = err == nil; err == nil {
+			totalCount += int64(server.ObjectCount)
+		}
+		return err
+	}
+	err := applyToServers(ctx, operator, name, startDrain)
 	if err != nil {
 		return err
 	}
@@ -105,6 +113,12 @@ func (g *globalFlags) drainServer(ctx context.Context, operator *admin.Client, n
 	bar := g.newProgressBar(max(totalCount, 1))
 	defer func() { _ = bar.Clear() }()
 	_, err = operator.WaitForStatus(ctx, func(status admin.Status) error {
+		// The state belongs to a store, so a disk that is replaced meanwhile needs it again.
+		for _, server := range status.DataServers {
+			if err := startDrain(server); err != nil {
+				return err
+			}
+		}
 		objectCount, isEmpty := summarizeServer(status, name)
 		if isEmpty {
 			return nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -20,7 +21,7 @@ const quotaPollInterval = 100 * time.Millisecond
 
 // quotaResult is an admin.Quota whose path prints as text.
 type quotaResult struct {
-	Path       string            `json:"path"`
+	jsonPath
 	Directory  object.FileID     `json:"directory_id"`
 	Limit      admin.QuotaAmount `json:"limit"`
 	Usage      admin.QuotaAmount `json:"usage"`
@@ -52,7 +53,7 @@ func newQuotaCommand(global *globalFlags) *cobra.Command {
 			if err := operator.SetQuota(command.Context(), path, nil); err != nil {
 				return err
 			}
-			return global.printLine(command, map[string]any{"path": path}, "%s has no quota of its own.", path)
+			return global.printLine(command, newJSONPath(path), "%s has no quota of its own.", path)
 		}),
 	})
 	return command
@@ -77,6 +78,9 @@ A new quota counts the existing files once. The command waits for that, and then
 			if command.Flags().Changed("files") {
 				update.FileCount = &limit.FileCount
 			}
+			if err := checkUpdateSupport(command.Context(), operator, update); err != nil {
+				return err
+			}
 			if err := operator.SetQuota(command.Context(), toRemotePath(arguments[0]), &update); err != nil {
 				return err
 			}
@@ -88,8 +92,17 @@ A new quota counts the existing files once. The command waits for that, and then
 		}),
 	}
 	command.Flags().Var((*byteSize)(&limit.Bytes), "bytes", "limit of the total file size, or 0 for none")
-	command.Flags().Uint64Var(&limit.FileCount, "files", 0, "limit of the number of files and directories, or 0 for none")
+	command.Flags().Var((*decimalCount)(&limit.FileCount), "files", "limit of the number of files and directories, or 0 for none")
 	return command
+}
+
+// checkUpdateSupport refuses to send an omitted limit to a metadata server that would remove it.
+func checkUpdateSupport(ctx context.Context, operator *admin.Client, update admin.QuotaUpdate) error {
+	status, err := operator.GetStatus(ctx)
+	if err == nil && status.IsFromFirstRelease() && (update.Bytes == nil || update.FileCount == nil) {
+		return errors.New("the metadata server is too old to keep an omitted limit; pass both --bytes and --files")
+	}
+	return err
 }
 
 func waitUntilCounted(ctx context.Context, operator *admin.Client) ([]admin.Quota, error) {
@@ -116,7 +129,7 @@ func printQuotas(global *globalFlags, command *cobra.Command, quotas []admin.Quo
 	rows.addRow("PATH", "BYTES", "BYTE LIMIT", "FILES", "FILE LIMIT", "DIRECTORY ID")
 	for _, quota := range quotas {
 		results = append(results, quotaResult{
-			Path: string(quota.Path), Directory: quota.Directory, Limit: quota.Limit, Usage: quota.Usage, IsCounting: quota.IsCounting,
+			jsonPath: newJSONPath(string(quota.Path)), Directory: quota.Directory, Limit: quota.Limit, Usage: quota.Usage, IsCounting: quota.IsCounting,
 		})
 		usedBytes := humanize.IBytes(quota.Usage.Bytes)
 		if quota.IsCounting {

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"path"
 	"time"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -22,15 +21,13 @@ const defaultRetention = 7 * 24 * time.Hour
 
 // retentionReport is an admin.Retention whose path prints as text.
 type retentionReport struct {
-	Path        string `json:"path"`
-	RetentionMS int64  `json:"retention_ms"`
+	jsonPath
+	RetentionMS int64 `json:"retention_ms"`
 }
 
 // trashReport is one entry in the output of trash list.
 type trashReport struct {
-	Path string `json:"path"`
-	// RawPath is as in fileReport.
-	RawPath      []byte    `json:"path_base64,omitempty"`
+	jsonPath
 	IsDirectory  bool      `json:"directory"`
 	Size         uint64    `json:"size"`
 	UID          uint32    `json:"uid"`
@@ -55,7 +52,7 @@ func newTrashCommand(global *globalFlags) *cobra.Command {
 			var rows table
 			rows.addRow("PATH", "RETENTION")
 			for _, retention := range retentions {
-				reports = append(reports, retentionReport{string(retention.Path), retention.Duration.Milliseconds()})
+				reports = append(reports, retentionReport{newJSONPath(string(retention.Path)), retention.Duration.Milliseconds()})
 				rows.addRow(string(retention.Path), formatRetention(retention.Duration))
 			}
 			return global.printResult(command, reports, rows.print)
@@ -101,7 +98,7 @@ When space runs short, the oldest files leave the trash early.`,
 			if err := operator.SetRetention(command.Context(), admin.Retention{Path: []byte(directory), Duration: retention}); err != nil {
 				return err
 			}
-			return global.printLine(command, retentionReport{directory, retention.Milliseconds()},
+			return global.printLine(command, retentionReport{newJSONPath(directory), retention.Milliseconds()},
 				"Files deleted below %s stay in the trash for %s.", directory, formatRetention(retention))
 		}),
 	}
@@ -119,7 +116,7 @@ func newDisableTrashCommand(global *globalFlags) *cobra.Command {
 			if err := operator.SetRetention(command.Context(), admin.Retention{Path: []byte(directory)}); err != nil {
 				return err
 			}
-			return global.printLine(command, retentionReport{Path: directory}, "%s has no retention of its own.", directory)
+			return global.printLine(command, retentionReport{jsonPath: newJSONPath(directory)}, "%s has no retention of its own.", directory)
 		}),
 	}
 }
@@ -167,11 +164,8 @@ func printTrashJSON(output io.Writer, entries iter.Seq2[admin.TrashEntry, error]
 			return err
 		}
 		report := trashReport{
-			Path: string(entry.Path), IsDirectory: entry.IsDirectory, Size: entry.Size, UID: entry.UID, DeleterUID: entry.DeleterUID,
+			jsonPath: newJSONPath(string(entry.Path)), IsDirectory: entry.IsDirectory, Size: entry.Size, UID: entry.UID, DeleterUID: entry.DeleterUID,
 			DeletionTime: time.Unix(0, entry.DeletionTime), ExpiryTime: time.Unix(0, entry.ExpiryTime),
-		}
-		if !utf8.Valid(entry.Path) {
-			report.RawPath = entry.Path
 		}
 		fmt.Fprint(output, separator)
 		separator = ","

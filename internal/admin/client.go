@@ -132,18 +132,27 @@ func (c *Client) callWithRetries(ctx context.Context, attempt func(address strin
 		return fmt.Errorf("ClientConfig.Addresses is empty: %w", ErrBadRequest)
 	}
 	// A member's own explanation says more than a failure to reach another.
-	var explanation error
+	var explanation, keyError error
+	otherKeyCount := 0
 	deadline := time.Now().Add(c.config.RetryTimeout)
 	index := int(c.memberIndex.Load())
 	for attemptCount := 1; ; attemptCount++ {
 		err := attempt(c.config.Addresses[index])
-		if !errors.Is(err, ErrUnavailable) {
+		if _, hasOtherKey := errors.AsType[*tls.CertificateVerificationError](err); hasOtherKey {
+			// One member may have missed a key rotation.
+			if otherKeyCount++; otherKeyCount == memberCount && attemptCount == memberCount {
+				return err
+			}
+			keyError = err
+		} else if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
 		if _, isRemote := errors.AsType[*remoteError](err); isRemote {
 			explanation = err
 		}
-		err = cmp.Or(explanation, err)
+		if err = cmp.Or(explanation, err); explanation == nil && keyError != nil {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, keyError)
+		}
 		index = (index + 1) % memberCount
 		c.memberIndex.Store(int32(index))
 		if ctx.Err() != nil || attemptCount >= memberCount && !time.Now().Before(deadline) {
@@ -199,7 +208,7 @@ func (c *Client) callMember(ctx context.Context, address, path string, body []by
 	return nil
 }
 
-// classifyTransportError wraps ErrUnavailable unless a retry cannot succeed.
+// classifyTransportError wraps ErrUnavailable unless a retry at address cannot succeed.
 func classifyTransportError(address string, err error) error {
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		err = urlError.Err

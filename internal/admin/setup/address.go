@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -12,18 +13,39 @@ import (
 const automaticHost = "auto"
 
 // ResolveListenAddress replaces the host "auto" with the local address from which
-// this host reaches mdsAddress. It sends no packet.
-func ResolveListenAddress(address, mdsAddress string) (string, error) {
+// this host reaches the first of mdsAddresses that has a route. It sends no packet.
+func ResolveListenAddress(address string, mdsAddresses []string) (string, error) {
 	host, port, _ := net.SplitHostPort(address)
 	if host != automaticHost {
 		return address, nil
 	}
-	route, err := net.Dial("udp", mdsAddress)
-	if err != nil {
-		return "", fmt.Errorf("resolve %s: %w", address, err)
+	var failures []error
+	for _, mdsAddress := range mdsAddresses {
+		route, err := net.Dial("udp", mdsAddress)
+		if err == nil {
+			return net.JoinHostPort(route.LocalAddr().(*net.UDPAddr).IP.String(), port), route.Close()
+		}
+		failures = append(failures, err)
 	}
-	defer route.Close()
-	return net.JoinHostPort(route.LocalAddr().(*net.UDPAddr).IP.String(), port), nil
+	return "", fmt.Errorf("resolve %s: %w", address, errors.Join(failures...))
+}
+
+// HasOverlappingPorts reports whether two listening addresses share a port if each takes portCount consecutive ones.
+func HasOverlappingPorts(first, second string, portCount int) bool {
+	firstHost, firstPort := parseListenAddress(first)
+	secondHost, secondPort := parseListenAddress(second)
+	sharesHost := firstHost == secondHost || firstHost == "" || secondHost == ""
+	return sharesHost && firstPort != 0 && secondPort != 0 && max(firstPort-secondPort, secondPort-firstPort) < portCount
+}
+
+// parseListenAddress returns an empty host for a wildcard, and port 0 for an invalid address.
+func parseListenAddress(address string) (host string, port int) {
+	host, portText, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsUnspecified() {
+		host = ""
+	}
+	port, _ = strconv.Atoi(portText)
+	return host, port
 }
 
 // IsLocalAddress reports whether the host of the HOST:PORT address is this host.

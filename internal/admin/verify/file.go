@@ -34,7 +34,7 @@ type mirrorCursor struct {
 	admin.MirrorHandle
 	// chunk holds the latest bytes read, and zeros after the end of the object.
 	chunk []byte
-	// length counts the bytes read so far. It is the object's length once isAtEnd is true.
+	// length is the end of the bytes read so far. It is the object's length once isAtEnd is true.
 	length  uint64
 	isAtEnd bool
 	err     error
@@ -72,6 +72,9 @@ func (v *Verifier) CheckFile(ctx context.Context, file object.FileID, visit func
 		}
 		if len(check.cursors) > 0 && check.compareChunks(offset) && visit != nil && offset < set.Size {
 			visit(offset, check.cursors[0].chunk[:min(chunkSize, set.Size-offset)])
+		}
+		if visit == nil {
+			offset += check.measureCommonHole(ctx, offset+chunkSize)
 		}
 	}
 	if visit != nil && offset < set.Size && (len(check.cursors) > 0 || len(set.Mirrors) == 0) {
@@ -147,9 +150,32 @@ func (c *fileCheck) readChunk(ctx context.Context, cursor *mirrorCursor, offset 
 		}
 	}
 	clear(cursor.chunk[count:])
-	cursor.length += uint64(count)
+	if !cursor.isAtEnd {
+		cursor.length = offset + uint64(count)
+	}
 	cursor.isAtEnd = count < len(cursor.chunk)
 	return nil
+}
+
+// measureCommonHole returns the number of bytes from offset that no mirror stores. It asks only after a chunk of zeros.
+func (c *fileCheck) measureCommonHole(ctx context.Context, offset uint64) uint64 {
+	end := object.MaxLength
+	for _, cursor := range c.cursors {
+		if cursor.isAtEnd {
+			continue
+		}
+		if slices.ContainsFunc(cursor.chunk, func(value byte) bool { return value != 0 }) {
+			return 0
+		}
+		mirrors := []mirrorio.Mirror{{Address: cursor.NFSAddress, Handle: cursor.Handle}}
+		dataOffset, isAnswered := c.verifier.reader.SeekContent(ctx, mirrors, offset, false)
+		// Without further data, only a read finds the length of the object.
+		if !isAnswered || dataOffset == object.MaxLength {
+			return 0
+		}
+		end = min(end, max(dataOffset, offset))
+	}
+	return (end - offset) / object.BlockSize * object.BlockSize
 }
 
 // renewHandle reports whether it got a different handle for the cursor's

@@ -54,6 +54,10 @@ func (c *fakeCluster) ReadMirror(_ context.Context, mirror mirrorio.Mirror, offs
 	return copy(buffer, content[min(offset, uint64(len(content))):]), nil
 }
 
+func (c *fakeCluster) SeekContent(context.Context, []mirrorio.Mirror, uint64, bool) (uint64, bool) {
+	return 0, false
+}
+
 func (c *fakeCluster) Close() {}
 
 // checkFile also returns the concatenation of the visited chunks.

@@ -28,6 +28,7 @@ type MirrorLocator interface {
 // mirrorReader is the part of mirrorio.Pool that a Verifier uses.
 type mirrorReader interface {
 	ReadMirror(ctx context.Context, mirror mirrorio.Mirror, offset uint64, buffer []byte) (int, error)
+	SeekContent(ctx context.Context, mirrors []mirrorio.Mirror, offset uint64, seeksHole bool) (uint64, bool)
 	Close()
 }
 

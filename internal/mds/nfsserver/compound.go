@@ -213,6 +213,8 @@ func (c *compound) executeSequence() {
 	}
 	c.connection.conn.MarkAuthenticated()
 	c.hasRequest, c.client = true, c.request.GetClient()
+	// The kernel checks the mode for a FUSE mount, with all groups.
+	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && c.sessions.IsLinuxClient(c.client)
 	c.beginUsage()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()
 	if !c.request.IsRetry {

@@ -92,7 +92,7 @@ func TestGroupsAfterTheSixteenthGrantAndDenyAccess(t *testing.T) {
 	granted := createGroupFile("granted", 0o640)
 	denied := createGroupFile("denied", 0o604)
 	public := createGroupFile("public", 0o644)
-	c := s.connect("client")
+	c := s.connect("Linux NFSv4.2 client")
 	for _, test := range []struct {
 		uid            uint32
 		groupCount     int

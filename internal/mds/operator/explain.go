@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -117,8 +118,10 @@ func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.M
 		file.ObserveServers()
 		inode, err := b.Namespace.GetInode(id)
 		set = admin.MirrorSet{Size: inode.Size, RequiredMirrorCount: file.MirrorCount, IsVerified: file.IsVerified()}
+		hasCompleteMirror := slices.ContainsFunc(file.Mirrors, func(mirror recovery.Mirror) bool { return mirror.IsComplete() })
 		for index, mirror := range file.ListObjects() {
-			if !mirror.IsComplete() {
+			// An empty set would describe a file that was never written.
+			if !mirror.IsComplete() && hasCompleteMirror {
 				continue
 			}
 			view, location := b.Registry.GetView(mirror.Store), file.Locate(&mirror)
@@ -126,7 +129,7 @@ func (b *Backend) GetMirrors(ctx context.Context, id object.FileID) (set admin.M
 				ServerName: view.Name, FailureDomain: view.FailureDomain, NFSAddress: view.NFSAddress,
 				Object: location.Object, IsExtra: index >= len(file.Mirrors),
 			}
-			if view.State == recovery.ServerUp {
+			if view.State == recovery.ServerUp && mirror.IsComplete() {
 				handle.Handle = b.Layouts.SignHandle(location, b.Registry.AllocateEpoch(), filehandle.AccessRead)
 			}
 			set.Mirrors = append(set.Mirrors, handle)

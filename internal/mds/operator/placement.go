@@ -27,6 +27,8 @@ func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
 		switch {
 		case err != nil:
 			return b.finishCall(ctx, err)
+		case !isEmpty && describeServer(view).State == admin.ServerDead:
+			return fmt.Errorf("%w: files still have mirrors on the dead data server %q; wait for their repair, and remove those that status lists as blocked", admin.ErrBadRequest, view.Name)
 		case !isEmpty:
 			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, view.Name)
 		}

@@ -170,8 +170,12 @@ func (s *Scheduler) hasRunnableRepairs() bool {
 // moveFile moves a mirror to the emptiest server that can take it. The target
 // never ends up with more excess than the source, so no move is undone.
 func (s *Scheduler) moveFile(entry *filestate.Entry, source *serverLoad, loads []*serverLoad) {
-	length := entry.File.Length
-	size := float64((length + object.BlockSize - 1) / object.BlockSize * object.BlockSize)
+	inode, err := s.Namespace.GetInode(entry.File.ID)
+	if err != nil {
+		return
+	}
+	// The loads count no holes.
+	length, size := min(entry.File.Length, inode.GetSpaceUsed()), float64(inode.GetSpaceUsed())
 	slices.SortFunc(loads, func(a, b *serverLoad) int { return cmp.Compare(a.excessBytes, b.excessBytes) })
 	for _, target := range loads {
 		if length == 0 || target.excessBytes >= 0 || target.excessBytes+size > source.excessBytes-size {

@@ -1,0 +1,12 @@
+# Sizes and counts were misread
+
+**Found by.** The second independent test of the operator's tools. That of quotas found the fraction.
+
+**Symptom.** `1,5TiB` meant 15 TiB, `--bytes 0.4` removed a limit, and `--files 0100` meant 64.
+
+**Cause.** The parsers drop commas, round down, and accept octal.
+
+**Fix.** A comma must separate thousands, only a zero may give 0, and the count is decimal.
+
+**Tests.** `operator/size-with-decimal-comma-is-misread` failed in 1 of 1 runs before the fix, and passed 1 of 1 with it.
+`TestSizeIsNeverMisread` has the other cases.
