@@ -109,7 +109,7 @@ stalled, and it found the new one 3.6 s after the truncating client did. We infe
 file wait for its grace period, and its 3 s reservation ran out. That timeout now starts at the end of the writer's grace period.
 Why 46 clients took 2 s to leave the deposed leader was not examined.
 
-## A repeated commit after two restarts (not fixed)
+## A repeated commit after two restarts ([fixed later](two-restarts-give-data-lost.md))
 
 In checker seed 11407 a connected appender got `ErrDataLost` 26 ms after a call had returned under a new grant. All servers had been
 killed twice within 1.5 s, and one data server returned late. Without truncates and overwrites, only the refused commit of a

@@ -27,10 +27,17 @@ type metadata struct {
 	revokedEpoch object.Epoch
 }
 
+type earlierRun struct {
+	boot     object.BootID
+	sequence uint64
+}
+
 type serverRecord struct {
-	boot          object.BootID
-	sequence      uint64
-	previousBoot  object.BootID
+	boot         object.BootID
+	sequence     uint64
+	previousBoot object.BootID
+	// earlierRuns has the runs before previousBoot, each with the sequence number up to which its writes have survived.
+	earlierRuns   [4]earlierRun
 	confirmedBoot object.BootID
 	bootSequence  uint64
 	rollbackEpoch object.Epoch

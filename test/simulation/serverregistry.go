@@ -35,7 +35,8 @@ func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 	view, record := m.servers[id-1], &m.state.servers[id-1]
 	return recovery.Server{
 		State: view.state, Boot: record.boot, PreviousBoot: record.previousBoot, ConfirmedBoot: record.confirmedBoot, RollbackEpoch: record.rollbackEpoch,
-		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining, FailureDomain: m.getStore(id).failureDomain,
+		IsConfirmationPending: hasSequenceWitnesses(record.previousBoot) && record.confirmedBoot == 0 && m.getStore(id).witnessedSequence <= record.bootSequence && view.state == recovery.ServerUp,
+		IsFull:                view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining, FailureDomain: m.getStore(id).failureDomain,
 	}
 }
 
@@ -109,6 +110,11 @@ func (m *metadataServer) probeStore(s *store) {
 				record.rollbackEpoch = m.AllocateEpoch()
 			}
 			record.sequence = s.bootSequence
+			copy(record.earlierRuns[1:], record.earlierRuns[:])
+			record.earlierRuns[0] = earlierRun{record.previousBoot, record.bootSequence}
+			for index := range record.earlierRuns {
+				record.earlierRuns[index].sequence = min(record.earlierRuns[index].sequence, s.bootSequence)
+			}
 			record.previousBoot = record.boot
 			record.confirmedBoot = 0
 			record.bootSequence = s.bootSequence
@@ -133,7 +139,8 @@ type receipt struct {
 func (m *metadataServer) recordReceipt(received receipt) (isConfirmed bool) {
 	record := &m.state.servers[received.Store-1]
 	if received.Boot != record.boot {
-		return received.Boot == record.previousBoot && received.sequence <= record.bootSequence
+		return received.Boot == record.previousBoot && received.sequence <= record.bootSequence ||
+			slices.ContainsFunc(record.earlierRuns[:], func(run earlierRun) bool { return run.boot == received.Boot && received.sequence <= run.sequence })
 	}
 	record.sequence = max(record.sequence, received.sequence)
 	return true

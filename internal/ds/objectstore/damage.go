@@ -107,7 +107,7 @@ func (o *lockedObject) markDamaged(failures []blockFailure) (isRestored bool, er
 		case pointer.isStored() && pointer.location == failure.location:
 			damaged := record{header: o.entry.header, damagedBlocks: span{failure.block, failure.block + 1}, isUnreadable: failure.isUnreadable}
 			_, err = o.commitRecord(damaged)
-			o.store.damagedSegments.Store(failure.location.getSegment(), nil)
+			o.store.addDamagedSegment(failure.location.getSegment())
 			markedCount++
 		case pointer.isUnreadable() && time.Since(startTime) < maxRetryDuration:
 			var isIntact bool

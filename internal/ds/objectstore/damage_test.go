@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -190,4 +191,20 @@ func TestQuotaThatRefusesTheReserveDoesNotStopTheStore(t *testing.T) {
 	store.space.setMeasurement(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}, store.space.getAllocatedBytes())
 	require.NoError(t, errors.Join(store.growReserve(), store.growReserve()))
 	require.EqualValues(t, 1, refusalCount.Load())
+}
+
+func TestCheckOfDamagedSegmentSurvivesRestart(t *testing.T) {
+	store, fileSystem, _ := openWithThreeWrites(t)
+	require.NoError(t, store.writeCheckpoint())
+	for _, block := range []uint64{0, 2} {
+		corruptBlock(t, fileSystem, store, getBlockLocation(t, store, objectA, block))
+	}
+	_, _, err := store.Read(objectA, readAccess, 0, make([]byte, blockSize))
+	require.ErrorIs(t, err, ErrDamaged)
+	store = reopenAfterCrash(t, fileSystem)
+	require.Eventually(t, func() bool {
+		markers, err := store.files.listFiles(damagedSegmentSuffix)
+		return err == nil && len(markers) == 0
+	}, time.Minute, time.Millisecond)
+	require.EqualValues(t, 2, getStatus(t, store, objectA).DamagedBlockCount)
 }

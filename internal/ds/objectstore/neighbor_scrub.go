@@ -2,8 +2,38 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 )
+
+// damagedSegmentSuffix names an empty file beside each segment whose check a restart must repeat.
+const damagedSegmentSuffix = ".damaged"
+
+// addDamagedSegment requests the check of segment. Its marker file is optional, because the disk may be full.
+func (s *Store) addDamagedSegment(segment segmentID) {
+	if _, isKnown := s.damagedSegments.LoadOrStore(segment, nil); isKnown {
+		return
+	}
+	marker, err := s.config.FileSystem.Create(s.files.getPath(segment)+damagedSegmentSuffix, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(marker.Close(), durabledir.Sync(s.config.FileSystem, s.files.directory))
+	}
+	if err != nil {
+		s.config.Logger.Warn("the check of a damaged segment will not survive a restart", "segment", segment, "error", err)
+	}
+}
+
+func (s *Store) loadDamagedSegments() error {
+	segments, err := s.files.listFiles(damagedSegmentSuffix)
+	for _, segment := range segments {
+		s.damagedSegments.Store(segment, nil)
+	}
+	return err
+}
 
 // runNeighborScrubs checks all live blocks of each segment in which damage is found,
 // until ctx ends. A fault rarely ends at the border of an object, and the regular
@@ -17,7 +47,11 @@ func (s *Store) runNeighborScrubs(ctx context.Context) {
 		}
 		for segment := range s.damagedSegments.Range {
 			s.damagedSegments.Delete(segment)
-			if err := s.scrubSegment(ctx, segment.(segmentID)); err != nil && ctx.Err() == nil {
+			err := s.scrubSegment(ctx, segment.(segmentID))
+			if _, isRequestedAgain := s.damagedSegments.Load(segment); err == nil && ctx.Err() == nil && !isRequestedAgain {
+				err = s.config.FileSystem.RemoveAll(s.files.getPath(segment.(segmentID)) + damagedSegmentSuffix)
+			}
+			if err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("scrub of a damaged segment failed", "segment", segment, "error", err)
 			}
 		}

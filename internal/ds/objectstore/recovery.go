@@ -83,7 +83,7 @@ func (s *Store) recoverState() error {
 			}
 		}
 	}
-	err = errors.Join(s.growReserve(), s.refreshDamagedObjects())
+	err = errors.Join(s.growReserve(), s.refreshDamagedObjects(), s.loadDamagedSegments())
 	s.damageCount.Add(uint64(len(*s.damagedObjects.Load())))
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -60,11 +61,15 @@ func (f *segmentFiles) getPath(segment segmentID) string {
 }
 
 // listSegments returns the segments that have a file, in order.
-func (f *segmentFiles) listSegments() ([]segmentID, error) {
+func (f *segmentFiles) listSegments() ([]segmentID, error) { return f.listFiles("") }
+
+// listFiles is listSegments for the files whose names end with suffix.
+func (f *segmentFiles) listFiles(suffix string) ([]segmentID, error) {
 	names, err := f.fileSystem.List(f.directory)
 	segments := make([]segmentID, 0, len(names))
 	for _, name := range names {
-		if number, err := strconv.ParseUint(name, 16, 64-segmentShift); err == nil {
+		digits, hasSuffix := strings.CutSuffix(name, suffix)
+		if number, err := strconv.ParseUint(digits, 16, 64-segmentShift); err == nil && hasSuffix {
 			segments = append(segments, segmentID(number))
 		}
 	}

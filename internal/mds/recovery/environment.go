@@ -33,6 +33,8 @@ type Server struct {
 	// ConfirmedBoot is the run before Boot, if its sequence witnesses have confirmed
 	// that Boot began with every write that it acknowledged to Linux hosts. Otherwise it is zero.
 	ConfirmedBoot object.BootID
+	// IsConfirmationPending means that those witnesses have not decided yet.
+	IsConfirmationPending bool
 	// RollbackEpoch is when the store was last found to have lost durable writes.
 	RollbackEpoch object.Epoch
 	IsFull        bool

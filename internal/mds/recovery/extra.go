@@ -13,7 +13,7 @@ import (
 // Invariants: Record.Extras is empty while Record.IsUnverified, so no extra mirror
 // outlives the content that it copies. A server holds at most one object among
 // Mirrors and Extras. An extra mirror never counts as redundancy, and its failure
-// is no evidence.
+// is no evidence. It becomes a regular mirror when none of those can serve as the source.
 
 // MaxExtraCount limits the extra mirrors of one file.
 const MaxExtraCount = 18
@@ -86,10 +86,30 @@ func canHoldExtra(server Server) bool {
 
 // dropFailedExtras replaces every check and repair of an extra mirror.
 func (f *File) dropFailedExtras() {
+	// The next write or failure would otherwise drop the only copy that may be left.
+	f.promoteExtraUnless(func(mirror *Mirror) bool {
+		state := f.getServer(mirror).State
+		return state == ServerUp || state == ServerConnecting
+	})
 	f.dropExtras(func(extra *Mirror) bool {
 		server := f.getServer(extra)
 		return !canHoldExtra(server) || server.Boot != extra.Boot
 	})
+}
+
+// promoteExtraUnless makes a complete extra mirror a regular one, unless
+// isUsable accepts a complete regular mirror. It reports whether it did.
+func (f *File) promoteExtraUnless(isUsable func(*Mirror) bool) bool {
+	index := slices.IndexFunc(f.Extras, func(extra Mirror) bool { return extra.IsComplete() && f.getServer(&extra).State == ServerUp })
+	if index < 0 || f.findMirror(func(mirror *Mirror) bool { return mirror.IsComplete() && isUsable(mirror) }) != nil {
+		return false
+	}
+	promoted := f.Extras[index]
+	f.Extras = slices.Delete(f.Extras, index, index+1)
+	f.Mirrors = append(f.Mirrors, promoted)
+	f.addEvidence(EvidenceMirrorCount, promoted.Store)
+	f.markChanged()
+	return true
 }
 
 func (f *File) findExtra(isMatch func(*Mirror) bool) *Mirror {

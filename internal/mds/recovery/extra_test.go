@@ -85,3 +85,33 @@ func TestCopyToExtraResumesAfterRepair(t *testing.T) {
 	f.requireCopy(object.CopyDifferences, storeA, storeC)
 	require.True(t, f.IsVerified())
 }
+
+func TestExtraIsTheSourceWhenNoRegularMirrorIsLeft(t *testing.T) {
+	for name, loseMirror := range map[string]func(*fixture, object.StoreID){
+		"dead": func(f *fixture, store object.StoreID) { f.setState(store, ServerDead) },
+		"damaged": func(f *fixture, store object.StoreID) {
+			f.statuses[store].DamagedBlockCount = 1
+			f.ReportDamage(store)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFileWithExtra(t)
+			loseMirror(f, storeA)
+			loseMirror(f, storeB)
+			action := f.planPastFences()
+			require.Equal(t, ActionCopy, action.Kind, "action %+v", action)
+			require.Equal(t, storeC, action.Copy.Source.Store)
+			f.runToEnd(true)
+			require.True(t, f.IsVerified())
+			require.Len(t, f.Mirrors, 2)
+		})
+	}
+}
+
+func TestTruncateKeepsTheOnlyReachableCopy(t *testing.T) {
+	f := newFileWithExtra(t)
+	f.setState(storeA, ServerDown)
+	f.setState(storeB, ServerDown)
+	f.truncateMirrors(f.size)
+	f.requireCopy(object.CopyDifferences, storeC, storeD)
+}

@@ -32,6 +32,9 @@ func (f *File) planRepair() Action {
 	}
 	f.dropTargetsOnFullServers()
 	if !f.round.hasSource {
+		if f.promoteExtraUnless(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() }) {
+			return f.planRepair()
+		}
 		f.adoptCandidate()
 		if action := f.establishSource(); !f.round.hasSource {
 			if action.Kind == ActionCopy && f.removeTailBeforeCopy(action.Copy) {

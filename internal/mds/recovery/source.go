@@ -25,9 +25,12 @@ func (f *File) establishSource() Action {
 			return action
 		}
 		// A complete mirror that could not supply a block ends before it, so the block was never saved.
-		if intact := slices.DeleteFunc(candidates, (*Mirror).isDamaged); len(intact) > 0 {
+		if intact := slices.DeleteFunc(slices.Clone(candidates), (*Mirror).isDamaged); len(intact) > 0 {
 			source = slices.MaxFunc(intact, f.compareSources)
 		}
+	}
+	if awaited := f.findUnconfirmedRival(source, candidates); awaited != nil {
+		return blockOnServer(awaited)
 	}
 	if source.IsSuspect {
 		if action, isNeeded := f.planRollbackCheck(source, f.hasComparableMirror(source)); isNeeded {
@@ -52,11 +55,14 @@ func (f *File) establishSource() Action {
 	return Action{}
 }
 
-// avoidSlowSource replaces a source on a slow or draining server with a mirror
-// that has the same content, if there is one. Copies from a slow disk time out,
+// avoidSlowSource replaces a source that is leaving, or on a slow or draining server, with a mirror
+// that has the same content, if there is one. The copy then reads a mirror that stays,
+// and reveals its damage before the other is dropped. Copies from a slow disk time out,
 // and the file's writer waits for them. See journal/runbook-trial.md.
 func (f *File) avoidSlowSource(source *Mirror) *Mirror {
-	isAvoided := func(mirror *Mirror) bool { return f.getServer(mirror).IsSlow || f.getServer(mirror).IsDraining }
+	isAvoided := func(mirror *Mirror) bool {
+		return mirror.IsLeaving || f.getServer(mirror).IsSlow || f.getServer(mirror).IsDraining
+	}
 	if !isAvoided(source) {
 		return source
 	}
@@ -78,8 +84,9 @@ func (f *File) compareSources(a, b *Mirror) int {
 		}
 		return -1
 	}
-	if a.IsSuspect && b.IsSuspect && compareWrites(a, b) != 0 {
-		return compareWrites(a, b)
+	// Unsaved writes can give an old disk the higher write count, so that decides only without a witness.
+	if order := cmp.Or(prefer(func(mirror *Mirror) bool { return !mirror.mayHideRollback() }), compareWrites(a, b)); a.IsSuspect && b.IsSuspect && order != 0 {
+		return order
 	}
 	return cmp.Or(
 		prefer(func(mirror *Mirror) bool { return !mirror.IsSuspect }),

@@ -16,6 +16,18 @@ func (m *Mirror) mayHideRollback() bool {
 	return m.IsSuspect && (m.HasUnwitnessedWrites || m.LinuxWriteBoot != 0 && m.LinuxWriteBoot != m.Boot)
 }
 
+// findUnconfirmedRival returns a candidate that differs from source, and whose pending confirmation would make it the better source.
+func (f *File) findUnconfirmedRival(source *Mirror, candidates []*Mirror) *Mirror {
+	for _, mirror := range candidates {
+		server := f.getServer(mirror)
+		isPending := server.IsConfirmationPending && mirror.LinuxWriteBoot == server.PreviousBoot && !mirror.HasUnwitnessedWrites
+		if isPending && mirror != source && source.mayHideRollback() && !mirror.round.status.HasSameContent(source.round.status) {
+			return mirror
+		}
+	}
+	return nil
+}
+
 // clearUnwitnessedWrites follows a fence that found all saved writes on m. Its sequence number covers them.
 func (m *Mirror) clearUnwitnessedWrites() {
 	m.HasUnwitnessedWrites = false

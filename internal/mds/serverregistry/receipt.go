@@ -1,8 +1,11 @@
 package serverregistry
 
 import (
+	"slices"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // RecordReceipt stores a sequence number that the run boot of store gave to a
@@ -21,7 +24,7 @@ func (r *Registry) RecordReceipt(store object.StoreID, boot object.BootID, seque
 	case s.loadReceiptSequence() != nil:
 		return false
 	case boot != record.Boot:
-		return boot == record.PreviousBoot && sequence <= record.BootSequence
+		return record.hasSurvived(boot, sequence)
 	case sequence > record.Sequence:
 		record.Sequence = sequence
 		r.config.Leader.SetCounter(s.receiptSequence, int64(sequence))
@@ -29,9 +32,44 @@ func (r *Registry) RecordReceipt(store object.StoreID, boot object.BootID, seque
 	return true
 }
 
+// maxEarlierRunCount bounds the restarts of a server between a write and the reply to its commit that cause no error.
+const maxEarlierRunCount = 16
+
+// earlierRun says that the writes of the run Boot up to Sequence have survived every later restart.
+type earlierRun struct {
+	Boot     object.BootID
+	Sequence uint64
+}
+
+// earlierRuns has the runs before serverRecord.PreviousBoot, the latest first. Unused entries have no Boot.
+type earlierRuns [maxEarlierRunCount]earlierRun
+
+// CodeXDR implements xdr.Value.
+func (runs *earlierRuns) CodeXDR(c *xdr.Codec) {
+	for index := range runs {
+		if xdr.Uint64(c, &runs[index].Boot); runs[index].Boot == 0 {
+			return
+		}
+		xdr.Uint64(c, &runs[index].Sequence)
+	}
+}
+
+// hasSurvived reports whether the current run has the write that the finished run boot acknowledged with sequence.
+func (r *serverRecord) hasSurvived(boot object.BootID, sequence uint64) bool {
+	coversWrite := func(run earlierRun) bool { return run.Boot == boot && sequence <= run.Sequence }
+	return coversWrite(earlierRun{r.PreviousBoot, r.BootSequence}) || slices.ContainsFunc(r.EarlierRuns[:], coversWrite)
+}
+
 // beginRun follows the rollback check of a new run. RecordReceipt now confirms the previous run's writes up
 // to bootSequence, so Sequence must cover them at once: the disk can be rolled back before the first probe.
 func (r *serverRecord) beginRun(boot object.BootID, bootSequence uint64) {
+	if r.PreviousBoot != 0 {
+		copy(r.EarlierRuns[1:], r.EarlierRuns[:])
+		r.EarlierRuns[0] = earlierRun{r.PreviousBoot, r.BootSequence}
+	}
+	for index := range r.EarlierRuns {
+		r.EarlierRuns[index].Sequence = min(r.EarlierRuns[index].Sequence, bootSequence)
+	}
 	r.PreviousBoot = r.Boot
 	r.IsPreviousBootConfirmed = false
 	r.Boot = boot

@@ -47,6 +47,26 @@ func TestRecordedSequenceCoversConfirmedReceiptBeforeFirstProbe(t *testing.T) {
 	require.EqualValues(t, 28, stored[0].Sequence)
 }
 
+func TestReceiptOfEarlierRunIsConfirmedUpToTheLowestLaterBootSequence(t *testing.T) {
+	registry := newRestartedRegistry(t, 1)
+	beginRun := func(boot object.BootID, bootSequence uint64) {
+		require.NoError(t, registry.findServer(0).updateRecordWithReceipts(func(record *serverRecord) { record.beginRun(boot, bootSequence) }))
+		stored, err := loadServerRecords(registry.config.Leader)
+		require.NoError(t, err)
+		require.Equal(t, registry.findServer(0).record, stored[0])
+	}
+	for boot := object.BootID(4); boot < 4+maxEarlierRunCount; boot++ {
+		beginRun(boot, 10*uint64(boot))
+	}
+	require.True(t, registry.RecordReceipt(0, 2, 10))
+	require.False(t, registry.RecordReceipt(0, 2, 11), "the next run has used that number again")
+	require.True(t, registry.RecordReceipt(0, 3, 40))
+	beginRun(100, 35)
+	beginRun(101, 500)
+	require.True(t, registry.RecordReceipt(0, 5, 35))
+	require.False(t, registry.RecordReceipt(0, 5, 36), "a rollback has lost that write")
+}
+
 // BenchmarkRecordReceipt includes the log and the database, with one log entry for 90 receipts.
 func BenchmarkRecordReceipt(b *testing.B) {
 	const serverCount = 90

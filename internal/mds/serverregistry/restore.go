@@ -54,7 +54,7 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.History, record.IsLagging = control.HistoryPosition{Term: term}, false
 	// The server may have had other runs and witnesses since the backup.
 	record.Witnesses = sequenceWitnesses{}
-	record.IsPreviousBootConfirmed = false
+	record.IsPreviousBootConfirmed, record.EarlierRuns = false, earlierRuns{}
 	// A restore adopts objects wherever it finds them.
 	record.NeedsDomainScan, record.OfflineDuration = true, 0
 	var batch metastore.Batch

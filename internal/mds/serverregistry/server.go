@@ -54,7 +54,8 @@ type serverRecord struct {
 	// History is the latest log position that the store is known to have persisted. See rollback.go.
 	History control.HistoryPosition
 	// IsLagging means that the log has advanced with other servers while this one was unreachable. See confirmation.go.
-	IsLagging bool
+	IsLagging   bool
+	EarlierRuns earlierRuns
 }
 
 // previousBootVersion is the first format version whose server records have a PreviousBoot.
@@ -91,6 +92,7 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Int64(c, &r.OfflineDuration)
 		r.History.CodeXDR(c)
 		xdr.Bool(c, &r.IsLagging)
+		r.EarlierRuns.CodeXDR(c)
 	} else {
 		r.NeedsDomainScan = true
 	}
@@ -217,6 +219,7 @@ func (s *server) publish() {
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk,
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
+	view.IsConfirmationPending = record.hasUncheckedRun()
 	if record.IsPreviousBootConfirmed {
 		view.ConfirmedBoot = record.PreviousBoot
 	}

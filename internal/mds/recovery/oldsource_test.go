@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// newFileWithOldDiskAhead returns a file of a Linux host after a power loss. The old disk of
+// storeA has two unsaved writes, and lacks the later one that only storeB has kept.
+func newFileWithOldDiskAhead(t *testing.T) *fixture {
+	f := newFixture(t, 2)
+	_, err := f.GrantWrite(Intent{Client: writer, SavesWithoutCommit: true}, nil)
+	require.NoError(t, err)
+	f.appendTo(storeA)
+	f.appendTo(storeA)
+	f.appendTo(storeB)
+	f.restartServer(storeA)
+	f.restartServer(storeB)
+	f.LoseClient(writer)
+	return f
+}
+
+func TestConfirmedMirrorOutranksHigherWriteCount(t *testing.T) {
+	f := newFileWithOldDiskAhead(t)
+	f.servers[storeB].IsConfirmationPending = true
+	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeB}, f.planPastFences().Blocker)
+	f.servers[storeB].IsConfirmationPending = false
+	f.confirmRestart(storeB)
+	f.requireCopy(object.CopyDifferences, storeB, storeA)
+}
+
+// Expected failure: see journal/old-disk-wins-by-write-count.md.
+func TestOldDiskIsNoSourceWithoutSequenceWitnesses(t *testing.T) {
+	action := newFileWithOldDiskAhead(t).planPastFences()
+	require.Equal(t, []any{ActionCopy, storeA}, []any{action.Kind, action.Copy.Source.Store}, "the known failure has changed; update the known issues")
+	t.Skip("known failure: the old disk overwrites the saved write")
+}
+
+func TestMoveReadsTheMirrorThatStays(t *testing.T) {
+	for leaving, staying := range map[object.StoreID]object.StoreID{storeA: storeB, storeB: storeA} {
+		f := newVerifiedFile(t, 2)
+		require.True(t, f.Relocate(leaving))
+		f.requireCopy(object.CopyDifferences, staying, storeC)
+	}
+}
