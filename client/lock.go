@@ -8,17 +8,12 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
-
-// lockPollInterval limits the wait for a notification, which a restart or a broken connection can lose.
-const lockPollInterval = 200 * time.Millisecond
 
 // lockOwner holds the locks of one owner on one file.
 type lockOwner struct {
@@ -32,30 +27,9 @@ type lockOwner struct {
 // lockState holds a file's locks. Requests that change them run one at a time.
 type lockState struct {
 	ownerByID map[uint64]*lockOwner
-	isBusy    bool
+	queue     lockQueue
 	// weaken, if not nil, applies the unlock or downgrade in progress to its owner's ranges.
 	weaken func()
-	// notificationCount counts the calls of notifyLock.
-	notificationCount atomic.Uint64
-}
-
-func (c *Client) notifyLock(handle nfs4.FileHandle) {
-	if s := c.files.find(Handle(handle)); s != nil {
-		s.mutex.Lock()
-		s.locks.notificationCount.Add(1)
-		s.advanceAndUnlock()
-	}
-}
-
-// awaitLockNotification waits until notificationCount exceeds previousCount, or for lockPollInterval.
-func (s *fileState) awaitLockNotification(ctx context.Context, previousCount uint64) error {
-	pollCtx, cancel := context.WithTimeout(ctx, lockPollInterval)
-	defer cancel()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	// The next request reports a closed client.
-	_ = s.waitUntil(pollCtx, func() bool { return s.locks.notificationCount.Load() > previousCount })
-	return ctx.Err()
 }
 
 // applyPendingRelease gives up what the request in progress may already have
@@ -138,16 +112,17 @@ func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) erro
 		}
 		return f.requestLock(lock, isBlocking)
 	}
+	call, endCall := f.state.beginLockCall(lock.Owner, false)
+	defer endCall()
 	for attempt := 0; ; attempt++ {
-		notificationCount := f.state.locks.notificationCount.Load()
-		err := f.changeLocks(ctx, lock, request, f.undoLock)
+		err := f.changeLocks(ctx, call, lock, request, f.undoLock)
 		// GRACE means that a conflicting lock may still be reclaimed.
 		isConflict := errors.Is(err, nfs4.ErrDenied) || errors.Is(err, nfs4.ErrGrace)
 		switch {
 		case errors.Is(err, nfs4.ErrDelay):
 			err = nfs4client.WaitBeforeRetry(ctx, attempt)
 		case isConflict && isBlocking:
-			err = f.state.awaitLockNotification(ctx, notificationCount)
+			err = call.awaitNotification(ctx)
 		default:
 			return translateError(err)
 		}
@@ -160,7 +135,9 @@ func (f *File) acquireLock(ctx context.Context, lock Lock, isBlocking bool) erro
 // Unlock saves the unsaved writes, and releases the owner's locks in the range.
 // It ignores lock.Type. If writes were discarded, it releases the locks and returns that error.
 func (f *File) Unlock(ctx context.Context, lock Lock) error {
-	return f.wrapError("unlock", translateError(f.changeLocks(ctx, lock, func(lock Lock) error {
+	call, endCall := f.state.beginLockCall(lock.Owner, true)
+	defer endCall()
+	return f.wrapError("unlock", translateError(f.changeLocks(ctx, call, lock, func(lock Lock) error {
 		writeErr := f.getLockedWriteError(lock)
 		return cmp.Or(f.requestUnlock(lock), writeErr)
 	}, nil)))
@@ -181,7 +158,7 @@ func (f *File) getLockedWriteError(lock Lock) error {
 // changeLocks runs request exclusively. Once begun, request completes even if ctx
 // ends, so that the client's record of its locks stays equal to the server's. If it
 // then succeeds, undo, which may be nil, receives the owner's earlier ranges.
-func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) error, undo func(Lock, rangelock.Set) error) error {
+func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, request func(Lock) error, undo func(Lock, rangelock.Set) error) error {
 	if lock.Offset == math.MaxUint64 {
 		return syscall.EINVAL
 	}
@@ -196,10 +173,9 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 			return err
 		}
 	}
-	if err := s.waitUntil(ctx, func() bool { return !s.locks.isBusy }); err != nil {
+	if err := s.awaitAdmission(ctx, call); err != nil {
 		return err
 	}
-	s.locks.isBusy = true
 	var earlier rangelock.Set
 	if owner := s.locks.ownerByID[lock.Owner]; owner != nil {
 		earlier = owner.ranges
@@ -216,7 +192,8 @@ func (f *File) changeLocks(ctx context.Context, lock Lock, request func(Lock) er
 			err = undo(lock, earlier)
 			s.mutex.Lock()
 		}
-		requestErr, isFinished, s.locks.isBusy = err, true, false
+		requestErr, isFinished = err, true
+		s.locks.queue.admitNext()
 	}()
 	if err := s.waitUntil(ctx, func() bool { return isFinished }); err != nil && !isFinished {
 		isAbandoned = true

@@ -39,7 +39,7 @@ func (s *Session) serveCallback(_ context.Context, request *rpc.Request) {
 			}
 		case *nfs4.CallbackNotifyLockArgs:
 			if s.config.NotifyLock != nil {
-				s.config.NotifyLock(args.FileHandle)
+				s.config.NotifyLock(args.FileHandle, args.Owner.Owner)
 			}
 		case *nfs4.CallbackLayoutRecallArgs:
 			if status = nfs4.ErrNotSupp; args.RecallType == nfs4.ReturnFile {

@@ -39,8 +39,8 @@ type Config struct {
 	// ExtendBatch may append batchExtensionOperations operations after those of submitted tasks, and
 	// those that the tasks have left of MaxTaskOperations. Its result, if not nil, receives the reply before the tasks.
 	ExtendBatch func(*Compound, []Task) (apply func(*Compound))
-	// NotifyLock reports that a lock of file, which was denied, may now be granted.
-	NotifyLock func(file nfs4.FileHandle)
+	// NotifyLock reports that a lock of owner on file, which was denied, may now be granted.
+	NotifyLock func(file nfs4.FileHandle, owner string)
 	// HasUnsavedWrites reports whether a missed recall could discard writes. It must not block.
 	HasUnsavedWrites func() bool
 }
