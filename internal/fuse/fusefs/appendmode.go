@@ -34,7 +34,7 @@ func (f *openFile) writeOrAppend(ctx context.Context, in *fuse.WriteIn, data []b
 		if !errors.Is(err, client.ErrNotAtEnd) {
 			return in.Offset, count, err
 		}
-		call := readWriteCall(in)
+		call := readSystemCall(in.Pid)
 		isAppend = call.isAppend(isAppend)
 		if isAppend && call.isSecondPart(in, len(data)) {
 			// After an error the kernel returns the count of the first part, so the caller sees the split.
@@ -56,10 +56,10 @@ type systemCall struct {
 	arguments [6]uint64
 }
 
-// readWriteCall returns the system call that sent in. That needs the right to trace the caller.
-func readWriteCall(in *fuse.WriteIn) systemCall {
-	line := readThreadFile(in.Pid, "syscall")
-	for start := time.Now(); line == "running\n" && time.Since(start) < blockTimeout; line = readThreadFile(in.Pid, "syscall") {
+// readSystemCall returns the system call that sent a thread's request. That needs the right to trace the thread.
+func readSystemCall(threadID uint32) systemCall {
+	line := readThreadFile(threadID, "syscall")
+	for start := time.Now(); line == "running\n" && time.Since(start) < blockTimeout; line = readThreadFile(threadID, "syscall") {
 		// time.Sleep would take a millisecond in an idle process. EINTR only shortens the interval.
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(blockPollInterval.Nanoseconds())), nil)
 	}

@@ -47,6 +47,7 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, 
 func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
+	fs.continueWalk(&in.InHeader, entryName{})
 	n := fs.nodes.get(in.NodeId)
 	isJustCreated := n.takeCreatorThread(in.Pid)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)

@@ -62,7 +62,11 @@ func (n *node) acceptsGrant(now kernelcache.Time, attributes *client.Attributes)
 	if known.Mode != attributes.Mode || known.Owner != (fuse.Owner{Uid: attributes.UID, Gid: attributes.GID}) {
 		n.permissionBackoffEnd = now + permissionBackoff
 	}
-	return now >= n.permissionBackoffEnd && !n.isOpen()
+	if now < n.permissionBackoffEnd || n.isOpen() {
+		return false
+	}
+	n.uncachedSince = time.Time{}
+	return true
 }
 
 // grantEntry returns its timeout.

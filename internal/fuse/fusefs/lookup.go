@@ -85,16 +85,25 @@ func (fs *fileSystem) toNodeStatus(header *fuse.InHeader, err error) fuse.Status
 func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	entry := entryName{header.NodeId, name}
 	knownID := fs.findDirectoryID(entry)
-	status := fs.lookupEntry(interrupted, header, name, out)
+	walk := fs.continueWalk(header, entry)
+	status := walk.refusal
+	if status.Ok() {
+		status = fs.lookupEntry(interrupted, header, walk, name, out)
+	}
 	fs.keepDirectoryAttached(header, entry, knownID, out.NodeId)
 	return status
 }
 
-func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, walk threadWalk, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	for attempt := 1; ; attempt++ {
-		err := fs.lookupAndPin(ctx, header, name, out)
+		err := fs.lookupAndPin(ctx, header, walk, name, out)
+		if refusal, isRefused := errors.AsType[refusedLookupError](err); isRefused {
+			return fuse.Status(refusal)
+		} else if err != nil {
+			fs.endWalk(header)
+		}
 		if !isReplacedError(err) || attempt == maxLookupAttemptCount {
 			return fs.toStatus(err)
 		}
@@ -111,7 +120,7 @@ func isReplacedError(err error) bool {
 
 // lookupAndPin looks name up. In a repeated walk it also keeps a regular file open
 // until the walk ends, and reads the target of a symbolic link.
-func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) error {
+func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, earlier threadWalk, name string, out *fuse.EntryOut) error {
 	parent := fs.getHandle(header.NodeId)
 	attributes, err := fs.client.Lookup(ctx, parent, name)
 	if err != nil {
@@ -128,10 +137,13 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 			target, err = fs.client.ReadlinkHandle(ctx, attributes.Handle)
 		}
 		// After any other error, as for an unreadable file, the lookup is still correct.
-		if isReplacedError(err) {
+		if isReplacedError(err) || errors.Is(err, syscall.ENOENT) {
 			return err
 		}
 		walk.lastNodeID.Store(attributes.FileID)
+	}
+	if err := fs.checkMovedEntry(ctx, header, earlier, entryName{header.NodeId, name}, &attributes); err != nil {
+		return err
 	}
 	if err := fs.prepareAttributes(ctx, &attributes); err != nil {
 		return err

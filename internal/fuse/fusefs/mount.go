@@ -67,6 +67,7 @@ type fileSystem struct {
 	repeatedWalkByThread sync.Map
 	// detachedIDByLookup holds the directory that the first LOOKUP of a threadLookup has detached.
 	detachedIDByLookup sync.Map
+	threadWalks        threadWalks
 }
 
 var _ fusedevice.Syncer = (*fileSystem)(nil)

@@ -14,6 +14,8 @@ const permissionMask = 0o7777
 // fillEntry gives the kernel one reference to the node with these attributes.
 func (fs *fileSystem) fillEntry(out *fuse.EntryOut, header *fuse.InHeader, name string, attributes *client.Attributes) *node {
 	n := fs.nodes.acquire(attributes)
+	// All callers outside the mount's PID namespace have the thread ID 0.
+	n.recordEntry(entryName{header.NodeId, name}, out.EntryTimeout() > 0 || header.Pid == 0)
 	if attributes.IsDir() {
 		fs.recordDirectoryName(n, entryName{header.NodeId, name}, header.Caller)
 	}
@@ -107,11 +109,14 @@ func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, old
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
+	fs.endWalk(&in.InHeader)
 	err := rename(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
 	if err == nil {
 		fs.kernelCache.recordRename(in, oldName, newName)
 	}
 	if directory := fs.nodes.get(fs.findDirectoryID(entryName{in.NodeId, oldName})); directory != nil && err == nil {
+		// The dentry keeps its timeout.
+		directory.recordEntry(entryName{in.Newdir, newName}, true)
 		fs.recordDirectoryName(directory, entryName{in.Newdir, newName}, in.Caller)
 	}
 	return fs.toDirectoryStatus(&in.InHeader, err)

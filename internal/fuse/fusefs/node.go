@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -30,11 +31,17 @@ type node struct {
 	// creatorThreadID is set from the reply to a CREATE until that thread's next GETATTR.
 	creatorThreadID atomic.Pointer[uint32]
 
-	// mutex guards attributes, which the kernel was last given, names and permissionBackoffEnd.
+	// isMovePending means that the kernel may still have a directory's dentry under an earlier parent.
+	isMovePending atomic.Bool
+
+	// mutex guards attributes and entry, which the kernel was last given, names and permissionBackoffEnd.
 	mutex                sync.Mutex
 	attributes           fuse.Attr
+	entry                givenEntry
 	names                directoryNames
 	permissionBackoffEnd kernelcache.Time
+	// uncachedSince, unless it is zero, is a time since which the kernel has had no valid attributes. mutex guards it.
+	uncachedSince time.Time
 
 	// opensMutex guards opens. It may be held when calling the client.
 	opensMutex sync.Mutex

@@ -104,22 +104,27 @@ func (fs *fileSystem) keepDirectoryAttached(header *fuse.InHeader, entry entryNa
 	}
 }
 
-// reattachDirectory acts for the user who last found the directory, because the server may
-// treat root as nobody. If that user cannot reach the new name, it acts for the mount.
 func (fs *fileSystem) reattachDirectory(id uint64) {
 	directory := fs.nodes.get(id)
 	if directory == nil {
 		return
 	}
+	err := fs.lookUpDirectory(directory)
+	// ESTALE means that the directory is really deleted.
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		fs.logger.Warn("getcwd fails in a directory until its present path is used", "directory", id, "error", err)
+	}
+}
+
+// lookUpDirectory acts for the user who last found the directory, because the server may
+// treat root as nobody. If that user cannot reach the new name, it acts for the mount.
+func (fs *fileSystem) lookUpDirectory(directory *node) error {
 	_, user := directory.getDirectoryName()
 	err := fs.lookUpPresentPath(directory, user)
 	if errors.Is(err, syscall.EACCES) {
 		err = fs.lookUpPresentPath(directory, fs.credentials.getContext(fuse.Caller{Owner: *fuse.CurrentOwner(), Pid: uint32(os.Getpid())}))
 	}
-	// ESTALE means that the directory is really deleted.
-	if err != nil && !errors.Is(err, syscall.ESTALE) {
-		fs.logger.Warn("getcwd fails in a directory until its present path is used", "directory", id, "error", err)
-	}
+	return err
 }
 
 func (fs *fileSystem) lookUpPresentPath(directory *node, user *callerContext) error {

@@ -1,0 +1,29 @@
+# One rename succeeded on several hosts
+
+**Found by** the independent check of recorded requests.
+
+**Symptom.** Hosts claim jobs with `rename("pending/JOB", "running/JOB")`. About 45% of the jobs were claimed more than once, without a fault.
+
+**Cause.** The kernel looks up the source and then the target. If another host's rename comes in between, both are one inode, and
+`vfs_rename` returns 0 without a request, as for two hard links. The source can also come from the kernel's cache.
+
+**Fix.** `fusefs/movedentry.go` answers the target's LOOKUP with `ENOENT`, so that the kernel sends the RENAME and the MDS decides.
+That is right only for a rename's target, which a LOOKUP does not state. The mount knows it by the absence of a permission check
+since the thread's previous LOOKUP, provided that the kernel has no cached attributes of the directory. Otherwise it answers `ESTALE`
+and suspends that caching, and the kernel repeats the call.
+
+**Failed attempts.**
+
+1. `ESTALE` alone, as the finder suggested. The kernel repeats a call only once, so a name that other hosts rename often gave
+   `ESTALE` to the program. `TestCheckerPassesThroughMounts` and `TestRacesBetweenHostsGiveOnlyLocalErrors` failed.
+2. `ESTALE` for every call but a list of common ones. It used up the one repetition of `setxattr`. The mount now reads the call's
+   number from `/proc`, and refuses only a rename or an unknown call.
+
+**What remains.** A repeated call is assumed to use no cached source until it sends its RENAME, fails, or 1 s has passed. Callers
+outside the mount's PID namespace share one thread ID, so concurrent ones can hide each other's lookups.
+
+**Cost.** Each LOOKUP and GETATTR updates a table under a mutex. A rename of a name that another host has just moved can be
+repeated, and its directory's attributes are not cached for 1 s.
+
+**Tests.** All six cases of `TestRenameOfOneNameSucceedsOnOneHost` fail at 573aadc. `TestHostsRotateOneLogInTurn` checks that no false
+error appears. `history/rename-succeeds-on-two-hosts` passed 3 runs of 3.
