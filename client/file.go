@@ -75,6 +75,21 @@ func (f *File) GetKnownSize() uint64 {
 	return f.state.getSize()
 }
 
+// GetRemoteChange returns the change attribute of the newest version, as far as the client has learned,
+// that may hold another client's change of the data. It sends no request.
+func (f *File) GetRemoteChange() uint64 {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.remoteChange
+}
+
+// HasDiscardedWrites reports whether writes of this client to the file may have been discarded since the open.
+func (f *File) HasDiscardedWrites() bool {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.getSaveError() != nil
+}
+
 // HasLostLock reports whether all I/O of the File fails with ErrLockLost.
 func (f *File) HasLostLock() bool {
 	f.state.mutex.Lock()

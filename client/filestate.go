@@ -31,6 +31,8 @@ type fileState struct {
 	// of the last report, and zero if the next read must ask again.
 	version     fileVersion
 	validatedAt time.Time
+	// remoteChange is the change attribute of the latest version in which another client may have changed the data.
+	remoteChange uint64
 	// wereAttributesRead means that an open or a stat has followed the latest commit.
 	wereAttributesRead bool
 	// dataGeneration increases whenever data that was read ahead may be out of date.
@@ -119,6 +121,9 @@ func (s *fileState) getSize() uint64 { return max(s.version.size, s.writes.log.G
 
 // applyOwnVersion records the version that resulted from this client's write.
 func (s *fileState) applyOwnVersion(version fileVersion) {
+	if l := &s.layouts; version.change > s.version.change && (l.write == nil || l.isReleasing || !l.write.isVersionKnown) {
+		s.remoteChange = version.change
+	}
 	if version.change >= s.version.change {
 		if version.size < s.version.size {
 			s.truncateCount++

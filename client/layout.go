@@ -51,6 +51,8 @@ type layout struct {
 	isResolved bool
 	// isSizeKnown means that the size was fetched after the grant, or equaled fileSize.
 	isSizeKnown bool
+	// isVersionKnown means that the version was fetched with the grant, so each later one results from this client's writes.
+	isVersionKnown bool
 	// hasDrainTimer means that the cancellation of ctx is scheduled.
 	hasDrainTimer bool
 	isEnded       bool
@@ -166,6 +168,7 @@ func (s *fileState) acceptLayout(args *nfs4.LayoutGetArgs, result *nfs4.LayoutGe
 		s.dropReadLayout()
 		l.write = granted
 		granted.isSizeKnown = isSizeKnown || granted.fileSize == s.version.size
+		granted.isVersionKnown = isSizeKnown
 		s.applySizeLimit(granted, args.Length)
 	case granted.isWritable && l.write != nil && granted.epochs.Grant == l.write.epochs.Grant:
 		s.applySizeLimit(granted, args.Length)

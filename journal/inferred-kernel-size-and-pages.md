@@ -6,7 +6,7 @@ of file, `SEEK_END` under a lock gave an old size, locked or synced stores were 
 **Cause.** The mount took the size in its last reply for the kernel's, although the kernel ignores a reply that overlaps a write, a notification or
 another reply. It corrected the size by storing the file's last byte, which could undo a store, and it assumed that a cached write's page stays current.
 
-**Fix.** [docs/page-cache.md](../docs/page-cache.md) has the design. Descriptors bypass the page cache from Linux 6.6. Mappings, `SEEK_END` and older kernels
+**Fix.** [docs/page-cache.md](../docs/page-cache.md) has the design. Writers bypass the page cache from Linux 6.6. Readers, mappings, `SEEK_END` and older kernels
 need the size and pages all the same, so the size now grows only by a notification without data, between two drops of the old last page. That replaced
 `raiseKernelSize`, `publishExtension`, `dropOverwrittenPages` and `isKernelSizeUnknown`. A direct read at the end of a file now fetches the size, as the kernel's GETATTR did.
 
@@ -24,3 +24,10 @@ with 1,500 calls for each process, but passed seed 1 with 400.
 
 **Wrong guess.** The first version took a cached write that ends at a page boundary to hold no page lock. One that begins inside that page does,
 and the test deadlocked on 6.1.
+
+**Built and withdrawn: direct reads for `O_RDONLY` too** (874cf11). All scripts passed, but it caused two new bugs. An AIO read returned 0 at the kernel's old size.
+A read into a shared mapping lost 13 of 600 blocks beside a process that opened the output, because the open dropped the page that the read had pinned.
+`O_RDWR` inputs, which stay direct, lost 11. An open now drops pages only for another client's change, and `client/read-into-mapping-is-lost` passes for both.
+
+**Still open.** A direct read into a mapping is lost if an unlock, a write or another host's change drops that page meanwhile: the pin precedes the request, and no reply
+makes the kernel repeat it. An `O_RDONLY` descriptor reads another host's overwrite without a lock only after the next open, `stat` or poll.

@@ -28,12 +28,11 @@ type openFile struct {
 	openerThreadID uint32
 	// isFlushExpected means that a descriptor is known to be open, whose close will save the file.
 	isFlushExpected atomic.Bool
+	hasWritten      atomic.Bool
 	// writeBackErr is the first failure of a write-back of the node during this open.
 	writeBackErr atomic.Pointer[error]
+	sizePoll     sizePoll
 }
-
-// executionFlag is __FMODE_EXEC, which marks the open of execve(2).
-const executionFlag = 0x20
 
 func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, openerThreadID uint32) *openFile {
 	access := flags & syscall.O_ACCMODE
@@ -47,20 +46,19 @@ func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, open
 	}
 }
 
-// bypassesCache is true for every descriptor if the kernel can still share its mappings, which Linux 6.6 introduced.
-// An older kernel caches, except for appends, whose offset only the client knows, and for a reader beside another
-// host's updates, which would mix old pages with new ones.
+// bypassesCache is true for a writer, whose data the kernel would put into its pages before the client has accepted them,
+// and for a reader beside another host's updates. Linux before 6.6 could not share the mappings of such a descriptor,
+// so there O_RDWR is cached, unless only the client knows the offsets.
+//
+// Other readers are cached, because a direct read has faults of its own; see docs/page-cache.md.
 func (fs *fileSystem) bypassesCache(file *client.File, flags uint32) bool {
-	switch access := flags & syscall.O_ACCMODE; {
-	case flags&executionFlag != 0:
-		// A program is only mapped, and a private mapping of a direct open drops the pages of all its processes.
-		return false
-	case access == syscall.O_WRONLY || fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
-		return true
-	case access == syscall.O_RDWR:
-		return flags&syscall.O_APPEND != 0
-	default:
+	switch flags & syscall.O_ACCMODE {
+	case syscall.O_RDONLY:
 		return file.IsUpdatedRemotely()
+	case syscall.O_RDWR:
+		return flags&syscall.O_APPEND != 0 || fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	default:
+		return true
 	}
 }
 
@@ -74,6 +72,11 @@ func (f *openFile) addToNode() {
 }
 
 func (f *openFile) removeFromNode() {
+	f.sizePoll.stop()
+	if f.hasWritten.Load() {
+		// If its writes are discarded, no change attribute will show it.
+		f.node.isStale.Store(true)
+	}
 	f.node.opensMutex.Lock()
 	f.node.opens = slices.DeleteFunc(f.node.opens, func(open *openFile) bool { return open == f })
 	f.node.opensMutex.Unlock()
@@ -128,8 +131,8 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	return fs.toStatus(fs.finishOpen(ctx, fs.newOpenFile(n, file, in.Flags, in.Pid), out))
 }
 
-// openNode opens again after the close queue of another host has emptied, if the lack of
-// read-ahead would slow many reads or, before Linux 6.6, a shared mapping would be ruled out.
+// openNode opens again after the close queue of another host has emptied, if bypassing the
+// page cache would slow many reads or, before Linux 6.6, rule out a shared mapping.
 func (fs *fileSystem) openNode(ctx context.Context, n *node, flags int) (*client.File, error) {
 	file, err := fs.openAndTruncate(ctx, n, flags)
 	if err != nil || !file.IsUpdatedRemotely() {
@@ -158,6 +161,7 @@ func (fs *fileSystem) openAndTruncate(ctx context.Context, n *node, flags int) (
 		return nil, err
 	}
 	n.recordTruncate(0)
+	n.isStale.Store(true)
 	n.pages.markOutdated(newOpenRange(0))
 	return file, nil
 }
@@ -206,6 +210,9 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	if !open.isWritable && !open.node.wasFetched.Swap(true) {
 		open.file.PrefetchSmallFile()
 	}
+	if !open.isWritable {
+		fs.startSizePoll(open)
+	}
 	open.isFlushExpected.Store(true)
 	out.Fh, out.OpenFlags = fs.registerOpen(open), fuse.FOPEN_KEEP_CACHE
 	if open.isDirect {
@@ -223,14 +230,17 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 		requested := newByteRange(in.Offset, int(in.Size))
 		open.node.wasFetched.Store(true)
-		minSize := open.node.pages.beginFill(requested)
+		minSize := open.node.pages.beginFill(requested, open.file.GetRemoteChange())
 		defer func() { open.node.pages.endFill(requested, filledCount, minSize) }()
 	}
 	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fs.toStatus(err)
 	}
-	filledCount = count
+	if filledCount = count; count < int(in.Size) {
+		// Few writers follow their file, so they start the poll only at its end.
+		fs.startSizePoll(open)
+	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
 

@@ -42,22 +42,25 @@ func (fs *fileSystem) revalidate(ctx context.Context, n *node, change uint64) er
 	if err := acquireSemaphore(ctx, n.revalidationLock); err != nil {
 		return err
 	}
-	isStale := n.isStale.Swap(false) || change > n.cachedChange
+	isChanged := change > n.cachedChange
 	n.cachedChange = max(n.cachedChange, change)
-	if sizes, _ := n.observeSize(); !isStale && sizes.observed <= sizes.valid {
+	isStale := n.takeStaleness()
+	if sizes, _ := n.observeSize(); !isChanged && !isStale && sizes.observed <= sizes.valid {
 		n.revalidationLock.Release(1)
 		return nil
 	}
 	// A page can stay locked throughout an outage, and no signal ends a notification's wait for it.
-	err := runUntilDone(ctx, func() error {
+	err := runUntilDone(ctx, func() (err error) {
 		defer n.revalidationLock.Release(1)
-		var stale byteRange
 		if isStale {
-			stale = newOpenRange(0)
+			err = fs.dropPages(n, newOpenRange(0))
+		} else {
+			err = fs.voidReplies(n)
+		}
+		if isStale || isChanged {
 			n.wasFetched.Store(false)
 		}
-		err := fs.refreshPages(n, stale)
-		if err != nil {
+		if err = errors.Join(err, fs.publishSize(n)); err != nil {
 			n.isStale.Store(true)
 		}
 		return err
@@ -65,15 +68,32 @@ func (fs *fileSystem) revalidate(ctx context.Context, n *node, change uint64) er
 	return cmp.Or(err, n.saveDroppedPages(ctx))
 }
 
-// refreshPages drops the pages of stale, and raises the kernel's size to the client's.
-func (fs *fileSystem) refreshPages(n *node, stale byteRange) error {
+// takeStaleness reports whether the caller must drop all pages. This host's own writes are no reason, because
+// a drop would lose the data of a direct read into a mapping of the file.
+func (n *node) takeStaleness() bool {
+	isStale := n.isStale.Swap(false)
+	n.opensMutex.Lock()
+	defer n.opensMutex.Unlock()
+	for _, open := range n.opens {
+		isStale = isStale || open.hasWritten.Load() && open.file.HasDiscardedWrites()
+	}
+	return len(n.opens) > 0 && n.pages.adoptRemoteChange(n.opens[0].file.GetRemoteChange()) || isStale
+}
+
+// publishSize raises the kernel's size to the client's.
+func (fs *fileSystem) publishSize(n *node) error {
 	sizes, _ := n.observeSize()
-	if err := fs.dropPages(n, stale); err != nil || sizes.observed <= sizes.valid {
+	if sizes.observed <= sizes.valid {
+		return nil
+	}
+	dropPadding := func() (err error) {
+		for _, padding := range n.pages.listPadding(byteRange{sizes.valid, sizes.observed}) {
+			err = errors.Join(err, fs.dropPages(n, padding))
+		}
 		return err
 	}
-	// The first drop keeps the new size from exposing padding, and voids every reply with an older size.
-	padded := newOpenRange(sizes.valid)
-	if err := fs.dropPages(n, padded); err != nil {
+	// After this, the new size exposes no padding, and no reply can restore an older size.
+	if err := errors.Join(fs.voidReplies(n), dropPadding()); err != nil {
 		return err
 	}
 	if err := translateNotificationError(n, fs.connection.RaiseSize(n.id, sizes.observed)); err != nil {
@@ -81,25 +101,28 @@ func (fs *fileSystem) refreshPages(n *node, stale byteRange) error {
 	}
 	n.pages.raiseMinSize(sizes, sizes.observed)
 	// A page that was filled in between has been beyond the kernel's size.
-	if n.pages.hasPages() {
-		if err := fs.dropPages(n, padded); err != nil {
-			return err
-		}
+	if err := dropPadding(); err != nil {
+		return err
 	}
 	n.pages.raiseValidSize(sizes)
 	return nil
 }
 
-// dropPages makes the kernel write back and drop the pages that r overlaps, mapped or not, and ignore the attributes
-// in the replies to earlier requests. The kernel locks each page, so the handler of a READ must not call it. Nor must
-// that of a truncate, during which the kernel sends no write-back.
+// voidReplies makes the kernel ignore the attributes in the replies to earlier requests.
+func (fs *fileSystem) voidReplies(n *node) error {
+	return translateNotificationError(n, fs.connection.InvalidateAttributes(n.id))
+}
+
+// dropPages makes the kernel write back and drop the pages that r overlaps, mapped or not. It includes voidReplies.
+// The kernel locks each page, so the handler of a READ must not call it. Nor must that of a truncate,
+// during which the kernel sends no write-back.
 func (fs *fileSystem) dropPages(n *node, r byteRange) error {
 	if r.start >= r.end {
 		return nil
 	}
 	if !n.pages.hasPages() {
 		// A fill that has not begun will read the present data.
-		return translateNotificationError(n, fs.connection.InvalidateAttributes(n.id))
+		return fs.voidReplies(n)
 	}
 	defer n.pages.beginDrop(r)()
 	return translateNotificationError(n, fs.connection.InvalidateInode(n.id, int64(r.start), int64(r.end-r.start)))

@@ -26,6 +26,8 @@ type pageContents struct {
 	sizes sizeBounds
 	// wasCached is false as long as the kernel has never had data of the file in a page.
 	wasCached bool
+	// remoteChange is a result of File.GetRemoteChange that precedes the fill of every page.
+	remoteChange uint64
 	// outdated holds the bytes that a write has changed since their page's last fill. The
 	// page is dropped before that write returns, so a later store must first fill it again.
 	outdated byteRangeSet
@@ -64,11 +66,13 @@ func (p *pageContents) markOutdated(r byteRange) {
 // beginFill precedes the read of the requested pages, because a write during the read
 // outdates them again. The kernel asks only after the write-back of their previous copies.
 // It returns the argument for endFill.
-func (p *pageContents) beginFill(requested byteRange) (minSize uint64) {
+func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minSize uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	pages := requested.expandToPages()
-	p.wasCached = true
+	if !p.wasCached {
+		p.wasCached, p.remoteChange = true, remoteChange
+	}
 	p.fillCount++
 	p.filled.addRange(pages)
 	p.outdated.removeRange(pages)
@@ -88,6 +92,22 @@ func (p *pageContents) endFill(requested byteRange, count int, minSizeAtBegin ui
 	if end := requested.start + uint64(count); count >= 0 && end < min(requested.end, minSizeAtBegin) {
 		p.recordShrink(end)
 	}
+}
+
+// adoptRemoteChange reports whether the caller must drop all pages, because they can be older than remoteChange.
+func (p *pageContents) adoptRemoteChange(remoteChange uint64) (isStale bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isStale = p.wasCached && remoteChange > p.remoteChange
+	p.remoteChange = max(p.remoteChange, remoteChange)
+	return isStale
+}
+
+// listPadding returns the parts of r that can be padding.
+func (p *pageContents) listPadding(r byteRange) []byteRange {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.padding.listOverlaps(r)
 }
 
 func (p *pageContents) isFilling() bool {
@@ -166,7 +186,8 @@ func (p *pageContents) selectStoredRanges(offset uint64, data []byte) (stored []
 func (n *node) releaseOutdatedRanges() {
 	n.pages.mutex.Lock()
 	defer n.pages.mutex.Unlock()
-	if n.readerCount.Load() == 0 {
+	if n.readerCount.Load() == 0 && n.pages.outdated.startByEnd.Len() > 0 {
+		n.isStale.Store(true)
 		n.pages.outdated.startByEnd.Clear()
 	}
 }

@@ -19,7 +19,7 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 		return fs.toStatus(err)
 	}
 	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
-	err := runUntilDone(ctx, func() error { return fs.refreshPages(open.node, byteRange{}) })
+	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node) })
 	return fs.toStatus(cmp.Or(err, open.node.saveDroppedPages(ctx)))
 }
 

@@ -30,10 +30,7 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	case !bypassesPageCache(in):
 		err = errors.Join(err, fs.dropCopiedPages(n, newByteRange(in.Offset, len(data)), written, outdated))
 	case count > 0:
-		n.recordExtension(in.Offset + uint64(count))
-		if n.readerCount.Load() > 0 {
-			err = errors.Join(err, fs.refreshPages(n, outdated))
-		}
+		err = errors.Join(err, fs.dropPages(n, outdated), fs.publishExtension(n, in.Offset+uint64(count)))
 	}
 	if err == nil {
 		err = n.saveDroppedPages(ctx)
@@ -49,21 +46,20 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 // fcntl can change. The kernel names a lock owner only in those writes.
 func bypassesPageCache(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 }
 
-// recordExtension precedes a reply after which the kernel raises its size to end, and voids older replies.
-// With a reader, refreshPages does that earlier.
-func (n *node) recordExtension(end uint64) {
-	if sizes, _ := n.observeSize(); n.readerCount.Load() == 0 {
-		n.pages.raiseMinSize(sizes, end)
+// publishExtension precedes a reply after which the kernel raises its size to end, and voids older replies.
+// That suffices unless a reader can use the last page in between.
+func (fs *fileSystem) publishExtension(n *node, end uint64) error {
+	if n.readerCount.Load() > 0 {
+		return fs.publishSize(n)
 	}
+	sizes, _ := n.observeSize()
+	n.pages.raiseMinSize(sizes, end)
+	return nil
 }
 
 func (n *node) lockWrites(ctx context.Context) error { return acquireSemaphore(ctx, n.writeLock) }
 
-func (n *node) unlockWrites() {
-	// If the write is later discarded, the change attribute will not show it.
-	n.isStale.Store(true)
-	n.writeLock.Release(1)
-}
+func (n *node) unlockWrites() { n.writeLock.Release(1) }
 
 // writeData passes the data of a system call to the client. outdated covers the bytes in which a page can now
 // differ from the file: those that were written, and those into which the kernel has copied data, refused or not.
@@ -84,16 +80,20 @@ func (fs *fileSystem) writeData(ctx context.Context, open *openFile, in *fuse.Wr
 		return byteRange{}, outdated, err
 	}
 	defer n.unlockWrites()
+	open.hasWritten.Store(true)
 	offset, count, err := open.writeOrAppend(ctx, in, data)
 	if count > 0 {
 		written = newByteRange(offset, count)
 		n.lastWriteEnd = written.end
 		outdated = outdated.extendTo(written)
 	}
-	// Without a reader, the next open drops the pages.
-	if n.isStale.Store(true); n.readerCount.Load() > 0 {
-		n.pages.markOutdated(outdated)
+	if n.readerCount.Load() == 0 {
+		// The next open drops the pages, unless it has already passed that step.
+		if n.isStale.Store(true); n.readerCount.Load() == 0 {
+			return written, byteRange{}, err
+		}
 	}
+	n.pages.markOutdated(outdated)
 	return written, outdated, err
 }
 
@@ -141,6 +141,7 @@ func (fs *fileSystem) writeDirtyPages(open *openFile, offset uint64, data []byte
 	n := open.node
 	if err := open.writeStoredRanges(offset, data); err != nil {
 		fs.logger.Warn("discarding stores through a mapping", "file", n.id, "error", err)
+		n.isStale.Store(true)
 		for _, other := range n.listOpens() {
 			other.writeBackErr.CompareAndSwap(nil, &err)
 		}
@@ -168,6 +169,7 @@ func (f *openFile) writeStoredRanges(offset uint64, data []byte) error {
 		return err
 	}
 	defer f.node.unlockWrites()
+	f.hasWritten.Store(true)
 	// The kernel names the open of the newest mapping, but the stores can be those of an open that has lost its lock.
 	for _, other := range f.node.listOpens() {
 		if other.canDirtyPages() && other.file.HasLostLock() {
