@@ -34,6 +34,12 @@ func wrapLinkError(operation, oldName, newName string, err error) error {
 	return &os.LinkError{Op: operation, Old: oldName, New: newName, Err: err}
 }
 
+// refuseDirectoryName returns the error of a call that cannot act on a directory, for a name that requires one.
+func (c *Client) refuseDirectoryName(ctx context.Context, name string, directoryErr error) error {
+	_, err := c.resolve(ctx, name)
+	return cmp.Or(err, directoryErr)
+}
+
 // Open opens a regular file for reading.
 func (c *Client) Open(ctx context.Context, name string) (*File, error) {
 	return c.OpenFile(ctx, name, os.O_RDONLY, 0)
@@ -49,6 +55,9 @@ func (c *Client) Create(ctx context.Context, name string) (*File, error) {
 func (c *Client) OpenFile(ctx context.Context, name string, flag int, perm fs.FileMode) (*File, error) {
 	current := name
 	for range maxSymlinkCount {
+		if requiresDirectory(current) {
+			return nil, wrapPathError("open", name, c.refuseDirectoryName(ctx, current, syscall.EISDIR))
+		}
 		var file *File
 		err := c.runInParent(ctx, current, func(parent location, leaf string) (err error) {
 			file, err = c.open(ctx, openRequest{target: parent, leaf: leaf, name: name, flag: flag, mode: toPermissionBits(perm)})
@@ -165,20 +174,26 @@ func (c *Client) MkdirAll(ctx context.Context, name string, perm fs.FileMode) er
 
 // Remove removes a file or an empty directory. Use Unlink or Rmdir to remove only one of them.
 func (c *Client) Remove(ctx context.Context, name string) error {
-	return wrapPathError("remove", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
+	return wrapPathError("remove", name, c.runOnEntry(ctx, name, func(parent location, leaf string) error {
+		if requiresDirectory(name) {
+			return c.rmdir(ctx, parent, leaf)
+		}
 		return c.remove(ctx, parent, leaf)
 	}))
 }
 
 // Rmdir is RmdirAt for a path.
 func (c *Client) Rmdir(ctx context.Context, name string) error {
-	return wrapPathError("rmdir", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
+	return wrapPathError("rmdir", name, c.runOnEntry(ctx, name, func(parent location, leaf string) error {
 		return c.rmdir(ctx, parent, leaf)
 	}))
 }
 
 // Unlink is UnlinkAt for a path.
 func (c *Client) Unlink(ctx context.Context, name string) error {
+	if requiresDirectory(name) {
+		return wrapPathError("unlink", name, c.refuseDirectoryName(ctx, name, syscall.EISDIR))
+	}
 	return wrapPathError("unlink", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
 		return c.unlink(ctx, parent, leaf)
 	}))
@@ -187,9 +202,30 @@ func (c *Client) Unlink(ctx context.Context, name string) error {
 // RemoveAll removes name and everything below it. A missing name is no error,
 // and the root is refused.
 func (c *Client) RemoveAll(ctx context.Context, name string) error {
-	return wrapPathError("remove", name, c.runInParent(ctx, name, func(parent location, leaf string) error {
+	return wrapPathError("remove", name, c.runOnEntry(ctx, name, func(parent location, leaf string) error {
+		if requiresDirectory(name) {
+			if err := c.checkDirectoryEntry(ctx, parent, leaf); errors.Is(err, syscall.ENOTDIR) {
+				return err
+			}
+		}
 		return c.removeTree(ctx, parent, leaf)
 	}))
+}
+
+// runOnEntry is runInParent for an operation that removes the entry, which a final "." does not name.
+func (c *Client) runOnEntry(ctx context.Context, name string, operation func(parent location, leaf string) error) error {
+	if endsInDot(name) {
+		return syscall.EINVAL
+	}
+	return c.runInParent(ctx, name, operation)
+}
+
+func (c *Client) checkDirectoryEntry(ctx context.Context, parent location, name string) error {
+	attributes, err := c.lookup(ctx, parent, name)
+	if err == nil && !attributes.IsDir() {
+		return syscall.ENOTDIR
+	}
+	return err
 }
 
 func (c *Client) removeTree(ctx context.Context, parent location, name string) error {
@@ -239,12 +275,23 @@ func (c *Client) Rename(ctx context.Context, oldName, newName string) error {
 		if err != nil {
 			return err
 		}
+		if endsInDot(oldName) || endsInDot(newName) {
+			return syscall.EINVAL
+		}
+		if requiresDirectory(oldName) || requiresDirectory(newName) {
+			if err := c.checkDirectoryEntry(ctx, oldParent, oldLeaf); err != nil {
+				return err
+			}
+		}
 		return c.rename(ctx, oldParent, newParent, &nfs4.RenameArgs{OldName: oldLeaf, NewName: newLeaf})
 	}))
 }
 
 // Link creates newName as a hard link to oldName.
 func (c *Client) Link(ctx context.Context, oldName, newName string) error {
+	if requiresDirectory(newName) {
+		return wrapLinkError("link", oldName, newName, c.refuseDirectoryName(ctx, newName, syscall.EEXIST))
+	}
 	return wrapLinkError("link", oldName, newName, runOnNamedFile(ctx, oldName, c.resolveLeaf, func(file Handle) error {
 		return c.runInParent(ctx, newName, func(parent location, leaf string) error {
 			_, err := c.link(ctx, file, parent, leaf)
@@ -281,6 +328,9 @@ func runOnNamedFile(ctx context.Context, name string, resolve func(context.Conte
 // Symlink creates name as a symbolic link to target. This package resolves an
 // absolute target from the root of the store.
 func (c *Client) Symlink(ctx context.Context, target, name string) error {
+	if requiresDirectory(name) {
+		return wrapLinkError("symlink", target, name, c.refuseDirectoryName(ctx, name, syscall.EEXIST))
+	}
 	return wrapLinkError("symlink", target, name, c.runInParent(ctx, name, func(parent location, leaf string) error {
 		_, err := c.create(ctx, parent, leaf, createRequest{mode: syscall.S_IFLNK | 0o777, target: target})
 		return err

@@ -51,6 +51,13 @@ func splitPath(name string) []string {
 	})
 }
 
+// requiresDirectory reports whether name ends in "/" or "/.", so that it cannot refer to any other node.
+func requiresDirectory(name string) bool {
+	return strings.HasSuffix(name, "/") || endsInDot(name)
+}
+
+func endsInDot(name string) bool { return strings.HasSuffix(strings.TrimRight(name, "/"), "/.") }
+
 // locate returns a location for components. If followSymlinks is set, or one
 // compound cannot express the path, it resolves them step by step.
 func (c *Client) locate(ctx context.Context, components []string, followSymlinks bool) (location, error) {
@@ -125,6 +132,12 @@ func (c *Client) runInParent(ctx context.Context, name string, operation func(pa
 
 // resolveLeaf returns the attributes of name without following a final symbolic link.
 func (c *Client) resolveLeaf(ctx context.Context, name string) (attributes Attributes, err error) {
+	if requiresDirectory(name) {
+		if attributes, err = c.resolve(ctx, strings.Join(append([]string{"."}, splitPath(name)...), "/")); err == nil && !attributes.IsDir() {
+			return Attributes{}, syscall.ENOTDIR
+		}
+		return attributes, err
+	}
 	err = c.runInParent(ctx, name, func(parent location, leaf string) error {
 		attributes, err = c.lookup(ctx, parent, leaf)
 		return err
