@@ -28,8 +28,18 @@ type lockOwner struct {
 type lockState struct {
 	ownerByID map[uint64]*lockOwner
 	queue     lockQueue
-	// weaken, if not nil, applies the unlock or downgrade in progress to its owner's ranges.
+	// weaken, if not nil, applies the unlock in progress to its owner's ranges.
 	weaken func()
+	// downgrade, if not nil, is the request in progress for a read lock of an owner that has locks.
+	downgrade *pendingDowngrade
+}
+
+// pendingDowngrade can still be denied, so a reclaim asks for the owner's write locks first. Only
+// a conflict shows that the server has executed it, and has given another client a read lock since.
+type pendingDowngrade struct {
+	owner       *lockOwner
+	locked      rangelock.Lock
+	wasExecuted bool
 }
 
 // applyPendingRelease gives up what the request in progress may already have
@@ -266,13 +276,13 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			compound.Add(args, &result)
 			compound.Add(getAttributesArgs, &attributes)
 			if owner := s.locks.ownerByID[lock.Owner]; owner != nil && lock.Type == ReadLock {
-				s.locks.weaken = func() { owner.ranges = owner.ranges.DowngradeRange(locked.Range) }
+				s.locks.downgrade = &pendingDowngrade{owner: owner, locked: locked}
 			}
 		},
 		Apply: func(compound *nfs4client.Compound) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.locks.weaken = nil
+			s.locks.downgrade = nil
 			if isLocked = compound.HasSucceeded(nfs4.OpLock); !isLocked || f.isClosed {
 				return
 			}

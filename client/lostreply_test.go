@@ -282,3 +282,13 @@ func TestInterruptedCreationDoesNotTruncateLaterWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedReadLockThatIsDeniedKeepsTheWriteLock(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	file, other := createFile(t, f.files, "file"), openFile(t, f.peer, "file", os.O_RDWR)
+	require.NoError(t, file.TryLock(ctx, client.Lock{Type: client.WriteLock, Length: 10}))
+	require.NoError(t, other.TryLock(ctx, client.Lock{Type: client.WriteLock, Offset: 50, Length: 10}))
+	f.loseReply("", func() error { return nil })
+	require.ErrorIs(t, file.TryLock(ctx, client.Lock{Type: client.ReadLock, Length: 100}), syscall.EAGAIN)
+	require.ErrorIs(t, other.TryLock(ctx, client.Lock{Type: client.ReadLock, Length: 10}), syscall.EAGAIN)
+}

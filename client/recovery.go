@@ -39,7 +39,7 @@ func (h stateHolder) Reclaim(ctx context.Context, recovery *nfs4client.Recovery)
 	if len(h.collectTasks(collectLockReclaims)) == 0 && len(h.collectTasks(collectErrorReports)) == 0 {
 		return recovery.RunLastReclaims(ctx, h.collectTasks(collectOpenReclaims))
 	}
-	for _, collect := range []func(*fileState, *taskList){collectOpenReclaims, collectLockReclaims, collectErrorReports} {
+	for _, collect := range []func(*fileState, *taskList){collectOpenReclaims, collectLockReclaims, collectDowngradedLockReclaims, collectErrorReports} {
 		if err := h.runTasks(ctx, recovery, collect); err != nil {
 			return err
 		}
@@ -214,6 +214,15 @@ func collectLockReclaims(s *fileState, tasks *taskList) {
 	}
 }
 
+// collectDowngradedLockReclaims follows the reclaims that have shown a pendingDowngrade to be executed.
+func collectDowngradedLockReclaims(s *fileState, tasks *taskList) {
+	if downgrade := s.locks.downgrade; downgrade != nil && downgrade.wasExecuted {
+		s.locks.downgrade = nil
+		downgrade.owner.ranges = downgrade.owner.ranges.ReplaceRange(downgrade.locked.Range, downgrade.locked)
+		collectLockReclaims(s, tasks)
+	}
+}
+
 type lockReclaim struct {
 	ownerID uint64
 	owner   *lockOwner
@@ -238,9 +247,13 @@ func (t *lockReclaim) ApplyResults(results nfs4client.Results) (isDone bool) {
 	s := t.owner.file.state
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	if results.Status == nfs4.OK {
+	switch downgrade := s.locks.downgrade; {
+	case results.Status == nfs4.OK:
 		t.owner.stateID.Other = t.result.StateID.Other
-	} else {
+	case results.Status == nfs4.ErrReclaimConflict && downgrade != nil && downgrade.owner == t.owner &&
+		t.locked.IsExclusive && t.locked.Overlaps(downgrade.locked.Range):
+		downgrade.wasExecuted = true
+	default:
 		// A CLOSE whose reply was lost has released the lock, after committing the writes.
 		if !s.isReadyToClose(t.owner.file) {
 			s.failOpens(ErrLockLost)

@@ -17,4 +17,5 @@ renews a reservation, and the client repeats it within 200 ms.
 **Cost.** Beyond 64 blocked files, a client polls, and those requests have no position in their files' queues.
 
 **Tests.** `history/blocked-requests-discard-writes` and `history/dead-client-stalls-other-files` each failed 1 run of 1 at 573aadc,
-and passed 3 of 3 with the fix. The second allows 20 s, where its finder's version allowed 2 s, so that it asserts no speed.
+and passed 3 of 3 with the fix, as did `history/server-loss-in-restart-discards-writes`.
+The second allows 20 s, where its finder's version allowed 2 s, so that it asserts no speed.

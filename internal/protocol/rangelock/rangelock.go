@@ -84,18 +84,6 @@ func (s Set) Overlaps(r Range) bool {
 	return slices.ContainsFunc(s, func(held Lock) bool { return held.Overlaps(r) })
 }
 
-// DowngradeRange returns s with shared locks on the bytes of r that it holds.
-func (s Set) DowngradeRange(r Range) Set {
-	result := s
-	for _, held := range s {
-		if held.Overlaps(r) {
-			part := Range{First: max(held.First, r.First), Last: min(held.Last, r.Last)}
-			result = result.ReplaceRange(part, Lock{Range: part})
-		}
-	}
-	return result
-}
-
 func (s Set) appendMerged(lock Lock) Set {
 	if last := len(s) - 1; last >= 0 && s[last].IsExclusive == lock.IsExclusive && s[last].Last+1 == lock.First {
 		s[last].Last = lock.Last
