@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
 
 // dialOperatorForward opens a plain stream, because the operator's TLS session ends at the leader.
@@ -20,7 +23,7 @@ func (n *node) acceptTLS(ctx context.Context, connection net.Conn) (*tls.Conn, e
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// An operator's client may offer other protocols, which must not end the handshake.
 		selected := n.config.Key.ServerTLSConfig()
-		for _, protocol := range []string{proxy.ServerProtocol, proxy.GatewayProtocol, proxy.AnnouncementProtocol} {
+		for _, protocol := range []string{proxy.ServerProtocol, proxy.MemberProtocol, proxy.GatewayProtocol, proxy.AnnouncementProtocol} {
 			if slices.Contains(hello.SupportedProtos, protocol) {
 				selected.NextProtos = []string{protocol}
 			}
@@ -41,15 +44,44 @@ func (n *node) makeAnnouncement() proxy.Announcement {
 }
 
 // serveForwarder serves the clients of a forwarder as if they had connected to the NFS port.
-func (n *node) serveForwarder(s *service, forwarder *tls.Conn, offersAdvice bool) {
+func (n *node) serveForwarder(s *service, forwarder *tls.Conn, protocol string) {
+	directHosts := &n.nfsPort.directHosts
+	// These may have connected to an earlier leader.
+	for _, client := range s.sessions.ListClients() {
+		directHosts.addHost(client.Host)
+	}
 	proxy.ServeStreams(s.ctx, forwarder, func(connection net.Conn) {
 		permit := n.nfsPort.admitConnection(connection)
 		if permit == nil {
 			return
 		}
 		defer permit.Release()
-		if access, isAllowed := n.nfsPort.findAccess(s.ctx, connection, permit); isAllowed {
-			s.serveNFS(connection, access, permit, offersAdvice)
+		access, isAllowed := n.nfsPort.findAccess(s.ctx, connection, permit)
+		if !isAllowed {
+			return
 		}
+		if host := connlimit.GetHost(connection); protocol != proxy.ServerProtocol {
+			directHosts.addHost(host)
+		} else if !directHosts.hasHost(host) {
+			// A firewall on the members' NFS port must also keep a host from the route through a data server.
+			n.nfsPort.logRefusal(connection, "a data server has forwarded a host that has not connected to a member")
+			connection.Close()
+			return
+		}
+		s.serveNFS(connection, access, permit, protocol != proxy.GatewayProtocol)
 	})
+}
+
+// hostSet is a set of client addresses. The zero value is empty, and it is safe for concurrent use.
+type hostSet struct{ hosts sync.Map }
+
+func (s *hostSet) addHost(host netip.Addr) {
+	if !s.hasHost(host) {
+		s.hosts.Store(host.As16(), nil)
+	}
+}
+
+func (s *hostSet) hasHost(host netip.Addr) bool {
+	_, found := s.hosts.Load(host.As16())
+	return found
 }

@@ -139,7 +139,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n := &node{config: config, store: store}
 	n.nfsPort = newNFSPort(config.Exports, config.MaxHostConnectionCount, config.Logger)
-	n.nfsPort.dialLeader = proxy.NewStreamDialer(config.Key, proxy.ServerProtocol)
+	n.nfsPort.dialLeader = proxy.NewStreamDialer(config.Key, proxy.MemberProtocol)
 	n.nfsPort.route = n.routeNFSConnection
 	n.serviceStarted.Store(new(make(chan struct{})))
 	defer config.Monitoring.Register(n)()

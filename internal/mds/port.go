@@ -55,6 +55,8 @@ func (p *port) logRefusal(connection net.Conn, reason string) {
 type nfsPort struct {
 	*port
 	exports export.Rules
+	// directHosts has the admitted hosts that are known to have connected to a member or a gateway.
+	directHosts hostSet
 }
 
 // newNFSPort returns a port without a route. Nil exports select export.GetDefaultRules.
@@ -70,6 +72,7 @@ func (n *node) routeNFSConnection(ctx context.Context, connection net.Conn, perm
 	if !isAllowed {
 		return
 	}
+	n.nfsPort.directHosts.addHost(connlimit.GetHost(connection))
 	n.routeConnection(ctx, connection, permit, n.nfsPort.port, func(termCtx context.Context) {
 		if s := n.awaitService(termCtx, connection); s != nil {
 			s.serveNFS(connection, access, permit, true)
@@ -135,8 +138,8 @@ func (n *node) serveKeyHolder(termCtx context.Context, stream *tls.Conn) {
 	}
 	switch s := n.awaitService(termCtx, stream.NetConn()); {
 	case s == nil:
-	case protocol == proxy.ServerProtocol, protocol == proxy.GatewayProtocol:
-		n.serveForwarder(s, stream, protocol == proxy.ServerProtocol)
+	case protocol == proxy.ServerProtocol, protocol == proxy.MemberProtocol, protocol == proxy.GatewayProtocol:
+		n.serveForwarder(s, stream, protocol)
 	default:
 		s.operator.serveConnection(stream)
 	}

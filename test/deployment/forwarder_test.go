@@ -111,6 +111,8 @@ func TestAccessRulesHoldThroughADataServer(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EACCES)
 	require.ErrorIs(t, s.connectThroughForwarder(readOnlyHost).Mkdir(ctx, "/directory", 0o755), syscall.EROFS)
 	require.ErrorIs(t, s.callThroughForwarder(newDialer(unlistedHost).DialContext, address), rpc.ErrAuthTooWeak)
+	require.Error(t, s.callThroughForwarder(newDialer(insecureHost).DialContext, address), "the host has not reached a member")
+	s.connectAsRoot(insecureHost, s.nfsAddresses...)
 	t.Run("ordinary user needs the option insecure", func(t *testing.T) {
 		for host, expected := range map[string]error{trustedHost: rpc.ErrAuthTooWeak, insecureHost: nil} {
 			dial := privilegetest.WrapAsOrdinaryUser(t, newDialer(host).DialContext)

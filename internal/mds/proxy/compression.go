@@ -17,9 +17,9 @@ type compressedConnection struct {
 	writer *snappy.Writer
 }
 
-// addCompression returns connection itself unless it has negotiated ServerProtocol.
+// addCompression returns connection itself unless it has negotiated ServerProtocol or MemberProtocol.
 func addCompression(connection *tls.Conn) net.Conn {
-	if connection.ConnectionState().NegotiatedProtocol != ServerProtocol {
+	if protocol := connection.ConnectionState().NegotiatedProtocol; protocol != ServerProtocol && protocol != MemberProtocol {
 		return connection
 	}
 	return compressedConnection{Conn: connection.NetConn(), reader: snappy.NewReader(connection), writer: snappy.NewBufferedWriter(connection)}

@@ -27,9 +27,11 @@ import (
 // is one multiplexed stream, which starts with a streamHeader. Only a holder of the cluster
 // key can thus state a client's address; the NFS port takes it from the socket alone.
 const (
-	// ServerProtocol is that of followers and data servers.
+	// ServerProtocol is that of data servers.
 	ServerProtocol = "mirrorfs-nfs-server-forward/1"
-	// GatewayProtocol differs only in that its clients get no advice: the operator has chosen their route.
+	// MemberProtocol is that of followers. Unlike a data server, they are an address that the operator has given to clients.
+	MemberProtocol = "mirrorfs-nfs-member-forward/1"
+	// GatewayProtocol differs from it in that its clients get no advice: the operator has chosen their route.
 	GatewayProtocol = "mirrorfs-nfs-forward/2"
 )
 
