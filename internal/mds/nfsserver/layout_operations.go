@@ -109,7 +109,10 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 		return nil, err
 	}
 	c.current.isWritten = true
-	return result, c.namespace.ClearSetIDBits(c.credentials, inode.ID)
+	// A mount commits for all its users at once. The grant has applied the rule that depends on the writer's groups.
+	committer := c.credentials
+	committer.GID = inode.GID
+	return result, c.namespace.ClearSetIDBits(committer, inode.ID)
 }
 
 func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {
