@@ -56,6 +56,8 @@ type TrashEntry struct {
 	// FileID is the inode number at the deletion. A file that was created later has a higher one.
 	FileID     uint64 `json:"file_id"`
 	ModifyTime int64  `json:"modify_time"`
+	// HasSpecialLinks marks a symbolic link or a special file that had another name at the deletion.
+	HasSpecialLinks bool `json:"special_links,omitempty"`
 	// ParentModifyTime is the mtime that the entry's directory had before the deletion.
 	ParentModifyTime int64 `json:"parent_modify_time"`
 }
@@ -85,6 +87,8 @@ type Restoration struct {
 	// ParentCount is the number of directories above Target that are created if they are missing.
 	// Each gets the owner and the mode of its counterpart above Path.
 	ParentCount int `json:"parent_count,omitempty"`
+	// LinkedPath is where another name of the same symbolic link or special file has been restored.
+	LinkedPath []byte `json:"linked_path,omitempty"`
 }
 
 // RestorationResult is the outcome of a Restoration.

@@ -159,3 +159,23 @@ func TestTrashRestoresNoFileIntoLessPrivateDirectory(t *testing.T) {
 	runCommand(t, cluster, "trash", "restore", "/recreated")
 	require.Equal(t, []string{"/moved/secret"}, listTrash(t, cluster, "/"))
 }
+
+func TestTrashRestoresHardLinksOfSymbolicLinks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, files.Mkdir(t.Context(), "/run", 0o755))
+	otherByPath := map[string]string{"/run/first": "/run/second", "/run/third": "/outside"}
+	for path, other := range otherByPath {
+		require.NoError(t, files.Symlink(t.Context(), "target", path))
+		require.NoError(t, files.Link(t.Context(), path, other))
+	}
+	require.NoError(t, files.RemoveAll(t.Context(), "/run"))
+	runCommand(t, cluster, "trash", "restore", "--since", "1h", "/run")
+	for path := range otherByPath {
+		info, err := files.Lstat(t.Context(), path)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, info.Sys().(*client.Attributes).LinkCount, path)
+	}
+}

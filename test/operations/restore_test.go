@@ -275,13 +275,33 @@ func TestRestoreKeepsDataOfFileThatLeftTheTrashAfterBackup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
 	c.runCommand("trash", "enable", "/")
-	c.writeFile("/file", 0, []byte("content"))
-	c.runCommand("rm", "/file")
+	for _, path := range []string{"/file", "/retained", "/purged"} {
+		c.writeFile(path, 0, []byte("content of "+path))
+		c.runCommand("rm", path)
+	}
+	c.waitForObjectCount(6)
 	backup := c.createBackup()
 	c.runCommand("trash", "restore", "/file")
+	c.runCommand("trash", "purge", "/purged")
+	c.waitForObjectCount(4)
 	c.destroyMetadata()
 	require.Empty(t, c.restoreMetadata(backup))
+	c.runCommand("trash", "restore", "/retained")
+	c.requireContent("/retained", []byte("content of /retained"))
+	c.runCommand("rm", "/retained")
+
+	require.Equal(t, "Purged 2 deleted files.\n", c.runCommand("trash", "purge", "/"))
+	c.waitForObjectCount(2)
 	c.waitForDeletions()
-	require.JSONEq(t, "[]", c.runCommand("trash", "list", "--json"))
-	require.Equal(t, []string{"content", "content"}, c.extractOrphans())
+	require.Equal(t, []string{"content of /file", "content of /file"}, c.extractOrphans())
+}
+
+func (c *testCluster) waitForObjectCount(expected uint64) {
+	c.waitForStatus(fmt.Sprint(expected, " objects"), func(status admin.Status) bool {
+		var count uint64
+		for _, server := range status.DataServers {
+			count += server.ObjectCount
+		}
+		return count == expected
+	})
 }

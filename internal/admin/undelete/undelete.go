@@ -18,7 +18,7 @@ const (
 	// maxBatchBytes keeps a request, with its paths in base64, within the limit of the operator API.
 	maxBatchBytes = 40 << 10
 	// restorationOverheadBytes covers the other fields of a restoration.
-	restorationOverheadBytes = 132
+	restorationOverheadBytes = 148
 )
 
 // Options configures Restore. Paths are absolute and clean.
@@ -58,6 +58,8 @@ type restorer struct {
 	isCreatedByPath map[string]bool
 	// failedDeletionByPath has the deletion times of the directories that failed. What they contained stays in the trash.
 	failedDeletionByPath map[string]int64
+	// linkedPathByID has the symbolic links and special files with several names. A value is the name that was restored first, if any.
+	linkedPathByID map[uint64][]byte
 	// lastDeletionTime is that of the latest selected entry.
 	lastDeletionTime int64
 	// firstChildByPath has the first selected deletion in each directory.
@@ -71,7 +73,7 @@ type restorer struct {
 // options.Path. It replaces nothing, and continues after a path fails.
 func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary, err error) {
 	r := &restorer{
-		Options: options, trash: trash,
+		Options: options, trash: trash, linkedPathByID: map[uint64][]byte{},
 		isCreatedByPath: map[string]bool{}, failedDeletionByPath: map[string]int64{}, firstChildByPath: map[string]admin.TrashEntry{},
 	}
 	r.Target = cmp.Or(r.Target, r.Path)
@@ -103,6 +105,9 @@ func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) erro
 		return nil
 	}
 	r.detector.recordEntry(entry)
+	if entry.HasSpecialLinks {
+		r.linkedPathByID[entry.FileID] = nil
+	}
 	r.lastDeletionTime = max(r.lastDeletionTime, entry.DeletionTime)
 	directory := path.Dir(string(entry.Path))
 	if first, found := r.firstChildByPath[directory]; !found || entry.DeletionTime < first.DeletionTime {
@@ -183,7 +188,11 @@ func (r *restorer) restoreEntry(ctx context.Context, entry admin.TrashEntry) err
 		restoration.ModifyTime = r.firstChildByPath[deletedPath].ParentModifyTime
 		return r.restoreDirectory(ctx, restoration)
 	}
-	byteCount := len(restoration.Path) + len(restoration.Target) + restorationOverheadBytes
+	linkedPath, hasSeveralNames := r.linkedPathByID[entry.FileID]
+	if restoration.LinkedPath = linkedPath; hasSeveralNames && linkedPath == nil {
+		return r.restoreFirstName(ctx, entry.FileID, restoration)
+	}
+	byteCount := len(restoration.Path) + len(restoration.Target) + len(linkedPath) + restorationOverheadBytes
 	if r.batchBytes+byteCount > maxBatchBytes {
 		if err := r.sendBatch(ctx); err != nil {
 			return err
@@ -206,6 +215,18 @@ func (r *restorer) restoreDirectory(ctx context.Context, restoration admin.Resto
 		r.failedDeletionByPath[string(restoration.Path)] = restoration.DeletionTime
 	}
 	r.recordResult(restoration, results[0], &r.summary.DirectoryCount)
+	return nil
+}
+
+// restoreFirstName waits for the result, because the other names must not be linked to a file that was in its way.
+func (r *restorer) restoreFirstName(ctx context.Context, id uint64, restoration admin.Restoration) error {
+	results, err := r.trash.RestoreTrash(ctx, []admin.Restoration{restoration})
+	if err != nil {
+		return err
+	}
+	if r.recordResult(restoration, results[0], &r.summary.FileCount); results[0].Failure == "" {
+		r.linkedPathByID[id] = restoration.Target
+	}
 	return nil
 }
 

@@ -149,7 +149,7 @@ func (t *Table) UpdateInode(entry *Entry, hook namespace.BatchHook, change func(
 
 // Destroy deletes a file that has no link, and queues the deletion of its objects.
 func (t *Table) Destroy(entry *Entry) {
-	entry.File.DropAllMirrors()
+	entry.File.DestroyMirrors()
 	effects := entry.File.TakeEffects()
 	entry.isDeleted = true
 	var batch metastore.Batch

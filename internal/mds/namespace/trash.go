@@ -153,7 +153,8 @@ func (n *Namespace) GetTrashEntry(key TrashKey) (TrashEntry, error) {
 }
 
 // removeTrashEntry returns the working copy of a regular file, and otherwise nil. t must have locked
-// entry.Inode.ID, even if that inode is deleted, so that only one transaction removes the entry.
+// entry.Inode.ID, even if that inode is deleted, so that only one transaction removes the entry. Only
+// a new link to a special file locks that file instead: a concurrent purge of its entry frees nothing.
 func (t *transaction) removeTrashEntry(entry *TrashEntry) (*Inode, error) {
 	if _, err := t.namespace.GetTrashEntry(entry.TrashKey); err != nil {
 		return nil, err
@@ -193,24 +194,29 @@ func (n *Namespace) PurgeTrashEntry(entry *TrashEntry) (orphan object.FileID, er
 	return orphan, nil
 }
 
-// EmptyTrash purges all entries. The files that it leaves as orphans are not destroyed.
-func (n *Namespace) EmptyTrash(ctx context.Context) error {
+// PurgeTrashedFiles purges all entries of the given files. It leaves them as orphans, and destroys none.
+func (n *Namespace) PurgeTrashedFiles(ctx context.Context, isPurged map[object.FileID]bool) error {
 	for after := (TrashKey{}); ; {
 		entries, err := n.ListTrash("/", after, orphanPageLength)
 		if err != nil || len(entries) == 0 {
 			return err
 		}
 		for index := range entries {
+			if after = entries[index].TrashKey; !isPurged[entries[index].Inode.ID] {
+				continue
+			}
 			if _, err := n.PurgeTrashEntry(&entries[index]); err != nil {
 				return err
 			}
-			after = entries[index].TrashKey
 		}
 		if err := n.leader.WaitDurable(ctx); err != nil {
 			return err
 		}
 	}
 }
+
+// IsOnlyInTrash reports whether the inode has no link, but can regain one.
+func (i *Inode) IsOnlyInTrash() bool { return i.LinkCount == 0 && i.trashCount > 0 }
 
 // isReferenced reports whether the inode has a link or can regain one. Once false, it stays false.
 func (i *Inode) isReferenced() bool { return i.LinkCount > 0 || i.trashCount > 0 }
@@ -225,7 +231,7 @@ func (n *Namespace) RetainOrphan(id object.FileID) (isRetained bool, err error) 
 		return false, err
 	}
 	defer t.release()
-	if inode.LinkCount == 0 && inode.trashCount > 0 {
+	if inode.IsOnlyInTrash() {
 		t.assignQuota(inode, 0)
 		t.batch.Delete(makeFileKey(orphanTable, id))
 		t.commit(nil, id)

@@ -19,6 +19,8 @@ type TrashRestoration struct {
 	KeepsParentTime bool
 	// ModifyTime, unless it is 0, replaces the mtime of a directory, which the removal of its contents had changed.
 	ModifyTime int64
+	// LinkedFile, unless it is 0, is the restored copy of the entry's symbolic link or special file, which had several names.
+	LinkedFile object.FileID
 }
 
 // RestoreTrashEntry gives the file of an entry a name again. It replaces nothing, and checks no
@@ -34,11 +36,17 @@ func (n *Namespace) RestoreTrashEntry(key TrashKey, restoration TrashRestoration
 			return err
 		}
 	}
+	if entry.Inode.Type != TypeRegular && entry.Inode.Type != TypeDirectory {
+		// Another name may have kept the file, or have been restored already.
+		if linked, err := n.GetInode(cmp.Or(restoration.LinkedFile, entry.Inode.ID)); err == nil && linked.Type == entry.Inode.Type {
+			return n.linkTrashEntry(&entry, 0, linked.ID, restoration)
+		}
+	}
 	var newID object.FileID
 	if entry.Inode.Type != TypeRegular {
 		newID = object.FileID(n.leader.AllocateID())
 	}
-	if err := n.linkTrashEntry(&entry, newID, restoration); err != nil {
+	if err := n.linkTrashEntry(&entry, newID, 0, restoration); err != nil {
 		return err
 	}
 	return n.restoreQuota(&entry, newID)
@@ -55,9 +63,10 @@ func (n *Namespace) restoreQuota(entry *TrashEntry, directory object.FileID) err
 	return nil
 }
 
-func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID object.FileID, restoration TrashRestoration) error {
+// linkTrashEntry names the inode linkedID, the new inode newID, or else the regular file of entry.
+func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.FileID, restoration TrashRestoration) error {
 	target := resolution{Location: restoration.Target}
-	t, err := n.lockLocations(Credentials{}, newID, entry.Inode.ID, &target)
+	t, err := n.lockLocations(Credentials{}, newID, cmp.Or(linkedID, entry.Inode.ID), &target)
 	if err != nil {
 		return err
 	}
@@ -69,6 +78,9 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID object.FileID, resto
 		return fmt.Errorf("its directory belongs to user %d, and belonged to user %d at the deletion", target.directory.UID, entry.ParentUID)
 	}
 	file, err := t.removeTrashEntry(entry)
+	if err == nil && linkedID != 0 {
+		file, err = t.getInode(linkedID)
+	}
 	switch {
 	case err != nil:
 		return err

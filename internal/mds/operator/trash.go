@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 )
 
@@ -54,6 +55,7 @@ func (b *Backend) ListTrash(ctx context.Context, position admin.TrashPosition) (
 			ExpiryTime: entry.ExpiryTime, IsDirectory: entry.Inode.Type == namespace.TypeDirectory,
 			Size: entry.Inode.Size, UID: entry.Inode.UID, DeleterUID: entry.DeleterUID, ParentModifyTime: entry.ParentModifyTime,
 			FileID: uint64(entry.Inode.ID), ModifyTime: entry.Inode.ModifyTime,
+			HasSpecialLinks: entry.Inode.LinkCount > 1 && entry.Inode.Type != namespace.TypeRegular && entry.Inode.Type != namespace.TypeDirectory,
 		})
 	}
 	return page, b.finishCall(ctx, err)
@@ -108,17 +110,25 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 		return false, fmt.Errorf("%q: %w", directoryPath, err)
 	}
 	key := toTrashKey(restoration.TrashKey)
+	var linked namespace.Inode
+	if len(restoration.LinkedPath) > 0 {
+		linked, _ = b.Namespace.ResolvePath(string(restoration.LinkedPath)) // If it is gone, the file is created again.
+	}
 	restoreErr := b.Namespace.RestoreTrashEntry(key, namespace.TrashRestoration{
 		Target:          namespace.Location{Directory: directory.ID, Name: name},
-		KeepsParentTime: restoration.KeepsParentTime, ModifyTime: restoration.ModifyTime,
+		KeepsParentTime: restoration.KeepsParentTime, ModifyTime: restoration.ModifyTime, LinkedFile: linked.ID,
 		// The operator has chosen any other target.
 		RequiresSameOwner: bytes.Equal(restoration.Target, restoration.Path),
 	})
-	if restoreErr == nil {
-		return false, nil
-	}
 	existing, err := b.Namespace.Lookup(namespace.Credentials{}, directory.ID, name)
-	if err != nil {
+	if err == nil && restoreErr == nil && existing.Type == namespace.TypeRegular {
+		// After a failure, the file's next deletion only leaves orphans.
+		_ = b.Layouts.UpdateFile(existing.ID, func(entry *filestate.Entry) error {
+			entry.File.RecordUndeletion()
+			return nil
+		})
+	}
+	if err != nil || restoreErr == nil {
 		return false, restoreErr
 	}
 	entry, err := b.Namespace.GetTrashEntry(key)

@@ -58,3 +58,19 @@ func (f *File) releaseCandidate(mirror *Mirror) {
 	}
 	*mirror = replacement
 }
+
+// DestroyMirrors is DropAllMirrors for a file that has lost its last reference.
+func (f *File) DestroyMirrors() {
+	if f.OutlivesDeletion {
+		f.effects.Released, f.Mirrors = append(f.effects.Released, f.Mirrors...), nil
+	}
+	f.DropAllMirrors()
+}
+
+// RecordUndeletion follows the restore of the file from the trash.
+func (f *File) RecordUndeletion() {
+	if f.OutlivesDeletion {
+		f.OutlivesDeletion = false
+		f.markChanged()
+	}
+}

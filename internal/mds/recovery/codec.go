@@ -11,6 +11,9 @@ const successionVersion = 4
 // removedTailVersion is the first one whose records have RemovedTails.
 const removedTailVersion = 5
 
+// restoredTrashVersion is the first one whose records have OutlivesDeletion.
+const restoredTrashVersion = 6
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -71,6 +74,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 		}
 	} else {
 		r.MayHaveSavedTail = r.IsUnverified
+	}
+	if c.FormatVersion == 0 || c.FormatVersion >= restoredTrashVersion {
+		xdr.Bool(c, &r.OutlivesDeletion)
 	}
 }
 

@@ -49,6 +49,9 @@ type Record struct {
 	Adopted AdoptedContent
 	// UncomparedSources has the latest one of each server, oldest first.
 	UncomparedSources []UncomparedSource
+	// OutlivesDeletion means that the destruction of the file leaves its mirrors as orphans. It
+	// is set while the file is in the trash of a restored backup.
+	OutlivesDeletion bool
 	// Length is a lower bound of the length of every complete mirror. Unless
 	// IsUnverified, Length and Digest describe their content exactly.
 	Length  uint64

@@ -60,9 +60,15 @@ type reconciliation struct {
 	mirroredObjectCount int
 }
 
+func (f *backupFile) makeEmptyResult() reconciliation {
+	return reconciliation{record: recovery.Record{MirrorCount: f.inode.MirrorCount}, outcome: OutcomeUnchanged}
+}
+
 func (f *backupFile) reconcile() reconciliation {
-	result := reconciliation{record: recovery.Record{MirrorCount: f.inode.MirrorCount}, outcome: OutcomeUnchanged}
-	if f.inode.LinkCount == 0 {
+	result := f.makeEmptyResult()
+	// A file in the trash may have left it since the backup, so its expiry must not delete its objects.
+	result.record.OutlivesDeletion = f.inode.IsOnlyInTrash()
+	if f.inode.LinkCount == 0 && !f.inode.IsOnlyInTrash() {
 		// The MDS destroys an unlinked file, and would delete its mirrors.
 		return result
 	}

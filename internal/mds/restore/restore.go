@@ -19,6 +19,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // termMargin separates the restore's term from the highest that a reachable
@@ -131,15 +132,14 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 	if err != nil {
 		return Summary{}, err
 	}
-	// A file may have left the trash since the backup. Its objects must become orphans, not expire.
-	if err := names.EmptyTrash(ctx); err != nil {
-		return Summary{}, err
-	}
 	walk := fileWalk{
-		leader: leader, names: names, servers: servers, reportFile: config.ReportFile,
+		leader: leader, names: names, servers: servers, reportFile: config.ReportFile, isPurged: map[object.FileID]bool{},
 		summary: Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},
 	}
 	if err := walk.reconcileFiles(ctx); err != nil {
+		return Summary{}, err
+	}
+	if err := names.PurgeTrashedFiles(ctx, walk.isPurged); err != nil {
 		return Summary{}, err
 	}
 	for _, server := range servers {

@@ -28,6 +28,8 @@ type fileWalk struct {
 	servers    []*dataServer
 	reportFile func(FileReport)
 	summary    Summary
+	// isPurged has the files that were in the trash at the backup, and whose data is gone.
+	isPurged map[object.FileID]bool
 
 	// page holds the next files that have a record.
 	page    []object.FileID
@@ -111,6 +113,9 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 	}
 	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, epoch: getRestoreEpoch(w.summary.Term)}
 	result := file.reconcile()
+	if inode.IsOnlyInTrash() && result.outcome == OutcomeLost {
+		w.isPurged[id], result = true, file.makeEmptyResult()
+	}
 	w.summary.FileCounts[result.outcome]++
 	w.summary.OrphanCount += len(objects) - result.mirroredObjectCount
 	if result.outcome != OutcomeUnchanged {
