@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +24,9 @@ const (
 	maxReadsInFlight = 8
 	// sizeLifetime is the age at which a read at the end of the file fetches the size again.
 	sizeLifetime = time.Second
-	// maxDamagedLayoutCount is the number of layouts on which a read must find every
-	// mirror damaged before it fails. A later layout can offer another mirror.
-	maxDamagedLayoutCount = 8
-	// healingTimeout is how long such a read waits at least. Mirrors that are damaged
-	// in different blocks become readable once a repair has combined them.
-	healingTimeout = 5 * time.Second
+	// maxDamagedLayoutCount is the number of layouts on which a read must find every mirror damaged before it
+	// asks the metadata server, which knows whether any mirror has the blocks. The second can offer another mirror.
+	maxDamagedLayoutCount = 2
 )
 
 // errSizeOutdated means that a read must start again with the current size.
@@ -158,7 +154,6 @@ func (f *File) readPiece(ctx context.Context, buffer []byte, offset uint64) (has
 // readSaved reads from a mirror, with as many layouts as it takes. It zero-fills buffer[count:].
 func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
 	s := f.state
-	var firstDamageTime time.Time
 	for damagedLayoutCount := 0; ; {
 		s.mutex.Lock()
 		current, err := f.awaitReadLayout(ctx, offset+uint64(len(buffer)))
@@ -179,9 +174,12 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 		failures := getFailures(err)
 		mayRecover := func(failure mirrorio.Failure) bool { return !errors.Is(failure.Err, nfs3.ErrIO) }
 		if len(failures) == len(current.mirrors) && !slices.ContainsFunc(failures, mayRecover) {
-			firstDamageTime = cmp.Or(firstDamageTime, time.Now())
-			if damagedLayoutCount++; damagedLayoutCount >= maxDamagedLayoutCount && time.Since(firstDamageTime) >= healingTimeout {
-				return 0, fmt.Errorf("%d bytes at offset %d are damaged on every mirror: %w", len(buffer), offset, syscall.EIO)
+			if damagedLayoutCount++; damagedLayoutCount >= maxDamagedLayoutCount {
+				count, err := f.readThroughMetadataServer(ctx, buffer, offset)
+				if errors.Is(err, syscall.EIO) {
+					err = fmt.Errorf("%d bytes at offset %d are damaged on every mirror: %w", len(buffer), offset, err)
+				}
+				return count, err
 			}
 		}
 	}
@@ -237,7 +235,7 @@ func (f *File) readFromMirrors(ctx context.Context, current *layout, buffer []by
 	return result.Count, err
 }
 
-// readThroughMetadataServer serves a file that has no objects, and so no layout.
+// readThroughMetadataServer serves the reads that no layout can.
 func (f *File) readThroughMetadataServer(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
 	for count < len(buffer) {
 		result := new(nfs4.ReadResult)

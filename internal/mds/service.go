@@ -60,8 +60,11 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	if err != nil {
 		return nil, err
 	}
+	stalls := &commitStallMeter{}
+	go stalls.measureStalls(ctx, leader.WaitDurable)
 	s.sessions, err = session.New(leader, session.Config{
-		LeasePeriod: config.LeasePeriod, GracePeriod: config.GracePeriod, MaxHostClientCount: config.MaxHostConnectionCount, Logger: logger,
+		LeasePeriod: config.LeasePeriod, GracePeriod: config.GracePeriod, MaxHostClientCount: config.MaxHostConnectionCount,
+		GetStalledDuration: stalls.getStalledDuration, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

@@ -47,11 +47,11 @@ func TestScatteredDeletionsFreeSpaceInFullStore(t *testing.T) {
 	require.NoError(t, err)
 	waitUntilWritable(t, store)
 	writtenCount := len(fillStore(t, store, 2, data))
-	// The index takes part of the freed space. Its size doubles if the last checkpoint measures it during a compaction.
+	// The index takes part of the freed space.
 	final := store.space.getTotals()
 	indexGrowthBytes := int(final.usedBytes-final.logBytes) - int(initial.usedBytes-initial.logBytes)
 	require.Greater(t, writtenCount+indexGrowthBytes/len(data), len(deletions)*11/12, "writtenCount %d, space %+v", writtenCount, final)
-	require.Greater(t, writtenCount, len(deletions)/2, "space %+v", final)
+	require.Greater(t, writtenCount, len(deletions)*3/4, "space %+v", final)
 	requireConsistentSpaceMap(t, store)
 }
 

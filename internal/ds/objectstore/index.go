@@ -325,7 +325,9 @@ func (x *index) writeSnapshot(snapshot *indexSnapshot, filter valueFilter) (data
 		case <-flushed:
 		case <-x.lifetime.Done():
 		}
-		databaseBytes = database.Metrics().DiskSpaceUsage()
+		// The result holds until the next checkpoint, so it omits the temporary files of a compaction.
+		metrics := database.Metrics()
+		databaseBytes = metrics.DiskSpaceUsage() - uint64(metrics.Compact.InProgressBytes) - metrics.Table.Local.ObsoleteSize - metrics.Table.Local.ZombieSize
 		return nil
 	})
 	return databaseBytes, cmp.Or(err, x.getError())

@@ -10,7 +10,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -69,22 +68,20 @@ func (m *Manager) readMirrors(ctx context.Context, entry *filestate.Entry, locat
 	m.Files.Suspend(entry)
 	result, err := m.DataServers.Read(ctx, mirrors, offset, data)
 	m.Files.Resume(entry)
-	isKnownDamage := len(result.Failures) > 0
-	for _, failure := range result.Failures {
-		if !errors.Is(failure.Err, nfs3.ErrIO) || entry.File.ReportDamage(locations[failure.MirrorIndex].Store) {
-			isKnownDamage = false
-		}
+	reportReadFailures(ctx, entry.File, locations, result.Failures)
+	// The mirror may have been replaced, and have taken a write from a revoked writer since.
+	if entry.InvalidationCount != invalidationCount {
+		return nfs4.ErrDelay
 	}
-	switch {
-	case entry.InvalidationCount != invalidationCount:
-		// The mirror may have been replaced, and have taken a write from a revoked writer since.
-	case err == nil:
+	if isDamagedOnAll(result.Failures, len(mirrors)) {
+		err = m.readAroundDamage(ctx, entry, offset, data)
+	} else if err != nil {
+		err = nfs4.ErrDelay
+	}
+	if err == nil {
 		m.bytesRead.Add(uint64(len(data)))
-		return nil
-	case isKnownDamage:
-		return nfs4.ErrIO
 	}
-	return nfs4.ErrDelay
+	return err
 }
 
 // Write serves a WRITE that a client sends to the metadata server. The server

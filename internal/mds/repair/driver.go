@@ -42,6 +42,7 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 		d.run()
 		d.releaseSlot()
 		d.endReservation()
+		s.Registry.ReleaseSpace(entry.File.ID)
 		entry.Driver = nil
 		entry.WakeWaiters()
 		s.Files.Unlock(entry)

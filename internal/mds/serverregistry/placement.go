@@ -15,8 +15,15 @@ const maxDrawCount = 16
 // it takes the one with fewer recent placements for its free space. Random
 // pairs spread a failed server's files, and so its rebuild, over all servers.
 func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, bool) {
+	if placement.RequiredBytes > 0 {
+		r.reservations.mutex.Lock()
+		defer r.reservations.mutex.Unlock()
+	}
+	hasRoom := func(view *View) bool {
+		return placement.RequiredBytes == 0 || view.Health.FreeBytes >= placement.RequiredBytes+r.reservations.getBytesOfOthers(placement.File, view.Store)
+	}
 	isEligible := func(view *View) bool {
-		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && view.Health.FreeBytes >= placement.RequiredBytes &&
+		return view.State == recovery.ServerUp && !view.IsFull && !view.IsDraining && hasRoom(view) &&
 			!slices.Contains(placement.Excluded, view.Store) &&
 			!slices.ContainsFunc(placement.Peers, func(peer object.StoreID) bool { return view.SharesDomain(r.GetView(peer).Server) })
 	}
@@ -45,7 +52,11 @@ func (r *Registry) ChooseServer(placement recovery.Placement) (object.StoreID, b
 		}
 	}
 	chosen.recentPlacementCount.Add(placementWeight)
-	return chosen.view.Load().Store, true
+	store := chosen.view.Load().Store
+	if placement.RequiredBytes > 0 && placement.ReservedBytes > 0 {
+		r.reservations.addReservation(placement.File, spaceReservation{store, placement.ReservedBytes})
+	}
+	return store, true
 }
 
 // placementWeight scales recentPlacementCount, so that its integer decay is gradual.

@@ -61,6 +61,7 @@ type Registry struct {
 	changed atomic.Pointer[chan struct{}]
 	version atomic.Uint64
 
+	reservations      spaceReservations
 	medianSyncLatency atomic.Int64
 	watermark         atomic.Uint64
 	spaceSource       atomic.Pointer[func(recovery.Shortage) bool]

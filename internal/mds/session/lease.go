@@ -29,16 +29,28 @@ type tick struct {
 	pausedDuration time.Duration
 }
 
-// GetPausedDuration returns how long this process did not run before now. That time counts against
-// no client's timeout. It includes a pause that has just ended, whose Tick is still due.
+// GetPausedDuration returns how long this process did not run, or its log stalled, before now.
+// That time counts against no client's timeout.
 func (m *Manager) GetPausedDuration(now time.Time) time.Duration {
+	return m.measureProcessPauses(now) + m.getStalledDuration()
+}
+
+func (m *Manager) getStalledDuration() time.Duration {
+	if m.measureStalls == nil {
+		return 0
+	}
+	return m.measureStalls()
+}
+
+// measureProcessPauses includes a pause that has just ended, whose Tick is still due.
+func (m *Manager) measureProcessPauses(now time.Time) time.Duration {
 	last := m.lastTick.Load()
 	return last.pausedDuration + max(0, now.Sub(last.time)-maxTickStep)
 }
 
-// toServiceTime converts now to a clock that stops while this process is paused.
+// toServiceTime converts now to a clock that stops while this process is paused or its log stalls.
 func (m *Manager) toServiceTime(now time.Time) time.Time {
-	return now.Add(-m.lastTick.Load().pausedDuration)
+	return now.Add(-m.lastTick.Load().pausedDuration - m.getStalledDuration())
 }
 
 // Tick removes the clients whose lease or grace has expired at now.
@@ -48,7 +60,7 @@ func (m *Manager) Tick(now time.Time) {
 	lastTickTime := m.lastTick.Load().time
 	elapsed := max(0, now.Sub(lastTickTime))
 	step := min(elapsed, maxTickStep)
-	m.lastTick.Store(&tick{time: lastTickTime.Add(elapsed), pausedDuration: m.GetPausedDuration(now)})
+	m.lastTick.Store(&tick{time: lastTickTime.Add(elapsed), pausedDuration: m.measureProcessPauses(now)})
 
 	for _, c := range m.clientByID {
 		if c.isReclaiming.Swap(false) {

@@ -61,6 +61,8 @@ type Config struct {
 	GracePeriod time.Duration
 	// MaxHostClientCount limits the client IDs that one address has created, as MaxClientCount does for all.
 	MaxHostClientCount int
+	// GetStalledDuration, which may be nil, returns how long the log has held back all replies. It must not block.
+	GetStalledDuration func() time.Duration
 	Logger             *slog.Logger
 }
 
@@ -83,6 +85,7 @@ type Manager struct {
 	logger             *slog.Logger
 	keeper             StateKeeper
 	maxHostClientCount int
+	measureStalls      func() time.Duration
 
 	// These fields are read without the mutex.
 	sessionByID   sync.Map // nfs4.SessionID to *session
@@ -112,6 +115,7 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		maxHostClientCount: cmp.Or(config.MaxHostClientCount, MaxClientCount),
 		clientCountByHost:  make(map[netip.Addr]int),
+		measureStalls:      config.GetStalledDuration,
 		graceEnded:         make(chan struct{}),
 		confirmedByOwner:   make(map[string]*client),
 		unconfirmedByOwner: make(map[string]*client),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -12,6 +13,10 @@ import (
 
 // maxReplySize holds a chunk of data with maxExtentCount extents.
 const maxReplySize = 12 << 20
+
+// maxCallDuration is the timeout of every call. It is above the longest delay of a copy by its throttle.
+// It closes the connection, because only that stops the server's work on the call.
+const maxCallDuration = 2 * time.Minute
 
 // Client is one connection to a DS. It is safe for concurrent use, and it
 // neither reconnects nor retries. Cancelling the context of a call does not
@@ -119,6 +124,8 @@ func callProcedure[Reply any, P xdr.Pointer[Reply]](ctx context.Context, c *Clie
 }
 
 func (c *Client) sendCall(ctx context.Context, procedure uint32, request, reply xdr.Value, buffer []byte) error {
+	timer := time.AfterFunc(maxCallDuration, func() { c.Close() })
+	defer timer.Stop()
 	result := envelope{body: reply}
 	err := c.connection.Call(ctx, rpc.Call{
 		Program: program, Version: version, Procedure: procedure,

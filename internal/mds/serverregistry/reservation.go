@@ -1,0 +1,63 @@
+package serverregistry
+
+import (
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// usageReportDelay is the time in which copied data shows in a server's free space.
+const usageReportDelay = time.Second
+
+// spaceReservations holds the space that repairs have yet to fill. Without it, many would choose one
+// server, fill it before any has finished, and all start again.
+type spaceReservations struct {
+	mutex        sync.Mutex
+	bytesByStore map[object.StoreID]uint64
+	byFile       map[object.FileID][]spaceReservation
+}
+
+type spaceReservation struct {
+	store     object.StoreID
+	byteCount uint64
+}
+
+// addReservation needs r.mutex.
+func (r *spaceReservations) addReservation(file object.FileID, added spaceReservation) {
+	if r.byFile == nil {
+		r.byFile, r.bytesByStore = map[object.FileID][]spaceReservation{}, map[object.StoreID]uint64{}
+	}
+	r.byFile[file] = append(r.byFile[file], added)
+	r.bytesByStore[added.store] += added.byteCount
+}
+
+// getBytesOfOthers returns what files other than file have reserved on store. It needs r.mutex.
+func (r *spaceReservations) getBytesOfOthers(file object.FileID, store object.StoreID) uint64 {
+	byteCount := r.bytesByStore[store]
+	for _, own := range r.byFile[file] {
+		if own.store == store {
+			byteCount -= own.byteCount
+		}
+	}
+	return byteCount
+}
+
+// ReleaseSpace ends the reservations of a file whose repair has completed or stalled.
+func (r *Registry) ReleaseSpace(file object.FileID) {
+	reservations := &r.reservations
+	reservations.mutex.Lock()
+	defer reservations.mutex.Unlock()
+	released := reservations.byFile[file]
+	if released == nil {
+		return
+	}
+	delete(reservations.byFile, file)
+	time.AfterFunc(usageReportDelay, func() {
+		reservations.mutex.Lock()
+		defer reservations.mutex.Unlock()
+		for _, reservation := range released {
+			reservations.bytesByStore[reservation.store] -= reservation.byteCount
+		}
+	})
+}
