@@ -30,4 +30,5 @@ A read into a shared mapping lost 13 of 600 blocks beside a process that opened 
 `O_RDWR` inputs, which stay direct, lost 11. An open now drops pages only for another client's change, and `client/read-into-mapping-is-lost` passes for both.
 
 **Still open.** A direct read into a mapping is lost if an unlock, a write or another host's change drops that page meanwhile: the pin precedes the request, and no reply
-makes the kernel repeat it. An `O_RDONLY` descriptor reads another host's overwrite without a lock only after the next open, `stat` or poll.
+makes the kernel repeat it (`client/unlock-drops-direct-read-into-mapping`: 1 of 600 blocks). For `O_RDWR` inputs that is new. Caching them would instead let a write-back
+zero an extension before the kernel has raised its size, and tear `writev`. An `O_RDONLY` descriptor reads another host's overwrite without a lock only after the next open, `stat` or poll.

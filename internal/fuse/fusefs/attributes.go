@@ -53,8 +53,8 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil {
 		err = errors.Join(fs.prepareAttributes(ctx, &attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
-	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {
-		// The server keeps no removed directory, but a process can still have it open.
+	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || known.IsFifo() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {
+		// The server keeps no removed directory or FIFO, but a process can still have it open.
 		out.Attr = known
 		out.Nlink = 0
 		return fs.toStatus(fs.setGetAttrTimeout(ctx, &in.InHeader, new(client.Attributes), out))

@@ -45,6 +45,8 @@ type Options struct {
 	// LogRequests logs every FUSE request and reply.
 	LogRequests bool
 	Logger      *slog.Logger
+	// StartsSession makes the process leave its session and process group once it has mounted.
+	StartsSession bool
 }
 
 // fileSystem implements the FUSE operations. The embedded default answers ENOSYS
@@ -96,6 +98,10 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 		return fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
 	device, err := mountpoint.ReadDevice(mountPoint)
+	if err == nil && options.StartsSession {
+		_, err = syscall.Setsid()
+		err = os.NewSyscallError("setsid", err)
+	}
 	if err != nil {
 		return errors.Join(err, mountpoint.Detach(mountPoint))
 	}
