@@ -103,7 +103,8 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	}
 	s.trash = trash.NewCollector(trash.Config{
 		Leader: leader, Namespace: s.namespace, Registry: s.registry,
-		ReleaseFile: s.nfs.ReleaseUnlinkedFile, GraceEnded: s.sessions.GraceEnded(), Logger: logger,
+		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile,
+		Confirmed: s.confirmed, GraceEnded: s.sessions.GraceEnded(), Logger: logger,
 	})
 	s.operator = newOperatorServer(s)
 	s.advisor = s.newAdvisor()

@@ -2,6 +2,7 @@ package filestate
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -151,6 +152,10 @@ func (t *Table) UpdateInode(entry *Entry, hook namespace.BatchHook, change func(
 func (t *Table) Destroy(entry *Entry) {
 	entry.File.DestroyMirrors()
 	effects := entry.File.TakeEffects()
+	if slices.ContainsFunc(effects.Dropped, t.isOnFullServer) {
+		inode, _ := t.namespace.GetInode(entry.id) // Destroy reports the error.
+		effects.RemovedBytes = inode.GetSpaceUsed()
+	}
 	entry.isDeleted = true
 	var batch metastore.Batch
 	t.addEffects(&batch, entry, effects, 0)
@@ -205,6 +210,9 @@ func (t *Table) addEffects(batch *metastore.Batch, entry *Entry, effects recover
 func (t *Table) finishEffects(entry *Entry, effects recovery.Effects) {
 	for _, mirror := range effects.Dropped {
 		t.registry.ScheduleDeletion(mirror.Store, object.ID{File: entry.id, Serial: mirror.Serial})
+	}
+	if effects.RemovedBytes > 0 {
+		t.recordReleasedSpace(slices.Concat(effects.Dropped, entry.File.Mirrors), effects.RemovedBytes)
 	}
 	if effects.IsRepairComplete {
 		t.counts.completedRepairs.Add(1)

@@ -35,6 +35,12 @@ func (n *Namespace) ScanOrphans(visit func(object.FileID) bool) error {
 	}
 }
 
+// IsOrphan reports whether a regular file has no link and may still be open. A file in the trash stops being one at its last close.
+func (n *Namespace) IsOrphan(id object.FileID) (bool, error) {
+	_, found, err := n.leader.Get(makeFileKey(orphanTable, id))
+	return found, err
+}
+
 // Destroy deletes the orphan id with its extended attributes, together with batch, which may be
 // nil. It returns EBUSY if the file has a link or a trash entry. After an error, nothing is submitted.
 func (n *Namespace) Destroy(id object.FileID, batch *metastore.Batch) error {

@@ -238,6 +238,15 @@ func (t *Table) ReleaseUnlinkedFile(id object.FileID) error {
 	return t.deleteIfUnused(f)
 }
 
+// ReleaseClosedFile is ReleaseUnlinkedFile for a file that no client can reclaim, so it does not wait for grace.
+func (t *Table) ReleaseClosedFile(id object.FileID) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	if f.openCount == 0 {
+		t.observer.DeleteFile(id)
+	}
+}
+
 // SweepOrphans deletes every unlinked file that is not in use. Call it once
 // the grace period has ended.
 func (t *Table) SweepOrphans() error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -29,7 +30,11 @@ type Config struct {
 	Registry  *serverregistry.Registry
 	// ReleaseFile destroys a file without a reference once it is closed.
 	ReleaseFile func(object.FileID)
-	// GraceEnded is closed once ReleaseFile can free space. An earlier purge would see no effect, and empty the trash.
+	// ReleaseClosedFile destroys one that no client can reclaim.
+	ReleaseClosedFile func(object.FileID)
+	// Confirmed is closed once the metadata is known to be current.
+	Confirmed <-chan struct{}
+	// GraceEnded is closed once ReleaseFile can free space. An earlier purge of a file that may be open would have no effect.
 	GraceEnded <-chan struct{}
 	Logger     *slog.Logger
 }
@@ -60,7 +65,7 @@ func NewCollector(config Config) *Collector {
 // Run purges entries until ctx ends or the metadata fails.
 func (c *Collector) Run(ctx context.Context) error {
 	select {
-	case <-c.GraceEnded:
+	case <-c.Confirmed:
 	case <-ctx.Done():
 	}
 	for ctx.Err() == nil {
@@ -84,6 +89,15 @@ func (c *Collector) Run(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+func (c *Collector) isGraceActive() bool {
+	select {
+	case <-c.GraceEnded:
+		return false
+	default:
+		return true
+	}
+}
+
 // visitEntries skips the entries that have left the trash. It then waits for the log, which paces a long purge.
 func (c *Collector) visitEntries(ctx context.Context, keys []namespace.TrashKey, visit func(*namespace.TrashEntry) error) error {
 	if len(keys) == 0 {
@@ -101,11 +115,29 @@ func (c *Collector) visitEntries(ctx context.Context, keys []namespace.TrashKey,
 	return c.Leader.WaitDurable(ctx)
 }
 
+// mayBeOpen reports whether the file of entry has a name, or its last close is not on record.
+func (c *Collector) mayBeOpen(entry *namespace.TrashEntry) (bool, error) {
+	// The last unlink makes the file an orphan, so this order of the two reads cannot miss both.
+	inode, err := c.Namespace.GetInode(entry.Inode.ID)
+	if errors.Is(err, syscall.ESTALE) {
+		return false, nil
+	} else if err != nil || inode.LinkCount > 0 {
+		return true, err
+	}
+	return c.Namespace.IsOrphan(inode.ID)
+}
+
 // PurgeEntry removes entry for good, and reports whether it was the last reference to a regular file.
 func (c *Collector) PurgeEntry(entry *namespace.TrashEntry) (isReleased bool, err error) {
+	mayBeOpen, err := c.mayBeOpen(entry)
+	if err != nil {
+		return false, err
+	}
 	orphan, err := c.Namespace.PurgeTrashEntry(entry)
-	if orphan != 0 {
+	if orphan != 0 && mayBeOpen {
 		c.ReleaseFile(orphan)
+	} else if orphan != 0 {
+		c.ReleaseClosedFile(orphan)
 	}
 	return orphan != 0, err
 }

@@ -50,6 +50,9 @@ func (c *Collector) freeSpace(ctx context.Context) error {
 	c.hasReleasedFile = false
 	// An entry appears shortly after its deletion time, so the cursors stay behind the present.
 	completeTime := time.Now().Add(-time.Second).UnixNano()
+	if c.isGraceActive() {
+		completeTime = 0 // The entries that may be open are skipped.
+	}
 	position := int64(math.MaxInt64)
 	for store := range deficitByStore {
 		position = min(position, c.cursorByStore[store])
@@ -95,6 +98,11 @@ func (c *Collector) purgeIfNeeded(entry *namespace.TrashEntry, deficitByStore ma
 	})
 	if len(stores) == 0 {
 		return nil
+	}
+	if c.isGraceActive() {
+		if mayBeOpen, err := c.mayBeOpen(entry); mayBeOpen || err != nil {
+			return err
+		}
 	}
 	if isReleased, err := c.PurgeEntry(entry); !isReleased {
 		return err

@@ -1,0 +1,12 @@
+# A write after a deletion got ENOSPC
+
+**Found by** the review of known limits, and reproduced with a job that fills the cluster, removes its file and at once writes a quarter as much.
+
+**Cause.** `rm` returns before the data servers have deleted the objects, cleaned their segments and reported that. Meanwhile they count as full.
+
+**Fix.** The MDS sums the bytes that deletions and truncates have removed from each full server in the last 6 s. A writer waits while they cover its deficit,
+which is at least the 1% that starts the server's cleaner. Deletions on other servers do not count: their temporary files would postpone a true `ENOSPC` without end.
+
+**Cost.** A true `ENOSPC` can come up to 6 s later. A cleaner that needs longer than that to free its first segment still gives an early one.
+
+**Test.** `mds/write-after-deletion-gets-enospc` failed 1 of 1 runs at 573aadc, and passes 3 of 3.
