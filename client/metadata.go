@@ -94,7 +94,7 @@ func (c *Client) callForAttributes(ctx context.Context, build func(*nfs4client.C
 			Build: func(compound *nfs4client.Compound) {
 				build(compound)
 				compound.Add(&nfs4.GetFHArgs{}, &reply.handle)
-				compound.Add(getAttributesArgs, &reply.attributes)
+				compound.Add(selectAttributesArgs(ctx), &reply.attributes)
 			},
 			Apply: func(compound *nfs4client.Compound) { reply.isComplete = compound.HasSucceeded(nfs4.OpGetFH) },
 		})

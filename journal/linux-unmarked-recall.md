@@ -22,6 +22,9 @@ The first release had dropped that answer because of [a hang in Linux](linux-cli
 layout's end has interrupted. Only a marked host can have one. It first gets a layout with one mirror on no device. By the source,
 `ff_layout_pg_init_write` then fails with `EAGAIN` for the changed mirror count, which releases the requests of all mirrors, and the flush starts again.
 
+A temporary build that recalled in the middle of each flush ran 303 rounds on 6.1 without a hang or a late refusal. With a direct refusal, 304 rounds had
+3 late refusals, but no hang either, so that run does not prove that the extra layout is needed.
+
 | Idea, none built | Verdict from the source |
 |---|---|
 | Two recalls in one callback, whose second status tells whether the layout is still in use | The canceled flush can end between the two. |

@@ -61,13 +61,12 @@ func TestSecondLinuxWriterIsSentToTheMDSWithoutAMark(t *testing.T) {
 
 func TestDelayedLinuxFlushMarksTheFile(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, clustertest.Options{DataServerCount: 2})
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	writer := c.NewScriptedLinuxClient("writer").OpenFile("output")
 	require.NoError(t, c.KillNode("ds1"))
-	harness.WaitUntil(t, "the flush is delayed", func() bool {
-		_, err := writer.TryGetFlushLayout()
-		return nfs4.ToStatus(err) == nfs4.ErrDelay
-	})
+	harness.WaitUntil(t, "the MDS has lost ds1", func() bool { return !c.getServerStatus("ds1").IsOnline })
+	_, err := writer.TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrDelay)
 	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
 }
 

@@ -122,7 +122,8 @@ func isReplacedError(err error) bool {
 // until the walk ends, and reads the target of a symbolic link.
 func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, earlier threadWalk, name string, out *fuse.EntryOut) error {
 	parent := fs.getHandle(header.NodeId)
-	attributes, err := fs.client.Lookup(ctx, parent, name)
+	// The kernel holds the directory's lock, so the wait for a Linux host's flush is left to GETATTR and OPEN.
+	attributes, err := fs.client.Lookup(client.WithProvisionalSize(ctx), parent, name)
 	if err != nil {
 		return err
 	}

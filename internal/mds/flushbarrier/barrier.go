@@ -28,8 +28,6 @@ type Mark struct {
 	Suspect *Grant
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
-	// IsFlushRestarted means that the host has abandoned the interrupted flush, so that it can be refused a layout.
-	IsFlushRestarted bool
 	// recallTime is the time of the latest recall of an unconfirmed mark, and otherwise zero.
 	recallTime time.Time
 	// firstRequestTime is the start of the first write request since the latest interruption, or zero.
@@ -60,6 +58,8 @@ func (m *Mark) IsExemptFromQuota(size uint64) bool {
 // Barrier holds the marks of one file. Its zero value has none.
 type Barrier struct {
 	Marks map[clientstate.Key]*Mark
+	// interruptionTimes holds, for each host, the latest event that can have stopped a flush halfway.
+	interruptionTimes map[clientstate.Key]time.Time
 	// reclaimers is the set of hosts whose reclaim still delays changes.
 	reclaimers         map[clientstate.Key]bool
 	changeRefusalTimes map[clientstate.Key]time.Time
@@ -78,9 +78,9 @@ func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant)
 	if isNew || mark.Suspect != nil {
 		mark.Suspect = suspect
 	}
+	b.RecordInterruption(now, client)
 	mark.resetTimer(now)
 	mark.lockAttempts = lockAttempts{}
-	mark.IsFlushRestarted = false
 	mark.recallTime = time.Time{}
 	mark.firstRequestTime = time.Time{}
 	return mark, isNew
@@ -100,6 +100,7 @@ func (b *Barrier) RecordReclaim(now time.Time, client clientstate.Key, grant *Gr
 func (b *Barrier) RestoreMark(now time.Time, client clientstate.Key, checkpoint Checkpoint) *Mark {
 	mark := b.createMark(client)
 	mark.timer = timer{deadline: now.Add(checkpoint.Remaining), updateTime: now, isPaused: true, discardedEpoch: checkpoint.DiscardedEpoch, checkpoint: checkpoint}
+	b.RecordInterruption(now, client)
 	// The restart may have delayed a write-back that had started.
 	b.PostponeMark(now, client)
 	return mark
@@ -146,3 +147,22 @@ func (b *Barrier) IsEndingBeforeRetry(now, refusalTime time.Time) bool {
 	}
 	return len(b.Marks) > 0
 }
+
+// ContinuationTimeout exceeds the time after which a flush that was stopped halfway asks for a layout.
+const ContinuationTimeout = retryTimeout
+
+// RecordInterruption records an event that can have stopped a flush of client halfway.
+func (b *Barrier) RecordInterruption(now time.Time, client clientstate.Key) {
+	if b.interruptionTimes == nil {
+		b.interruptionTimes = map[clientstate.Key]time.Time{}
+	}
+	b.interruptionTimes[client] = now
+}
+
+// MayContinueFlush reports whether a request of client for a layout may belong to a flush that was stopped halfway.
+func (b *Barrier) MayContinueFlush(now time.Time, client clientstate.Key) bool {
+	return now.Sub(b.interruptionTimes[client]) < ContinuationTimeout
+}
+
+// RecordFlushRestart records that client abandons such a flush.
+func (b *Barrier) RecordFlushRestart(client clientstate.Key) { delete(b.interruptionTimes, client) }

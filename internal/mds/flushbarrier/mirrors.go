@@ -1,6 +1,7 @@
 package flushbarrier
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,4 +68,12 @@ func (m Mirrors) LimitToSyncedLength(length uint64) uint64 {
 		}
 	}
 	return length
+}
+
+// GetIdleDuration returns the time since the end of the last flush. It is unknown unless every mirror has finished one.
+func (m Mirrors) GetIdleDuration() (duration time.Duration, isKnown bool) {
+	if m.countWrites() == 0 || m.HasUnfinishedFlush() {
+		return 0, false
+	}
+	return slices.MinFunc(m, func(a, b Mirror) int { return cmp.Compare(a.IdleDuration, b.IdleDuration) }).IdleDuration, true
 }

@@ -19,6 +19,9 @@ import (
 // faultMemory is how long a client's failure on a server influences its layouts.
 const faultMemory = time.Minute
 
+// linuxFaultMemory is faultMemory for Linux, which takes over a minute to report a server that drops its packets.
+const linuxFaultMemory = 5 * time.Minute
+
 // maxLayoutCount limits the files of which one client holds a layout.
 const maxLayoutCount = 1 << 18
 
@@ -32,10 +35,10 @@ type clientState struct {
 	delayedFlushes flushbarrier.DelayedFlushes
 	// heldRequestCount is the number of requests that wait for a mark.
 	heldRequestCount atomic.Int32
-	// faultTimes holds the latest failure of each mirror, and avoidTimes that of
+	// faultExpiryTimes tells when the latest failure of each mirror is forgotten, and avoidExpiryTimes that of
 	// each server on which one mirror failed twice.
-	faultTimes map[mirrorKey]time.Time
-	avoidTimes map[object.StoreID]time.Time
+	faultExpiryTimes map[mirrorKey]time.Time
+	avoidExpiryTimes map[object.StoreID]time.Time
 }
 
 type mirrorKey struct {
@@ -52,9 +55,9 @@ func (m *Manager) getClient(client clientstate.Key) *clientState {
 	state, found := m.clients.Load(client)
 	if !found {
 		state, _ = m.clients.LoadOrStore(client, &clientState{
-			fileByLayout: map[uint64]object.FileID{},
-			faultTimes:   map[mirrorKey]time.Time{},
-			avoidTimes:   map[object.StoreID]time.Time{},
+			fileByLayout:     map[uint64]object.FileID{},
+			faultExpiryTimes: map[mirrorKey]time.Time{},
+			avoidExpiryTimes: map[object.StoreID]time.Time{},
 		})
 	}
 	return state.(*clientState)
@@ -62,28 +65,32 @@ func (m *Manager) getClient(client clientstate.Key) *clientState {
 
 // recordFault notes a failed read or write. One failure is repaired in place, which
 // copies little; a second one on the same mirror makes the client avoid the server.
-func (c *clientState) recordFault(file object.FileID, store object.StoreID) {
+func (c *clientState) recordFault(file object.FileID, store object.StoreID, isLinux bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, key := time.Now(), mirrorKey{file, store}
-	if now.Sub(c.faultTimes[key]) < faultMemory {
-		c.avoidTimes[store] = now
+	expiryTime := now.Add(faultMemory)
+	if isLinux {
+		expiryTime = now.Add(linuxFaultMemory)
+	}
+	if now.Before(c.faultExpiryTimes[key]) {
+		c.avoidExpiryTimes[store] = expiryTime
 	}
 	const pruneThreshold = 1024
-	if len(c.faultTimes)%pruneThreshold == pruneThreshold-1 {
-		maps.DeleteFunc(c.faultTimes, func(_ mirrorKey, faultTime time.Time) bool { return now.Sub(faultTime) >= faultMemory })
+	if len(c.faultExpiryTimes)%pruneThreshold == pruneThreshold-1 {
+		maps.DeleteFunc(c.faultExpiryTimes, func(_ mirrorKey, expiryTime time.Time) bool { return !now.Before(expiryTime) })
 	}
-	c.faultTimes[key] = now
+	c.faultExpiryTimes[key] = expiryTime
 }
 
 func (c *clientState) listAvoidedServers() []object.StoreID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.avoidTimes) == 0 {
+	if len(c.avoidExpiryTimes) == 0 {
 		return nil
 	}
-	maps.DeleteFunc(c.avoidTimes, func(_ object.StoreID, faultTime time.Time) bool { return time.Since(faultTime) >= faultMemory })
-	return slices.Collect(maps.Keys(c.avoidTimes))
+	maps.DeleteFunc(c.avoidExpiryTimes, func(_ object.StoreID, expiryTime time.Time) bool { return time.Until(expiryTime) <= 0 })
+	return slices.Collect(maps.Keys(c.avoidExpiryTimes))
 }
 
 func (c *clientState) recordFlushDelay(file object.FileID, isDelayed bool) {

@@ -36,6 +36,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	defer m.Files.Unlock(entry)
+	writeTime := m.queryWriteTime(entry, client)
 	if !layoutstate.AcceptsCommit(entry.File, client, layoutID) {
 		if args.Reclaim {
 			return nil, nfs4.ErrReclaimBad
@@ -58,7 +59,6 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return &nfs4.LayoutCommitResult{}, nil
 	}
-	var writeTime int64
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
 	}

@@ -129,10 +129,19 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			return m.divertFlush(entry, client, args)
 		} else if isFlushing {
 			m.recordFlushResult(entry, client, err)
+			if layout := entry.Layouts[client]; isWriteImpossible(err) && (layout == nil || !layout.HasWrite) {
+				// After such an error of its LAYOUTGET, an O_DIRECT write returns 0. Linux does report that of a WRITE.
+				entry.File.RecordRefusal(client)
+				return m.refuseFlush(entry, client, args)
+			}
 		}
 	} else {
 		err = m.retryUntilAvailable(ctx, entry, func() error {
 			if len(entry.File.Mirrors) == 0 && !entry.File.PlaceMirrors() {
+				return nfs4.ErrLayoutUnavailable
+			}
+			// Linux passes no error of a data server to the program, so it reads a damaged file through the metadata server.
+			if isLinux && entry.File.Evidence&recovery.EvidenceDamage != 0 {
 				return nfs4.ErrLayoutUnavailable
 			}
 			locations, err := m.grantRead(entry)

@@ -64,15 +64,23 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 }
 
 // divertFlush answers the LAYOUTGET of a flush of a contended file.
-//
-// A flush that a recall or an error has interrupted may have requests queued for several mirrors, and Linux
-// hangs if that flush is refused a layout. A marked host therefore first gets a layout with one mirror on no
-// device. The different mirror count makes Linux start the flush again, and its next LAYOUTGET is refused.
 func (m *Manager) divertFlush(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	m.recordContention(entry)
-	mark := entry.Barrier.Marks[client]
-	if mark == nil || mark.IsFlushRestarted {
-		m.recordFlushResult(entry, client, nil)
+	m.recordFlushResult(entry, client, nil)
+	if entry.Barrier.MayContinueFlush(time.Now(), client) {
+		// An exiting process gives up its flush while Linux returns the layout of refuseFlush.
+		m.markPossibleInterruption(entry, client)
+	}
+	return m.refuseFlush(entry, client, args)
+}
+
+// refuseFlush makes Linux send a flush to the metadata server, even one that a recall or an error has interrupted.
+//
+// Such a flush may have requests queued for several mirrors, and Linux hangs if it is refused a layout. Its first
+// answer is therefore a layout with one mirror on no device. The different mirror count makes Linux start the
+// flush again, and its next LAYOUTGET is refused.
+func (m *Manager) refuseFlush(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+	if !entry.Barrier.MayContinueFlush(time.Now(), client) {
 		return nil, nfs4.ErrLayoutUnavailable
 	}
 	layout := entry.Layouts[client]
@@ -86,9 +94,7 @@ func (m *Manager) divertFlush(entry *filestate.Entry, client clientstate.Key, ar
 		layout.Sequence++
 	}
 	layout.GrantSequence = layout.Sequence
-	// An exiting process gives up its flush while Linux returns this layout.
-	m.markWriter(entry, client)
-	mark.IsFlushRestarted = true
+	entry.Barrier.RecordFlushRestart(client)
 	server := nfs4.DataServer{FileHandles: []nfs4.FileHandle{{0}}, User: writerUser, Group: writerUser}
 	body := nfs4.FlexFilesLayout{Flags: nfs4.FlexFilesNoReadIO, Mirrors: []nfs4.Mirror{{DataServers: []nfs4.DataServer{server}}}}
 	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: args.IOMode, FlexFiles: body}}

@@ -17,6 +17,8 @@ import (
 const (
 	// flushPollInterval separates the queries about a flush for which a request waits.
 	flushPollInterval = 20 * time.Millisecond
+	// writeTimeTimeout keeps a hung server from delaying a layout commit.
+	writeTimeTimeout = 250 * time.Millisecond
 	// unlimitedHold protects a grant from waiters until watchWriter ends the hold.
 	unlimitedHold = 100 * 365 * 24 * time.Hour
 )
@@ -65,10 +67,28 @@ func findLinuxGrant(entry *filestate.Entry, client clientstate.Key) *flushbarrie
 
 // queryFlush asks the mirrors of grant for their state, and tells them its policy. It unlocks entry meanwhile.
 func (m *Manager) queryFlush(entry *filestate.Entry, grant *flushbarrier.Grant) flushbarrier.Mirrors {
+	return m.queryFlushWithTimeout(entry, grant, holdTimeout)
+}
+
+// queryWriteTime returns the time of the last write under the grant of client in Unix nanoseconds, or zero if
+// it is unknown. A commit of Linux states none, and can follow much later. It unlocks entry meanwhile.
+func (m *Manager) queryWriteTime(entry *filestate.Entry, client clientstate.Key) int64 {
+	grant := findLinuxGrant(entry, client)
+	if grant == nil {
+		return 0
+	}
+	idleDuration, isKnown := m.queryFlushWithTimeout(entry, grant, writeTimeTimeout).GetIdleDuration()
+	if !isKnown {
+		return 0
+	}
+	return m.Namespace.Now() - int64(idleDuration)
+}
+
+func (m *Manager) queryFlushWithTimeout(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration) flushbarrier.Mirrors {
 	policy := grant.Policy
 	m.Files.Suspend(entry)
 	defer m.Files.Resume(entry)
-	ctx, cancel := context.WithTimeout(m.ctx, holdTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, timeout)
 	defer cancel()
 	mirrors := make(flushbarrier.Mirrors, len(grant.Locations))
 	var queries sync.WaitGroup

@@ -122,10 +122,17 @@ func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, 
 	switch {
 	case grant.WasInterrupted(&args.FlexFiles, wasRecalled):
 		m.addMark(entry, client, nil)
-	case wasRecalled && !layout.IsFlushExcluded && !grant.HasReportedFailure(&args.FlexFiles):
-		mark, isNew := entry.Barrier.AddUnconfirmedMark(time.Now(), client)
-		m.applyMark(entry, client, mark, isNew)
+	case grant.HasReportedFailure(&args.FlexFiles):
+		entry.Barrier.RecordInterruption(time.Now(), client)
+		m.scheduleTask(entry, flushbarrier.ContinuationTimeout, func() {}) // No mark keeps the entry in memory.
+	case wasRecalled && !layout.IsFlushExcluded:
+		m.markPossibleInterruption(entry, client)
 	}
+}
+
+func (m *Manager) markPossibleInterruption(entry *filestate.Entry, client clientstate.Key) {
+	mark, isNew := entry.Barrier.AddUnconfirmedMark(time.Now(), client)
+	m.applyMark(entry, client, mark, isNew)
 }
 
 func (m *Manager) addMark(entry *filestate.Entry, client clientstate.Key, suspect *flushbarrier.Grant) {

@@ -37,6 +37,10 @@ func (m *Manager) recordFlushResult(entry *filestate.Entry, client clientstate.K
 	m.recordWriteResult(entry, client, err)
 }
 
+func isWriteImpossible(err error) bool {
+	return errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, recovery.ErrDataLost)
+}
+
 // recordWriteResult records the consequences of err, the result of any request with pages to write.
 func (m *Manager) recordWriteResult(entry *filestate.Entry, client clientstate.Key, err error) {
 	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {

@@ -53,6 +53,28 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	return entry.File.MayHaveUncommittedWrites() || len(entry.Barrier.Marks) > 0
 }
 
+// QuerySyncedSize implements nfsserver.Layouts.
+func (m *Manager) QuerySyncedSize(ctx context.Context, file object.FileID) uint64 {
+	entry := m.Files.LockIfUncommitted(file)
+	if entry == nil {
+		return 0
+	}
+	defer m.Files.Unlock(entry)
+	if entry.File.IsSavedSizeUnknown() {
+		return 0
+	}
+	writes, err := m.queryUncommittedWrites(ctx, entry)
+	if err != nil {
+		// The size may have been recovered meanwhile.
+		inode, _ := m.Namespace.GetInode(file)
+		return inode.Size
+	}
+	if writes.syncedLength > writes.recordedSize && m.recordUncommittedWrites(entry, writes.syncedLength) != nil {
+		return 0
+	}
+	return writes.syncedLength
+}
+
 // refreshInode is RefreshAttributes without the wait for interrupted flushes.
 func (m *Manager) refreshInode(ctx context.Context, entry *filestate.Entry, client clientstate.Key) (minimumSize uint64, err error) {
 	for deadline := time.Now().Add(holdTimeout); time.Now().Before(deadline); {

@@ -111,7 +111,7 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 			file.ReportDamage(store)
 		case isServerFault(failure.Status) && !slices.Contains(faulty, store):
 			faulty = append(faulty, store)
-			m.getClient(client).recordFault(file.ID, store)
+			m.getClient(client).recordFault(file.ID, store, m.Sessions.IsLinuxClient(client))
 		}
 	}
 	stores := listWriteErrorStores(deviceErrors, file.IsHeldBy(client))

@@ -165,7 +165,9 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	if args.IsExclusive {
 		rename = c.namespace.RenameExclusive
 	}
+	finishTracking := c.trackSillyRename(source, target)
 	result, err := rename(c.credentials, source, target, c.addReplayRecord)
+	finishTracking(err)
 	if errors.Is(err, namespace.ErrTypeMismatch) {
 		return nil, nfs4.ErrExist // RFC 8881 section 18.26.3
 	} else if err != nil {

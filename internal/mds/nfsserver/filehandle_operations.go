@@ -96,7 +96,7 @@ func (c *compound) executeLookup(name string) error {
 	if err != nil {
 		return err
 	}
-	inode, err := c.view.Lookup(c.credentials, directory, name)
+	inode, err := c.lookUpName(directory, name)
 	// A replayed change has succeeded, whatever has happened to its path since.
 	if err != nil && c.replayed == nil {
 		return err

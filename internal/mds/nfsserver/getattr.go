@@ -120,8 +120,9 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err == nil && c.isOptionalForLinux() && c.layouts.HasUnfinishedWrites(file) {
 		mask = mask.Subtract(contentAttributes)
 	}
+	isProvisional := err == nil && mask.Has(nfs4.AttrProvisionalSize) && c.layouts.HasUnfinishedWrites(file)
 	var minimumSize uint64
-	if err == nil && !c.current.isWritten && !mask.Intersect(contentAttributes).IsEmpty() {
+	if err == nil && !c.current.isWritten && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
 		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
 	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.

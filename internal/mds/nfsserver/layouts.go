@@ -64,6 +64,8 @@ type Layouts interface {
 	// RefreshAttributes makes the size and the change attribute cover the writes
 	// that a Linux host has flushed without a LAYOUTCOMMIT. The size for client must be at least minimumSize.
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) (minimumSize uint64, err error)
+	// QuerySyncedSize returns the size that RefreshAttributes would give, or 0 if no mirror can tell. It waits for no flush.
+	QuerySyncedSize(ctx context.Context, file object.FileID) uint64
 	// HasUnfinishedWrites reports whether RefreshAttributes can change file without a new open for writing by a Linux host.
 	HasUnfinishedWrites(file object.FileID) bool
 	// RecordLockAttempt reports that a nonblocking LOCK was granted or denied. Linux flushes the file before each one.

@@ -1,6 +1,8 @@
 package nfsserver
 
 import (
+	"golang.org/x/sync/errgroup"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -22,4 +24,26 @@ func (c *compound) selectEntryAttributes(mask nfs4.Bitmap, inode *namespace.Inod
 		return mask.Subtract(contentAttributes)
 	}
 	return mask
+}
+
+// maxEntryRefreshCount limits the concurrent calls of refreshEntries.
+const maxEntryRefreshCount = 64
+
+// refreshEntries makes the sizes in a listing for a client other than Linux cover the writes that Linux hosts have synced.
+// One file must not delay the others' names, so it keeps its recorded size while no mirror can tell.
+func (c *compound) refreshEntries(entries []namespace.EntryWithInode) {
+	if c.sessions.IsLinuxClient(c.client) {
+		return
+	}
+	var refreshes errgroup.Group
+	refreshes.SetLimit(maxEntryRefreshCount)
+	for index := range entries {
+		if inode := &entries[index].Inode; inode.Type == namespace.TypeRegular && c.layouts.HasUnfinishedWrites(inode.ID) {
+			refreshes.Go(func() error {
+				inode.Size = max(inode.Size, c.layouts.QuerySyncedSize(c.ctx, inode.ID))
+				return nil
+			})
+		}
+	}
+	_ = refreshes.Wait() // No call returns an error.
 }

@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"encoding/binary"
 	"errors"
 	"syscall"
 
@@ -102,6 +103,9 @@ func (o *opening) openByHandle(file object.FileID) error {
 		return err
 	}
 	if !o.request.IsReclaim {
+		if o.isCachedNameStale(&inode) {
+			return nfs4.ErrStale
+		}
 		err = o.checkOpenable(&inode)
 		// The owner could change the mode, so this grants no new right.
 		if errors.Is(err, syscall.EACCES) && o.args.ShareAccess&nfs4.ShareAccessAsOwner != 0 && o.credentials.UID == inode.UID {
@@ -117,6 +121,27 @@ func (o *opening) openByHandle(file object.FileID) error {
 		o.layouts.ReclaimOpen(o.client, file)
 	}
 	return err
+}
+
+// isCachedNameStale reports whether a Linux host opens a file whose name it has cached, and which only another open,
+// the trash or the grace period keeps. After NFS4ERR_STALE it looks the name up. A host that already has the file
+// open with that access may be opening it through /proc instead.
+func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
+	if inode.LinkCount > 0 || !o.sessions.IsLinuxClient(o.client) {
+		return false
+	}
+	heldAccess := o.opens.GetAccess(o.client, inode.ID)
+	return heldAccess == 0 || o.request.Access&^heldAccess&openstate.ShareWrite != 0
+}
+
+// getVerifier returns the verifier to store for an exclusive create. That of Linux holds only
+// its uptime and a process ID, which can be equal on two hosts, so it is combined with the host's identity.
+func (o *opening) getVerifier() *[8]byte {
+	verifier := [8]byte(o.args.Verifier)
+	if o.hasRequest && o.sessions.IsLinuxClient(o.client) {
+		binary.BigEndian.PutUint64(verifier[:], binary.BigEndian.Uint64(verifier[:])^o.compound.request.ComputeIdentityHash())
+	}
+	return &verifier
 }
 
 func (o *opening) openByName(directory object.FileID) error {
@@ -152,7 +177,7 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 	case nfs4.CreateExclusive:
 		return nfs4.ErrInval // A pNFS server must refuse it (RFC 8881 section 18.16.3).
 	case nfs4.CreateExclusive41:
-		verifier = (*[8]byte)(&o.args.Verifier)
+		verifier = o.getVerifier()
 	}
 	var size *uint64
 	if o.args.Attributes.Mask.Has(nfs4.AttrSize) {
@@ -210,7 +235,7 @@ func (o *opening) lookUpFile(directory object.FileID) (namespace.Inode, error) {
 		return namespace.Inode{}, err
 	}
 	o.result.ChangeInfo = nfs4.ChangeInfo{Atomic: true, Before: parent.Change, After: parent.Change}
-	return o.namespace.Lookup(o.credentials, directory, o.args.Name)
+	return o.lookUpName(directory, o.args.Name)
 }
 
 // checkOpenable answers NFS4ERR_SYMLINK for special files too. That is the

@@ -40,6 +40,9 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
+	if encoded.Attributes.Mask.Has(nfs4.AttrSize) {
+		c.refreshEntries(entries)
+	}
 	if maxCount < nfs4.EmptyDirectoryPageSize {
 		return nil, overflowStatus
 	}

@@ -59,6 +59,8 @@ type Server struct {
 	latencies          requestLatencies
 	ledger             *accounting.Ledger
 	groups             usergroups.Resolver
+	// sillyRenames maps the original namespace.Location of a file to its recent *sillyRename.
+	sillyRenames sync.Map
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -108,7 +109,9 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		return err
 	}
 	hasExplicitModifyTime := changes.ModifyTime != nil && changes.ModifyTime.IsExplicit
-	if inode.Type != namespace.TypeRegular || size == nil && !hasExplicitModifyTime {
+	// The commit of an earlier write would clear a set-ID bit, and a later write under the same layout would keep it.
+	setsSetIDBit := changes.Mode != nil && *changes.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
+	if inode.Type != namespace.TypeRegular || size == nil && !hasExplicitModifyTime && !setsSetIDBit {
 		_, err := c.namespace.SetAttributes(c.credentials, file, changes, c.addReplayRecord)
 		return err
 	}

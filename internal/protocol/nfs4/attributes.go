@@ -54,6 +54,8 @@ const (
 	AttrSupportedExclusiveCreate = 75
 	AttrChangeAttributeType      = 79
 	AttrXattrSupport             = 82
+	// AttrProvisionalSize is private, and has no value. In a GETATTR it accepts a size without a Linux host's unfinished writes.
+	AttrProvisionalSize = 126
 )
 
 // ChangeTypeUndefined is the Attributes.ChangeAttributeType that promises no order (RFC 7862 section 12.2.3).

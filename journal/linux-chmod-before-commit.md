@@ -1,0 +1,6 @@
+# A Linux commit cleared a later set-ID bit
+
+- **Found by** the independent test of the Linux client. `write`, `fchmod(06755)` and `close` left mode 755.
+- **Cause:** Linux sends the LAYOUTCOMMIT after the SETATTR, and a commit clears those bits.
+- **Fix:** a SETATTR that sets a set-ID bit first recalls the writer, as an explicit mtime does. That recall is its cost.
+- **Test:** the script `linux/chmod-before-close-loses-setid`.

@@ -1,0 +1,6 @@
+# Two Linux hosts could both win O_EXCL
+
+- **Found by** reading the code, in the independent test of the Linux client.
+- **Cause:** the verifier of Linux is its uptime and a process ID. The MDS took an equal one from another host for a retry.
+- **Fix:** the stored verifier is combined with a hash of the host's identity, which survives an MDS restart. No cost.
+- **Test:** `TestEqualVerifiersOfTwoLinuxHostsCreateAFileOnce` fails without the change. It was not reproduced with kernels.

@@ -1,0 +1,28 @@
+# What stays open on the Linux client
+
+Each has a script in `test/reproducers/scripts/linux` that is expected to fail, and that failed with its symptom on Linux 6.12.
+
+| Script | Why no change to a server fixes it |
+|---|---|
+| `open-beside-writer-shows-old-pages` | The OPEN has the new change attribute, but Linux [defers the invalidation](linux-page-cache.md#what-no-server-can-do). |
+| `read-beyond-truncate-gives-zeros` | Linux [pads a short read](reads-and-clocks.md#a-size-from-before-a-truncate) up to its cached size. |
+| `unlocked-append-overwrites-other-host` | A WRITE has [no append flag](linux-close.md#what-no-server-can-do). |
+| `rmdir-removes-file` | Both calls send the same REMOVE. |
+| `close-without-sync-loses-data` | The pages were [never sent](linux-sync-option.md). |
+
+Two more need to know whether a host has dirty pages, which only CB_GETATTR under a write delegation tells. That was not built.
+
+| Script | Alternatives |
+|---|---|
+| `late-write-back-outlasts-mark` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. |
+| `truncate-waits-after-data-server-pause` | The requests of a successful `fsync` and a truncate equal those of a truncate whose own flush was interrupted and partly continued. The rule that [ends a mark at a later truncate](linux-unmarked-recall.md#fix) therefore excludes marks with a visible interruption. |
+
+## A revoked writer's data
+
+A Linux host that is cut off from the MDS can read a revoked writer's data from a mirror that the MDS could not fence. Simulation seed 30679001 of
+workload 0 shows that, and so does `TestLinuxReadReturnsNoWriteOfARevokedWriter`, which is expected to fail. Neither option was built.
+
+| Option | Drawback |
+|---|---|
+| A data server serves an object under write only with a lease from the MDS. | Linux could no longer save data during an MDS outage, unless the lease covered only reads. Its end must then wait for the fence. |
+| A data server refuses a Linux read layout that is older than the last write's grant, and Linux reads through the MDS while another client has the intent. | Exact. But one host's open for writing would send all readers of a reference file through the MDS. |
