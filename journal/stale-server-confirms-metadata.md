@@ -9,6 +9,8 @@
 
 - A term admits no server and serves no client until half of the failure domains of the *recent* servers, or a majority of all,
   have confirmed its log. A server is recent unless it has been unreachable for over 1 s while another was up.
+- A member that has run beside a confirmed term needs one server, as before. The first version lacked this rule, and stopped three
+  members at a failover with three of five servers down, although their witnesses tolerate that.
 - The MDS stops if the stores of another cluster span at least as many domains as its own.
 - Metadata with fewer than two domains waits 1 s for announcements, so an empty MDS does not answer between its restarts.
 
@@ -19,13 +21,14 @@
 | All servers | Exact, but saved data must be readable with one server down. |
 | Stop for any store of an older cluster | One leftover disk would stop a cluster with data. |
 
-**Cost:** if more than half of the domains fail together with the MDS, it waits for them or for `set-server-state NAME dead`. With
-two domains, it also waits if only the one that failed over 1 s earlier returns. A failover waits for half of the domains, not one server.
+**Cost:** if more than half of the domains fail together with a single MDS or with all members, it waits for them or for `set-server-state NAME dead`. With
+two domains, it also waits if only the one that failed over 1 s earlier returns.
 
 **What remains:** an old image is accepted if a quorum of domains has been down ever since it was taken. Those servers cannot tell
 that from a real crash at that time. The MDS stops when any other server returns.
 
 ## Tests
 
-`TestOnlyEnoughRecentServersConfirmMetadata`, `TestMetadataWithFewerDomainsThanAnotherClusterStops`. The scripts
+`TestOnlyEnoughRecentServersConfirmMetadata`, `TestMetadataWithFewerDomainsThanAnotherClusterStops`,
+`TestRestartedMDSWaitsForMostDataServersOrTheOperator`, `TestFailoverNeedsNoConfirmationByMostDataServers`. The scripts
 `mds/old-metadata-disk-serves` and `operator/empty-metadata-server-serves` each failed 1 of 1 runs before, and passed 3 of 3 after.

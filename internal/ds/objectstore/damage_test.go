@@ -195,6 +195,8 @@ func TestQuotaThatRefusesTheReserveDoesNotStopTheStore(t *testing.T) {
 
 func TestCheckOfDamagedSegmentSurvivesRestart(t *testing.T) {
 	store, fileSystem, _ := openWithThreeWrites(t)
+	// The cleaner would read all of a sparse segment.
+	writeStable(t, store, objectB, 0, generateData(2, pageBytes))
 	require.NoError(t, store.writeCheckpoint())
 	for _, block := range []uint64{0, 2} {
 		corruptBlock(t, fileSystem, store, getBlockLocation(t, store, objectA, block))

@@ -23,6 +23,7 @@ const (
 // and that prefix is final before any later Leader exists.
 type Leader struct {
 	term           uint64
+	joinIndex      uint64
 	database       *database
 	queue          *commitQueue
 	committedIndex atomic.Uint64
@@ -33,6 +34,10 @@ type Leader struct {
 
 // Term returns the leadership term, which is higher than that of every earlier Leader.
 func (l *Leader) Term() uint64 { return l.term }
+
+// GetJoinIndex returns the highest log index that this member or a peer had when it
+// joined. Its running process has received every later entry, so no old disk hides one.
+func (l *Leader) GetJoinIndex() uint64 { return l.joinIndex }
 
 // AllocateID returns term<<40 | counter, which is higher than every ID allocated before.
 func (l *Leader) AllocateID() uint64 {

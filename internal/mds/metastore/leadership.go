@@ -173,7 +173,7 @@ func (n *node) publishLeader() {
 		return
 	}
 	queue := newCommitQueue(n.config.isReplicated(), n.wakeup, n.applier.latencies)
-	current.leader = &Leader{term: current.term, database: applied.database, queue: queue}
+	current.leader = &Leader{term: current.term, joinIndex: n.joinIndex, database: applied.database, queue: queue}
 	current.leader.witnesses = current.witnesses
 	current.leader.committedIndex.Store(n.state.Commit)
 	n.leader.setValue(current.leader)

@@ -60,6 +60,7 @@ type node struct {
 	admission   admission
 	waitReason  string
 	incarnation uint64
+	joinIndex   uint64
 	peersByID   map[uint64]*peer
 	// state and lastID include changes that are not durable yet.
 	state  memberState
@@ -177,6 +178,7 @@ func (n *node) tryJoin() {
 		return
 	}
 	n.state, n.waitReason = state, ""
+	n.joinIndex = max(n.lastID.Index, n.admission.getFloor().Last.Index)
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID: n.config.MemberID, Storage: raftStorage{n.index, n}, Applied: n.applier.applied.getValue().id.Index,
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, PreVote: true, CheckQuorum: true,

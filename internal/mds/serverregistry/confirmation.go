@@ -129,7 +129,12 @@ func (r *Registry) checkConfirmation() {
 	}
 	// Metadata with fewer domains holds no file content, so it may be an empty disk that does not know the real servers.
 	mayBeEmptyDisk := len(domains) < recovery.MinimumMirrorCount && time.Since(r.confirmation.startTime) < announcementPeriod
-	if !mayBeEmptyDisk && hasConfirmationQuorum(votes, r.history.restoreTerm) {
+	// Only a confirmed term sends positions. If one has done so since this member joined, this is a failover without a start from disk.
+	continuesConfirmedTerm := slices.ContainsFunc(votes, func(vote confirmationVote) bool {
+		position := vote.record.History
+		return position.Term > r.history.restoreTerm && position.Index > r.config.Leader.GetJoinIndex()
+	})
+	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes, r.history.restoreTerm)) {
 		close(r.confirmation.done)
 		r.notifyChange()
 	}
