@@ -28,3 +28,6 @@ arrived. In that run it must serve, so it serves in both. Detection therefore ne
 its answer, between the arrival of each change and its reply; to survive a power loss, that server must also sync.
 
 That is the cost of three members, which [detect every rollback of one disk](member-witnesses.md) and keep the data too.
+
+`mds/unwitnessed-metadata-rollback` shows the case as an expected failure. It pauses the data servers, so that no position
+reaches them, and the length of the undetected rollback has no bound then.

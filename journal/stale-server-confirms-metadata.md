@@ -26,6 +26,7 @@ two domains, it also waits if only the one that failed over 1 s earlier returns.
 
 **What remains:** an old image is accepted if a quorum of domains has been down ever since it was taken. Those servers cannot tell
 that from a real crash at that time. The MDS stops when any other server returns.
+`mds/absent-server-confirms-old-metadata` is the expected failure.
 
 ## Tests
 

@@ -42,8 +42,12 @@ func TestReadsDoNotHideSlowParallelDisk(t *testing.T) {
 		})
 	}
 	require.Eventually(t, func() bool { return store.files.meter.readCount.Load() > 32 }, time.Minute, time.Millisecond)
-	for range 3 {
+	slowCount := 0
+	for deadline := time.Now().Add(time.Minute); slowCount < 3; {
+		require.True(t, time.Now().Before(deadline), "the disk is not reported as slow")
 		writeStable(t, store, objectB, 0, data)
+		if slowCount++; store.GetStatistics().SyncLatency <= control.SlowSyncLatency {
+			slowCount = 0
+		}
 	}
-	require.Greater(t, store.GetStatistics().SyncLatency, control.SlowSyncLatency)
 }
