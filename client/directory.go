@@ -112,11 +112,26 @@ func (c *Client) UnlinkAt(ctx context.Context, parent Handle, name string) error
 
 var directoryType = nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType), Type: nfs4.TypeDirectory}
 
+type expectedDirectoryKey struct{}
+
+// WithExpectedDirectory makes an rmdir, or a rename, fail with ENOTDIR or ENOENT unless the entry that it would
+// remove is the directory with fileID. A file system adapter needs that if its kernel then takes that directory for deleted.
+func WithExpectedDirectory(ctx context.Context, fileID uint64) context.Context {
+	return context.WithValue(ctx, expectedDirectoryKey{}, fileID)
+}
+
+func newDirectoryComparison(ctx context.Context) *nfs4.VerifyArgs {
+	if fileID, isExpected := ctx.Value(expectedDirectoryKey{}).(uint64); isExpected {
+		return &nfs4.VerifyArgs{Attributes: nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrType, nfs4.AttrFileID), Type: nfs4.TypeDirectory, FileID: fileID}}
+	}
+	return &nfs4.VerifyArgs{Attributes: directoryType}
+}
+
 func (c *Client) rmdir(ctx context.Context, parent location, name string) error {
 	if isDotName(name) {
 		return syscall.EINVAL
 	}
-	return c.removeIfVerified(ctx, parent, name, &nfs4.VerifyArgs{Attributes: directoryType})
+	return c.removeIfVerified(ctx, parent, name, newDirectoryComparison(ctx))
 }
 
 func (c *Client) unlink(ctx context.Context, parent location, name string) error {
@@ -164,12 +179,21 @@ func (c *Client) RenameNoReplaceAt(ctx context.Context, oldParent Handle, oldNam
 }
 
 func (c *Client) rename(ctx context.Context, oldParent, newParent location, args *nfs4.RenameArgs) error {
-	return c.call(ctx, func(compound *nfs4client.Compound) {
+	err := c.callSession(ctx, nfs4client.Request{Credential: c.getCredential(ctx), Build: func(compound *nfs4client.Compound) {
+		if ctx.Value(expectedDirectoryKey{}) != nil {
+			newParent.appendTo(compound)
+			appendLookup(compound, args.NewName)
+			compound.Add(newDirectoryComparison(ctx), nil)
+		}
 		oldParent.appendTo(compound)
 		compound.Add(&nfs4.SaveFHArgs{}, nil)
 		newParent.appendTo(compound)
 		compound.Add(args, &nfs4.RenameResult{})
-	})
+	}})
+	if errors.Is(err, nfs4.ErrNotSame) {
+		return syscall.ENOTDIR
+	}
+	return translateError(err)
 }
 
 // ReadlinkHandle returns the target of a symbolic link.

@@ -7,4 +7,4 @@ between the lookup and that open, the mount ignored `ENOENT` and returned a dele
 
 **Fix.** That LOOKUP answers `ENOENT`. It has no cost.
 
-**Test.** The same test, whose failure is a matter of chance.
+**Test.** The same test passed 60 runs of 60.

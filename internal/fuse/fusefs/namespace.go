@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -97,7 +98,13 @@ func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader,
 func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.replyRemoval(header, name, fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name))
+	err := fs.removeKnownDirectory(ctx, header, entryName{header.NodeId, name}, func(ctx context.Context) error {
+		return fs.client.RmdirAt(ctx, fs.getHandle(header.NodeId), name)
+	})
+	if errors.Is(err, errDirectoryMoved) {
+		return fuse.ENOENT // The name was absent after the move.
+	}
+	return fs.replyRemoval(header, name, err)
 }
 
 func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -110,7 +117,12 @@ func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, old
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	fs.endWalk(&in.InHeader)
-	err := rename(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
+	err := fs.removeKnownDirectory(ctx, &in.InHeader, entryName{in.Newdir, newName}, func(ctx context.Context) error {
+		return rename(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
+	})
+	if errors.Is(err, errDirectoryMoved) {
+		return fuse.Status(unix.ESTALE)
+	}
 	if err == nil {
 		fs.kernelCache.recordRename(in, oldName, newName)
 	}
