@@ -3,11 +3,23 @@ package nfs4client
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // A change whose caller has left must not arrive later: by then the caller's successor on another host
 // may have saved data that the change would destroy. An abandoned change is therefore transmitted
 // again only to fetch its reply, once the server can no longer execute it.
+
+// deliveryTimeout bounds the delay of an abandoned change's return.
+const deliveryTimeout = 500 * time.Millisecond
+
+// confirmDelivery reports whether all earlier calls have left this host. A working connection must
+// stay open, because frequent replacements would keep recalls from arriving.
+func (c *connection) confirmDelivery(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	return c.call(ctx, nullCall) == nil
+}
 
 func (e *exchange) isChange() bool {
 	return slices.ContainsFunc(e.compound.Operations, needsReplayRecord)
@@ -15,7 +27,7 @@ func (e *exchange) isChange() bool {
 
 // abandon takes over an exchange whose context has ended, and releases its slot.
 func (e *exchange) abandon() {
-	if e.isChange() && e.connection != nil {
+	if e.isChange() && e.connection != nil && !e.connection.confirmDelivery(e.session.lifetime) {
 		// This discards what the kernel has not delivered. Other requests move to the next connection.
 		e.connection.Close()
 	}
