@@ -178,6 +178,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 				}
 				probeClient = dialed
 			}
+			s.probeClient.Store(probeClient)
 			if err := s.refreshClockSample(ctx, probeClient, admitted.header.Boot, isPublished); err != nil {
 				return err
 			}

@@ -149,8 +149,10 @@ type server struct {
 	clockSample atomic.Pointer[recovery.ClockSample]
 	// recentPlacementCount decays; it stands for the load of new files.
 	recentPlacementCount atomic.Int64
-	// isOverdue is set while the monitor's call is late.
-	isOverdue atomic.Bool
+	// overdueTime is the latest time at which a call of the monitor was late, or nil.
+	overdueTime atomic.Pointer[time.Time]
+	// probeClient is the connection of the latest probe, or nil.
+	probeClient atomic.Pointer[control.Client]
 	// isReportPending is set while a call of startPositionReport awaits its reply.
 	isReportPending atomic.Bool
 	announcements   chan struct{}

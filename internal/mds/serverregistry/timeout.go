@@ -15,11 +15,12 @@ import (
 const (
 	// A call is overdue after overdueTickCount ticks.
 	overdueTickCount = 2
-	// A call to a server that is up ends after silentHostTickCount ticks, unless its host has
-	// completed a TCP handshake meanwhile. A slow process does not delay that, but a power loss does.
+	// A call to a server that is up ends after silentHostTickCount ticks, unless its host has acknowledged
+	// the probe or completed a TCP handshake meanwhile. A slow process delays neither, but a power loss does.
 	silentHostTickCount = 4
 	// The registry is congested while a quarter of the servers, and at least
-	// minCongestedCount, have an overdue call. Timeouts are then congestionFactor times as long.
+	// minCongestedCount, have had an overdue call within congestionMemory. Timeouts are then congestionFactor times as long.
+	congestionMemory  = 10 * time.Second
 	minCongestedCount = 4
 	congestionFactor  = 5
 )
@@ -32,19 +33,20 @@ func (s *server) callWithTicks(parent context.Context, tickCount int, call func(
 	start, stopped := time.Now(), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		defer s.isOverdue.Store(false)
 		var hasHostAnswered atomic.Bool
 		silentTickCount := 0
 		for elapsed, remaining := 1, tickCount*congestionFactor; remaining > 0; elapsed++ {
 			if !contexttime.Sleep(ctx, probeTick) {
 				return
 			}
-			s.isOverdue.Store(elapsed >= overdueTickCount)
+			if elapsed >= overdueTickCount {
+				s.overdueTime.Store(new(time.Now()))
+			}
 			if remaining--; s.registry.isCongested() {
 				continue
 			}
 			remaining -= congestionFactor - 1
-			if view := s.view.Load(); view.connection != nil && !hasHostAnswered.Load() {
+			if view := s.view.Load(); view.connection != nil && !hasHostAnswered.Load() && !s.isProbeAcknowledged() {
 				if silentTickCount++; silentTickCount == silentHostTickCount {
 					break
 				}
@@ -63,6 +65,11 @@ func (s *server) callWithTicks(parent context.Context, tickCount int, call func(
 	return err
 }
 
+func (s *server) isProbeAcknowledged() bool {
+	client := s.probeClient.Load()
+	return client != nil && client.IsAcknowledged()
+}
+
 func probeHost(ctx context.Context, address string, hasAnswered *atomic.Bool) {
 	if connection, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
 		hasAnswered.Store(true)
@@ -70,7 +77,7 @@ func probeHost(ctx context.Context, address string, hasAnswered *atomic.Bool) {
 	}
 }
 
-// isCongested reports whether many servers are late at once. The likely cause is
+// isCongested reports whether many servers have recently been late. The likely cause is
 // then an overloaded machine or network, and declaring them down would add the
 // repair of all their open files to that load.
 func (r *Registry) isCongested() bool {
@@ -78,7 +85,7 @@ func (r *Registry) isCongested() bool {
 	for _, s := range r.servers.Load().list {
 		if state := s.view.Load().State; state == recovery.ServerUp || state == recovery.ServerConnecting {
 			reachableCount++
-			if s.isOverdue.Load() {
+			if overdueTime := s.overdueTime.Load(); overdueTime != nil && time.Since(*overdueTime) < congestionMemory {
 				overdueCount++
 			}
 		}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
@@ -23,6 +26,7 @@ const maxCallDuration = 2 * time.Minute
 // stop the DS. Closing the Client stops the copies that it started.
 type Client struct {
 	connection *rpc.Conn
+	socket     *net.TCPConn
 }
 
 // Dial connects to the control address of a DS. ctx limits only the connection attempt.
@@ -32,7 +36,7 @@ func Dial(ctx context.Context, address string, tlsConfig *tls.Config) (*Client, 
 		return nil, fmt.Errorf("connect to data server %s: %w", address, err)
 	}
 	stream := abortingConn{transport.(*tls.Conn)}
-	return &Client{connection: rpc.Start(stream, rpc.Config{MaxMessageSize: maxReplySize})}, nil
+	return &Client{connection: rpc.Start(stream, rpc.Config{MaxMessageSize: maxReplySize}), socket: stream.NetConn().(*net.TCPConn)}, nil
 }
 
 // abortingConn closes without the TLS close_notify alert, whose write can block
@@ -46,6 +50,16 @@ func (c *Client) Close() error { return c.connection.Close() }
 
 // Done returns a channel that is closed when the connection has ended.
 func (c *Client) Done() <-chan struct{} { return c.connection.Done() }
+
+// IsAcknowledged reports whether the server's kernel has acknowledged all that was sent, as this kernel sees
+// it. Unlike a reply, that does not depend on the load of either process.
+func (c *Client) IsAcknowledged() (isAcknowledged bool) {
+	socket, err := c.socket.SyscallConn()
+	return err == nil && socket.Control(func(descriptor uintptr) {
+		byteCount, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		isAcknowledged = err == nil && byteCount == 0
+	}) == nil && isAcknowledged
+}
 
 // Identify returns the current identity of the DS. It needs no admission.
 func (c *Client) Identify(ctx context.Context) (Identity, error) {
