@@ -24,6 +24,8 @@ const (
 // the size of the directory.
 type openDirectory struct {
 	node *node
+	// opener is whose permission counts for a listing, as on a local disk.
+	opener fuse.Caller
 
 	mutex sync.Mutex
 	// page holds the entries that follow pageOffset.
@@ -33,7 +35,7 @@ type openDirectory struct {
 }
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	out.Fh = fs.registerOpen(&openDirectory{node: fs.nodes.get(in.NodeId)})
+	out.Fh = fs.registerOpen(&openDirectory{node: fs.nodes.get(in.NodeId), opener: in.Caller})
 	return fuse.OK
 }
 
@@ -65,9 +67,12 @@ func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, 
 
 // listEntries returns the entries, other than "." and "..", that addEntry has accepted.
 func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, addEntry func(fuse.DirEntry) bool) ([]client.DirectoryEntry, fuse.Status) {
-	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
+	directory, header := getOpen[openDirectory](fs, in.Fh), in.InHeader
+	if directory.opener.Uid != header.Uid {
+		header.Owner = directory.opener.Owner
+	}
+	ctx, end := fs.beginRequest(interrupted, &header)
 	defer end()
-	directory := getOpen[openDirectory](fs, in.Fh)
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	if err := directory.seek(ctx, fs.client, in.Offset); errors.Is(err, syscall.ESTALE) {
