@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -25,8 +27,12 @@ and mirror locations, not file contents or the cluster key. FILE is replaced onl
 		Example: "  mirrorfs backup --cluster demo metadata.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
+			path, err := resolveBackupPath(arguments[0])
+			if err != nil {
+				return err
+			}
 			var size int64
-			err := durabledir.ReplaceFile(arguments[0], 0o600, func(file *os.File) (err error) {
+			err = durabledir.ReplaceFile(path, 0o600, func(file *os.File) (err error) {
 				if err = operator.WriteBackup(command.Context(), file); err == nil {
 					size, err = file.Seek(0, io.SeekCurrent)
 				}
@@ -35,9 +41,22 @@ and mirror locations, not file contents or the cluster key. FILE is replaced onl
 			if err != nil {
 				return err
 			}
-			return global.printLine(command, map[string]any{"path": arguments[0], "size": size}, "Wrote %s to %s.", humanize.IBytes(uint64(size)), arguments[0])
+			return global.printLine(command, addJSONPath(arguments[0], map[string]any{"size": size}), "Wrote %s to %s.", humanize.IBytes(uint64(size)), arguments[0])
 		}),
 	}
+}
+
+// resolveBackupPath returns the regular file that a backup to path replaces, or path if nothing has that name.
+func resolveBackupPath(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	if info, err := os.Stat(path); err != nil {
+		return "", err
+	} else if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file, so a complete backup cannot replace it", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func newRestoreCommand(global *globalFlags) *cobra.Command {

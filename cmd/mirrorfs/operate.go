@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -66,20 +68,46 @@ func newSetServerStateCommand(global *globalFlags) *cobra.Command {
   active       it receives new mirrors
   maintenance  it keeps its mirrors however long it is offline, and avoids new ones
   draining     it receives no new mirrors, and its mirrors are moved off
-  dead         it counts as lost, so its files are mirrored again now instead of after the timeout`,
+  dead         it counts as lost, so its files are mirrored again now instead of after the timeout
+
+Maintenance does not replace draining or dead. For a host with a disk in maintenance, active changes only such disks.`,
 		Example: "  mirrorfs set-server-state --cluster demo ds2 draining",
 		Args:    cobra.ExactArgs(2),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			serverName, state := arguments[0], admin.ServerState(arguments[1])
-			err := applyToServers(command.Context(), operator, serverName, func(server admin.DataServer) error {
-				return operator.SetServerState(command.Context(), server.Name, state)
-			})
-			if err != nil {
+			if err := setServerStates(command.Context(), operator, serverName, state); err != nil {
 				return err
 			}
 			return global.printLine(command, map[string]any{"server_name": serverName, "state": state}, "%s is %s.", serverName, state)
 		}),
 	}
+}
+
+// setServerStates keeps a maintenance, and its end, from canceling the drain or the loss of a disk.
+func setServerStates(ctx context.Context, operator *admin.Client, name string, state admin.ServerState) error {
+	status, err := operator.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	servers, err := status.SelectDataServers(name)
+	if err != nil {
+		return err
+	}
+	isRetired := func(server admin.DataServer) bool {
+		return server.State == admin.ServerDraining || server.State == admin.ServerDead && !server.IsTimedOut
+	}
+	hasMaintenance := slices.ContainsFunc(servers, func(server admin.DataServer) bool { return server.State == admin.ServerMaintenance })
+	if state == admin.ServerMaintenance || state == admin.ServerActive && hasMaintenance {
+		if servers = slices.DeleteFunc(servers, isRetired); len(servers) == 0 {
+			return fmt.Errorf("%s is draining or dead, and needs no maintenance; setting it active would give it new mirrors", name)
+		}
+	}
+	for _, server := range servers {
+		if err := operator.SetServerState(ctx, server.Name, state); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newEvictCommand(global *globalFlags) *cobra.Command {

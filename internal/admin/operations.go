@@ -51,6 +51,15 @@ type DirectoryPosition struct {
 	Path      []byte        `json:"path,omitempty"`
 	Directory object.FileID `json:"directory_id"`
 	Cookie    uint64        `json:"cookie"`
+	// Renames is the zero value at the start of a walk, and then that of the previous page.
+	Renames RenamePosition `json:"renames"`
+}
+
+// RenamePosition says up to which rename a walk of the tree at Root has handled the files that moved behind it.
+type RenamePosition struct {
+	Root  object.FileID `json:"root_id"`
+	Term  uint64        `json:"term"`
+	Index uint64        `json:"index"`
 }
 
 // ChildPage is the result of SetChildMirrorCounts.
@@ -58,6 +67,9 @@ type ChildPage struct {
 	FileCount int `json:"file_count"`
 	// Remaining has the rest of the directory, if any, and each subdirectory that was found.
 	Remaining []DirectoryPosition `json:"remaining"`
+	Renames   RenamePosition      `json:"renames"`
+	// HasMissedRenames means that the walk must start again, because the renames since its previous page are unknown.
+	HasMissedRenames bool `json:"missed_renames,omitempty"`
 }
 
 // RebalanceStatus describes the running or the latest rebalance of the term.
@@ -76,6 +88,9 @@ const (
 	setChildMirrorCountsPath = "/v1/set-child-mirror-counts"
 )
 
+// ErrUnconfirmed precedes the first byte of a backup of metadata that may be outdated. It is an ErrUnavailable.
+var ErrUnconfirmed = fmt.Errorf("%w: the data servers have not confirmed that the metadata is current", ErrUnavailable)
+
 type orphanRequest struct {
 	Store   object.StoreID `json:"store_id,string"`
 	After   object.ID      `json:"after"`
@@ -90,7 +105,9 @@ type childRequest struct {
 func registerOperations(mux *http.ServeMux, backend Backend) {
 	mux.HandleFunc("POST "+writeBackupPath, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		writer.Header().Set("Content-Type", "application/octet-stream")
-		if backend.WriteBackup(httpRequest.Context(), writer) != nil {
+		if err := backend.WriteBackup(httpRequest.Context(), writer); errors.Is(err, ErrUnconfirmed) {
+			writeError(writer, err)
+		} else if err != nil {
 			// The status may have been sent, so only a broken stream can tell the client.
 			panic(http.ErrAbortHandler)
 		}
@@ -168,15 +185,31 @@ func (c *Client) SetChildMirrorCounts(ctx context.Context, position DirectoryPos
 // SetTreeMirrorCount sets the mirror count of path and of everything below it,
 // and returns the number of files below it. It can be repeated after an interruption.
 func (c *Client) SetTreeMirrorCount(ctx context.Context, path string, count uint32) (fileCount int, err error) {
-	if err := c.SetMirrorCount(ctx, path, count); err != nil {
-		return 0, err
-	}
-	for stack := []DirectoryPosition{{Path: []byte(path)}}; len(stack) > 0; {
-		page, err := c.SetChildMirrorCounts(ctx, stack[len(stack)-1], count)
-		if err != nil {
-			return fileCount, err
+	for isComplete := false; !isComplete && err == nil; {
+		if err = c.SetMirrorCount(ctx, path, count); err == nil {
+			fileCount, isComplete, err = c.walkMirrorCounts(ctx, path, count)
 		}
-		stack, fileCount = append(stack[:len(stack)-1], page.Remaining...), fileCount+page.FileCount
 	}
-	return fileCount, nil
+	return fileCount, err
+}
+
+// walkMirrorCounts ends early, without isComplete, if it may have missed a file.
+func (c *Client) walkMirrorCounts(ctx context.Context, path string, count uint32) (fileCount int, isComplete bool, err error) {
+	var renames RenamePosition
+	isVisited := map[object.FileID]bool{}
+	for stack := []DirectoryPosition{{Path: []byte(path)}}; len(stack) > 0; {
+		position := stack[len(stack)-1]
+		position.Renames, stack = renames, stack[:len(stack)-1]
+		page, err := c.SetChildMirrorCounts(ctx, position, count)
+		if err != nil || page.HasMissedRenames {
+			return fileCount, false, err
+		}
+		renames, fileCount = page.Renames, fileCount+page.FileCount
+		for _, next := range page.Remaining {
+			if next.Cookie != 0 || !isVisited[next.Directory] {
+				stack, isVisited[next.Directory] = append(stack, next), true
+			}
+		}
+	}
+	return fileCount, true, nil
 }

@@ -122,6 +122,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkMirrorCount(config.MirrorCount); err != nil {
 		return err
 	}
+	if shortest := min(config.LeasePeriod, config.GracePeriod, config.RecallTimeout, config.DeadServerTimeout, config.ExtraMirrorTimeout); shortest < 0 {
+		return fmt.Errorf("a period or timeout is %v, expected a positive duration", shortest)
+	}
 	if _, found := config.findMember(config.MemberID); !found {
 		return fmt.Errorf("member ID %d is not among the %d members", config.MemberID, len(config.Members))
 	}

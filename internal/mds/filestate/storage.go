@@ -90,6 +90,9 @@ func (t *Table) Flush(entry *Entry) {
 	t.addEffects(&batch, entry, effects, size)
 	if changesInode {
 		_, err := t.namespace.Update(entry.id, &batch, func(inode *namespace.Inode) error {
+			if effects.HasUnknownWriter {
+				inode.Mode &^= namespace.ModeSetUID | namespace.ModeSetGID
+			}
 			if effects.TruncatedSize != 0 {
 				inode.SetSize(effects.TruncatedSize, 0)
 				inode.ModifyTime = t.namespace.Now()

@@ -79,6 +79,7 @@ type Namespace struct {
 	fileCounter  *metastore.Counter
 	quotas       quotaTable
 	trash        trashTable
+	renames      renameLog
 	invalidate   atomic.Pointer[InvalidateFunc]
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.

@@ -112,6 +112,8 @@ func (n *Namespace) tryRename(
 		return RenameResult{}, err
 	}
 	result.Source, result.Target = t.writeDirectory(&source, now), t.writeDirectory(&target, now)
+	// A walk that sees the result finds this record afterwards.
+	n.renames.addRename(RenamedFile{ID: source.fileID, Type: source.file.Type, directory: target.Directory})
 	t.commit(hook, source.fileID)
 	return result, nil
 }

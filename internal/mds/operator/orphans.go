@@ -14,6 +14,10 @@ import (
 
 // WriteBackup implements admin.Backend.
 func (b *Backend) WriteBackup(ctx context.Context, output io.Writer) error {
+	// The backup of an old or empty disk would replace a good one.
+	if !b.Registry.IsConfirmed() || len(b.Registry.ListViews()) == 0 {
+		return admin.ErrUnconfirmed
+	}
 	if err := b.finishCall(ctx, nil); err != nil {
 		return err
 	}

@@ -102,26 +102,48 @@ func (b *Backend) SetChildMirrorCounts(ctx context.Context, position admin.Direc
 		}
 		position.Directory = inode.ID
 	}
+	if page.Renames = position.Renames; page.Renames.Root == 0 {
+		page.Renames = admin.RenamePosition{Root: position.Directory, Term: b.Leader.Term(), Index: b.Namespace.GetRenamePosition()}
+	}
 	entries, isEnd, err := b.Namespace.ReadDirectory(namespace.Credentials{}, position.Directory, position.Cookie, childPageLength)
-	if errors.Is(err, syscall.ESTALE) {
-		return page, b.finishCall(ctx, nil)
+	if err != nil && !errors.Is(err, syscall.ESTALE) {
+		return page, b.finishCall(ctx, err)
 	}
 	if err == nil && !isEnd {
 		page.Remaining = append(page.Remaining, admin.DirectoryPosition{Directory: position.Directory, Cookie: entries[len(entries)-1].Cookie})
 	}
 	for _, entry := range entries {
-		if !hasMirrorCount(entry.Type) {
-			continue
-		}
-		switch err := b.setInodeMirrorCount(entry.ID, entry.Type, count); {
-		case errors.Is(err, syscall.ESTALE):
-		case err != nil:
+		if isSet, err := b.setChildMirrorCount(&page, entry.ID, entry.Type, count); err != nil {
 			return page, b.finishCall(ctx, err)
-		case entry.Type == namespace.TypeDirectory:
-			page.Remaining = append(page.Remaining, admin.DirectoryPosition{Directory: entry.ID})
-		default:
+		} else if isSet && entry.Type == namespace.TypeRegular {
 			page.FileCount++
 		}
 	}
-	return page, b.finishCall(ctx, err)
+	return page, b.finishCall(ctx, b.setRenamedMirrorCounts(&page, count))
+}
+
+// setRenamedMirrorCounts handles the files that were renamed in the tree since page.Renames, and advances that.
+func (b *Backend) setRenamedMirrorCounts(page *admin.ChildPage, count uint32) error {
+	renamed, next, isComplete, err := b.Namespace.ListRenamedFiles(page.Renames.Root, page.Renames.Index)
+	page.Renames.Index, page.HasMissedRenames = next, !isComplete || page.Renames.Term != b.Leader.Term()
+	for index := 0; index < len(renamed) && err == nil && !page.HasMissedRenames; index++ {
+		_, err = b.setChildMirrorCount(page, renamed[index].ID, renamed[index].Type, count)
+	}
+	return err
+}
+
+// setChildMirrorCount adds a directory to page.Remaining.
+func (b *Backend) setChildMirrorCount(page *admin.ChildPage, id object.FileID, fileType namespace.FileType, count uint32) (isSet bool, err error) {
+	if !hasMirrorCount(fileType) {
+		return false, nil
+	}
+	if err := b.setInodeMirrorCount(id, fileType, count); errors.Is(err, syscall.ESTALE) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if fileType == namespace.TypeDirectory {
+		page.Remaining = append(page.Remaining, admin.DirectoryPosition{Directory: id})
+	}
+	return true, nil
 }

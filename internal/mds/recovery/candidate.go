@@ -44,7 +44,7 @@ func (f *File) recordChangesSinceBackup(status object.Status) {
 		f.Length, f.effects.TruncatedSize, f.round.recordedSize = status.Length, status.Length, status.Length
 	}
 	f.effects.LastWrite = LastWrite{Position: status.GetLastWrite()}
-	f.effects.IsContentChanged = true
+	f.effects.IsContentChanged, f.effects.HasUnknownWriter = true, true
 	f.invalidateReaders()
 }
 

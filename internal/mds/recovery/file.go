@@ -72,6 +72,8 @@ type Effects struct {
 	RemovedBytes uint64
 	// MinimumSize is the size that the inode must at least have.
 	MinimumSize uint64
+	// HasUnknownWriter means that the content has changed since a restored backup, so it loses its set-ID bits.
+	HasUnknownWriter bool
 	// TruncatedSize, unless it is zero, is the size to which the file was shortened after a restored backup.
 	TruncatedSize uint64
 	// HasBecomeVerified means that the mirrors were found identical, with DataBytes outside holes.

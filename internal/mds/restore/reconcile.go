@@ -43,6 +43,8 @@ type backupFile struct {
 	inode       namespace.Inode
 	objects     []foundObject
 	isReachable func(object.StoreID) bool
+	// isRetired reports an unreachable store that is not expected back.
+	isRetired func(object.StoreID) bool
 	// epoch is the Serial of no object.
 	epoch object.Epoch
 }
@@ -56,7 +58,7 @@ type reconciliation struct {
 	outcome Outcome
 	// isContentUnknown means that the backup does not vouch for the content. The file then gets size.
 	isContentUnknown    bool
-	size                uint64
+	size, dataBytes     uint64
 	mirroredObjectCount int
 }
 
@@ -106,7 +108,20 @@ func (f *backupFile) findMirror(found foundObject) (recovery.Mirror, bool) {
 func (f *backupFile) isComplete(found foundObject) bool {
 	mirror, isListed := f.findMirror(found)
 	isIntact := !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
-	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact
+	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact && !f.isOlderThanBackup(found)
+}
+
+// isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.
+// That reveals an old disk even after an earlier admission, as by a failed restore, has hidden its rollback.
+func (f *backupFile) isOlderThanBackup(found foundObject) bool {
+	last := f.findLastWrite(found)
+	if f.record.IsUnverified || found.status.DamagedBlockCount > 0 || last.Epoch > f.record.GrantEpoch {
+		return false
+	}
+	lacksWrite := last.Compare(f.inode.CommittedWrite) < 0 || slices.ContainsFunc(f.objects, func(other foundObject) bool {
+		return f.hasVerifiedContent(other) && last.Compare(other.status.GetLastWrite()) < 0
+	})
+	return lacksWrite || found.status.Length >= f.record.Length
 }
 
 func wasComplete(mirror *recovery.Mirror) bool {
@@ -131,6 +146,10 @@ func (f *backupFile) findSource() (foundObject, bool) {
 		return slices.MaxFunc(complete, f.compareSources), true
 	}
 	if len(f.objects) == 0 || f.hasOtherContent(f.objects[0]) || len(f.selectIdentical(f.objects[0])) < int(f.inode.MirrorCount) {
+		return foundObject{}, false
+	}
+	// The orphans of an earlier restore precede its epoch, and are no new content.
+	if _, isListed := f.findMirror(f.objects[0]); !isListed && f.objects[0].id.Serial < f.record.Succession.TruncateEpoch {
 		return foundObject{}, false
 	}
 	return f.objects[0], true
@@ -203,7 +222,7 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 		record.Evidence, record.IsUnverified = record.Evidence|recovery.EvidenceDamage, true
 	}
 	result.mirroredObjectCount, result.isContentUnknown = len(record.Mirrors), !f.hasVerifiedContent(source)
-	result.size = f.chooseSize(source)
+	result.size, result.dataBytes = f.chooseSize(source), source.status.DataBlockCount*object.BlockSize
 	switch length := f.findPendingTruncate(source); {
 	case length < source.status.Length:
 		for index := range record.Mirrors {
@@ -246,15 +265,16 @@ func (f *backupFile) findPendingTruncate(source foundObject) uint64 {
 // and a length that makes a missing or short object an error instead of zeros.
 func (f *backupFile) recordMissingData(result *reconciliation) {
 	record := &result.record
-	result.outcome = OutcomeUnavailable
+	result.outcome = OutcomeLost
 	for _, mirror := range f.record.Mirrors {
 		if wasComplete(&mirror) && !f.isReachable(mirror.Store) {
 			mirror.Coverage, mirror.TruncateLength = recovery.CoverageCandidate, object.NoTruncate
-			record.Mirrors = append(record.Mirrors, mirror)
+			if record.Mirrors = append(record.Mirrors, mirror); !f.isRetired(mirror.Store) {
+				result.outcome = OutcomeUnavailable
+			}
 		}
 	}
 	if len(record.Mirrors) == 0 {
-		result.outcome = OutcomeLost
 		record.Mirrors = []recovery.Mirror{{Store: f.record.Mirrors[0].Store, Serial: f.epoch, Coverage: recovery.CoverageLost, TruncateLength: object.NoTruncate}}
 	}
 	record.Source, record.Length, record.Digest = record.Mirrors[0].Serial, f.record.Length, f.record.Digest

@@ -25,6 +25,7 @@ func newBackupFile(objects ...foundObject) *backupFile {
 		},
 		inode:   namespace.Inode{LinkCount: 1, MirrorCount: 2, Size: backupLength},
 		objects: objects, epoch: restoreEpoch, isReachable: func(object.StoreID) bool { return true },
+		isRetired: func(object.StoreID) bool { return false },
 	}
 }
 
@@ -130,4 +131,17 @@ func TestTruncateThatHadReachedNoMirrorStaysPending(t *testing.T) {
 	result := file.reconcile()
 	require.False(t, result.isContentUnknown)
 	require.Equal(t, [2]uint64{50, 50}, [2]uint64{result.record.Mirrors[0].TruncateLength, result.record.Mirrors[1].TruncateLength})
+}
+
+func TestObjectFromBeforeTheBackupIsNoSource(t *testing.T) {
+	for _, oldLength := range []uint64{50, 300} {
+		requireReconciliation(t, newBackupFile(newObject(1, oldLength, 5), newObject(2, backupLength, backupEpoch)), OutcomeConflict, backupLength, 2)
+	}
+	requireReconciliation(t, newBackupFile(newObject(1, 50, backupEpoch), newObject(2, backupLength, backupEpoch)), OutcomeConflict, 50, 1)
+}
+
+func TestOrphansOfAnEarlierRestoreAreNoNewContent(t *testing.T) {
+	file := newBackupFile(newObject(3, 300, 5), newObject(4, 300, 5))
+	file.record.Succession.TruncateEpoch = 8
+	requireReconciliation(t, file, OutcomeLost, backupLength, restoreEpoch)
 }

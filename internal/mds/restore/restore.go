@@ -133,7 +133,7 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		return Summary{}, err
 	}
 	walk := fileWalk{
-		leader: leader, names: names, servers: servers, reportFile: config.ReportFile, isPurged: map[object.FileID]bool{},
+		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile, isPurged: map[object.FileID]bool{},
 		summary: Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},
 	}
 	if err := walk.reconcileFiles(ctx); err != nil {

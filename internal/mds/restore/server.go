@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
@@ -81,7 +82,7 @@ func connectServers(ctx context.Context, config Config, clusterID uint64, stored
 		return servers, errActiveMetadataServer
 	}
 	for store, server := range stored {
-		if serverByStore[store] == nil && !server.IsRetired && !isNamePresent[server.Name] && !slices.Contains(config.SkippedServers, server.Name) {
+		if serverByStore[store] == nil && !server.IsRetired && !isNamePresent[server.Name] && !slices.ContainsFunc(config.SkippedServers, admin.DataServer{Name: server.Name}.HasName) {
 			problems = append(problems, fmt.Errorf("data server %q does not answer at %s; start it, give its new address, or skip it",
 				server.Name, server.ControlAddress))
 		}

@@ -26,6 +26,7 @@ type fileWalk struct {
 	leader     *metastore.Leader
 	names      *namespace.Namespace
 	servers    []*dataServer
+	stored     map[object.StoreID]serverregistry.StoredServer
 	reportFile func(FileReport)
 	summary    Summary
 	// isPurged has the files that were in the trash at the backup, and whose data is gone.
@@ -99,6 +100,12 @@ func (w *fileWalk) isReachable(store object.StoreID) bool {
 	return slices.ContainsFunc(w.servers, func(server *dataServer) bool { return server.identity.Store == store })
 }
 
+// isRetired also holds for a disk that another one of the same name has replaced since the backup.
+func (w *fileWalk) isRetired(store object.StoreID) bool {
+	stored := w.stored[store]
+	return stored.IsRetired || slices.ContainsFunc(w.servers, func(server *dataServer) bool { return server.identity.Name == stored.Name })
+}
+
 func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error {
 	inode, err := w.names.GetInode(id)
 	if errors.Is(err, syscall.ESTALE) {
@@ -111,7 +118,7 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 	if err != nil {
 		return err
 	}
-	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, epoch: getRestoreEpoch(w.summary.Term)}
+	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, isRetired: w.isRetired, epoch: getRestoreEpoch(w.summary.Term)}
 	result := file.reconcile()
 	if inode.IsOnlyInTrash() && result.outcome == OutcomeLost {
 		w.isPurged[id], result = true, file.makeEmptyResult()
@@ -137,9 +144,10 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 		if result.outcome != OutcomeUnchanged {
 			inode.ModifyTime = w.names.Now()
 			inode.ChangeTime = inode.ModifyTime
+			inode.Mode &^= namespace.ModeSetUID | namespace.ModeSetGID // Any writer may have made the change.
 		}
-		inode.Size = result.size
+		inode.SetSize(result.size, 0)
 		return nil
 	})
-	return err
+	return errors.Join(err, w.names.RecordDataBytes(id, result.dataBytes))
 }
