@@ -18,6 +18,8 @@ and suspends that caching, and the kernel repeats the call.
    `ESTALE` to the program. `TestCheckerPassesThroughMounts` and `TestRacesBetweenHostsGiveOnlyLocalErrors` failed.
 2. `ESTALE` for every call but a list of common ones. It used up the one repetition of `setxattr`. The mount now reads the call's
    number from `/proc`, and refuses only a rename or an unknown call.
+3. No refusal if the source's name still had the file, as with hard links. The independent test of this fix used a rename as a mutex,
+   whose holder moves the file back, and 2 to 3% of the renames still did nothing (`history/rename-of-returned-name-does-nothing`).
 
 **What remains.** A repeated call is assumed to use no cached source until it sends its RENAME, fails, or 1 s has passed. Callers
 outside the mount's PID namespace share one thread ID, so concurrent ones can hide each other's lookups.

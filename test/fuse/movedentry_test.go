@@ -81,3 +81,19 @@ func TestHostsRotateOneLogInTurn(t *testing.T) {
 	}
 	require.Equal(t, "96", readFile(t, cluster.getPath(0, "log.3")))
 }
+
+func TestRenameBetweenHardLinksKeepsBoth(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	first, second := cluster.getPath(0, "first"), cluster.getPath(0, "second")
+	writeFile(t, first, "content")
+	require.NoError(t, os.Link(first, second))
+	for range 3 {
+		listWithAttributes(cluster.getPath(0, "."))
+		require.NoError(t, unix.Rename(first, second))
+		require.ErrorIs(t, unix.Renameat2(unix.AT_FDCWD, first, unix.AT_FDCWD, second, unix.RENAME_NOREPLACE), unix.EEXIST)
+		for _, path := range []string{first, second} {
+			require.Equal(t, "content", readFile(t, path))
+			require.EqualValues(t, 2, statFile(t, path).Nlink)
+		}
+	}
+}

@@ -153,11 +153,11 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 		source = given.entryName
 	}
 	switch {
-	case source == entry || fs.isEntryOf(ctx, source, n.id):
+	case source == entry:
 		return nil
 	case isRenameTarget:
 		next.refusal = fuse.ENOENT
-	case mayBeRenaming(header.Pid):
+	case fs.mayBeRenaming(ctx, header.Pid, source, attributes):
 		next.refusal, next.repetitionEnd = fuse.Status(unix.ESTALE), time.Now().Add(permissionBackoff)
 		fs.suspendAttributeGrants(parent)
 	default:
@@ -198,11 +198,14 @@ func (fs *fileSystem) isEntryOf(ctx context.Context, entry entryName, fileID uin
 }
 
 // mayBeRenaming spares other calls the ESTALE, after which the kernel would not repeat them a second time.
-func mayBeRenaming(threadID uint32) bool {
+func (fs *fileSystem) mayBeRenaming(ctx context.Context, threadID uint32, source entryName, found *client.Attributes) bool {
 	// The numbers of rename on x86-64, and of rename, renameat and renameat2 on 32-bit x86 and ARM.
 	otherRenameNumbers := []int{82, 38, 302, 353, 329, 382}
 	switch number := readSystemCall(threadID).number; number {
-	case -1, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_IO_URING_ENTER:
+	case -1:
+		// An unknown call is spared for hard links. Without another link, source can only have been moved back.
+		return found.IsDir() || found.LinkCount == 1 || !fs.isEntryOf(ctx, source, found.FileID)
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_IO_URING_ENTER:
 		return true
 	default:
 		return slices.Contains(otherRenameNumbers, number)
