@@ -292,3 +292,13 @@ func TestInterruptedReadLockThatIsDeniedKeepsTheWriteLock(t *testing.T) {
 	require.ErrorIs(t, file.TryLock(ctx, client.Lock{Type: client.ReadLock, Length: 100}), syscall.EAGAIN)
 	require.ErrorIs(t, other.TryLock(ctx, client.Lock{Type: client.ReadLock, Length: 10}), syscall.EAGAIN)
 }
+
+func TestInterruptedCreationSucceedsAfterItsDirectoryIsRenamed(t *testing.T) {
+	f, ctx := newLostReplyFixture(t), t.Context()
+	require.NoError(t, f.files.MkdirAll(ctx, "old/nested", 0o755))
+	f.loseReply("marker", func() error { return f.peer.Rename(ctx, "old", "new") })
+	file := openFile(t, f.files, "old/nested/marker", os.O_CREATE|os.O_EXCL|os.O_WRONLY)
+	writeAt(t, file, []byte("data"), 0)
+	require.NoError(t, file.Close())
+	requireContents(t, f.peer, "new/nested/marker", []byte("data"))
+}

@@ -92,6 +92,9 @@ func (c *compound) executeGetFH() (*nfs4.GetFHResult, error) {
 }
 
 func (c *compound) executeLookup(name string) error {
+	if c.resumesCreate() {
+		return nil // The file exists, whatever has happened to its path since.
+	}
 	directory, err := c.getCurrentDirectory(name)
 	if err != nil {
 		return err

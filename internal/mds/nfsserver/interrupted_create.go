@@ -139,17 +139,32 @@ func (c *compound) computeCreateHash() (hash uint64, found bool) {
 	return 0, false
 }
 
+// findInterruptedCreate returns the file that an earlier attempt of the compound's creating OPEN has created.
+func (c *compound) findInterruptedCreate(mode nfs4.CreateMode) (key createKey, file object.FileID, found bool) {
+	if c.interruptedCreates.count.Load() == 0 {
+		return key, 0, false
+	}
+	hash, isCreate := c.computeCreateHash()
+	if !isCreate {
+		return key, 0, false
+	}
+	key = createKey{c.request.ComputeIdentityHash(), hash}
+	// The Go client has one open-owner for each open. Linux has one for each user, but a new verifier for each call.
+	isKeyReused := mode != nfs4.CreateExclusive41 && c.sessions.IsLinuxClient(c.client)
+	file, found = c.interruptedCreates.findFile(key, isKeyReused)
+	return key, file, found
+}
+
+// resumesCreate reports whether a later OPEN of the compound needs no directory, because it has already created its file.
+func (c *compound) resumesCreate() bool {
+	_, _, found := c.findInterruptedCreate(nfs4.CreateUnchecked)
+	return found
+}
+
 // resumeInterruptedCreate opens the file that an earlier attempt of this OPEN
 // created, whatever its name is now. isResumed is false if there was no such attempt.
 func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err error) {
-	if o.interruptedCreates.count.Load() == 0 {
-		return false, nil
-	}
-	hash, _ := o.computeCreateHash()
-	key := createKey{o.compound.request.ComputeIdentityHash(), hash}
-	// The Go client has one open-owner for each open. Linux has one for each user, but a new verifier for each call.
-	isKeyReused := o.args.CreateMode != nfs4.CreateExclusive41 && o.sessions.IsLinuxClient(o.client)
-	file, found := o.interruptedCreates.findFile(key, isKeyReused)
+	key, file, found := o.findInterruptedCreate(o.args.CreateMode)
 	if !found {
 		return false, nil
 	}
