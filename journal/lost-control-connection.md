@@ -8,7 +8,7 @@ probes. A truncated file was unreadable after 60 s, while `status` said Healthy.
 **Fix.** The disk poll, which shares the connection with the fences, closes it after two polls without a reply in 4 s each. The monitor then dials again,
 which is no evidence against any file. `TCP_USER_TIMEOUT` was not used, because a proxy that acknowledges the bytes defeats it.
 
-Every other control call now closes its connection after 2 minutes.
+Every other control call now closes its connection after 10 minutes.
 
 **Cost.** A server that answers probes but no poll for 9 s loses its running copies, which are repeated.
 

@@ -15,4 +15,8 @@ Waiting for the end of a new healing round was rejected. Each round reads the wh
 **Tests.** `mds/read-of-damaged-block-gives-up` has both cases. It failed 1 of 1 runs at 573aadc, in the first case, and passes 1 of 1. Its first
 version hung, because its shell closed a descriptor on the mount that it had paused. `TestDamageIsFinalOnlyWithoutOfflineMirror` has the decision without processes.
 
-**Not changed.** An overlay of very many scattered ranges can still exceed its budget of 400 ms. It makes progress in each copy, so it ends.
+## An overlay of many ranges
+
+By reading, each overlay copy examines the ranges of the earlier ones again, so with a fixed budget of 400 ms its total time grew with the square of
+their number, while the file was unreadable. The budget now doubles with each unfinished copy, up to 51 s. `TestUnfinishedOverlayGetsLongerBudget`
+checks that rule. The time of such an overlay was not measured.

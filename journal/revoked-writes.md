@@ -65,3 +65,17 @@ operator accepts only after a real loss of data, so every other schedule must co
 Independent faults did not reveal the old behavior in 100,000 schedules. `TestRevokedWritersKeepInvariants` therefore
 combines a paused writer, a cut store and a later loss. Without the check, 10 of its first 100,000 schedules violate the
 invariant. With it, none does.
+
+## Still open: the overwritten bytes are lost
+
+The review of known limits lists this as a broken promise: a saved write must survive the loss of one server. No fix was built. These were examined:
+
+| Option | Why it is no fix |
+|---|---|
+| B accepts writes only under a lease from the MDS | A write that reaches only B while B is still connected has the same result. `TestSavedDataSurvivesOverwriteOnUnfencedMirror` shows that order on real processes. |
+| Accept B's writes from before the revocation without the operator | The next lock holder may already have read the bytes that they replaced, so that would be a wrong answer in place of a wait. |
+| Count equal write counts with different content as a revoked write | It narrows the undetected case but leaves B with fewer writes, and it blocks mirrors that differ only by a truncate. |
+
+B overwrites in place, so after A's loss the saved bytes exist nowhere. A fix must keep each overwritten block on the data server until the MDS has
+recorded a later commit. That needs a second version of a block in the store's index and cleaner, its space accounting, and a commit position
+from Linux, which sends none. The test above is the expected failure.

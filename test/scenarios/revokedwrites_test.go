@@ -15,33 +15,57 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// A revoked writer overwrites saved data on a mirror that the MDS cannot fence, and the other mirror is then lost.
-func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+// loseFencedMirror saves content as "file". Its writer overwrites the start with unsaved, before or after
+// its revocation, on a mirror that the MDS cannot fence. The other mirror is then lost.
+func (c *cluster) loseFencedMirror(content, unsaved []byte, isWriteEarly bool) {
+	t := c.t
 	listener := c.runPartitionableServer("ds0")
-	files := contentByPath{"file": generateData(1, mebibyte)}
-	file := c.NewScriptedClient("writer").CreateFile("file", files["file"])
+	file := c.NewScriptedClient("writer").CreateFile("file", content)
 	unfencedIndex := slices.IndexFunc(c.ExplainFile("file").Mirrors, func(mirror admin.Mirror) bool { return mirror.ServerName == "ds0" })
 	require.ErrorIs(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"), admin.ErrBadRequest)
+	writeUnsaved := func() { c.WriteMirrors(file.Mirrors[unfencedIndex:unfencedIndex+1], 0, unsaved) }
 
+	if isWriteEarly {
+		writeUnsaved()
+	}
 	listener.setPartition(true, true)
 	harness.WaitUntil(t, "the MDS has lost ds0", func() bool { return !c.getServerStatus("ds0").IsOnline })
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
 	harness.WaitUntil(t, "the repair has a source", func() bool {
 		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
 	})
-	unsaved := generateData(2, 8*kibibyte)
-	c.WriteMirrors(file.Mirrors[unfencedIndex:unfencedIndex+1], 0, unsaved)
+	if !isWriteEarly {
+		writeUnsaved()
+	}
 	c.destroyDataServer("ds1")
 	listener.setPartition(false, false)
 	c.addDataServer()
+}
 
-	harness.WaitUntil(t, "status names the command", func() bool {
-		return slices.ContainsFunc(c.GetStatus().BlockedRepairs, func(blocked admin.BlockedRepair) bool {
-			return strings.Contains(blocked.Reason, "accept-unsaved")
-		})
+func (c *cluster) isBlockedByRevokedWrites() bool {
+	return slices.ContainsFunc(c.GetStatus().BlockedRepairs, func(blocked admin.BlockedRepair) bool {
+		return strings.Contains(blocked.Reason, "accept-unsaved")
 	})
+}
+
+// Expected failure: see journal/revoked-writes.md. The early write shows that no lease of the data server can be the fix.
+func TestSavedDataSurvivesOverwriteOnUnfencedMirror(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c.loseFencedMirror(generateData(1, mebibyte), generateData(2, 8*kibibyte), true)
+	harness.WaitUntil(t, "the repair has ended or is blocked", func() bool {
+		return c.isBlockedByRevokedWrites() || c.ExplainFile("file").State == "clean"
+	})
+	require.True(t, c.isBlockedByRevokedWrites(), "the known failure has changed; update the known issues")
+	t.Skip("known failure: the saved bytes exist on no mirror, and the file waits for accept-unsaved")
+}
+
+func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	files, unsaved := contentByPath{"file": generateData(1, mebibyte)}, generateData(2, 8*kibibyte)
+	c.loseFencedMirror(files["file"], unsaved, false)
+	harness.WaitUntil(t, "status names the command", c.isBlockedByRevokedWrites)
 	c.requireUnavailable(files)
 	require.NoError(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"))
 	copy(files["file"], unsaved)

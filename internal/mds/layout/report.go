@@ -5,6 +5,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -81,14 +82,18 @@ func (m *Manager) ReportLayoutError(client clientstate.Key, file object.FileID, 
 	})
 }
 
-// RecordLostReports records errors from a session that a restart has ended. Only
-// the holder of the intent can have a layout that names the current mirrors.
-func (m *Manager) RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError) {
+// RecordLostReports records errors from a session that a restart has ended. Their sender
+// is unknown, so they count as the writer's only if stateID names a layout of the current intent.
+func (m *Manager) RecordLostReports(file object.FileID, stateID nfs4.StateID, deviceErrors []nfs4.DeviceError) {
 	m.notifyFile(file, func(entry *filestate.Entry) {
 		holder := entry.File.Intent.Client
-		if stores := listWriteErrorStores(deviceErrors, holder != 0); len(stores) > 0 {
+		switch stores := listWriteErrorStores(deviceErrors, holder != 0); {
+		case len(stores) == 0:
+		case layoutstate.AcceptsCommit(entry.File, holder, parseStateID(stateID)):
 			m.markWriter(entry, holder)
 			entry.File.ReportWriteErrors(holder, stores)
+		default:
+			entry.File.ReportWriteErrors(0, stores)
 		}
 	})
 }

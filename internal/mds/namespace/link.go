@@ -165,6 +165,9 @@ func (t *transaction) decrementLinkCount(file *Inode, now int64) (orphan object.
 	if file.LinkCount > 0 {
 		return 0, nil
 	}
+	if file.trashCount > 0 {
+		t.namespace.trash.addedBytes.Add(file.GetSpaceUsed())
+	}
 	t.batch.Set(makeFileKey(orphanTable, file.ID), nil)
 	return file.ID, nil
 }

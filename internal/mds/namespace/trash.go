@@ -105,9 +105,6 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 	}
 	if r.file.Type == TypeRegular {
 		r.file.trashCount++
-		if r.file.LinkCount == 1 {
-			t.namespace.trash.addedBytes.Add(r.file.GetSpaceUsed())
-		}
 	} else if err := t.namespace.captureRecords(&entry); err != nil {
 		return err
 	}

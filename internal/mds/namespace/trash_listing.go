@@ -56,6 +56,6 @@ func (n *Namespace) listTrashIndex(prefix string, startTime, endTime int64, limi
 	return keys, err
 }
 
-// GetAddedTrashBytes returns a sum that grows by the space of each file that enters the trash with its last name.
+// GetAddedTrashBytes returns a sum that grows by the space of each file that loses its last name and has an entry.
 // It starts above the capacity of any server if the trash is not empty at the start of the term, and otherwise at 0.
 func (n *Namespace) GetAddedTrashBytes() uint64 { return n.trash.addedBytes.Load() }

@@ -172,6 +172,7 @@ func (c *compound) recordLostReports() (hasReports bool) {
 	}
 	for _, op := range c.operations {
 		var deviceErrors []nfs4.DeviceError
+		var stateID nfs4.StateID
 		switch args := op.args.(type) {
 		case *nfs4.PutFHArgs:
 			c.clearCurrentFile()
@@ -179,8 +180,9 @@ func (c *compound) recordLostReports() (hasReports bool) {
 				c.setCurrentFile(file)
 			}
 		case *nfs4.LayoutErrorArgs:
-			deviceErrors = args.Errors
+			stateID, deviceErrors = args.StateID, args.Errors
 		case *nfs4.LayoutReturnArgs:
+			stateID = args.StateID
 			for _, report := range args.FlexFiles.IOErrors {
 				deviceErrors = append(deviceErrors, report.Errors...)
 			}
@@ -194,7 +196,7 @@ func (c *compound) recordLostReports() (hasReports bool) {
 			break
 		}
 		if inode, err := c.getCurrentRegularFile(); err == nil {
-			c.layouts.RecordLostReports(inode.ID, deviceErrors)
+			c.layouts.RecordLostReports(inode.ID, stateID, deviceErrors)
 		}
 	}
 	return hasReports

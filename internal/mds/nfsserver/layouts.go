@@ -34,7 +34,7 @@ type Layouts interface {
 	ReportLayoutError(client clientstate.Key, file object.FileID, args *nfs4.LayoutErrorArgs) error
 	// RecordLostReports receives the errors, other than those of READ, from a
 	// compound that was rejected with NFS4ERR_BADSESSION.
-	RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError)
+	RecordLostReports(file object.FileID, stateID nfs4.StateID, deviceErrors []nfs4.DeviceError)
 	// RecordRefusedFlush receives the LAYOUTGET of a Linux host's flush from such a compound.
 	RecordRefusedFlush(client clientstate.Key, file object.FileID)
 	// RecordRefusedDevice receives a Linux host's GETDEVICEINFO from such a compound.

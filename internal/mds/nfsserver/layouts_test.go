@@ -102,7 +102,7 @@ func (f *fakeLayouts) ReportLayoutError(client clientstate.Key, file object.File
 	return nil
 }
 
-func (f *fakeLayouts) RecordLostReports(file object.FileID, deviceErrors []nfs4.DeviceError) {
+func (f *fakeLayouts) RecordLostReports(file object.FileID, _ nfs4.StateID, deviceErrors []nfs4.DeviceError) {
 	f.recordCall(layoutCall{method: "RecordLostReports", file: file, deviceErrors: deviceErrors})
 }
 

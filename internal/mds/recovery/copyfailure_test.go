@@ -76,3 +76,15 @@ func TestDamagedPartialMirrorLeavesOtherBlocksReadable(t *testing.T) {
 	require.Equal(t, BlockedByNoSource, f.planPastFences().Blocker.Cause)
 	f.requireSalvageFrom(storeC, storeB)
 }
+
+func TestUnfinishedOverlayGetsLongerBudget(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.statuses[storeB].Length = f.size
+	f.setState(storeB, ServerUp)
+	f.setState(storeA, ServerDead)
+	for copyCount := range 3 {
+		planned := f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+		require.Equal(t, DefaultTiming.PauseBudget<<copyCount, planned.Budget)
+		f.runCopy(planned, false)
+	}
+}

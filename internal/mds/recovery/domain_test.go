@@ -72,3 +72,11 @@ func TestReadOfFileWithTooFewMirrorsStartsRepair(t *testing.T) {
 	f.setState(storeC, ServerUp)
 	f.requireRepairedOn(storeA, storeB, storeC)
 }
+
+func TestOpenFileWithTooFewMirrorsReportsBlocker(t *testing.T) {
+	f := newFixture(t, 3)
+	f.setState(storeC, ServerDown)
+	f.setState(storeD, ServerDown)
+	f.requireGrant(writer)
+	require.Equal(t, Action{Blocker: Blocker{Cause: BlockedByNoTarget}}, f.Plan())
+}

@@ -12,6 +12,9 @@ import (
 // That writer has already waited for the detection, which takes about 1.7 s.
 const slowDiskPauseDivisor = 8
 
+// maxOverlayDoublingCount limits the budget of a CopyWrittenRanges to about a minute.
+const maxOverlayDoublingCount = 7
+
 // planRepair takes a file with evidence through fence, release, source choice,
 // copy and comparison. An unreachable target is kept, so its progress survives a restart.
 func (f *File) planRepair() Action {
@@ -205,9 +208,14 @@ func (f *File) FindDuePause() (source object.StoreID, isDue bool) {
 func (f *File) PostponePause(delay time.Duration) { f.pauseAt = f.environment.Now().Add(delay) }
 
 func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
+	budget := f.timing.PauseBudget
+	if mode == object.CopyWrittenRanges {
+		// Each overlay first examines the ranges of the earlier ones again, and no writer can resume between two.
+		budget <<= min(target.round.copyCount, maxOverlayDoublingCount)
+	}
 	return Action{Kind: ActionCopy, Copy: Copy{
 		Mode: mode, Epoch: f.round.epoch, Source: f.Locate(source), Target: f.Locate(target), Length: source.round.status.Length,
-		Budget: f.timing.PauseBudget, IsUrgent: f.hasWaitingWriter() || mode != object.CopyDifferences,
+		Budget: budget, IsUrgent: f.hasWaitingWriter() || mode != object.CopyDifferences,
 	}}
 }
 

@@ -17,9 +17,9 @@ import (
 // maxReplySize holds a chunk of data with maxExtentCount extents.
 const maxReplySize = 12 << 20
 
-// maxCallDuration is the timeout of every call. It is above the longest delay of a copy by its throttle.
+// maxCallDuration is the timeout of every call. It is far above the budget and the throttle delay of a copy.
 // It closes the connection, because only that stops the server's work on the call.
-const maxCallDuration = 2 * time.Minute
+const maxCallDuration = 10 * time.Minute
 
 // Client is one connection to a DS. It is safe for concurrent use, and it
 // neither reconnects nor retries. Cancelling the context of a call does not

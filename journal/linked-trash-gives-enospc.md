@@ -1,0 +1,10 @@
+# The trash overlooked files with hard links
+
+**Found by** the independent test of the fix in `outage-taken-for-full-cluster.md`. A writer got `ENOSPC` while the trash held 160 of 256 MiB. Those files had
+entered it with a second name, which was then removed outside the retention.
+
+**Cause.** The upper bound of the trash's bytes grew only when a file entered it with its last name.
+
+**Fix.** It grows whenever a file with an entry loses its last name. There is no cost.
+
+**Test.** `access/linked-trash-gives-enospc` passes 3 of 3 runs. It depends on a race with the periodic purge: at 573aadc it failed for its author, and passed 1 of 1 other runs.
