@@ -7,4 +7,4 @@ entered it with a second name, which was then removed outside the retention.
 
 **Fix.** It grows whenever a file with an entry loses its last name. There is no cost.
 
-**Test.** `access/linked-trash-gives-enospc` passes 3 of 3 runs. It depends on a race with the periodic purge: at 573aadc it failed for its author, and passed 1 of 1 other runs.
+**Test.** `access/linked-trash-gives-enospc` passes 3 of 3 runs. It failed for its author before this fix and at 573aadc, where it also passed one run.
