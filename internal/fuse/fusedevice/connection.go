@@ -51,6 +51,8 @@ type Connection struct {
 	// inlineID is the ID of the request that the reader is serving, or 0.
 	inlineID   atomic.Uint64
 	writeBacks writeBackOrder
+	// sentByRequest holds the channel of each call of WatchReply.
+	sentByRequest sync.Map
 	// markerByID holds a chan requestOrder for each call of AwaitWriteBacks.
 	markerByID   sync.Map
 	lastMarkerID atomic.Uint64

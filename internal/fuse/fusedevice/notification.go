@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // InvalidateInode makes the kernel drop the attributes of a node, and write back and
@@ -55,9 +56,22 @@ func (c *Connection) sendNotification(code int32, arguments any, unreadableCount
 	var errno syscall.Errno
 	err = c.raw.Control(func(descriptor uintptr) {
 		_, _, errno = syscall.Syscall(syscall.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+		if errno != 0 && errno != syscall.EFAULT && errno != syscall.ENOENT && isDisconnected(descriptor) {
+			errno = syscall.ENOENT
+		}
 	})
+	// Control fails only after the end of the connection, and with it that of all inodes.
+	if err != nil {
+		return syscall.ENOENT
+	}
 	if errno != 0 {
 		return errno
 	}
-	return err
+	return nil
+}
+
+func isDisconnected(descriptor uintptr) bool {
+	states := []unix.PollFd{{Fd: int32(descriptor)}}
+	_, err := unix.Poll(states, 0)
+	return err == nil && states[0].Revents&unix.POLLERR != 0
 }

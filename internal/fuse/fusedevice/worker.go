@@ -126,6 +126,7 @@ func (w *worker) releaseReadBuffer() {
 
 func (w *worker) serveRequest(current request) {
 	defer w.releaseReadBuffer()
+	defer w.markReplySent(current)
 	if w.observer != nil && current.isObserved() {
 		w.observer.ObserveRequest(current.getThreadID())
 		defer w.observer.ObserveReply(current.getThreadID(), current.getID())

@@ -81,10 +81,8 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 	} else {
 		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
 	}
-	if err == nil && update.Size != nil {
-		n.recordTruncate(attributes.Size)
-	} else if err == nil {
-		err = fs.prepareAttributes(ctx, &attributes)
+	if err == nil {
+		err = fs.prepareForcedAttributes(ctx, &in.InHeader, n, &attributes, update.Size != nil)
 	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }

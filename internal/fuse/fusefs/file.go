@@ -160,9 +160,7 @@ func (fs *fileSystem) openAndTruncate(ctx context.Context, n *node, flags int) (
 	if err != nil {
 		return nil, err
 	}
-	n.recordTruncate(0)
-	n.isStale.Store(true)
-	n.pages.markOutdated(newOpenRange(0))
+	n.recordTruncatingOpen()
 	return file, nil
 }
 
@@ -202,7 +200,7 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	open.addToNode()
 	// No further grant follows; see node.acceptsGrant.
 	fs.kernelCache.revokeAttributes(open.node.id)
-	if err := fs.revalidate(ctx, open.node, open.file.AttributesAtOpen().Change); err != nil {
+	if err := fs.revalidate(ctx, open.node); err != nil {
 		open.removeFromNode()
 		return errors.Join(err, open.file.CloseContext(ctx))
 	}

@@ -25,7 +25,7 @@ func (fs *fileSystem) prepareAttributes(ctx context.Context, attributes *client.
 	// A program that sees the mtime of another host's overwrite must not find the old data in a page.
 	isOverwritten := n.writerCount.Load() == 0 && !new(n.getAttributes()).ModTime().Equal(attributes.ModifyTime)
 	if sizes.observed >= sizes.unreported && (sizes.observed > sizes.valid || isOverwritten) {
-		if err := fs.revalidate(ctx, n, attributes.Change); err != nil {
+		if err := fs.revalidate(ctx, n); err != nil {
 			return err
 		}
 		if sizes, isOpen = n.observeSize(); !isOpen {
@@ -36,15 +36,13 @@ func (fs *fileSystem) prepareAttributes(ctx context.Context, attributes *client.
 	return nil
 }
 
-// revalidate makes the kernel's pages and size of an open file at least as new as change.
-func (fs *fileSystem) revalidate(ctx context.Context, n *node, change uint64) error {
+// revalidate makes the kernel's pages and size of an open file at least as new as the attributes that the client has received.
+func (fs *fileSystem) revalidate(ctx context.Context, n *node) error {
 	// The holder can be waiting for a page whose READ has not been read from the device yet.
 	if err := acquireSemaphore(ctx, n.revalidationLock); err != nil {
 		return err
 	}
-	isChanged := change > n.cachedChange
-	n.cachedChange = max(n.cachedChange, change)
-	isStale := n.takeStaleness()
+	isChanged, isStale := n.takeChanges()
 	if sizes, _ := n.observeSize(); !isChanged && !isStale && sizes.observed <= sizes.valid {
 		n.revalidationLock.Release(1)
 		return nil
@@ -68,16 +66,22 @@ func (fs *fileSystem) revalidate(ctx context.Context, n *node, change uint64) er
 	return cmp.Or(err, n.saveDroppedPages(ctx))
 }
 
-// takeStaleness reports whether the caller must drop all pages. This host's own writes are no reason, because
-// a drop would lose the data of a direct read into a mapping of the file.
-func (n *node) takeStaleness() bool {
-	isStale := n.isStale.Swap(false)
+// takeChanges reports whether another client has changed the file since the last call, and whether the caller must drop
+// all pages. This host's own writes are no reason, because a drop would lose the data of a direct read into a mapping.
+// It requires revalidationLock.
+func (n *node) takeChanges() (isChanged, isStale bool) {
 	n.opensMutex.Lock()
 	defer n.opensMutex.Unlock()
+	if len(n.opens) == 0 {
+		return false, false
+	}
+	isStale = n.isStale.Swap(false)
 	for _, open := range n.opens {
 		isStale = isStale || open.hasWritten.Load() && open.file.HasDiscardedWrites()
 	}
-	return len(n.opens) > 0 && n.pages.adoptRemoteChange(n.opens[0].file.GetRemoteChange()) || isStale
+	remoteChange := n.opens[0].file.GetRemoteChange()
+	isChanged, n.revalidatedChange = remoteChange > n.revalidatedChange, max(n.revalidatedChange, remoteChange)
+	return isChanged, n.pages.adoptRemoteChange(remoteChange) || isStale
 }
 
 // publishSize raises the kernel's size to the client's.
@@ -96,6 +100,7 @@ func (fs *fileSystem) publishSize(n *node) error {
 	if err := errors.Join(fs.voidReplies(n), dropPadding()); err != nil {
 		return err
 	}
+	n.pages.announceSize(sizes)
 	if err := translateNotificationError(n, fs.connection.RaiseSize(n.id, sizes.observed)); err != nil {
 		return err
 	}

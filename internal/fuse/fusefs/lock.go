@@ -157,11 +157,10 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 		return err
 	}
 	open.node.locks.add(open, lock)
-	attributes, err := open.file.GetAttributesAtLock(ctx)
-	if err != nil {
+	if _, err := open.file.GetAttributesAtLock(ctx); err != nil {
 		return err
 	}
-	return fs.revalidate(ctx, open.node, attributes.Change)
+	return fs.revalidate(ctx, open.node)
 }
 
 // acquireLock starts a blocking request with the wait, because TryLock would overtake the server's queue.

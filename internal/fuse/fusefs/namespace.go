@@ -76,7 +76,7 @@ func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name st
 		}
 	}
 	if err == nil {
-		err = fs.prepareAttributes(ctx, &attributes)
+		err = fs.prepareForcedAttributes(ctx, &in.InHeader, fs.nodes.get(in.Oldnodeid), &attributes, false)
 	}
 	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }

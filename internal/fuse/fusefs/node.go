@@ -18,7 +18,7 @@ const nodeShardCount = 64
 // node is an inode that the kernel knows.
 //
 // Unless isStale is set or a revalidation is in progress, all pages that the kernel
-// has cached are at least as new as the change attribute in cachedChange.
+// has cached are at least as new as the change attribute in pages.remoteChange.
 type node struct {
 	id     uint64
 	handle client.Handle
@@ -47,10 +47,10 @@ type node struct {
 	opensMutex sync.Mutex
 	opens      []*openFile
 
-	// revalidationLock is held during a revalidation, so that none overtakes another. It guards cachedChange.
-	revalidationLock *semaphore.Weighted
-	cachedChange     uint64
-	isStale          atomic.Bool
+	// revalidationLock is held during a revalidation, so that none overtakes another. It guards revalidatedChange.
+	revalidationLock  *semaphore.Weighted
+	revalidatedChange uint64
+	isStale           atomic.Bool
 	// wasFetched means that the file was read or prefetched since the last revalidation that dropped its pages.
 	wasFetched atomic.Bool
 	// readerCount counts the opens that can fill the page cache, and
@@ -116,7 +116,7 @@ func (t *nodeTable) acquire(attributes *client.Attributes) *node {
 			shard.nodeByID = make(map[uint64]*node)
 		}
 		acquired = &node{
-			id: attributes.FileID, handle: attributes.Handle, cachedChange: attributes.Change,
+			id: attributes.FileID, handle: attributes.Handle, revalidatedChange: attributes.Change,
 			revalidationLock: semaphore.NewWeighted(1), writeLock: semaphore.NewWeighted(1),
 		}
 		acquired.pages.sizes = newSizeBounds(attributes.Size)

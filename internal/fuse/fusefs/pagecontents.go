@@ -24,6 +24,8 @@ func newOpenRange(start uint64) byteRange { return byteRange{start, math.MaxInt6
 type pageContents struct {
 	mutex sync.Mutex
 	sizes sizeBounds
+	// forced is nil unless the kernel may still apply that reply.
+	forced *forcedSize
 	// wasCached is false as long as the kernel has never had data of the file in a page.
 	wasCached bool
 	// remoteChange is a result of File.GetRemoteChange that precedes the fill of every page.
@@ -89,9 +91,14 @@ func (p *pageContents) endFill(requested byteRange, count int, minSizeAtBegin ui
 	defer p.mutex.Unlock()
 	p.fillCount--
 	// The kernel takes the end of a short read as the size.
-	if end := requested.start + uint64(count); count >= 0 && end < min(requested.end, minSizeAtBegin) {
+	end := requested.start + uint64(count)
+	if count < 0 || end == requested.end {
+		return
+	}
+	if end < minSizeAtBegin {
 		p.recordShrink(end)
 	}
+	p.sizes.unreported = min(p.sizes.unreported, max(end, p.sizes.min))
 }
 
 // adoptRemoteChange reports whether the caller must drop all pages, because they can be older than remoteChange.

@@ -11,7 +11,9 @@ type sizeBounds struct {
 	// minAppendOffset is a lower bound of the offset that the kernel gives to the next append.
 	// It chooses that offset before the mount sees the request, so only a write raises this bound.
 	minAppendOffset uint64
-	// unreported is the largest size that the kernel was given since the last reply with attributes.
+	// announced is the target of the latest raise. No later reply to SETATTR or LINK has a smaller size.
+	announced uint64
+	// unreported is the largest size that the kernel was given since the last reply with attributes, or short read.
 	unreported uint64
 	// observed is the client's size at the latest observation. shrinkCount counts its decreases.
 	observed, shrinkCount uint64
@@ -31,6 +33,7 @@ func (p *pageContents) getSizes() sizeBounds {
 func (p *pageContents) recordShrink(size uint64) {
 	s := &p.sizes
 	s.min, s.valid, s.minAppendOffset = min(s.min, size), min(s.valid, size), min(s.minAppendOffset, size)
+	s.announced = min(s.announced, size)
 	s.shrinkCount++
 	if p.wasCached {
 		p.padding.addRange(newOpenRange(size))
@@ -50,6 +53,11 @@ func (p *pageContents) recordObservation(size uint64) {
 func (n *node) observeSize() (sizes sizeBounds, isOpen bool) {
 	n.opensMutex.Lock()
 	defer n.opensMutex.Unlock()
+	return n.observeSizeLocked()
+}
+
+// observeSizeLocked requires opensMutex.
+func (n *node) observeSizeLocked() (sizes sizeBounds, isOpen bool) {
 	if len(n.opens) == 0 {
 		return sizeBounds{}, false
 	}
@@ -97,12 +105,8 @@ func (p *pageContents) recordWriteEnd() {
 }
 
 // recordTruncate precedes the reply to this host's truncate. The kernel never ignores
-// that size, and drops all pages if its own differs.
-func (n *node) recordTruncate(size uint64) {
-	observation, _ := n.observeSize()
-	p := &n.pages
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+// that size, and drops all pages if its own differs. It requires the mutex.
+func (p *pageContents) recordTruncate(observation sizeBounds, size uint64) {
 	if size < observation.min || size > observation.unreported {
 		p.filled = byteRangeSet{}
 	}
@@ -110,4 +114,14 @@ func (n *node) recordTruncate(size uint64) {
 		p.recordShrink(size)
 	}
 	p.sizes.min, p.sizes.unreported = size, size
+}
+
+// recordTruncatingOpen precedes the reply to an open with O_TRUNC.
+func (n *node) recordTruncatingOpen() {
+	observation, _ := n.observeSize()
+	n.pages.markOutdated(newOpenRange(0))
+	n.isStale.Store(true)
+	n.pages.mutex.Lock()
+	defer n.pages.mutex.Unlock()
+	n.pages.recordTruncate(observation, 0)
 }

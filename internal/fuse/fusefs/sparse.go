@@ -18,6 +18,7 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	if err := open.file.Allocate(ctx, int64(in.Offset), int64(in.Length)); err != nil {
 		return fs.toStatus(err)
 	}
+	open.node.pages.confirmForcedSize()
 	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
 	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node) })
 	return fs.toStatus(cmp.Or(err, open.node.saveDroppedPages(ctx)))

@@ -23,6 +23,7 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
+	n.pages.confirmForcedSize()
 	defer n.pages.recordWriteEnd()
 	written, outdated, err := fs.writeData(ctx, open, in, data)
 	count := int(written.end - written.start)
