@@ -8,3 +8,6 @@
   The usual repair then restores the count.
 - **Cost:** an outage of all regular mirrors of a file with many readers now starts a repair at once.
 - **Tests:** `TestExtraIsTheSourceWhenNoRegularMirrorIsLeft`, `TestTruncateKeepsTheOnlyReachableCopy`, and the simulation.
+
+Not changed: when every complete mirror is lost, the blocks that a repair had already copied to a partial mirror give `EIO`. The
+object does not record which of its blocks are current, so serving them could return stale bytes. No fix was attempted.

@@ -11,7 +11,10 @@
   have confirmed its log. A server is recent unless it has been unreachable for over 1 s while another was up.
 - A member that has run beside a confirmed term needs one server, as before. The first version lacked this rule, and stopped three
   members at a failover with three of five servers down, although their witnesses tolerate that.
-- The MDS stops if the stores of another cluster span at least as many domains as its own.
+- A domain counts as confirmed if most of its servers have answered. At first any one sufficed, and an independent review got an old
+  image confirmed by one stale disk of six (`mds/stale-disk-confirms-its-domain`).
+- The MDS stops for another cluster's store if it has fewer than two domains, or fewer servers than that cluster. The first rule
+  compared domains, and the same review stopped a running cluster of two hosts with one leftover disk in each (`mds/leftover-disks-stop-mds`).
 - Metadata with fewer than two domains waits 1 s for announcements, so an empty MDS does not answer between its restarts.
 
 | Option, judged on paper | Result |
@@ -22,7 +25,8 @@
 | Stop for any store of an older cluster | One leftover disk would stop a cluster with data. |
 
 **Cost:** if more than half of the domains fail together with a single MDS or with all members, it waits for them or for `set-server-state NAME dead`. With
-two domains, it also waits if only the one that failed over 1 s earlier returns.
+two domains, it also waits if only the one that failed over 1 s earlier returns. That is the same
+state as an old image beside a stale server, so no rule can serve one and refuse the other (`mds/last-stopped-server-blocks-start`, an expected failure).
 
 **What remains:** an old image is accepted if a quorum of domains has been down ever since it was taken. Those servers cannot tell
 that from a real crash at that time. The MDS stops when any other server returns.
@@ -30,6 +34,6 @@ that from a real crash at that time. The MDS stops when any other server returns
 
 ## Tests
 
-`TestOnlyEnoughRecentServersConfirmMetadata`, `TestMetadataWithFewerDomainsThanAnotherClusterStops`,
+`TestOnlyEnoughRecentServersConfirmMetadata`, `TestMetadataWithFewerServersThanAnotherClusterStops`,
 `TestRestartedMDSWaitsForMostDataServersOrTheOperator`, `TestFailoverNeedsNoConfirmationByMostDataServers`. The scripts
 `mds/old-metadata-disk-serves` and `operator/empty-metadata-server-serves` each failed 1 of 1 runs before, and passed 3 of 3 after.

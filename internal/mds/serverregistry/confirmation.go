@@ -1,6 +1,7 @@
 package serverregistry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,21 +38,21 @@ type confirmationVote struct {
 	contact *contact
 }
 
-// domainSet says for each failure domain whether a server in it has confirmed.
-type domainSet map[string]bool
+// domainSet has for each failure domain the number of its servers that have confirmed, minus the number of the others.
+type domainSet map[string]int
 
 func (d domainSet) addServer(domain string, hasConfirmed bool) {
-	d[domain] = d[domain] || hasConfirmed
+	if hasConfirmed {
+		d[domain]++
+	} else {
+		d[domain]--
+	}
 }
 
-// getMargin returns the number of domains that have confirmed, minus the number of the others.
+// getMargin returns the number of domains in which most servers have confirmed, minus the number in which most have not.
 func (d domainSet) getMargin() (margin int) {
-	for _, hasConfirmed := range d {
-		if hasConfirmed {
-			margin++
-		} else {
-			margin--
-		}
+	for _, domainMargin := range d {
+		margin += cmp.Compare(domainMargin, 0)
 	}
 	return margin
 }
@@ -91,8 +92,8 @@ type confirmation struct {
 	done chan struct{}
 
 	mutex sync.Mutex
-	// foreignDomains has the failure domains of the servers of each other cluster that have answered.
-	foreignDomains map[uint64]domainSet
+	// foreignNames has the names of the servers of each other cluster that have answered.
+	foreignNames map[uint64]map[string]bool
 }
 
 // IsConfirmed reports whether enough data servers have confirmed that the metadata is current.
@@ -176,8 +177,8 @@ func (s *server) recordLag() {
 	}
 }
 
-// checkCluster refuses a store of another cluster. If that cluster has at least as many failure domains
-// as this metadata has admitted, the metadata directory is the wrong or empty one, and the server stops.
+// checkCluster refuses a store of another cluster. The metadata directory is the wrong or empty one, and the
+// server stops, if it has too few failure domains for any file content, or fewer servers than that cluster.
 func (r *Registry) checkCluster(identity control.Identity) error {
 	if identity.ClusterID == 0 || identity.ClusterID == r.history.clusterID {
 		return nil
@@ -187,11 +188,13 @@ func (r *Registry) checkCluster(identity control.Identity) error {
 	c := &r.confirmation
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.foreignDomains[identity.ClusterID] == nil {
-		c.foreignDomains[identity.ClusterID] = domainSet{}
+	if c.foreignNames[identity.ClusterID] == nil {
+		c.foreignNames[identity.ClusterID] = map[string]bool{}
 	}
-	foreign := c.foreignDomains[identity.ClusterID]
-	if foreign.addServer(identity.FailureDomain, true); len(foreign) >= len(r.listAdmittedDomains()) {
+	foreign := c.foreignNames[identity.ClusterID]
+	foreign[identity.Name] = true
+	admitted := slices.DeleteFunc(r.ListViews(), func(view *View) bool { return view.Boot == 0 })
+	if len(r.listAdmittedDomains()) < recovery.MinimumMirrorCount || len(foreign) > len(admitted) {
 		r.config.Fail(fmt.Errorf("%w: %w", ErrOutdatedMetadata, err))
 	}
 	return err

@@ -39,6 +39,9 @@ func TestOnlyEnoughRecentServersConfirmMetadata(t *testing.T) {
 	require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abbb"), 0), "one host of two is lost")
 	require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc"), 0), "one host of three has answered")
 
+	require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb"), 0), "one disk of four has answered")
+	require.True(t, hasConfirmationQuorum(makeVotes("RrRr", "aabb"), 0), "each host has lost one disk of two")
+
 	replaced := makeVotes("rLN", "aba")
 	replaced[2].contact.name = replaced[0].record.Name
 	require.True(t, hasConfirmationQuorum(replaced, 0), "the recent server has a new disk")
@@ -47,7 +50,7 @@ func TestOnlyEnoughRecentServersConfirmMetadata(t *testing.T) {
 	require.True(t, hasConfirmationQuorum(restored, 9), "a restore has skipped the others")
 }
 
-func TestMetadataWithFewerDomainsThanAnotherClusterStops(t *testing.T) {
+func TestMetadataWithFewerServersThanAnotherClusterStops(t *testing.T) {
 	var failure error
 	registry, err := Start(t.Context(), Config{Leader: metastoretest.NewLeader(t), Fail: func(err error) { failure = err }})
 	require.NoError(t, err)
@@ -55,9 +58,9 @@ func TestMetadataWithFewerDomainsThanAnotherClusterStops(t *testing.T) {
 	registry.servers.Store(&serverSet{list: []*server{
 		newServer(registry, serverRecord{Boot: 1, FailureDomain: "a"}), newServer(registry, serverRecord{Boot: 1, FailureDomain: "b"}),
 	}})
-	for _, domain := range []string{"c", "c", "d"} {
+	for _, name := range []string{"c", "c", "d", "e"} {
 		require.NoError(t, failure)
-		require.Error(t, registry.checkCluster(control.Identity{ClusterID: 2, FailureDomain: domain}))
+		require.Error(t, registry.checkCluster(control.Identity{ClusterID: 2, Name: name, FailureDomain: name}))
 	}
 	require.ErrorIs(t, failure, ErrOutdatedMetadata)
 }

@@ -83,7 +83,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 		return nil, err
 	}
 	r := &Registry{config: config, ctx: ctx, history: history}
-	r.confirmation = confirmation{startTime: time.Now(), done: make(chan struct{}), foreignDomains: map[uint64]domainSet{}}
+	r.confirmation = confirmation{startTime: time.Now(), done: make(chan struct{}), foreignNames: map[uint64]map[string]bool{}}
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
 	r.version.Store(1)
