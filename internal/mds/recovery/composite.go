@@ -55,7 +55,7 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	if last := parts[len(parts)-1]; last.IsSuspect {
 		f.recordUncomparedSource(last)
 	}
-	if base := parts[0]; base.isSuspended() || base.failures.count > 0 && f.isOnFullServer(base) {
+	if f.refusesCopies(parts[0]) {
 		f.round.hasFailedOverlay = true
 		return f.planCopyOfBase(parts, isUsable)
 	}

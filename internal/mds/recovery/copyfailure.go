@@ -47,6 +47,11 @@ func (f *File) recordCopyFailure(failed Copy, target *Mirror, err error) {
 
 func (m *Mirror) isSuspended() bool { return m.failures.isSuspended }
 
+// refusesCopies reports whether another copy to mirror is expected to fail.
+func (f *File) refusesCopies(mirror *Mirror) bool {
+	return mirror.isSuspended() || mirror.failures.count > 0 && f.isOnFullServer(mirror)
+}
+
 func (f *File) isSuspensionOver() bool {
 	return !f.suspensionEnd.IsZero() && !f.environment.Now().Before(f.suspensionEnd)
 }

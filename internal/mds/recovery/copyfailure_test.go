@@ -88,3 +88,39 @@ func TestUnfinishedOverlayGetsLongerBudget(t *testing.T) {
 		f.runCopy(planned, false)
 	}
 }
+
+func TestFailedHealingSelectsNoMirrorThatMayBeOld(t *testing.T) {
+	f := newFileWithOldDiskAhead(t)
+	f.statuses[storeA].DamagedBlockCount = 1
+	f.fillServers(storeA)
+	for range maxCopyFailureCount {
+		if action := f.planPastFences(); action.Kind == ActionCopy && action.Copy.Mode == object.CopyDamagedBlocks {
+			f.failCopy(object.CopyDamagedBlocks, storeB, storeA, control.ErrNoSpace)
+		}
+	}
+	require.Equal(t, storeA, f.planPastFences().Copy.Source.Store)
+}
+
+func TestOpenFileResumesRepairAfterSuspension(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.setState(storeD, ServerDown)
+	f.SetMirrorCount(3)
+	for _, source := range []object.StoreID{storeA, storeB, storeA} {
+		f.failCopy(object.CopyDifferences, source, storeC, control.ErrSourceFailed)
+	}
+	f.resumeWriter()
+	require.Equal(t, BlockedByRecall, f.planPastWaits().Blocker.Cause)
+}
+
+func TestHealingIsRepeatedOnceFullServerHasSpace(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.statuses[storeA].DamagedBlockCount, f.statuses[storeB].Length = 1, f.size
+	f.fillServers(storeB, storeD)
+	f.failCopy(object.CopyWrittenRanges, storeC, storeB, control.ErrNoSpace)
+	require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
+	require.True(t, f.MayHealDamage())
+
+	f.servers[storeB].IsFull = false
+	f.setState(storeB, ServerUp)
+	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+}

@@ -38,7 +38,7 @@ func (f *File) MayHealDamage() bool {
 		if mirror.Coverage != CoverageFull && mirror.Coverage != CoveragePartial || slices.Contains(sources, mirror) {
 			return false
 		}
-		return f.isExpectedBack(mirror) || f.getServer(mirror).State == ServerUp && !f.isHealingOver()
+		return f.isExpectedBack(mirror) || f.getServer(mirror).State == ServerUp && (!f.isHealingOver() || f.refusesCopies(mirror))
 	}) != nil
 }
 

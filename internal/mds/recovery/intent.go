@@ -239,6 +239,9 @@ func (f *File) planRecall() Action {
 	now := f.environment.Now()
 	hasRepairWork := f.Evidence != 0 && !f.isStalled()
 	if f.holder != holderRecalled && !hasRepairWork && !f.hasConflictingWaiter() {
+		if suspended := f.findMirror((*Mirror).isSuspended); suspended != nil && f.Evidence != 0 {
+			return Action{Kind: ActionWait, Until: f.suspensionEnd, Blocker: blockOnFailedCopy(suspended)}
+		}
 		// A file that was placed on too few servers is stalled without any round, which would report that.
 		if f.Evidence == EvidenceMirrorCount && len(f.Mirrors) < int(f.MirrorCount) {
 			return Action{Blocker: Blocker{Cause: BlockedByNoTarget}}

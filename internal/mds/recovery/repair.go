@@ -21,7 +21,9 @@ func (f *File) planRepair() Action {
 	if f.isSuspensionOver() {
 		f.resumeTargets()
 	}
-	if f.hasNewBlockSource() {
+	// A server that refused the healing may have space again.
+	hasServerChanged := f.stalledVersion != 0 && f.stalledVersion != f.environment.GetRegistryVersion()
+	if f.hasNewBlockSource() || f.hasDamagedSource() && hasServerChanged {
 		f.resetRound()
 	}
 	if f.mustRemovePendingAppend() {

@@ -25,7 +25,10 @@ func (f *File) establishSource() Action {
 			return action
 		}
 		// A complete mirror that could not supply a block ends before it, so the block was never saved.
-		if intact := slices.DeleteFunc(slices.Clone(candidates), (*Mirror).isDamaged); len(intact) > 0 {
+		// Without that copy, only a mirror that cannot be an old disk may outrank the source.
+		if intact := slices.DeleteFunc(slices.Clone(candidates), func(mirror *Mirror) bool {
+			return mirror.isDamaged() || f.refusesCopies(source) && mirror.mayHideRollback()
+		}); len(intact) > 0 {
 			source = slices.MaxFunc(intact, f.compareSources)
 		}
 	}
@@ -102,7 +105,7 @@ func (f *File) compareSources(a, b *Mirror) int {
 // else from a composite of undamaged mirrors.
 func (f *File) planHealing(source *Mirror, complete []*Mirror) Action {
 	blockSources := slices.DeleteFunc(slices.Clone(complete), func(mirror *Mirror) bool { return mirror == source || mirror.round.hasHealed })
-	if len(blockSources) > 0 && !source.isSuspended() {
+	if len(blockSources) > 0 && !f.refusesCopies(source) {
 		return f.planCopy(object.CopyDamagedBlocks, slices.MaxFunc(blockSources, f.compareSources), source)
 	}
 	if slices.ContainsFunc(complete, func(mirror *Mirror) bool { return !mirror.isDamaged() }) {
