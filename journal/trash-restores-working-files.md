@@ -23,3 +23,7 @@ its database was written again later, or if its whole tree was deleted within 3 
 
 **Tests.** `user/trash-restore-rolls-back-sqlite` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
 `TestWorkingFilesStayInTheTrash` has a case for each sign, and three that show none.
+
+`user/trash-restores-unrelated-journal` shows that limit as an expected failure. Closing it needs the time of every write, or the
+identity of the deleting process. Holding back every file that has an older, later written neighbor would refuse each restore
+beside a log.

@@ -138,7 +138,7 @@ func parseStateID(stateID nfs4.StateID) uint64 {
 // is accepted, but not zero (RFC 8881 section 12.5.5.2.1.4).
 func findLayout(entry *filestate.Entry, client clientstate.Key, stateID nfs4.StateID) *filestate.Layout {
 	layout := entry.Layouts[client]
-	if layout != nil && layout.ID == parseStateID(stateID) && stateID.Sequence != 0 && stateID.Sequence <= layout.Sequence {
+	if layout != nil && layout.ID == parseStateID(stateID) && layout.HasIssued(stateID.Sequence) {
 		return layout
 	}
 	return nil

@@ -38,6 +38,16 @@ const (
 // deviceNotifications are the notifications that RFC 8881 section 20.12 defines.
 var deviceNotifications = nfs4.NewBitmap(nfs4.NotifyDeviceChange, nfs4.NotifyDeviceDelete)
 
+// HasOfflineMirror reports whether the server of one of the mirrors of file is down.
+func (m *Manager) HasOfflineMirror(file object.FileID) (hasOffline bool) {
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		hasOffline = slices.ContainsFunc(entry.File.Mirrors, func(mirror recovery.Mirror) bool {
+			return m.Registry.GetView(mirror.Store).State == recovery.ServerDown
+		})
+	})
+	return hasOffline
+}
+
 // GetLayout grants a layout of the whole file, because Linux misdirects writes under a layout
 // of part of a mirrored file. Only for the Go client, a quota can limit its length.
 // I/O under the layout counts for the usage.Account of ctx.
@@ -184,7 +194,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	case !hasLayoutStateID:
 		layout.MayBeShared = isLinux
 	case !isTooLarge:
-		layout.Sequence++
+		layout.AdvanceSequence()
 	}
 	if linuxGrant != nil {
 		layout.LinuxGrant = linuxGrant

@@ -91,7 +91,7 @@ func (m *Manager) refuseFlush(entry *filestate.Entry, client clientstate.Key, ar
 		m.recordRefusedFlush(entry, client)
 		return nil, nfs4.ErrRecallConflict
 	default:
-		layout.Sequence++
+		layout.AdvanceSequence()
 	}
 	layout.GrantSequence = layout.Sequence
 	entry.Barrier.RecordFlushRestart(client)

@@ -16,13 +16,13 @@ import (
 
 // mayOutliveReturn reports whether a Linux host may still use layout after the return with args.
 func mayOutliveReturn(layout *filestate.Layout, args *nfs4.LayoutReturnArgs) bool {
-	return args.StateID.Sequence < layout.GrantSequence || layout.MayBeShared
+	return layout.PrecedesGrant(args.StateID.Sequence) || layout.MayBeShared
 }
 
 // getRetainedStateID returns the stateid for the reply to a return for which mayOutliveReturn is true.
 // It is nil if the mount can forget the layout, so that the next recall reaches the other mount.
 func getRetainedStateID(layout *filestate.Layout, args *nfs4.LayoutReturnArgs) *nfs4.StateID {
-	if args.StateID.Sequence < layout.GrantSequence || args.IOMode == nfs4.IOModeRead && layout.HasWrite {
+	if layout.PrecedesGrant(args.StateID.Sequence) || args.IOMode == nfs4.IOModeRead && layout.HasWrite {
 		return new(makeStateID(layout))
 	}
 	return nil

@@ -92,7 +92,7 @@ func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, la
 		return
 	}
 	layout.RecallAnswered = make(chan struct{})
-	layout.Sequence++
+	layout.AdvanceSequence()
 	go m.repeatRecall(client, entry.File.ID, layout, makeStateID(layout))
 }
 
@@ -160,7 +160,7 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 		// the seqid of a recall that it has accepted as old.
 		if entry := m.Files.LockIfActive(file); entry != nil {
 			if layout.Sequence != latestSequence || errors.Is(err, nfs4.ErrOldStateID) {
-				layout.Sequence++
+				layout.AdvanceSequence()
 				latestSequence = layout.Sequence
 				stateID = makeStateID(layout)
 			} else if layout.MayBeShared && errors.Is(err, nfs4.ErrDelay) && stateID.Sequence > 1 {

@@ -17,7 +17,7 @@ func (m *Manager) RelayWrite(ctx context.Context, client clientstate.Key, file o
 	err := m.UpdateFile(file, func(entry *filestate.Entry) error {
 		layout := findLayout(entry, client, stateID)
 		// A delayed request must not get the epoch of a later grant.
-		if layout == nil || !layout.HasWrite || stateID.Sequence < layout.GrantSequence || !entry.File.CanRelayWrite(client) {
+		if layout == nil || !layout.HasWrite || layout.PrecedesGrant(stateID.Sequence) || !entry.File.CanRelayWrite(client) {
 			return nfs4.ErrBadStateID
 		}
 		return m.writeMirrors(ctx, entry, client, entry.File.DescribeGrant(), offset, data)

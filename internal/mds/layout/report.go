@@ -49,7 +49,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			return nil
 		}
 		// The client may still use a grant that it had not seen when it sent this return.
-		if args.StateID.Sequence < layout.GrantSequence {
+		if layout.PrecedesGrant(args.StateID.Sequence) {
 			return nfs4.ErrOldStateID
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
@@ -59,7 +59,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			}
 		}
 		if entry.Layouts[client] != nil {
-			layout.Sequence++
+			layout.AdvanceSequence()
 			result.StateID = new(makeStateID(layout))
 		}
 		return nil

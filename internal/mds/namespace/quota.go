@@ -89,6 +89,8 @@ type quotaTable struct {
 	reservations reservationTable
 	// formerQuotaByOrphan maps the object.FileID of each file of UnchargeOrphan to its quotaID.
 	formerQuotaByOrphan sync.Map
+	// unclaimedOrphanBytes sums the space of those files, in or outside a quota.
+	unclaimedOrphanBytes atomic.Uint64
 }
 
 func makeQuotaKey(id quotaID) []byte {

@@ -83,13 +83,19 @@ func (q *quota) checkSpaceAfterCloses(addition QuotaAmount) error {
 // UnchargeOrphan takes a file without a link out of its quota. It is for a file
 // that nobody is known to have open, and that is kept only for a possible reclaim.
 func (n *Namespace) UnchargeOrphan(id object.FileID) error {
-	return n.changeOrphanQuota(id, func(current quotaID) quotaID {
-		if current != 0 {
-			n.quotas.formerQuotaByOrphan.Store(id, current)
+	return n.changeOrphanQuota(id, func(orphan *Inode) quotaID {
+		if orphan.quota.id != 0 {
+			n.quotas.formerQuotaByOrphan.Store(id, orphan.quota.id)
+		}
+		if !orphan.isReferenced() {
+			n.quotas.unclaimedOrphanBytes.Add(orphan.GetSpaceUsed())
 		}
 		return 0
 	})
 }
+
+// GetUnclaimedOrphanBytes returns an upper bound of the space of the files of UnchargeOrphan that are not in the trash.
+func (n *Namespace) GetUnclaimedOrphanBytes() uint64 { return n.quotas.unclaimedOrphanBytes.Load() }
 
 // RechargeOrphan reverses UnchargeOrphan. It does nothing for any other file.
 func (n *Namespace) RechargeOrphan(id object.FileID) error {
@@ -97,10 +103,10 @@ func (n *Namespace) RechargeOrphan(id object.FileID) error {
 	if !found {
 		return nil
 	}
-	return n.changeOrphanQuota(id, func(quotaID) quotaID { return former.(quotaID) })
+	return n.changeOrphanQuota(id, func(*Inode) quotaID { return former.(quotaID) })
 }
 
-func (n *Namespace) changeOrphanQuota(id object.FileID, chooseQuota func(current quotaID) quotaID) error {
+func (n *Namespace) changeOrphanQuota(id object.FileID, chooseQuota func(orphan *Inode) quotaID) error {
 	t, inode, err := n.lockInode(id)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil
@@ -111,7 +117,7 @@ func (n *Namespace) changeOrphanQuota(id object.FileID, chooseQuota func(current
 	if inode.LinkCount > 0 {
 		return nil
 	}
-	if chosen := chooseQuota(inode.quota.id); chosen != inode.quota.id {
+	if chosen := chooseQuota(inode); chosen != inode.quota.id {
 		t.assignQuota(inode, chosen)
 		t.commit(nil, id)
 	}

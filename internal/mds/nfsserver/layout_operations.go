@@ -40,8 +40,7 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		}
 	}
 	isWrite := args.IOMode == nfs4.IOModeReadWrite
-	// An open alone must not clear set-ID bits, so the client has to ask again when it writes.
-	if isWrite && inode.Mode&(namespace.ModeSetUID|namespace.ModeSetGID) != 0 && c.isOpenWithGrant() {
+	if isWrite && c.isOpenWithGrant() && c.hasGrantSideEffect(&inode) {
 		return nil, nfs4.ErrLayoutTryLater
 	}
 	if c.hasRequest {
@@ -60,6 +59,12 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		err = c.namespace.ClearSetIDBits(c.credentials, inode.ID)
 	}
 	return result, err
+}
+
+// hasGrantSideEffect reports whether a write layout would clear set-ID bits or replace a
+// mirror. An open alone must do neither, so the client has to ask again when it writes.
+func (c *compound) hasGrantSideEffect(inode *namespace.Inode) bool {
+	return inode.Mode&(namespace.ModeSetUID|namespace.ModeSetGID) != 0 || inode.Size > 0 && c.layouts.HasOfflineMirror(inode.ID)
 }
 
 // authorizeLayout requires an open for writing behind a read-write layout,

@@ -66,6 +66,8 @@ type Layouts interface {
 	RefreshAttributes(ctx context.Context, client clientstate.Key, file object.FileID) (minimumSize uint64, err error)
 	// QuerySyncedSize returns the size that RefreshAttributes would give, or 0 if no mirror can tell. It waits for no flush.
 	QuerySyncedSize(ctx context.Context, file object.FileID) uint64
+	// HasOfflineMirror reports whether a write layout of file would start a repair.
+	HasOfflineMirror(file object.FileID) bool
 	// HasUnfinishedWrites reports whether RefreshAttributes can change file without a new open for writing by a Linux host.
 	HasUnfinishedWrites(file object.FileID) bool
 	// RecordLockAttempt reports that a nonblocking LOCK was granted or denied. Linux flushes the file before each one.

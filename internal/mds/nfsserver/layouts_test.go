@@ -181,3 +181,5 @@ func (f *fakeLayouts) Write(_ context.Context, client clientstate.Key, file obje
 }
 
 func (f *fakeLayouts) GetSpace() (totalBytes, freeBytes uint64) { return 1 << 40, 1 << 39 }
+
+func (*fakeLayouts) HasOfflineMirror(object.FileID) bool { return false }

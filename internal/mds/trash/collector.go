@@ -46,6 +46,8 @@ type Collector struct {
 	// shortages holds the requests of waiting writers.
 	shortages chan recovery.Shortage
 	census    atomic.Pointer[census]
+	// isGraceSpaceReported is set reportDelay after the end of grace.
+	isGraceSpaceReported atomic.Bool
 
 	// Only Run uses the remaining fields. cursorByStore is the deletion time up to which no entry has data on a store.
 	cursorByStore      map[object.StoreID]int64
@@ -64,6 +66,7 @@ func NewCollector(config Config) *Collector {
 
 // Run purges entries until ctx ends or the metadata fails.
 func (c *Collector) Run(ctx context.Context) error {
+	go c.awaitGraceSpace(ctx)
 	select {
 	case <-c.Confirmed:
 	case <-ctx.Done():

@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -33,7 +34,7 @@ type census struct {
 // requestSpace is called instead of returning ENOSPC. It reports whether the writer should wait.
 func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
 	latest := c.census.Load()
-	uncountedBytes := c.Namespace.GetAddedTrashBytes() - latest.addedBytes
+	uncountedBytes := c.Namespace.GetAddedTrashBytes() - latest.addedBytes + c.getBytesKeptForGrace()
 	if latest.addedBytes > 0 && time.Since(latest.time) > censusLifetime {
 		uncountedBytes = math.MaxInt64
 	}
@@ -47,6 +48,22 @@ func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
 	default:
 	}
 	return true
+}
+
+// getBytesKeptForGrace bounds the space of the removed files that only the grace period keeps, until their deletion has shown.
+func (c *Collector) getBytesKeptForGrace() uint64 {
+	if c.isGraceSpaceReported.Load() {
+		return 0
+	}
+	return c.Namespace.GetUnclaimedOrphanBytes()
+}
+
+func (c *Collector) awaitGraceSpace(ctx context.Context) {
+	select {
+	case <-c.GraceEnded:
+		c.isGraceSpaceReported.Store(contexttime.Sleep(ctx, reportDelay))
+	case <-ctx.Done():
+	}
 }
 
 func (c *Collector) takeShortages() (shortages []recovery.Shortage) {
