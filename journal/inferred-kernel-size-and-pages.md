@@ -16,7 +16,6 @@ need the size and pages all the same, so the size now grows only by a notificati
 | A store of length 0 to raise the size | `fuse_write_update_attr` ignores it. |
 | A copy of each page, and a write of the difference | The mount never learns of an eviction, so the copies would grow to the size of the file. |
 | `AUTO_INVAL_DATA` before 6.6, for a request before each read | The kernel would drop pages unknown to the mount, which then cannot tell whether a write holds its last page locked. |
-| A `stat` by the mount itself, to lower the size | A killed mount would wait for its own reply. |
 
 **Tests.** `client/concurrent-calls-match-model` is a seeded mix of calls by nine processes on three mounts. On 573aadc it failed for seeds 1 to 3
 with 1,500 calls for each process, but passed seed 1 with 400.
@@ -28,6 +27,10 @@ and the test deadlocked on 6.1.
 **Built and withdrawn: direct reads for `O_RDONLY` too** (874cf11). All scripts passed, but it caused two new bugs. An AIO read returned 0 at the kernel's old size.
 A read into a shared mapping lost 13 of 600 blocks beside a process that opened the output, because the open dropped the page that the read had pinned.
 `O_RDWR` inputs, which stay direct, lost 11. An open now drops pages only for another client's change, and `client/read-into-mapping-is-lost` passes for both.
+
+**Wrong guess.** After another host's truncate, it seemed enough to send one reply without a notification. On 6.1 the test then got 22,657 from `SEEK_END` under a lock,
+for a file of 20,363 bytes: that reply had been voided, and so had the seek's. The mount now lowers the size through a child's `stat`, and reads it back.
+Without locks, `client/seek-after-truncate-gives-old-size` got 68 wrong sizes in 600 before, and none in 3 runs after. Each such truncate costs one child process on a host that then locks, seeks or reads.
 
 **Still open.** A direct read into a mapping is lost if an unlock, a write or another host's change drops that page meanwhile: the pin precedes the request, and no reply
 makes the kernel repeat it (`client/unlock-drops-direct-read-into-mapping`: 1 of 600 blocks). For `O_RDWR` inputs that is new. Caching them would instead let a write-back

@@ -51,6 +51,10 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	n := fs.nodes.get(in.NodeId)
 	isJustCreated := n.takeCreatorThread(in.Pid)
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
+	if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		// SEEK_END and a cached read use the kernel's size, not that of this reply.
+		err = fs.lowerKernelSize(ctx, n, in.Pid)
+	}
 	if err == nil {
 		err = errors.Join(fs.prepareAttributes(ctx, &attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
 	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || known.IsFifo() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {

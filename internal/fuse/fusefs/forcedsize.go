@@ -60,9 +60,16 @@ func (p *pageContents) announceSize(observation sizeBounds) {
 	if p.sizes.shrinkCount == observation.shrinkCount {
 		p.sizes.announced = max(p.sizes.announced, observation.observed)
 	}
+	p.mutex.Unlock()
+	p.awaitForcedSize(func(size uint64) bool { return size < observation.observed })
+}
+
+// awaitForcedSize returns once the kernel has applied the latest forcedSize, if that is outdated.
+func (p *pageContents) awaitForcedSize(isOutdated func(size uint64) bool) {
+	p.mutex.Lock()
 	forced := p.forced
 	p.mutex.Unlock()
-	if forced == nil || forced.size >= observation.observed {
+	if forced == nil || !isOutdated(forced.size) {
 		return
 	}
 	<-forced.sent

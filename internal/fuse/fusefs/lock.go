@@ -160,7 +160,10 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 	if _, err := open.file.GetAttributesAtLock(ctx); err != nil {
 		return err
 	}
-	return fs.revalidate(ctx, open.node)
+	if err := fs.revalidate(ctx, open.node); err != nil {
+		return err
+	}
+	return fs.lowerKernelSize(ctx, open.node, in.Pid)
 }
 
 // acquireLock starts a blocking request with the wait, because TryLock would overtake the server's queue.

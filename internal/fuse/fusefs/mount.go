@@ -58,6 +58,7 @@ type fileSystem struct {
 	kernelCache     *kernelCache
 	hasSeveralUsers bool
 	mountPoint      string
+	device          uint64
 	logger          *slog.Logger
 	nodes           nodeTable
 	releasedFiles   closeQueue
@@ -97,7 +98,7 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", mountPoint, err)
 	}
-	device, err := mountpoint.ReadDevice(mountPoint)
+	fs.device, err = mountpoint.ReadDevice(mountPoint)
 	if err == nil && options.StartsSession {
 		_, err = syscall.Setsid()
 		err = os.NewSyscallError("setsid", err)
@@ -108,7 +109,7 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	if fs.kernelCache, err = newKernelCache(files, fs.connection); err != nil {
 		fs.logger.Warn("path lookups are slow, because the kernel cannot cache names", "error", err)
 	}
-	if err := raiseKernelReadAhead(device); err != nil {
+	if err := raiseKernelReadAhead(fs.device); err != nil {
 		fs.logger.Debug("keeping the kernel's read-ahead size", "error", err)
 	}
 	fs.logger.Info("mounted", "path", mountPoint)
@@ -118,7 +119,7 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	case err := <-unmounted:
 		return err
 	case <-ctx.Done():
-		return errors.Join(mountpoint.DetachDevice(mountPoint, device), fs.writeAllMappedPages())
+		return errors.Join(mountpoint.DetachDevice(mountPoint, fs.device), fs.writeAllMappedPages())
 	}
 }
 

@@ -11,6 +11,8 @@ type sizeBounds struct {
 	// minAppendOffset is a lower bound of the offset that the kernel gives to the next append.
 	// It chooses that offset before the mount sees the request, so only a write raises this bound.
 	minAppendOffset uint64
+	// max is an upper bound of the kernel's size. raiseCount counts the events that can raise that size beyond observed.
+	max, raiseCount uint64
 	// announced is the target of the latest raise. No later reply to SETATTR or LINK has a smaller size.
 	announced uint64
 	// unreported is the largest size that the kernel was given since the last reply with attributes, or short read.
@@ -20,7 +22,7 @@ type sizeBounds struct {
 }
 
 func newSizeBounds(size uint64) sizeBounds {
-	return sizeBounds{min: size, valid: size, minAppendOffset: size, unreported: size, observed: size}
+	return sizeBounds{min: size, max: size, valid: size, minAppendOffset: size, unreported: size, observed: size}
 }
 
 func (p *pageContents) getSizes() sizeBounds {
@@ -75,14 +77,33 @@ func (n *node) recordReportedSize(size uint64) {
 	if !n.isOpen() {
 		n.pages.recordObservation(size)
 	}
+	n.pages.raiseMaxSize(size)
 	n.pages.sizes.unreported = size
+}
+
+// raiseMaxSize accompanies anything that gives the kernel a size. It requires the mutex.
+func (p *pageContents) raiseMaxSize(size uint64) {
+	s := &p.sizes
+	s.max, s.unreported = max(s.max, size), max(s.unreported, size)
+	if size > s.observed {
+		s.raiseCount++
+	}
+}
+
+// lowerMaxSize records that the kernel's size was at most observation.observed after that observation.
+func (p *pageContents) lowerMaxSize(observation sizeBounds) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if s := &p.sizes; s.shrinkCount == observation.shrinkCount && s.raiseCount == observation.raiseCount {
+		s.max, s.unreported = min(s.max, s.observed), min(s.unreported, s.observed)
+	}
 }
 
 // raiseMinSize records that the kernel's size is at least size, unless the file has shrunk since observation.
 func (p *pageContents) raiseMinSize(observation sizeBounds, size uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.sizes.unreported = max(p.sizes.unreported, size)
+	p.raiseMaxSize(size)
 	if p.sizes.shrinkCount == observation.shrinkCount {
 		p.sizes.min = max(p.sizes.min, min(size, observation.observed))
 	}
@@ -97,10 +118,11 @@ func (p *pageContents) raiseValidSize(observation sizeBounds) {
 	}
 }
 
-// recordWriteEnd ends a WRITE. The kernel holds the inode's lock, so it begins no append before the reply.
-func (p *pageContents) recordWriteEnd() {
+// recordWriteEnd ends a WRITE, whose request ends at end. The kernel holds the inode's lock, so it begins no append before the reply.
+func (p *pageContents) recordWriteEnd(end uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.raiseMaxSize(end)
 	p.sizes.minAppendOffset = p.sizes.min
 }
 
@@ -113,7 +135,7 @@ func (p *pageContents) recordTruncate(observation sizeBounds, size uint64) {
 	if size < p.sizes.min {
 		p.recordShrink(size)
 	}
-	p.sizes.min, p.sizes.unreported = size, size
+	p.sizes.min, p.sizes.max, p.sizes.unreported = size, size, size
 }
 
 // recordTruncatingOpen precedes the reply to an open with O_TRUNC.

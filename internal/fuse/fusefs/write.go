@@ -24,9 +24,11 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	n.pages.confirmForcedSize()
-	defer n.pages.recordWriteEnd()
 	written, outdated, err := fs.writeData(ctx, open, in, data)
 	count := int(written.end - written.start)
+	if count > 0 {
+		defer n.pages.recordWriteEnd(in.Offset + uint64(count))
+	}
 	switch {
 	case !bypassesPageCache(in):
 		err = errors.Join(err, fs.dropCopiedPages(n, newByteRange(in.Offset, len(data)), written, outdated))
