@@ -32,6 +32,11 @@ A read into a shared mapping lost 13 of 600 blocks beside a process that opened 
 for a file of 20,363 bytes: that reply had been voided, and so had the seek's. The mount now lowers the size through a child's `stat`, and reads it back.
 Without locks, `client/seek-after-truncate-gives-old-size` got 68 wrong sizes in 600 before, and none in 3 runs after. Each such truncate costs one child process on a host that then locks, seeks or reads.
 
-**Still open.** A direct read into a mapping is lost if an unlock, a write or another host's change drops that page meanwhile: the pin precedes the request, and no reply
-makes the kernel repeat it (`client/unlock-drops-direct-read-into-mapping`: 1 of 600 blocks). For `O_RDWR` inputs that is new. Caching them would instead let a write-back
-zero an extension before the kernel has raised its size, and tear `writev`. An `O_RDONLY` descriptor reads another host's overwrite without a lock only after the next open, `stat` or poll.
+**Still open: an `O_RDWR` input read into a mapping.** The data of a direct read is lost if its buffer is a mapped page that is dropped meanwhile. An unlock does that
+(`client/unlock-drops-direct-read-into-mapping`, 1 of 600 blocks), and the kernel does it at each `mmap` of a direct open (`client/second-mapping-loses-read-data`, 17 of 2,000).
+The pin precedes the request, and no reply makes the kernel repeat it. 573aadc had this only for `O_DIRECT`, and for inputs that another host had open with `O_RDWR`.
+
+Caching `O_RDWR` on all kernels, as before 6.6, was tried. It passed 4 runs of `user/follower-reads-misplaced-append` and 2 of the seeded test, but tore 29 of 300 `writev` appends.
+It would also put misplaced and refused bytes into pages for a moment, and cost 250 ms for each partial write to an evicted page. Those affect far more programs, so it was not kept.
+
+**Still open: overwrites without a lock.** An `O_RDONLY` descriptor reads another host's overwrite only after the next open, `stat` or poll.
