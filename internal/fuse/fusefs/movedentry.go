@@ -15,6 +15,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/lru"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
 )
 
 // Another host's rename makes a LOOKUP find a node that the kernel knows under an older name. That has two effects.
@@ -42,12 +43,14 @@ func (e refusedLookupError) Error() string {
 // givenEntry is a name under which the kernel was given a node.
 type givenEntry struct {
 	entryName
-	// isUntracked means that a thread can use the name without a LOOKUP of its own in threadWalks.
-	isUntracked bool
+	// untrackedUntil is a time after which no thread uses the name without a LOOKUP of its own in threadWalks.
+	untrackedUntil time.Time
 }
 
 // threadWalk is what one thread's latest requests have shown.
 type threadWalk struct {
+	// requestTime is that of its latest LOOKUP or GETATTR. A rename takes a cached source after that.
+	requestTime time.Time
 	// foundID is the result of its latest request, if that was a successful LOOKUP, and otherwise 0.
 	foundID    uint64
 	foundEntry entryName
@@ -87,7 +90,12 @@ func (w *threadWalks) updateWalk(threadID uint32, change func(*threadWalk)) thre
 func (n *node) recordEntry(entry entryName, isUntracked bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.entry = givenEntry{entry, isUntracked || n.entry == givenEntry{entry, true}}
+	if n.entry.entryName != entry {
+		n.entry = givenEntry{entryName: entry}
+	}
+	if isUntracked {
+		n.entry.untrackedUntil = time.Now().Add(coherence.LeaseDuration)
+	}
 }
 
 func (n *node) getEntry() givenEntry {
@@ -102,7 +110,7 @@ func (fs *fileSystem) continueWalk(header *fuse.InHeader, entry entryName) threa
 	isSecondLookup := false
 	walk := fs.threadWalks.updateWalk(header.Pid, func(walk *threadWalk) {
 		isSecondLookup = !walk.refusal.Ok() && walk.foundEntry == entry
-		walk.foundID, walk.refusal = 0, fuse.OK
+		walk.foundID, walk.refusal, walk.requestTime = 0, fuse.OK, time.Now()
 		if !isSecondLookup {
 			walk.movedDirectoryID = 0
 		}
@@ -120,7 +128,7 @@ func (fs *fileSystem) continueWalk(header *fuse.InHeader, entry entryName) threa
 
 // endWalk follows a RENAME or a failed LOOKUP.
 func (fs *fileSystem) endWalk(header *fuse.InHeader) {
-	fs.threadWalks.updateWalk(header.Pid, func(walk *threadWalk) { *walk = threadWalk{} })
+	fs.threadWalks.updateWalk(header.Pid, func(walk *threadWalk) { *walk = threadWalk{requestTime: walk.requestTime} })
 }
 
 // checkMovedEntry follows a lookup that has found attributes as entry. walk is the result of continueWalk.
@@ -128,7 +136,7 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 	parent, now := fs.nodes.get(entry.parentID), time.Now()
 	// All callers outside the mount's PID namespace have the thread ID 0.
 	isRenameTarget := header.Pid != 0 && walk.foundID != 0 && walk.foundEntry != entry && parent.isUncachedSince(walk.foundTime)
-	next := threadWalk{foundID: attributes.FileID, foundEntry: entry, foundTime: now}
+	next := threadWalk{requestTime: now, foundID: attributes.FileID, foundEntry: entry, foundTime: now}
 	if !isRenameTarget {
 		next.repetitionEnd = walk.repetitionEnd
 	}
@@ -149,7 +157,7 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 	source := entry
 	if walk.foundID == n.id {
 		source = walk.foundEntry
-	} else if given.isUntracked && now.After(walk.repetitionEnd) {
+	} else if given.untrackedUntil.After(walk.requestTime) && now.After(walk.repetitionEnd) {
 		source = given.entryName
 	}
 	switch {
@@ -220,10 +228,9 @@ func isChildOfMount(threadID uint32) bool {
 func (fs *fileSystem) moveDirectoryDentry(directory *node) {
 	deadline := time.Now().Add(reattachReplyTimeout)
 	runWithTimeout(reattachReplyTimeout, func() {
-		for directory.isMovePending.Load() && time.Now().Before(deadline) {
-			if _, isRefused := errors.AsType[*exec.ExitError](fs.lookUpDirectory(directory)); !isRefused {
-				directory.isMovePending.Store(false)
-			}
+		defer directory.isMovePending.Store(false)
+		for isRefused := true; isRefused && directory.isMovePending.Load() && time.Now().Before(deadline); {
+			_, isRefused = errors.AsType[*exec.ExitError](fs.lookUpDirectory(directory))
 		}
 	})
 }

@@ -121,7 +121,8 @@ func (fs *fileSystem) reattachDirectory(id uint64) {
 func (fs *fileSystem) lookUpDirectory(directory *node) error {
 	_, user := directory.getDirectoryName()
 	err := fs.lookUpPresentPath(directory, user)
-	if errors.Is(err, syscall.EACCES) {
+	// A user in a container may be unable to reach the mount point itself.
+	if _, hasPathFailed := errors.AsType[*exec.ExitError](err); hasPathFailed || errors.Is(err, syscall.EACCES) {
 		err = fs.lookUpPresentPath(directory, fs.credentials.getContext(fuse.Caller{Owner: *fuse.CurrentOwner(), Pid: uint32(os.Getpid())}))
 	}
 	return err
