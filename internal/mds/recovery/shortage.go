@@ -22,6 +22,7 @@ type Deficit struct {
 
 // Shortage describes a file that can be written once the Deficits of DomainCount failure domains are covered.
 type Shortage struct {
+	File        object.FileID
 	DomainCount int
 	Deficits    []Deficit
 }
@@ -55,7 +56,7 @@ func (f *File) measureShortage() Shortage {
 	// A damaged source cannot be copied in full, so no other server can replace its own.
 	if source := f.findMirrorBySerial(f.Source); f.hasDamagedSource() && !hasOutage {
 		if _, hasComplete := f.selectWriteMirrors(); !hasComplete {
-			return Shortage{DomainCount: 1, Deficits: []Deficit{{Store: source.Store, Server: f.getServer(source), Bytes: minimumDeficitBytes}}}
+			return Shortage{File: f.ID, DomainCount: 1, Deficits: []Deficit{{Store: source.Store, Server: f.getServer(source), Bytes: minimumDeficitBytes}}}
 		}
 	}
 	var usable []Server
@@ -74,7 +75,7 @@ func (f *File) measureShortage() Shortage {
 		}
 	}
 	deficits = slices.DeleteFunc(deficits, func(deficit Deficit) bool { return slices.ContainsFunc(usable, deficit.Server.SharesDomain) })
-	return Shortage{DomainCount: MinimumMirrorCount - len(usable), Deficits: deficits}
+	return Shortage{File: f.ID, DomainCount: MinimumMirrorCount - len(usable), Deficits: deficits}
 }
 
 // measureDeficit returns the bytes that server lacks for the file's writer, by its latest report.

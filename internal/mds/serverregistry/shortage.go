@@ -63,10 +63,12 @@ func (r *Registry) RequestSpace(shortage recovery.Shortage) bool {
 	for index := range shortage.Deficits {
 		deficit := &shortage.Deficits[index]
 		s := r.findServer(deficit.Store)
+		health := &s.view.Load().Health
 		if deficit.Server.IsFull {
-			deficit.Bytes = max(deficit.Bytes, s.view.Load().Health.LiveBytes/cleaningDivisor)
+			deficit.Bytes = max(deficit.Bytes, health.LiveBytes/cleaningDivisor)
 		}
-		deficit.Bytes -= min(deficit.Bytes, s.released.sumBytes(time.Now()))
+		// Temporary files can release more than the server has ever held at once.
+		deficit.Bytes -= min(deficit.Bytes, s.released.sumBytes(time.Now()), health.UsedBytes)
 	}
 	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes == 0 }) != nil {
 		return true

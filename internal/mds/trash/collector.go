@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -46,6 +47,8 @@ type Collector struct {
 	// shortages holds the requests of waiting writers.
 	shortages chan recovery.Shortage
 	census    atomic.Pointer[census]
+	// refusalTimes maps the object.FileID of each request that a later census could not cover to the time.Time of that census.
+	refusalTimes sync.Map
 	// isGraceSpaceReported is set reportDelay after the end of grace.
 	isGraceSpaceReported atomic.Bool
 

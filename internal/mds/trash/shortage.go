@@ -19,6 +19,8 @@ import (
 const (
 	// censusLifetime bounds the error of a census from repairs, which move mirrors, and from open files, which grow.
 	censusLifetime = time.Minute
+	// refusalLifetime is above the longest interval at which a client repeats a delayed request.
+	refusalLifetime = 20 * time.Second
 	// maxShortageCount limits the requests of one check. Every waiting writer repeats its own.
 	maxShortageCount = 64
 )
@@ -33,6 +35,10 @@ type census struct {
 
 // requestSpace is called instead of returning ENOSPC. It reports whether the writer should wait.
 func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
+	// Steady deletions on other servers keep the upper bound below from ever refusing.
+	if _, isRefused := c.refusalTimes.LoadAndDelete(shortage.File); isRefused {
+		return false
+	}
 	latest := c.census.Load()
 	uncountedBytes := c.Namespace.GetAddedTrashBytes() - latest.addedBytes + c.getBytesKeptForGrace()
 	if latest.addedBytes > 0 && time.Since(latest.time) > censusLifetime {
@@ -78,6 +84,12 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 	// An entry appears shortly after its bytes are counted, so a census accounts only for those of the previous check.
 	addedBytes := c.previousAddedBytes
 	c.previousAddedBytes = c.Namespace.GetAddedTrashBytes()
+	c.refusalTimes.Range(func(file, refusalTime any) bool {
+		if time.Since(refusalTime.(time.Time)) > refusalLifetime {
+			c.refusalTimes.Delete(file)
+		}
+		return true
+	})
 	shortages := c.takeShortages()
 	if len(shortages) == 0 {
 		return nil, nil
@@ -89,7 +101,11 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 	c.census.Store(&census{bytesByStore: bytesByStore, addedBytes: addedBytes, time: time.Now()})
 	deficitByStore := map[object.StoreID]uint64{}
 	for _, shortage := range shortages {
-		for _, deficit := range shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= bytesByStore[deficit.Store] }) {
+		selected := shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= bytesByStore[deficit.Store] })
+		if selected == nil && c.getBytesKeptForGrace() == 0 {
+			c.refusalTimes.Store(shortage.File, time.Now())
+		}
+		for _, deficit := range selected {
 			if deficit.Bytes > 0 {
 				deficitByStore[deficit.Store] = max(deficitByStore[deficit.Store], deficit.Bytes)
 			}

@@ -75,9 +75,9 @@ func (c *Collector) freeSpace(ctx context.Context) error {
 	}
 	if c.hasReleasedFile {
 		c.Logger.Warn("purged the oldest files of the trash before the end of their retention, because space is short")
-		contexttime.Sleep(ctx, reportDelay)
-		// A request from before the report says nothing about what is still missing.
+		// A request from before the purge says nothing about what is still missing.
 		c.takeShortages()
+		contexttime.Sleep(ctx, reportDelay)
 	}
 	return nil
 }
