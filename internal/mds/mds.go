@@ -136,6 +136,9 @@ func Run(ctx context.Context, config Config) error {
 		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.Key.GuardListener(config.RaftListener),
 		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
 		CallWitness: serverregistry.NewWitnessCall(config.Key.ClientTLSConfig()),
+		CountReachableServers: func(ctx context.Context, addresses []string) int {
+			return serverregistry.CountReachableServers(ctx, config.Key.ClientTLSConfig(), addresses)
+		},
 	})
 	if err != nil {
 		return err

@@ -126,6 +126,9 @@ func (s *service) run() {
 			}
 		}
 	})
+	if len(s.config.Members) > 1 {
+		tasks.Go(func() { s.registry.RunHandoverOffers(s.store.OfferLeadership) })
+	}
 	if s.awaitFiles() != nil {
 		return
 	}

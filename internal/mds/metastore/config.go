@@ -33,6 +33,8 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	// CallWitness reaches the servers that Leader.SetWitnesses has named. It may be nil if there never were any.
 	CallWitness WitnessCall
+	// CountReachableServers probes the addresses of a HandoverOffer. If it is nil, the member accepts no offer.
+	CountReachableServers func(ctx context.Context, addresses []string) int
 	// CacheBytes is the size of the block cache; 0 means 768 MiB.
 	CacheBytes int64
 	// FileSystem holds Directory; nil means that of the operating system.

@@ -80,6 +80,8 @@ type node struct {
 	leaderProbe leaderProbe
 	// campaign is this member's latest candidacy, or nil.
 	campaign *campaign
+	// decisiveHandoverRound is the offer that follows the latest one for which this member reached more servers than the leader.
+	decisiveHandoverRound handoverRound
 	// certificate is the latest one that this member has issued.
 	certificate         certificate
 	isCertifying        bool
@@ -333,6 +335,8 @@ func (n *node) stepMessage(message *raftpb.Message) {
 		n.handleAcknowledgment(message)
 	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && message.GetFrom() != n.config.MemberID:
 		n.handleVote(message)
+	case message.GetType() == raftpb.MsgTimeoutNow:
+		n.handleHandoverOffer(message)
 	default:
 		n.stepRaft(message)
 	}

@@ -111,7 +111,7 @@ func (n *node) acceptsMessage(incarnation uint64, message *raftpb.Message) bool 
 		return n.applier.queuedBytes.Load() < maxQueuedBytes
 	case raftpb.MsgSnap:
 		return n.receivedSnapshot != nil
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 		return true
 	default:
 		return false

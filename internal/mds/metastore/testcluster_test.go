@@ -44,6 +44,8 @@ type testMember struct {
 	address    atomic.Pointer[string]
 	isIsolated atomic.Bool
 	syncGate   gate
+	// reachableCount answers the probes of a HandoverOffer, which probeCount counts.
+	reachableCount, probeCount atomic.Int32
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
@@ -76,6 +78,10 @@ func (c *testCluster) startMembers(ids ...uint64) {
 		config.Listener, config.ServerTLS, config.ClientTLS = listener, c.serverTLS, c.clientTLS
 		config.Logger = c.logger
 		config.CallWitness = c.witnesses.mergeRecord
+		config.CountReachableServers = func(context.Context, []string) int {
+			defer member.probeCount.Add(1)
+			return int(member.reachableCount.Load())
+		}
 		config.tuning.stallTimeout = c.stallTimeout
 		config.tuning.dial = func(ctx context.Context, _, name string) (net.Conn, error) { return c.dialMember(ctx, member, name) }
 		store, err := Open(config)
