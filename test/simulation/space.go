@@ -14,10 +14,11 @@ func (m *metadataServer) checkShortage() {
 		server := m.GetServer(id)
 		return server.State == recovery.ServerDead || server.IsFull || server.IsDraining
 	})
-	isDamaged := slices.ContainsFunc(m.file.Mirrors, func(mirror recovery.Mirror) bool {
-		return mirror.Serial == m.file.Source && m.getStore(mirror.Store).current.getObject(mirror.Serial).damaged != 0
+	hasDamagedFullSource := slices.ContainsFunc(m.file.Mirrors, func(mirror recovery.Mirror) bool {
+		return mirror.Serial == m.file.Source && m.GetServer(mirror.Store).IsFull && m.getStore(mirror.Store).current.getObject(mirror.Serial).damaged != 0
 	})
-	if m.countDomains(usable) >= recovery.MinimumMirrorCount && !isDamaged {
+	hasOutage := slices.ContainsFunc(m.file.Mirrors, func(mirror recovery.Mirror) bool { return m.GetServer(mirror.Store).State == recovery.ServerDown })
+	if m.countDomains(usable) >= recovery.MinimumMirrorCount && (!hasDamagedFullSource || hasOutage) {
 		m.fail("true shortage", "stores %v have space; record %v", usable, describeRecord(&m.file.Record))
 	}
 }

@@ -83,3 +83,17 @@ func TestStalledRepairRemovesAbandonedAppend(t *testing.T) {
 	require.False(t, f.HasAbandonedAppend())
 	require.Equal(t, f.size, f.statuses[storeA].Length)
 }
+
+func TestUnfencedMirrorOfRevokedWriterSuppliesNoBlock(t *testing.T) {
+	f := newFixture(t, 2)
+	f.requireGrant(writer)
+	f.appendTo(storeA, storeB)
+	f.setState(storeB, ServerDown)
+	f.LoseClient(writer)
+	f.planPastFences()
+	f.appendTo(storeB)
+	f.setState(storeB, ServerUp)
+	require.Equal(t, []object.StoreID{storeA}, listStores(f.LocateBlockSources()))
+	f.planPastFences()
+	require.Equal(t, []object.StoreID{storeA}, listStores(f.LocateBlockSources()))
+}

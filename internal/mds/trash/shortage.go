@@ -116,12 +116,23 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 
 func (c *Collector) countBytesByStore(ctx context.Context) (map[object.StoreID]uint64, error) {
 	bytesByStore := map[object.StoreID]uint64{}
+	// A file with several entries still had another name at the first of them.
+	isCounted := map[object.FileID]bool{}
+	visit := func(entry *namespace.TrashEntry) error {
+		if isCounted[entry.Inode.ID] {
+			return nil
+		}
+		if entry.Inode.Type == namespace.TypeRegular && entry.Inode.LinkCount > 1 {
+			isCounted[entry.Inode.ID] = true
+		}
+		return c.countEntry(entry, bytesByStore)
+	}
 	for position := int64(0); ; {
 		keys, err := c.Namespace.ListOldestTrash(position, pageLength)
 		if err != nil || len(keys) == 0 {
 			return bytesByStore, err
 		}
-		if err := c.visitEntries(ctx, keys, func(entry *namespace.TrashEntry) error { return c.countEntry(entry, bytesByStore) }); err != nil {
+		if err := c.visitEntries(ctx, keys, visit); err != nil {
 			return nil, err
 		}
 		position = keys[len(keys)-1].DeletionTime
