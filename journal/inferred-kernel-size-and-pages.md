@@ -40,3 +40,18 @@ Caching `O_RDWR` on all kernels, as before 6.6, was tried. It passed 4 runs of `
 It would also put misplaced and refused bytes into pages for a moment, and cost 250 ms for each partial write to an evicted page. Those affect far more programs, so it was not kept.
 
 **Still open: overwrites without a lock.** An `O_RDONLY` descriptor reads another host's overwrite only after the next open, `stat` or poll.
+`client/reader-misses-unlocked-overwrite` shows it. `AUTO_INVAL_DATA` would cure it, but lets the kernel drop all pages at each new mtime, even after this host's own write-back,
+which widens the previous fault to every `stat`. That was not built. Before 6.6, `client/shared-mapping-gives-enodev` shows the one mapping that is still refused, besides that of `O_RDWR|O_APPEND`.
+
+**Cost.** Median times of a 4 KiB call in µs, in three alternating runs at a load average of 60 to 100. `O_RDWR` reads now go to a data server, which will slow SQLite's queries.
+
+| Call | 573aadc | de68f10 |
+|---|---|---|
+| Warm random read, `O_RDONLY` | 3, 3, 3 | 3, 2, 3 |
+| Warm random read, `O_RDWR` | 3, 3, 3 | 541, 364, 246 |
+| Extending write, `O_WRONLY` | 33, 48, 47 | 50, 46, 40 |
+| Extending write, `O_RDWR` | 43, 42, 50 | 69, 104, 106 |
+| Random overwrite, `O_RDWR` | 32, 55, 46 | 148, 154, 76 |
+| Open and close | 145, 148, 203 | 131, 124, 132 |
+
+The kernel also drops all pages of a file at each `mmap` of an `O_RDWR` descriptor.
