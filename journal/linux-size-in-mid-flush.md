@@ -8,3 +8,5 @@
 - **Limit:** two overlapping flushes of one file look like a sparse write. The size then covers the synced one, as Linux's own LAYOUTCOMMIT does.
 - **Cost:** one more call to each mirror when a GETATTR finds growth, and one index lookup for each Linux WRITE. Neither was timed.
 - **Tests:** `TestOnlyTheWriterSeesTheSizeOfAnUnfinishedLinuxFlush`, and the script `linux/reader-of-growing-file-gets-zeros`.
+- **Still open:** the background write-back of a large copy without `sync` sends COMMITs while earlier WRITEs are still queued on the host. A follower read
+  138 of 320 MiB as zeros in one run. No server can tell that from a synced sparse write. `linux/follower-of-large-copy-gets-zeros` is an expected failure.

@@ -19,8 +19,12 @@ With those marks alone, each handover of a lock between two hosts would take 80 
 A Linux host that meets another writer therefore gets `NFS4ERR_LAYOUTUNAVAILABLE`, and writes through the MDS. That needs no recall.
 
 The first release had dropped that answer because of [a hang in Linux](linux-client.md#the-hang-of-two-writers), which needs a flush that an earlier
-layout's end has interrupted. Only a marked host can have one. It first gets a layout with one mirror on no device. By the source,
+layout's end has interrupted. A host whose last layout has ended with more than a page unfinished first gets a layout with one mirror on no device. By the source,
 `ff_layout_pg_init_write` then fails with `EAGAIN` for the changed mirror count, which releases the requests of all mirrors, and the flush starts again.
+
+The first version gave that layout after every recall. The independent attempt to break it found that a buffered call which flushes one page then fails
+with `EAGAIN` (`linux/buffered-write-after-recall-gives-eagain`), which is now left to a visibly interrupted flush. By the source, a recall in the microseconds between the
+two mirrors of a flush's first page can therefore still cause the hang. A real layout in that case would let a host that keeps writing starve the others.
 
 A temporary build that recalled in the middle of each flush ran 303 rounds on 6.1 without a hang or a late refusal. With a direct refusal, 304 rounds had
 3 late refusals, but no hang either, so that run does not prove that the extra layout is needed.
@@ -36,7 +40,7 @@ A temporary build that recalled in the middle of each flush ran 303 rounds on 6.
 
 - The first handover from a Linux host that keeps the file open takes 80 s, and up to 140 s if it keeps writing. So does another host's truncate,
   and another host's `open` or `stat` after a repair has recalled the writer. The option `sync` does not shorten that.
-- Writes to a contended file pass through the MDS, one at a time. Their size can cover a concurrent WRITE that has not arrived.
+- Writes to a contended file pass through the MDS, one at a time.
 
 ## Tests
 

@@ -56,3 +56,9 @@ func (c *ScriptedClient) ReconnectLostSession() {
 	require.NoError(c.cluster.t, err)
 	c.conn = conn
 }
+
+// CommitThroughMDS sends the COMMIT that ends a flush by TryWriteThroughMDS.
+func (f *ScriptedFile) CommitThroughMDS() {
+	f.cluster.t.Helper()
+	f.mustCall(newOperation(&nfs4.CommitArgs{}, new(nfs4.CommitResult)))
+}

@@ -104,8 +104,11 @@ func writeConcurrently(t *testing.T, name string, mounts []*mount, blockCount in
 		})
 	}
 	require.NoError(t, writers.Wait())
-	for _, m := range mounts {
+	for index, m := range mounts {
 		require.Empty(t, m.guest.readTrace(t).selectEvents(lateFallbackPattern), "Linux can hang if a flush moves to the metadata server halfway")
+		fallbackCount := len(m.guest.readTrace(t).selectEvents(fallbackPattern))
+		require.NoError(t, m.createFile(fmt.Sprint("private", index), generateBytes(1, 64*kibibyte)).Close())
+		require.Len(t, m.guest.readTrace(t).selectEvents(fallbackPattern), fallbackCount, "only the contended file may leave the direct path")
 	}
 	t.Logf("%d saved writes in %s", blockCount*len(mounts), time.Since(start))
 }

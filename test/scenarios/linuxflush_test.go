@@ -190,6 +190,8 @@ func TestInterruptedLinuxFlushLetsCurrentWriterFinish(t *testing.T) {
 	revoked.ReturnLayout(revoked.Devices[0])
 	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
 	time.Sleep(observationPeriod)
+	result, err := revoked.TryGetFlushLayout()
+	require.True(t, err != nil || len(result.Layouts[0].FlexFiles.Mirrors) == 1, "the Linux host got the mirrors before the writer had finished")
 	writer.Restore(mirrorAddress)
 
 	harness.WaitUntil(t, "the Linux host has written", func() bool { return revoked.TryWriteThroughMDS(2, []byte("c")) == nil })

@@ -13,6 +13,10 @@ import (
 
 // recallIdleLinuxWriter returns a file whose Linux writer has answered a recall with statistics that show no interruption.
 func recallIdleLinuxWriter(t *testing.T) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
+	return recallLinuxWriter(t, 0)
+}
+
+func recallLinuxWriter(t *testing.T, unfinishedBytes uint64) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
 	t.Parallel()
 	c = harness.Start(t, clustertest.Options{RecallTimeout: time.Minute})
 	writer, other = openBesideLinuxWriter(c, c.NewScriptedLinuxClient("writer"), c.NewScriptedClient("other"), "output")
@@ -21,7 +25,7 @@ func recallIdleLinuxWriter(t *testing.T) (c *harness.Cluster, writer, other *har
 		require.Error(t, other.TryGetLayout())
 		return writer.IsLayoutRecalled()
 	})
-	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
+	writer.ReturnLayoutWithStatistics(flushBytes+unfinishedBytes, flushBytes)
 	return c, writer, other
 }
 
@@ -41,8 +45,27 @@ func TestLaterTruncateEndsTheMarkOfARecall(t *testing.T) {
 	require.Zero(t, c.GetStatus().InterruptedFlushCount)
 }
 
-func TestRecalledLinuxFlushIsRestartedBeforeItIsRefused(t *testing.T) {
+func TestIdleLinuxWriterIsSentToTheMDSAfterItsRecall(t *testing.T) {
 	_, writer, _ := recallIdleLinuxWriter(t)
+	_, err := writer.TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
+}
+
+func TestSizeOmitsHolesOfALinuxFlushThroughTheMDS(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	writer, other := c.NewScriptedLinuxClient("writer").OpenFile("output"), c.NewScriptedClient("other").OpenFile("output")
+	for _, offset := range []uint64{2, 0} {
+		require.NoError(t, writer.TryWriteThroughMDS(offset, []byte("x")))
+	}
+	requireSize(t, 1, other)
+	requireSize(t, 3, writer)
+	writer.CommitThroughMDS()
+	requireSize(t, 3, other)
+}
+
+func TestRecalledLinuxFlushIsRestartedBeforeItIsRefused(t *testing.T) {
+	_, writer, _ := recallLinuxWriter(t, 2*flushBytes)
 	result, err := writer.TryGetFlushLayout()
 	require.NoError(t, err)
 	require.Len(t, result.Layouts[0].FlexFiles.Mirrors, 1)

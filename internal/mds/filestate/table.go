@@ -33,6 +33,8 @@ type Entry struct {
 	// ChangeCount is the number of queued requests to write or truncate; package layout maintains it.
 	ChangeCount    int
 	ChangeCoverage ChangeCoverage
+	// HiddenTail is maintained by package layout.
+	HiddenTail flushbarrier.HiddenTail
 	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
 	ContentionTime time.Time
 	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.

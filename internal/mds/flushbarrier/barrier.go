@@ -28,6 +28,8 @@ type Mark struct {
 	Suspect *Grant
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
+	// startTime orders the marks of a file.
+	startTime time.Time
 	// recallTime is the time of the latest recall of an unconfirmed mark, and otherwise zero.
 	recallTime time.Time
 	// firstRequestTime is the start of the first write request since the latest interruption, or zero.
@@ -58,7 +60,7 @@ func (m *Mark) IsExemptFromQuota(size uint64) bool {
 // Barrier holds the marks of one file. Its zero value has none.
 type Barrier struct {
 	Marks map[clientstate.Key]*Mark
-	// interruptionTimes holds, for each host, the latest event that can have stopped a flush halfway.
+	// interruptionTimes holds, for each host, the latest event that has stopped a flush halfway, or delayed its rest.
 	interruptionTimes map[clientstate.Key]time.Time
 	// reclaimers is the set of hosts whose reclaim still delays changes.
 	reclaimers         map[clientstate.Key]bool
@@ -70,7 +72,7 @@ type Barrier struct {
 func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant) (mark *Mark, isNew bool) {
 	mark = b.Marks[client]
 	if isNew = mark == nil; isNew {
-		mark = b.createMark(client)
+		mark = b.createMark(client, now)
 	}
 	if mark.Suspect != nil && suspect != nil && mark.Suspect.Epoch != suspect.Epoch {
 		suspect = nil // The earlier grant would never be examined.
@@ -78,7 +80,9 @@ func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant)
 	if isNew || mark.Suspect != nil {
 		mark.Suspect = suspect
 	}
-	b.RecordInterruption(now, client)
+	if b.MayContinueFlush(now, client) {
+		b.RecordInterruption(now, client)
+	}
 	mark.resetTimer(now)
 	mark.lockAttempts = lockAttempts{}
 	mark.recallTime = time.Time{}
@@ -98,20 +102,25 @@ func (b *Barrier) RecordReclaim(now time.Time, client clientstate.Key, grant *Gr
 
 // RestoreMark adds the mark of client that an earlier term stored with checkpoint.
 func (b *Barrier) RestoreMark(now time.Time, client clientstate.Key, checkpoint Checkpoint) *Mark {
-	mark := b.createMark(client)
+	mark := b.createMark(client, now.Add(checkpoint.Remaining-writeBackTimeout))
 	mark.timer = timer{deadline: now.Add(checkpoint.Remaining), updateTime: now, isPaused: true, discardedEpoch: checkpoint.DiscardedEpoch, checkpoint: checkpoint}
-	b.RecordInterruption(now, client)
 	// The restart may have delayed a write-back that had started.
 	b.PostponeMark(now, client)
 	return mark
 }
 
-func (b *Barrier) createMark(client clientstate.Key) *Mark {
+func (b *Barrier) createMark(client clientstate.Key, startTime time.Time) *Mark {
 	if b.Marks == nil {
 		b.Marks = map[clientstate.Key]*Mark{}
 	}
-	b.Marks[client] = &Mark{}
+	b.Marks[client] = &Mark{startTime: startTime}
 	return b.Marks[client]
+}
+
+// RemoveMark records that client has no flush to repeat.
+func (b *Barrier) RemoveMark(client clientstate.Key) {
+	delete(b.Marks, client)
+	delete(b.interruptionTimes, client)
 }
 
 // RecordWriteRequest records that client asks for a layout, or writes through the metadata server.
@@ -131,10 +140,20 @@ func (b *Barrier) PostponeMark(now time.Time, client clientstate.Key) {
 	}
 }
 
-// IsBlocking reports whether a request of client must wait. A marked client does not,
-// because it needs attributes and a layout for its write-back.
+// IsBlocking reports whether a request of client for the attributes must wait for another host's mark.
 func (b *Barrier) IsBlocking(client clientstate.Key) bool {
-	return len(b.Marks) > 0 && b.Marks[client] == nil
+	return len(b.Marks) > 1 || len(b.Marks) == 1 && b.Marks[client] == nil
+}
+
+// hasEarlierMark reports whether a write of client must wait. Marked hosts write back in the order of their marks.
+func (b *Barrier) hasEarlierMark(client clientstate.Key) bool {
+	own := b.Marks[client]
+	for writer, mark := range b.Marks {
+		if own == nil || mark.startTime.Before(own.startTime) || mark.startTime.Equal(own.startTime) && writer < client {
+			return true
+		}
+	}
+	return false
 }
 
 // IsEndingBeforeRetry reports whether all marks are expected to end before Linux would
@@ -151,7 +170,7 @@ func (b *Barrier) IsEndingBeforeRetry(now, refusalTime time.Time) bool {
 // ContinuationTimeout exceeds the time after which a flush that was stopped halfway asks for a layout.
 const ContinuationTimeout = retryTimeout
 
-// RecordInterruption records an event that can have stopped a flush of client halfway.
+// RecordInterruption records an event that has stopped a flush of client halfway.
 func (b *Barrier) RecordInterruption(now time.Time, client clientstate.Key) {
 	if b.interruptionTimes == nil {
 		b.interruptionTimes = map[clientstate.Key]time.Time{}

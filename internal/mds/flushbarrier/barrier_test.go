@@ -132,3 +132,16 @@ func TestStatisticsRevealInterruptedFlush(t *testing.T) {
 		require.Equal(t, testCase.isInterrupted, grant.WasInterrupted(&nfs4.FlexFilesReturn{IOStatistics: statistics}, testCase.wasRecalled), testCase.name)
 	}
 }
+
+func TestMarkedHostsWriteInTheOrderOfTheirMarks(t *testing.T) {
+	var barrier Barrier
+	barrier.AddMark(startTime, other, nil)
+	barrier.AddMark(getTimeAt(1), writer, nil)
+	barrier.AddMark(getTimeAt(2), other, nil)
+	require.False(t, barrier.IsBlockingChanges(other, 0))
+	require.True(t, barrier.IsBlockingChanges(writer, 0))
+	require.True(t, barrier.IsBlocking(other))
+	barrier.RemoveMark(other)
+	require.False(t, barrier.IsBlockingChanges(writer, 0))
+	require.False(t, barrier.MayContinueFlush(getTimeAt(3), other))
+}

@@ -1,6 +1,7 @@
 package flushbarrier
 
 import (
+	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -15,6 +16,7 @@ const (
 	maxRecallDeferral = 30 * time.Second
 	// maxStatisticsCount is the number of mirrors that Linux describes in one LAYOUTRETURN.
 	maxStatisticsCount = 4
+	pageBytes          = 4096
 )
 
 // Grant is a write layout of a Linux host.
@@ -56,6 +58,14 @@ func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
 // Linux counts bytes as not delivered only if it has received a stable reply with a count of 0.
 func (g *Grant) HasReportedFailure(report *nfs4.FlexFilesReturn) bool {
 	return g.Policy == object.FailAllWrites && report.HasUndeliveredWrites()
+}
+
+// WasStoppedHalfway reports whether a LAYOUTRETURN shows an unfinished flush of more than one page.
+func WasStoppedHalfway(report *nfs4.FlexFilesReturn) bool {
+	return slices.ContainsFunc(report.IOStatistics, func(mirror nfs4.IOStatistics) bool {
+		write := mirror.Update.Write
+		return write.BytesRequested > write.BytesCompleted+pageBytes
+	})
 }
 
 // WasInterrupted reports whether the ff_iostats4 in the grant's LAYOUTRETURN show an interrupted flush.

@@ -72,7 +72,7 @@ func (b *Barrier) EndReclaimDelay(client clientstate.Key) bool {
 func (b *Barrier) IsBlockingChanges(client, holder clientstate.Key) bool {
 	switch {
 	case len(b.Marks) > 0:
-		return b.IsBlocking(client)
+		return b.hasEarlierMark(client)
 	case b.reclaimers[client]:
 		return holder != client && b.reclaimers[holder]
 	}

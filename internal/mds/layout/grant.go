@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -64,6 +65,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	// Only a request with the layout's own stateid tells the client that the layout has ended.
 	if hasLayoutStateID && isRecallStalled(findLayout(entry, client, args.StateID)) {
 		if entry.Layouts[client].HasWrite {
+			entry.Barrier.RecordInterruption(time.Now(), client)
 			m.markWriter(entry, client)
 		}
 		m.abandonLayout(entry, client)

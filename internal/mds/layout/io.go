@@ -87,6 +87,10 @@ func (m *Manager) readMirrors(ctx context.Context, entry *filestate.Entry, locat
 // Write serves a WRITE that a client sends to the metadata server. The server
 // takes the file's intent like any other writer, for this one write.
 func (m *Manager) Write(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error {
+	return m.writeData(ctx, client, file, offset, data, false)
+}
+
+func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte, isUnstable bool) error {
 	if offset > object.MaxLength || offset+uint64(len(data)) > object.MaxLength {
 		return nfs4.ErrFBig
 	}
@@ -95,7 +99,7 @@ func (m *Manager) Write(ctx context.Context, client clientstate.Key, file object
 	}
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
-			err := m.writeOnce(ctx, entry, client, offset, data)
+			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
 			m.recordWriteResult(entry, client, err)
 			return err
 		})
@@ -106,7 +110,7 @@ func (m *Manager) Write(ctx context.Context, client clientstate.Key, file object
 }
 
 // writeOnce returns recovery.ErrMustWait if the write must be repeated under a new intent.
-func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client clientstate.Key, offset uint64, data []byte) error {
+func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client clientstate.Key, offset uint64, data []byte, isUnstable bool) error {
 	const writer = recovery.ServerWriter
 	file := entry.File
 	if err := m.checkWriteQuota(entry, client); err != nil {
@@ -132,6 +136,9 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	m.Scheduler.Schedule(entry)
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err
+	}
+	if inode, err := m.Namespace.GetInode(file.ID); err == nil {
+		entry.HiddenTail.RecordWrite(time.Now(), client, inode.Size, offset, offset+uint64(len(data)), isUnstable)
 	}
 	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
 	return err

@@ -88,6 +88,9 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 		m.recordOwnFlush(entry, client)
 	}
 	err := m.queueChange(ctx, entry, client, waiter, attempt)
+	if err == nil && waiter != recovery.ServerWriter {
+		entry.HiddenTail = flushbarrier.HiddenTail{} // It would hide this change too.
+	}
 	if err != nil && isWrite {
 		entry.Barrier.PostponeMark(time.Now(), client)
 	} else if errors.Is(err, recovery.ErrMustWait) && m.Sessions.IsLinuxClient(client) {
@@ -117,6 +120,9 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	isBehindOwnMark := func() bool { return waiter == recovery.AttributeWaiter && barrier.Marks[client] != nil }
 	// A writer that was admitted before the marks must finish first. After the write-back it would have to discard its writes.
 	isContinuing := func() bool {
+		if layout := entry.Layouts[client]; m.Sessions.IsLinuxClient(client) {
+			return waiter == client && layout != nil && layout.HasWrite // Linux discards no write.
+		}
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
 	}
 	isBlocked := func() bool {

@@ -55,8 +55,10 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 		hasOtherWriter = m.awaitOpens() && m.opens.HasOtherWriteOpen(client, file.ID)
 		m.Files.Resume(entry)
 	}
-	if layout := entry.Layouts[client]; file.IsHeldBy(client) || layout != nil && layout.HasWrite {
+	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
 		return false
+	} else if file.IsHeldBy(client) {
+		return entry.Barrier.IsBlockingChanges(client, client)
 	}
 	// The waiter for which a marked host was recalled can be a truncate, which needs no open.
 	wasRecalled := !entry.ContentionTime.IsZero() && entry.Barrier.Marks[client] != nil
@@ -78,7 +80,8 @@ func (m *Manager) divertFlush(entry *filestate.Entry, client clientstate.Key, ar
 //
 // Such a flush may have requests queued for several mirrors, and Linux hangs if it is refused a layout. Its first
 // answer is therefore a layout with one mirror on no device. The different mirror count makes Linux start the
-// flush again, and its next LAYOUTGET is refused.
+// flush again, and its next LAYOUTGET is refused. A call that flushes a single page fails with EAGAIN instead,
+// so only a flush that has visibly stopped halfway gets that layout.
 func (m *Manager) refuseFlush(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
 	if !entry.Barrier.MayContinueFlush(time.Now(), client) {
 		return nil, nfs4.ErrLayoutUnavailable

@@ -67,7 +67,11 @@ func (m *Manager) RecordRefusedDevice(client clientstate.Key, device nfs4.Device
 
 // recordRefusedFlush marks a Linux host whose flush must ask for its layout again, which an exiting process does not do.
 func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.Key) {
-	if !entry.IsDeleted() {
+	switch {
+	case entry.IsDeleted():
+	case m.Namespace.CheckWriteQuota(entry.File.ID) != nil:
+		m.markPossibleInterruption(entry, client) // A confirmed mark would exempt the flush from its quota.
+	default:
 		m.markWriter(entry, client)
 	}
 }
@@ -118,14 +122,15 @@ func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, 
 	if args.FlexFiles.HasUndeliveredWrites() {
 		m.recordDiscardedPages(entry, client)
 	}
+	if flushbarrier.WasStoppedHalfway(&args.FlexFiles) {
+		entry.Barrier.RecordInterruption(time.Now(), client)
+		m.scheduleTask(entry, flushbarrier.ContinuationTimeout, func() {}) // There may be no mark to keep the entry in memory.
+	}
 	wasRecalled := layout.Returned != nil
 	switch {
 	case grant.WasInterrupted(&args.FlexFiles, wasRecalled):
 		m.addMark(entry, client, nil)
-	case grant.HasReportedFailure(&args.FlexFiles):
-		entry.Barrier.RecordInterruption(time.Now(), client)
-		m.scheduleTask(entry, flushbarrier.ContinuationTimeout, func() {}) // No mark keeps the entry in memory.
-	case wasRecalled && !layout.IsFlushExcluded:
+	case wasRecalled && !layout.IsFlushExcluded && !grant.HasReportedFailure(&args.FlexFiles):
 		m.markPossibleInterruption(entry, client)
 	}
 }
@@ -171,7 +176,7 @@ func (m *Manager) removeMark(entry *filestate.Entry, client clientstate.Key) {
 	if entry.Barrier.Marks[client].Suspect == nil {
 		m.FlushRecords.DeleteMark(entry.File.ID, client)
 	}
-	delete(entry.Barrier.Marks, client)
+	entry.Barrier.RemoveMark(client)
 	entry.WakeWaiters()
 }
 
@@ -210,6 +215,7 @@ func (m *Manager) examineSuspect(entry *filestate.Entry, client clientstate.Key,
 		switch mirrors := m.queryFlush(entry, grant); {
 		case !isCurrent() || mark.Suspect != grant:
 		case mirrors.HasUnfinishedFlush():
+			entry.Barrier.RecordInterruption(time.Now(), client)
 			m.addMark(entry, client, nil)
 		default:
 			m.removeMark(entry, client)

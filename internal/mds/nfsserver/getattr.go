@@ -133,7 +133,9 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
-	inode.Size = max(inode.Size, minimumSize)
+	if inode.Type == namespace.TypeRegular && !c.current.isWritten && mask.Has(nfs4.AttrSize) {
+		inode.Size = max(c.layouts.LimitSize(c.client, inode.ID, inode.Size), minimumSize)
+	}
 	result := &c.attributeResult
 	if err := c.initializeAttributes(&result.Attributes, c.selectCloseAttributes(mask, &inode)); err != nil {
 		return nil, err

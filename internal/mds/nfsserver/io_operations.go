@@ -55,9 +55,12 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	return &nfs4.ReadResult{EOF: eof, Data: data}, err
 }
 
-// getWriteVerifier differs between server instances (RFC 8881 section 18.32.3).
-func (s *Server) getWriteVerifier() (verifier nfs4.Verifier) {
-	binary.BigEndian.PutUint64(verifier[:], s.leader.Term())
+// getWriteVerifier differs between server instances (RFC 8881 section 18.32.3), except for Linux. No restart loses
+// a write that has been answered, and after a change Linux would make the pages dirty again and still return from close.
+func (c *compound) getWriteVerifier() (verifier nfs4.Verifier) {
+	if !c.sessions.IsLinuxClient(c.client) {
+		binary.BigEndian.PutUint64(verifier[:], c.leader.Term())
+	}
 	return verifier
 }
 
@@ -70,7 +73,7 @@ func (c *compound) authorizeWrite(stateID nfs4.StateID) (object.FileID, error) {
 	return inode.ID, err
 }
 
-// writeData is always FILE_SYNC.
+// writeData always stores the data durably.
 func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	file, err := c.authorizeWrite(args.StateID)
 	if err != nil {
@@ -90,16 +93,21 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	if err := c.namespace.ClearSetIDBits(c.credentials, file); err != nil {
 		return nil, err
 	}
+	if args.Stability == nfs4.Unstable && c.sessions.IsLinuxClient(c.client) {
+		result.Stability = nfs4.Unstable // The COMMIT then tells the end of the flush.
+		return result, c.layouts.WriteUnstable(c.newIOContext(), c.client, file, args.Offset, data)
+	}
 	return result, c.layouts.Write(c.newIOContext(), c.client, file, args.Offset, data)
 }
 
 // commitData has nothing to flush, because writeData leaves nothing unstable.
 func (c *compound) commitData(args *nfs4.CommitArgs) (*nfs4.CommitResult, error) {
-	if _, err := c.getCurrentRegularFile(); err != nil {
+	inode, err := c.getCurrentRegularFile()
+	if err != nil {
 		return nil, err
 	}
 	if args.Offset > math.MaxUint64-uint64(args.Count) {
 		return nil, nfs4.ErrInval
 	}
-	return &nfs4.CommitResult{Verifier: c.getWriteVerifier()}, nil
+	return &nfs4.CommitResult{Verifier: c.getWriteVerifier()}, c.layouts.CommitWrites(c.client, inode.ID)
 }

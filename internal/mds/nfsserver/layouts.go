@@ -79,6 +79,11 @@ type Layouts interface {
 	// Write stores data durably on all mirrors and updates the size and the
 	// modification time.
 	Write(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error
+	// WriteUnstable is Write for one of the concurrent WRITEs of a Linux host's flush, which ends with CommitWrites.
+	WriteUnstable(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error
+	CommitWrites(client clientstate.Key, file object.FileID) error
+	// LimitSize returns size, which was read before the call, without the temporary holes of another host's such flush.
+	LimitSize(client clientstate.Key, file object.FileID, size uint64) uint64
 	// RelayWrite stores data durably on all mirrors of the client's read-write layout
 	// with stateID. The size and the modification time wait for its layout commit.
 	RelayWrite(ctx context.Context, client clientstate.Key, file object.FileID, stateID nfs4.StateID, offset uint64, data []byte) error

@@ -159,6 +159,14 @@ func (f *fakeLayouts) RefreshAttributes(context.Context, clientstate.Key, object
 	return 0, f.refreshAttributes()
 }
 
+func (f *fakeLayouts) WriteUnstable(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error {
+	return f.Write(ctx, client, file, offset, data)
+}
+
+func (f *fakeLayouts) CommitWrites(clientstate.Key, object.FileID) error { return nil }
+
+func (f *fakeLayouts) LimitSize(_ clientstate.Key, _ object.FileID, size uint64) uint64 { return size }
+
 func (f *fakeLayouts) RecordLockAttempt(clientstate.Key, object.FileID) {}
 
 func (f *fakeLayouts) HasUnfinishedWrites(object.FileID) bool { return false }
