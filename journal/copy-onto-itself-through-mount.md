@@ -27,3 +27,7 @@ content.
 
 `cmd/mirrorfs/comparison_test.go` compares both commands with GNU's on 400 seeded trees, 100 of them with an interruption.
 Its first run found one difference, which stays: cp refuses a destination that is a loop of symbolic links.
+
+A later change gave a file with unsaved writes its own ctime on a mount. The independent test of the fix then emptied such a file by
+a copy through a local symbolic link, whose parent is on another device: `access/self-copy-through-link-empties-file`. The local
+path is now resolved first, and its file is synced after each reading of its ctime.

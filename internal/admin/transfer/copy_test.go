@@ -201,3 +201,19 @@ func TestInterruptEndsWaitForReaderOfFIFO(t *testing.T) {
 	_, err := Copy(ctx, []Location{{Local{}, "source"}}, Location{Local{}, "fifo"}, Options{})
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+// laggingFileSystem gives regular files an earlier ctime, as a cluster does while its mount has unsaved writes.
+type laggingFileSystem struct{ Local }
+
+func (l laggingFileSystem) GetChangeTime(ctx context.Context, path string, followsLink bool) (int64, error) {
+	changeTime, err := l.Local.GetChangeTime(ctx, path, followsLink)
+	if info, statErr := os.Stat(path); statErr == nil && info.Mode().IsRegular() {
+		changeTime--
+	}
+	return changeTime, err
+}
+
+func TestFileWithUnsavedWritesIsNotCopiedOntoItself(t *testing.T) {
+	createFiles(t, "source/a")
+	require.ErrorContains(t, copyPaths(t, laggingFileSystem{}, false, "source/a", "source/a"), "are the same file")
+}

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -69,6 +71,11 @@ type inodeVersion struct {
 
 // listAncestors returns the accessible directories above file that are on its device.
 func listAncestors(ctx context.Context, file entry) (ancestors []inodeVersion) {
+	if file.FileSystem == (Local{}) && !file.isSymlink() {
+		// The path may end in a link from another device.
+		resolvedPath, _ := filepath.EvalSymlinks(file.Path)
+		file.Path = cmp.Or(resolvedPath, file.Path)
+	}
 	for location := file.getParent(); ; location = location.join("..") {
 		directory, err := statEntry(ctx, location, true)
 		if err != nil || directory.getIdentity().Device != file.getIdentity().Device {

@@ -176,7 +176,13 @@ func (Local) GetChangeTime(_ context.Context, path string, followsLink bool) (in
 		flags |= unix.AT_SYMLINK_NOFOLLOW
 	}
 	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_CTIME, &status)
+	err := unix.Statx(unix.AT_FDCWD, path, flags, unix.STATX_CTIME|unix.STATX_TYPE, &status)
+	if err == nil && status.Mode&unix.S_IFMT == unix.S_IFREG {
+		// The cluster learns of this ctime only when a mount saves its writes. Without that, the ancestors decide.
+		if file, err := os.Open(path); err == nil {
+			_ = errors.Join(file.Sync(), file.Close())
+		}
+	}
 	return time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano(), wrapPathError("statx", path, err)
 }
 
