@@ -6,7 +6,10 @@
 
 **Cause.** Both commands overwrote the state of every disk.
 
-**Fix.** `maintenance` leaves draining and dead disks as they are, and fails if no other remains. For a host with a disk in
-maintenance, `active` leaves them too.
+**Fix.** `maintenance` leaves draining and dead disks as they are, and fails if no other remains. For a host with any other
+disk, `active` leaves them too.
 
 **Tests.** `operator/reboot-cancels-drain` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
+
+The first version protected them only while a disk was in maintenance, so a second `active` canceled the drain:
+`operator/repeated-active-cancels-drain`.

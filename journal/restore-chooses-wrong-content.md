@@ -17,3 +17,6 @@ contents are kept.
 **Tests.** Three cases in `internal/mds/restore/reconcile_test.go`, and `TestRestoreKeepsTruncateThatHadReachedNoMirror` on
 real processes. `TestReadOfLostFileFails` shows that a `lost` file gives `EIO`, where the manual said that reads wait.
 `operator/restore-shares-failure-domain` covers the scan of failure domains after a restore.
+
+Of two damaged objects with one content, only one stayed a mirror, so its blocks could not be healed. Both stay now, which only a
+unit test shows.

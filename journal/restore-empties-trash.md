@@ -13,3 +13,6 @@ from the trash, and its destruction then leaves orphans. The field is part of ve
 
 **Tests.** `TestRestoreKeepsDataOfFileThatLeftTheTrashAfterBackup`, which required an empty trash, now restores one file and
 still requires the orphans of the other.
+
+The first version reported a changed file in the trash without a path, which the independent test of the fix found:
+`operator/restore-reports-file-without-path`.

@@ -13,3 +13,5 @@ nothing would only make a miss less likely.
 **Cost.** One mutex for each rename, and up to 1.5 MiB.
 
 **Tests.** `operator/set-mirrors-skips-renamed-files` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
+
+The independent test of the fix moved files with `link` and `unlink`, so links are recorded too: `operator/set-mirrors-skips-relinked-files`.

@@ -27,3 +27,6 @@ its database was written again later, or if its whole tree was deleted within 3 
 `user/trash-restores-unrelated-journal` shows that limit as an expected failure. Closing it needs the time of every write, or the
 identity of the deleting process. Holding back every file that has an older, later written neighbor would refuse each restore
 beside a log.
+
+The independent test of this fix paused the data servers for 4 s in a commit, which put the journal's removal outside the window of
+3 s. A file that is named after another now has a window of 10 minutes: `access/trash-restore-undoes-slow-commit`.

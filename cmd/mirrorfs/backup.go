@@ -140,6 +140,9 @@ func printRestoreResult(output io.Writer, summary restore.Summary, files []resto
 		if file.FormerSize > 0 {
 			note = fmt.Sprintf("  (shorter than its %d bytes in the backup: truncated, or a trailing hole is lost)", file.FormerSize)
 		}
+		if file.IsInTrash {
+			note += "  (in the trash, as in the backup; mirrorfs trash restore brings it back)"
+		}
 		fmt.Fprintf(output, "%-11s  %s%s\n", file.Outcome, escapeControlCharacters(file.Path), note)
 	}
 	counts := summary.FileCounts

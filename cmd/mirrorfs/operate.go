@@ -70,7 +70,7 @@ func newSetServerStateCommand(global *globalFlags) *cobra.Command {
   draining     it receives no new mirrors, and its mirrors are moved off
   dead         it counts as lost, so its files are mirrored again now instead of after the timeout
 
-Maintenance does not replace draining or dead. For a host with a disk in maintenance, active changes only such disks.`,
+Maintenance does not replace draining or dead. For a host, active does so only if all its disks are draining or dead.`,
 		Example: "  mirrorfs set-server-state --cluster demo ds2 draining",
 		Args:    cobra.ExactArgs(2),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
@@ -96,8 +96,8 @@ func setServerStates(ctx context.Context, operator *admin.Client, name string, s
 	isRetired := func(server admin.DataServer) bool {
 		return server.State == admin.ServerDraining || server.State == admin.ServerDead && !server.IsTimedOut
 	}
-	hasMaintenance := slices.ContainsFunc(servers, func(server admin.DataServer) bool { return server.State == admin.ServerMaintenance })
-	if state == admin.ServerMaintenance || state == admin.ServerActive && hasMaintenance {
+	hasDiskInUse := slices.ContainsFunc(servers, func(server admin.DataServer) bool { return !isRetired(server) })
+	if state == admin.ServerMaintenance || state == admin.ServerActive && hasDiskInUse {
 		if servers = slices.DeleteFunc(servers, isRetired); len(servers) == 0 {
 			return fmt.Errorf("%s is draining or dead, and needs no maintenance; setting it active would give it new mirrors", name)
 		}

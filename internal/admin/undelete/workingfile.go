@@ -18,6 +18,9 @@ import (
 // activityWindow is the longest time, in nanoseconds, between two steps of one program's update.
 const activityWindow = int64(3 * time.Second)
 
+// commitWindow is that time between the write of a file and the removal of one that is named after it. It covers an fsync in an outage.
+const commitWindow = int64(10 * time.Minute)
+
 // workingFileDetector recognizes the files that a program may have removed as a step of its work, such
 // as journals and locks. The absence of such a file has a meaning: for a journal, that of a commit.
 //
@@ -70,7 +73,7 @@ func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 	isLock := isShortLived(entry) && isEmpty(entry)
 	for _, other := range others {
 		otherName, isSibling := strings.CutPrefix(string(other.Path), directory)
-		wasWrittenMeanwhile := other.FileID < entry.FileID && other.ModifyTime >= getActivityStart(entry)
+		wasWrittenMeanwhile := other.FileID < entry.FileID && other.ModifyTime >= max(entry.ModifyTime, entry.DeletionTime-commitWindow)
 		if isSibling && other.DeletionTime > entry.DeletionTime && (isLock || wasWrittenMeanwhile) && slices.Contains(listStems(name), otherName) {
 			return fmt.Sprintf("it is named after %q, which was in use at its removal", otherName)
 		}

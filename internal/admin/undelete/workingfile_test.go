@@ -72,6 +72,8 @@ func TestWorkingFilesStayInTheTrash(t *testing.T) {
 			[]testFile{{"data", 1, now, 0}, {"undo", 1, earlier, now + 10}}, nil},
 		"journal of a database that was deleted just after the commit": {
 			[]testFile{{"a.db", 1, now + 5, now + 20}, {"a.db-wal", 1, earlier, now + 10}}, []string{"a.db"}},
+		"journal of a slow commit": {
+			[]testFile{{"a.db", 1, now + 5, now + 40_000}, {"a.db-journal", 1, now, now + 30_000}}, []string{"a.db"}},
 		"lock of a deleted file": {
 			[]testFile{{"HEAD", 1, earlier, now + 20}, {"HEAD.lock", 0, now, now + 10}}, []string{"HEAD"}},
 		"lock that preceded a write": {

@@ -41,6 +41,7 @@ func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name
 	}
 	inode.LinkCount++
 	change := t.writeDirectory(&target, now)
+	n.renames.addRename(RenamedFile{ID: file, Type: inode.Type, directory: directory})
 	t.commit(hook, file)
 	return change, nil
 }

@@ -19,7 +19,7 @@ type RenamedFile struct {
 	directory object.FileID
 }
 
-// renameLog holds the latest renames of this term. A walk of a tree misses the files that move behind its cursor.
+// renameLog holds the latest renames and links of this term. A walk of a tree misses the files that move behind its cursor.
 type renameLog struct {
 	mutex sync.Mutex
 	// ring holds rename number index at index % renameLogLength.

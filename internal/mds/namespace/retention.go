@@ -20,6 +20,8 @@ type trashTable struct {
 	retentionByDirectory atomic.Pointer[map[object.FileID]time.Duration]
 	// addedBytes is the result of GetAddedTrashBytes.
 	addedBytes atomic.Uint64
+	// mayHaveEntries is false if the trash has been empty throughout this term.
+	mayHaveEntries atomic.Bool
 }
 
 func makeRetentionKey(directory object.FileID) []byte {
@@ -38,6 +40,7 @@ func (n *Namespace) loadTrash() error {
 	n.trash.retentionByDirectory.Store(&retentions)
 	oldest, listErr := n.ListOldestTrash(0, 1)
 	if len(oldest) > 0 {
+		n.trash.mayHaveEntries.Store(true)
 		n.trash.addedBytes.Store(1 << 60)
 	}
 	return errors.Join(scanErr, decodeErr, listErr)
@@ -101,7 +104,7 @@ type trashDestination struct {
 // the errors of an invalid location to that removal.
 func (n *Namespace) findTrashDestination(location Location) (trashDestination, error) {
 	retentions := n.GetRetentions()
-	if len(retentions) == 0 {
+	if len(retentions) == 0 && !n.trash.mayHaveEntries.Load() {
 		return trashDestination{}, nil
 	}
 	// The directory that has a retention is retained too.
@@ -113,11 +116,32 @@ func (n *Namespace) findTrashDestination(location Location) (trashDestination, e
 	for id := location.Directory; retention == 0; {
 		directory, err := n.GetInode(id)
 		retention = retentions[id]
-		if err != nil || directory.Type != TypeDirectory || retention == 0 && id == RootID {
+		if err != nil || directory.Type != TypeDirectory {
 			return trashDestination{}, err
+		}
+		if retention == 0 && id == RootID {
+			return n.findAncestorDestination(&target)
 		}
 		id = directory.Parent
 	}
 	directoryPath, err := n.buildPath(location.Directory)
 	return trashDestination{path: path.Join(directoryPath, location.Name), retention: retention}, err
+}
+
+// findAncestorDestination retains a directory without a retention for as long as what was deleted below it. A
+// restore needs its owner and its mode, which may have been all that protected those files.
+func (n *Namespace) findAncestorDestination(target *resolution) (trashDestination, error) {
+	if target.fileID == 0 || !n.trash.mayHaveEntries.Load() || target.bucket.entries[target.bucket.findIndex(target.Name)].Type != TypeDirectory {
+		return trashDestination{}, nil
+	}
+	parentPath, err := n.buildPath(target.Directory)
+	if err != nil {
+		return trashDestination{}, err
+	}
+	directoryPath := path.Join(parentPath, target.Name)
+	below, err := n.ListTrash(directoryPath, TrashKey{Path: directoryPath}, 1)
+	if len(below) == 0 {
+		return trashDestination{}, err
+	}
+	return trashDestination{path: directoryPath, retention: max(0, time.Duration(below[0].ExpiryTime-n.Now()))}, nil
 }

@@ -32,7 +32,7 @@ type TrashEntry struct {
 	TrashKey
 	ExpiryTime int64
 	DeleterUID uint32
-	// Inode is the file before the deletion. ParentModifyTime and ParentUID describe its directory at that time.
+	// Inode is the file before the deletion. Its Parent, ParentModifyTime and ParentUID describe the directory of the deleted name.
 	Inode            Inode
 	ParentModifyTime int64
 	ParentUID        uint32
@@ -103,6 +103,8 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 		ExpiryTime: now + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
 		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime, ParentUID: r.directory.UID,
 	}
+	entry.Inode.Parent = r.Directory
+	t.namespace.trash.mayHaveEntries.Store(true)
 	if r.file.Type == TypeRegular {
 		r.file.trashCount++
 	} else if err := t.namespace.captureRecords(&entry); err != nil {
@@ -191,15 +193,15 @@ func (n *Namespace) PurgeTrashEntry(entry *TrashEntry) (orphan object.FileID, er
 	return orphan, nil
 }
 
-// PurgeTrashedFiles purges all entries of the given files. It leaves them as orphans, and destroys none.
-func (n *Namespace) PurgeTrashedFiles(ctx context.Context, isPurged map[object.FileID]bool) error {
+// FilterTrash calls isKept for every entry, and purges the others. It leaves their files as orphans, and destroys none.
+func (n *Namespace) FilterTrash(ctx context.Context, isKept func(*TrashEntry) bool) error {
 	for after := (TrashKey{}); ; {
 		entries, err := n.ListTrash("/", after, orphanPageLength)
 		if err != nil || len(entries) == 0 {
 			return err
 		}
 		for index := range entries {
-			if after = entries[index].TrashKey; !isPurged[entries[index].Inode.ID] {
+			if after = entries[index].TrashKey; isKept(&entries[index]) {
 				continue
 			}
 			if _, err := n.PurgeTrashEntry(&entries[index]); err != nil {

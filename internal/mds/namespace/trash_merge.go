@@ -61,9 +61,6 @@ func checkSubstitute(directory, original *Inode) error {
 
 // checkMovedAncestors applies checkSubstitute if the directory of entry has been moved, so that its path now leads to id.
 func (n *Namespace) checkMovedAncestors(entry *TrashEntry, id object.FileID) error {
-	if entry.Inode.Type != TypeDirectory && entry.Inode.LinkCount > 1 {
-		return nil // Parent may be the directory of another name.
-	}
 	for originalID := entry.Inode.Parent; originalID != 0 && originalID != id && originalID != RootID && id != RootID; {
 		original, err := n.GetInode(originalID)
 		if errors.Is(err, syscall.ESTALE) {

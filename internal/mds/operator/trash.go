@@ -135,7 +135,7 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 	switch {
 	case errors.Is(err, namespace.ErrNotInTrash):
 		return false, nil // The call was repeated after a lost reply.
-	case err != nil || existing.Type != namespace.TypeDirectory || entry.Inode.Type != namespace.TypeDirectory:
+	case err != nil || !errors.Is(restoreErr, syscall.EEXIST) || existing.Type != namespace.TypeDirectory || entry.Inode.Type != namespace.TypeDirectory:
 		return false, restoreErr
 	}
 	err = b.Namespace.MergeTrashEntry(&entry, existing.ID)

@@ -112,16 +112,16 @@ func (f *backupFile) isComplete(found foundObject) bool {
 }
 
 // isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.
-// That reveals an old disk even after an earlier admission, as by a failed restore, has hidden its rollback.
+// That reveals an old disk even after an earlier admission, as by a failed restore, has hidden its rollback. A copy
+// transfers no write, so an object without any can be judged only beside one that has the verified content.
 func (f *backupFile) isOlderThanBackup(found foundObject) bool {
 	last := f.findLastWrite(found)
-	if f.record.IsUnverified || found.status.DamagedBlockCount > 0 || last.Epoch > f.record.GrantEpoch {
-		return false
+	if !f.record.IsUnverified && found.status.DamagedBlockCount == 0 && last.Epoch != 0 && last.Compare(f.inode.CommittedWrite) < 0 {
+		return true
 	}
-	lacksWrite := last.Compare(f.inode.CommittedWrite) < 0 || slices.ContainsFunc(f.objects, func(other foundObject) bool {
-		return f.hasVerifiedContent(other) && last.Compare(other.status.GetLastWrite()) < 0
+	return last.Epoch <= f.record.GrantEpoch && slices.ContainsFunc(f.objects, func(other foundObject) bool {
+		return f.hasVerifiedContent(other) && (found.status.Length >= f.record.Length || last.Compare(f.findLastWrite(other)) < 0)
 	})
-	return lacksWrite || found.status.Length >= f.record.Length
 }
 
 func wasComplete(mirror *recovery.Mirror) bool {
@@ -189,9 +189,15 @@ func (f *backupFile) compareSources(a, b foundObject) int {
 		cmp.Compare(b.status.Length, a.status.Length))
 }
 
+// canMirror reports whether other holds the content of source. Two damaged objects of one content can heal each other.
+func canMirror(source, other foundObject) bool {
+	isSameVersion := other.status.Length == source.status.Length && other.status.Digest == source.status.Digest
+	return other.status.HasSameContent(source.status) || source.status.DamagedBlockCount > 0 && isSameVersion
+}
+
 func (f *backupFile) hasOtherContent(source foundObject) bool {
 	return slices.ContainsFunc(f.objects, func(other foundObject) bool {
-		return other.id != source.id && !other.status.HasSameContent(source.status)
+		return other.id != source.id && !canMirror(source, other)
 	})
 }
 
@@ -200,7 +206,7 @@ func (f *backupFile) selectIdentical(source foundObject) []foundObject {
 	identical := []foundObject{source}
 	for _, other := range f.objects {
 		isServerUsed := slices.ContainsFunc(identical, func(selected foundObject) bool { return selected.store == other.store })
-		if !isServerUsed && other.status.HasSameContent(source.status) {
+		if !isServerUsed && canMirror(source, other) {
 			identical = append(identical, other)
 		}
 	}

@@ -145,3 +145,19 @@ func TestOrphansOfAnEarlierRestoreAreNoNewContent(t *testing.T) {
 	file.record.Succession.TruncateEpoch = 8
 	requireReconciliation(t, file, OutcomeLost, backupLength, restoreEpoch)
 }
+
+func TestDamagedObjectsOfOneContentBothStayMirrors(t *testing.T) {
+	file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, backupLength, backupEpoch))
+	file.objects[0].status.DamagedBlockCount, file.objects[1].status.DamagedBlockCount = 1, 1
+	record := file.reconcile().record
+	require.Len(t, record.Mirrors, 2)
+	require.Equal(t, recovery.EvidenceDamage, record.Evidence)
+}
+
+func TestOnlySurvivingCopyIsAdoptedWithoutAWrite(t *testing.T) {
+	for _, length := range []uint64{50, 300} {
+		file := newBackupFile(newObject(1, length, 0))
+		file.inode.CommittedWrite = object.WritePosition{Epoch: backupEpoch, Count: 1}
+		requireReconciliation(t, file, OutcomeUpdated, length, 1)
+	}
+}

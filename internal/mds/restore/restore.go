@@ -45,6 +45,8 @@ type FileReport struct {
 	// Path is empty if the file has no name.
 	Path    string  `json:"path"`
 	Outcome Outcome `json:"outcome"`
+	// IsInTrash means that the file was in the trash at the backup, and is there again.
+	IsInTrash bool `json:"in_trash,omitempty"`
 	// FormerSize is the size in the backup if the file is now shorter, which
 	// means either a truncate or the loss of a trailing hole.
 	FormerSize uint64 `json:"former_size,omitempty"`
@@ -133,13 +135,14 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 		return Summary{}, err
 	}
 	walk := fileWalk{
-		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile, isPurged: map[object.FileID]bool{},
+		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile,
+		isPurged: map[object.FileID]bool{}, reportByTrashedFile: map[object.FileID]FileReport{},
 		summary: Summary{Term: term, ServerCount: len(servers), FileCounts: map[Outcome]int{}},
 	}
 	if err := walk.reconcileFiles(ctx); err != nil {
 		return Summary{}, err
 	}
-	if err := names.PurgeTrashedFiles(ctx, walk.isPurged); err != nil {
+	if err := names.FilterTrash(ctx, walk.finishTrashEntry); err != nil {
 		return Summary{}, err
 	}
 	for _, server := range servers {

@@ -31,6 +31,8 @@ type fileWalk struct {
 	summary    Summary
 	// isPurged has the files that were in the trash at the backup, and whose data is gone.
 	isPurged map[object.FileID]bool
+	// reportByTrashedFile holds the reports that wait for the path of a trash entry.
+	reportByTrashedFile map[object.FileID]FileReport
 
 	// page holds the next files that have a record.
 	page    []object.FileID
@@ -131,7 +133,11 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 		if result.isContentUnknown && result.size < inode.Size {
 			report.FormerSize = inode.Size
 		}
-		w.reportFile(report)
+		if report.IsInTrash = inode.IsOnlyInTrash(); report.IsInTrash {
+			w.reportByTrashedFile[id] = report
+		} else {
+			w.reportFile(report)
+		}
 	}
 
 	var batch metastore.Batch
@@ -150,4 +156,14 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 		return nil
 	})
 	return errors.Join(err, w.names.RecordDataBytes(id, result.dataBytes))
+}
+
+// finishTrashEntry follows reconcileFiles. It reports a changed file, and whether its entry stays.
+func (w *fileWalk) finishTrashEntry(entry *namespace.TrashEntry) bool {
+	if report, found := w.reportByTrashedFile[entry.Inode.ID]; found {
+		report.Path = entry.Path
+		w.reportFile(report)
+		delete(w.reportByTrashedFile, entry.Inode.ID)
+	}
+	return !w.isPurged[entry.Inode.ID]
 }
