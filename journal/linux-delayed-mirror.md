@@ -5,3 +5,4 @@
 - **Fix:** the attribute follows the statuses of all complete mirrors.
 - **Cost:** a refresh asks every mirror, in parallel, so a paused one delays it until that server counts as down.
 - **Test:** the script `linux/delayed-mirror-leaves-stale-cache`.
+  It passed 3 of 3 runs, on 6.12 and 6.1.

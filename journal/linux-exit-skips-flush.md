@@ -13,3 +13,4 @@
 - **Cost:** a flush that waits over 3 s for a repair, or is the first request after a restart, marks its file until the close or for 80 s.
 - **Tests:** `TestDelayedLinuxFlushMarksTheFile`, `TestLinuxFlushOnLostSessionMarksTheFile`, and the scripts
   `linux/exit-after-mds-restart-skips-flush` and `linux/exit-beside-second-writer-skips-flush`.
+  Each passed at least 3 of 3 runs with the whole fix, on 6.12 and 6.1.

@@ -6,3 +6,4 @@
 - **Fix:** the mount line and the fstab entry have `sync` again. Its [cost](linux-close.md#cost-of-sync) is in the manual.
 - **Tests:** the script `linux/close-succeeds-with-unsaved-data` takes its options from the manual. `linux/close-without-sync-loses-data`
   runs it without `sync`, as an expected failure.
+  The first passed 3 of 3 runs, and the second lost the whole file in its only run.

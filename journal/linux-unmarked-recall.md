@@ -46,3 +46,4 @@ A temporary build that recalled in the middle of each flush ran 303 rounds on 6.
 
 `test/scenarios/linuxhandover_test.go`, whose tests fail without the change, and the script `linux/unmarked-flush-undoes-saved-write`.
 `TestTwoHostsShareFiles` forbade all I/O through the MDS as a sign of the hang. It now forbids the refusal of a flush that has chosen its mirror count.
+The script passed 3 of 3 runs, on 6.12 and 6.1. A truncate by another host took about 80 s in that test, and so did the longest call of 5 of 6 checker runs.

@@ -43,6 +43,10 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	if isWrite && c.isOpenWithGrant() && c.hasGrantSideEffect(&inode) {
 		return nil, nfs4.ErrLayoutTryLater
 	}
+	if isWrite && c.credentials.UID == 0 && inode.Mode&(namespace.ModeSetUID|namespace.ModeSetGID) != 0 && c.isCachedByLinux(&inode) {
+		// This grant would keep the bits, and all users of the host would write under it. A WRITE names its own user.
+		return nil, nfs4.ErrLayoutUnavailable
+	}
 	if c.hasRequest {
 		c.request.NoteLayoutGet(inode.ID)
 		c.recordOpenWithGrant(inode.ID)
