@@ -12,3 +12,4 @@ The write path is unchanged, and a client that gets replies more often, or has a
 
 With such a short timeout, a client can still miss a recall if it holds a layout without unsaved writes at the cutoff, and writes in
 the last 0.5 s before the revocation. A heartbeat for every held layout would prevent that, at 2 calls a second from each idle writer.
+The MDS [now gives such a client 3 s](short-cutoff-discards-writes.md) instead.

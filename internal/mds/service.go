@@ -75,6 +75,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	timing := recovery.DefaultTiming
 	timing.RecallTimeout = config.RecallTimeout
 	timing.IsInGrace = s.sessions.IsInGrace
+	timing.IsForwarded = s.sessions.IsForwarded
 	timing.GetPausedDuration = func() time.Duration { return s.sessions.GetPausedDuration(time.Now()) }
 	files := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	s.files = files

@@ -181,6 +181,14 @@ func (f *ScriptedFile) TryReturnLayout(ctx context.Context, devices ...nfs4.Devi
 	return f.call(ctx, f.newLayoutReturn(f.layoutStateID, devices))
 }
 
+// ReturnLayoutWithUnsavedWrites sends the LAYOUTRETURN with which a Go client asks for the next grant.
+func (f *ScriptedFile) ReturnLayoutWithUnsavedWrites() {
+	f.cluster.t.Helper()
+	operation := f.newLayoutReturn(f.layoutStateID, nil)
+	operation.Args.(*nfs4.LayoutReturnArgs).FlexFiles.AddUndeliveredWrites(f.layoutStateID, 1)
+	f.mustCall(operation)
+}
+
 // ReturnLayout is TryReturnLayout that must succeed.
 func (f *ScriptedFile) ReturnLayout(devices ...nfs4.DeviceID) {
 	f.cluster.t.Helper()

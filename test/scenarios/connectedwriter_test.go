@@ -1,6 +1,8 @@
 package scenarios
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -8,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -35,4 +40,59 @@ func TestWriterThatAnswersRecallKeepsNextGrantAfterRecallTimeout(t *testing.T) {
 	writer.Restore(address)
 	require.NoError(t, writers.Wait())
 	require.Equal(t, "saved\nhung\nother\n", readLogFile(t, c))
+}
+
+// The writer returns its layout with unsaved writes, and is silent for longer than the timeout of an idle writer.
+func TestWriterWithUnsavedWritesKeepsNextGrantForRecallTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: time.Hour})
+	writer := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
+	other := c.NewScriptedClient("other").OpenFile("file")
+	writer.ReturnLayoutWithUnsavedWrites()
+	for deadline := time.Now().Add(recovery.DefaultTiming.ReservationTimeout + observationPeriod); time.Now().Before(deadline); {
+		err := other.TryGetLayout()
+		require.True(t, harness.IsTemporary(err), "the other client's LAYOUTGET has the result %v", err)
+		time.Sleep(50 * time.Millisecond)
+	}
+	writer.GetLayout()
+}
+
+// The recall is lost in a follower that has fallen silent, and the writer needs longer than the recall timeout to leave it.
+func TestWriterBehindSilentFollowerSurvivesShortRecallTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, MDSMemberCount: 3, RecallTimeout: 100 * time.Millisecond})
+	var followers []string
+	var silentName string
+	for _, member := range c.GetStatus().Members {
+		if member.State != admin.MemberLeader {
+			followers, silentName = append(followers, member.NFSAddress), cmp.Or(silentName, member.Name)
+		}
+	}
+	var dialer harness.Dialer
+	dialer.Block(followers[1])
+	writer, err := client.Dial(c.newContext(), followers, client.Options{DialContext: dialer.DialContext})
+	require.NoError(t, err)
+	defer writer.Abort()
+	file, err := writer.Create(c.newContext(), "log")
+	require.NoError(t, err)
+	c.writeAndSync(file, "....")
+	other, err := client.Dial(c.newContext(), followers[1:], client.Options{})
+	require.NoError(t, err)
+	defer other.Abort()
+
+	dialer.Restore(followers[1])
+	c.applyToNodes(c.PauseNode, silentName)
+	_, err = file.WriteAt([]byte("A"), 0)
+	require.NoError(t, err)
+	c.overwriteLog(other, "B", 3)
+	require.NoError(t, file.Close())
+	require.Equal(t, "A..B", readLogFile(t, c))
+}
+
+func (c *cluster) overwriteLog(writer *client.Client, text string, offset int64) {
+	c.t.Helper()
+	file, err := writer.OpenFile(c.newContext(), "log", os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	_, err = file.WriteAtContext(c.newContext(), []byte(text), offset)
+	require.NoError(c.t, errors.Join(err, file.CloseContext(c.newContext())))
 }

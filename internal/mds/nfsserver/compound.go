@@ -92,7 +92,7 @@ func (s *Server) executeCompound(ctx context.Context, client peer, request *rpc.
 		decoder:        decoder,
 		isInline:       isInline,
 		startTime:      time.Now(),
-		connection:     connection{request.Conn()},
+		connection:     connection{request.Conn(), client.isForwarded},
 		minorVersion:   decoder.MinorVersion,
 		peer:           client,
 		view:           s.namespace.BeginView(),

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/requesthold"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
@@ -26,6 +27,8 @@ const maxRefusedMessageSize = 8 << 10
 type peer struct {
 	host   netip.Addr
 	access export.Access
+	// isForwarded means that another server relays the connection.
+	isForwarded bool
 	// pendingReplies counts the compounds that wait for durability.
 	pendingReplies *sync.WaitGroup
 	// compoundsByUser runs the compounds that cannot run inline. Each user of each client thus gets
@@ -40,6 +43,7 @@ type peer struct {
 func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
 	ctx = requesthold.WithLimit(ctx)
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup), compoundsByUser: new(goroutine.FairQueue[uint32])}
+	client.isForwarded = proxy.IsForwarded(transport)
 	defer client.pendingReplies.Wait()
 	defer client.compoundsByUser.WaitForTasks()
 	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request, false) }
@@ -89,7 +93,12 @@ func (s *Server) handleRequest(ctx context.Context, client peer, request *rpc.Re
 }
 
 // connection adapts an RPC connection to session.Connection.
-type connection struct{ conn *rpc.Conn }
+type connection struct {
+	conn        *rpc.Conn
+	isForwarded bool
+}
+
+func (c connection) IsForwarded() bool { return c.isForwarded }
 
 func (c connection) SendCallback(ctx context.Context, program uint32, credential rpc.Credential, compound *nfs4.Compound) error {
 	return c.conn.Call(ctx, rpc.Call{

@@ -59,6 +59,12 @@ type forwardedConnection struct {
 
 func (c forwardedConnection) RemoteAddr() net.Addr { return c.client }
 
+// IsForwarded reports whether connection is a stream from another server.
+func IsForwarded(connection net.Conn) bool {
+	_, isForwarded := connection.(forwardedConnection)
+	return isForwarded
+}
+
 // IsClientPrivileged reports whether no ordinary user can have opened connection.
 // Only the server that has accepted a connection can find that out.
 func IsClientPrivileged(connection net.Conn) (bool, error) {

@@ -101,6 +101,8 @@ type Timing struct {
 	GetPausedDuration func() time.Duration
 	// IsInGrace reports whether a client may still reclaim. It must not block.
 	IsInGrace func(clientstate.Key) bool
+	// IsForwarded reports whether another server relays a client's callbacks. It must not block.
+	IsForwarded func(clientstate.Key) bool
 }
 
 // DefaultTiming is the Timing of a production cluster.
@@ -114,4 +116,5 @@ var DefaultTiming = Timing{
 	RetryDelay:         50 * time.Millisecond,
 	GetPausedDuration:  func() time.Duration { return 0 },
 	IsInGrace:          func(clientstate.Key) bool { return false },
+	IsForwarded:        func(clientstate.Key) bool { return false },
 }

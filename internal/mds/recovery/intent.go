@@ -266,7 +266,7 @@ func (f *File) planRecall() Action {
 		if now.Before(recallTime) {
 			return Action{Kind: ActionWait, Until: recallTime}
 		}
-		f.holder, f.holderTime = holderRecalled, now.Add(f.timing.RecallTimeout)
+		f.holder, f.holderTime = holderRecalled, now.Add(f.getRecallTimeout())
 		f.effects.RecalledWriter = f.Intent.Client
 	case holderRecalled:
 		if !now.Before(f.holderTime) {

@@ -114,14 +114,33 @@ func (f *File) isReservationUnclaimed() bool {
 	return isTimed && f.InterruptedWriter != 0 && !f.HasIntent() && !slices.Contains(f.waiters, f.InterruptedWriter)
 }
 
-// planReservationTimeout ends an unclaimed reservation after Timing.ReservationTimeout.
+// minForwardedRecallTimeout exceeds the 2.5 s in which a Go client leaves a silent forwarder or follower.
+const minForwardedRecallTimeout = 3 * time.Second
+
+// getRecallTimeout keeps the failure of a forwarding server from costing the holder its unsaved writes.
+func (f *File) getRecallTimeout() time.Duration {
+	if f.timing.RecallTimeout < minForwardedRecallTimeout && f.Intent.UsesWriteBack && f.timing.IsForwarded(f.Intent.Client) {
+		return minForwardedRecallTimeout
+	}
+	return f.timing.RecallTimeout
+}
+
+// getReservationTimeout gives a writer that is known to have unsaved writes as long as if it had kept its layout.
+func (f *File) getReservationTimeout() time.Duration {
+	if f.reservation.willRepeat {
+		return max(f.timing.ReservationTimeout, f.timing.RecallTimeout)
+	}
+	return f.timing.ReservationTimeout
+}
+
+// planReservationTimeout ends an unclaimed reservation after getReservationTimeout.
 // action is the plan apart from that.
 //
 // A due verification comes first, because it recovers the size of the unfinished writes
 // for the next writer. A repair does so before any grant, and may take long.
 func (f *File) planReservationTimeout(action Action) Action {
 	now := f.environment.Now()
-	deadline := cmp.Or(f.reservation.deadline, now.Add(f.timing.ReservationTimeout))
+	deadline := cmp.Or(f.reservation.deadline, now.Add(f.getReservationTimeout()))
 	// A writer in grace may not have found the new leader yet, so its timeout has not started.
 	if !f.timing.IsInGrace(f.InterruptedWriter) {
 		f.reservation.deadline = deadline

@@ -32,6 +32,8 @@ type Connection interface {
 	// SendCallback sends a CB_COMPOUND and decodes its reply.
 	SendCallback(ctx context.Context, program uint32, credential rpc.Credential, compound *nfs4.Compound) error
 	IsClosed() bool
+	// IsForwarded reports whether another server relays the connection.
+	IsForwarded() bool
 }
 
 // backchannel holds the sending side of a session's callbacks.
@@ -108,6 +110,14 @@ func (s *session) findCallbackConnection() Connection {
 		}
 	}
 	return nil
+}
+
+// IsForwarded reports whether one of a client's connections is relayed by another server.
+func (m *Manager) IsForwarded(key clientstate.Key) bool {
+	c := m.findClient(key)
+	return c != nil && slices.ContainsFunc(c.getSessions(), func(s *session) bool {
+		return slices.ContainsFunc(*s.bindings.Load(), func(b binding) bool { return b.connection.IsForwarded() })
+	})
 }
 
 func (s *session) getStatusFlags() uint32 {

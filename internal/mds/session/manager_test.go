@@ -28,6 +28,8 @@ type fakeConnection struct {
 
 func (*fakeConnection) IsClosed() bool { return false }
 
+func (*fakeConnection) IsForwarded() bool { return false }
+
 func (c *fakeConnection) SendCallback(_ context.Context, _ uint32, credential rpc.Credential, compound *nfs4.Compound) error {
 	if c.dropsCalls {
 		return rpc.ErrClosed

@@ -16,6 +16,8 @@ type silentConnection struct{ onCallback func() }
 
 func (*silentConnection) IsClosed() bool { return false }
 
+func (*silentConnection) IsForwarded() bool { return false }
+
 func (c *silentConnection) SendCallback(ctx context.Context, _ uint32, _ rpc.Credential, _ *nfs4.Compound) error {
 	c.onCallback()
 	<-ctx.Done()
