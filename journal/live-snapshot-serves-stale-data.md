@@ -11,3 +11,5 @@
   hold a layout from before the snapshot. A lease would close that, but Linux must be able to save data while the MDS is down.
 - **Tests:** `TestRunThatResumesFromSnapshotIsOldAndIsReplaced`, `TestEndedRunIsReplacedOnTheSameStore`. The script
   `ds/reverted-vm-serves-stale-data` failed 1 of 1 runs before, and passed 3 of 3 after.
+- **Expected failure:** `ds/reverted-vm-answers-old-layout` shows that remainder with a paused MDS. 9 of 20 reads through a mount
+  returned old content in 2 of 2 runs that waited 3 s after the revert. A run without that wait showed none.

@@ -1,0 +1,122 @@
+package scenarios
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// Each test in this file is an expected failure. It requires the symptom of a known issue, and then skips.
+
+const changedIssueMessage = "the known issue has changed; update this test and the README"
+
+// See journal/short-cutoff-discards-writes.md.
+func TestCutOffWriterKeepsOverwriteThatConflictsWithNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("....")
+	writer.Block(c.MDSAddresses()...)
+	c.overwriteLog(c.client, "B", 3)
+	_, err := writer.WriteAt([]byte("A"), 0)
+	require.NoError(t, err)
+	writer.Restore(c.MDSAddresses()...)
+	require.ErrorIs(t, writer.Close(), client.ErrDataLost, changedIssueMessage)
+	require.Equal(t, "...B", readLogFile(t, c))
+	t.Skip("known issue: an accepted overwrite is discarded after another client has written other bytes")
+}
+
+// See journal/unsaved-overwrite-is-undone.md.
+func TestOverwriteThatWasReadIsNotUndone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	writer := c.NewScriptedClient("writer").CreateFile("log", []byte("old"))
+	reader := c.NewScriptedClient("reader").OpenFile("log")
+	reader.GetReadLayout()
+	require.Equal(t, writer.Mirrors[0].Address, reader.Mirrors[0].Address)
+	c.WriteMirrors(writer.Mirrors[:1], 0, []byte("new"))
+	require.Equal(t, "new", string(c.ReadMirror(reader.Mirrors[0])), changedIssueMessage)
+
+	c.destroyDataServer(c.FindDataServer(writer.Mirrors[0].Address).Name)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	require.Equal(t, "old", readLogFile(t, c), changedIssueMessage)
+	t.Skip("known issue: the loss of a mirror undoes an unsaved overwrite that another client has read")
+}
+
+// See journal/expired-lease-loses-deleted-file.md.
+func TestOpenFileSurvivesDeletionAfterLeaseExpiry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	c.saveFiles(contentByPath{"log": []byte("saved")})
+	reader := newLogWriter(t, c, "reader", os.O_RDONLY)
+	reader.Block(c.MDSAddresses()...)
+	harness.WaitUntil(t, "the reader's lease has expired", func() bool { return c.GetStatus().ClientCount <= 1 })
+	require.NoError(t, c.client.Remove(c.newContext(), "log"))
+	c.waitForObjectCount("ds0", 0)
+	reader.Restore(c.MDSAddresses()...)
+	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
+	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
+	t.Skip("known issue: a deletion destroys a file that a client with an expired lease has open")
+}
+
+// See journal/waits-for-a-second-copy.md.
+func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	files := contentByPath{"file": []byte("saved")}
+	writer := c.NewScriptedLinuxClient("writer").CreateFile("file", []byte("first"))
+	for _, mirror := range writer.Mirrors {
+		c.WriteAsLinux(mirror, 0, files["file"])
+		c.CommitAsLinux(mirror)
+	}
+	c.setServerState("ds0", admin.ServerMaintenance)
+	c.applyToNodes(c.KillNode, "ds0", "ds1")
+	writer.ReturnLayoutWithStatistics(5, 5)
+	writer.Close()
+	c.startNodes("ds1")
+	c.requireUnavailable(files)
+
+	c.startNodes("ds0")
+	c.requireReadable(files)
+	t.Skip("known issue: the only running mirror has all saved data, but is not read until the other returns")
+}
+
+// See journal/salvage-omits-copied-blocks.md.
+func TestCopiedBlocksSurviveLossOfCompleteMirror(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	content := generateData(1, 128*mebibyte)
+	c.saveFiles(contentByPath{"log": content})
+	c.WaitUntilVerified()
+	disk := c.attachFaultyDisk(c.addDataServer())
+	disk.limitWriteRate(slowCopyBytesPerSecond)
+	c.destroyDataServer("ds0")
+	harness.WaitUntil(t, "the target has the first block", func() bool {
+		paths, err := filepath.Glob(filepath.Join(disk.backingDirectory, "segments", "*"))
+		require.NoError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			segment, _ := os.ReadFile(path) // A segment that has been renamed is found in the next poll.
+			return bytes.Contains(segment, content[:kibibyte])
+		})
+	})
+	c.destroyDataServer("ds1")
+	disk.removeLimits()
+
+	_, err := c.client.ReadFile(c.newContext(), "log")
+	require.ErrorIs(t, err, syscall.EIO, "the copy has ended before the loss of its source")
+	reader, err := c.client.Open(c.newContext(), "log")
+	require.NoError(t, err)
+	_, err = reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
+	require.ErrorIs(t, err, syscall.EIO, changedIssueMessage)
+	t.Skip("known issue: blocks that a repair had copied give EIO after the loss of its source")
+}
