@@ -18,5 +18,8 @@ and its read reached a removed, unfenced mirror after a revoked write. The file 
   docs/guarantees.md.
 
 Next step: a data server that has heard nothing from the MDS for a lease period could refuse reads until its pending fences
-are applied. That narrows the window, at the cost of reads during a long MDS outage. No scenario test yet combines
-`confirmRead` with an expired lease of the reader.
+are applied. That narrows the window, at the cost of reads during a long MDS outage.
+
+`TestReadReturnsNoWriteOfARevokedWriter` covers the exemption with the real client, and a mutant without `confirmRead` must fail it.
+The first version let the lease expire before the read, and missed that mutant, because the client renews such a lease first.
+The reader is therefore also evicted, which ends its lease on the server alone.

@@ -181,3 +181,18 @@ that rule, the simulation would pass, and by the author's account no other test 
 
 Accepted only as a known gap. Open: a test with the real client, an expired lease and a revoked write on a removed mirror, and a mutation for it.
 Seed 30679001 still fails for a Linux reader. That is a wrong result under default settings, which the new entry under "Limits" does not fix.
+
+## Checks that had been weakened
+
+| Check | Was the old one wrong? | Action |
+|---|---|---|
+| The oracle skips a Go client's unconfirmable read. | Yes, but nothing tested the real client. | [Tested](refused-commit-reservation.md#reads-after-the-readers-lease-has-expired), with a mutant. |
+| The checker accepts `ESTALE` after any outage, and with `--faults external` every lease error. | No. | `ESTALE` needs a step that has lasted half a lease. An external fault needs half of the shortest timeout, and shorter steps get all lock checks again. It still does not prove that the file was deleted. |
+| `mds_restart_one_down` waits for a lagging peer. | Yes. [No safe rule](waits-for-a-second-copy.md) can serve then. | The wait stays, and `mds/lagging-peer-blocks-two-members` is an expected failure. |
+| `mds_quiet` limited a series of restarts to two rounds. | No. | It had already been removed. |
+| `TestQueuedChangeWaitsForOneMarkOnly` was removed. | Yes. It required that a truncate passes a mark, after which the marked host's write-back undoes that truncate. | Not restored. |
+| `checkFence` allows a cut that no truncate has recorded. | Yes. The removal of an uncommitted tail is such a cut. | The permission lasted for the rest of the schedule. It now ends when no mirror awaits that cut. |
+| `TestReadsDoNotHideSlowParallelDisk` allowed a minute instead of three writes. | It depended on the machine's load. | Three writes again, in simulated time. It passed 100 of 100 runs, and failed 3 of 3 without the isolated measurement. |
+
+With these rules, both random tests of `test/checker` passed 10 of 10 runs and `TestCheckerPassesThroughMounts` 20 of 20, at a load
+average near 100. The simulation passed its default schedules and 20,000 further ones.

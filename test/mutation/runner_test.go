@@ -29,7 +29,7 @@ type patch struct{ path, original, replacement string }
 type mutation struct {
 	name    string
 	patches []patch
-	// testName is a top-level test in testPackage.
+	// testName is a test or a subtest in testPackage.
 	testPackage, testName string
 	// testFlags are passed to the test binary.
 	testFlags []string

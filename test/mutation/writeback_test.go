@@ -30,4 +30,10 @@ var writeBackMutations = []mutation{
 		testPackage: scenariosPackage, testName: "TestSavedAppendsSurviveTwoRevocations",
 		expectedMessage: "-YYYYYYY",
 	},
+	{
+		name:        "skip the confirmation of a read after the end of the lease",
+		patches:     []patch{{"client/readconfirmation.go", "if current.isWritable ||", "if true ||"}},
+		testPackage: scenariosPackage, testName: "TestReadReturnsNoWriteOfARevokedWriter/lease_ends_unnoticed",
+		expectedMessage: "later",
+	},
 }

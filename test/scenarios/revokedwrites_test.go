@@ -75,23 +75,33 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 // The reader gets no recall, and its layout names a mirror that the MDS cannot fence.
 func TestReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 	t.Parallel()
-	for name, isWriterFirst := range map[string]bool{"read layout follows the grant": true, "read layout precedes the grant": false} {
+	for name, test := range map[string]struct{ isWriterFirst, expiresLease, evictsReader bool }{
+		"read layout follows the grant":  {isWriterFirst: true},
+		"read layout precedes the grant": {},
+		"lease expires before the read":  {expiresLease: true},
+		// The reader still trusts its lease, as if that had expired while the read was in flight.
+		"lease ends unnoticed": {evictsReader: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, clustertest.Options{DataServerCount: 2})
+			options := clustertest.Options{DataServerCount: 2}
+			if test.expiresLease {
+				options.LeasePeriod = shortLeasePeriod
+			}
+			c := startCluster(t, options)
 			listenerByAddress := map[string]*partitionedListener{}
 			for _, server := range []string{"ds0", "ds1"} {
 				listener := c.runPartitionableServer(server)
 				listenerByAddress[c.getServerStatus(server).NFSAddress] = listener
 			}
 			file := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
-			if !isWriterFirst {
+			if !test.isWriterFirst {
 				file.ReturnLayout()
 			}
 			var dialer harness.Dialer
 			var firstAddress atomic.Pointer[string]
 			trace := client.Trace{LayoutGranted: func(event client.LayoutEvent) { firstAddress.CompareAndSwap(nil, &event.MirrorAddresses[0]) }}
-			reader, err := c.NewClient(client.Options{DialContext: dialer.DialContext, Trace: trace}).Open(c.newContext(), "file")
+			reader, err := c.NewClient(client.Options{Name: "reader", DialContext: dialer.DialContext, Trace: trace}).Open(c.newContext(), "file")
 			require.NoError(t, err)
 			requireSavedContent := func() {
 				buffer := make([]byte, len("saved"))
@@ -102,7 +112,14 @@ func TestReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 			requireSavedContent()
 			file.GetLayout()
 
+			clientCount := c.GetStatus().ClientCount
 			dialer.Block(c.MDSAddresses()...)
+			if test.evictsReader {
+				require.NoError(t, c.Admin().EvictClient(c.newContext(), "reader"))
+			}
+			if test.expiresLease {
+				harness.WaitUntil(t, "the reader's lease has expired", func() bool { return c.GetStatus().ClientCount < clientCount })
+			}
 			listenerByAddress[*firstAddress.Load()].setPartition(true, true)
 			require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
 			harness.WaitUntil(t, "the writer is revoked", func() bool { return c.ExplainFile("file").IntentHolder == "" })

@@ -135,6 +135,12 @@ func (m *metadataServer) flushEffects() {
 
 // recordTailRemovals notes the truncate lengths that cut only beyond the size or beyond the source.
 func (m *metadataServer) recordTailRemovals() {
+	for length := range uint64(blockCount) {
+		// A finished removal must not excuse a later cut at the same length.
+		if !slices.ContainsFunc(m.file.Mirrors, func(mirror recovery.Mirror) bool { return mirror.TruncateLength == length }) {
+			m.state.isAppendStart[length] = false
+		}
+	}
 	for _, mirror := range m.file.Mirrors {
 		length := mirror.TruncateLength
 		endsBefore := func(other recovery.Mirror) bool {

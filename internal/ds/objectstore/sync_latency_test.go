@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +23,10 @@ func TestReadsDoNotHideHungBatch(t *testing.T) {
 }
 
 func TestReadsDoNotHideSlowParallelDisk(t *testing.T) {
-	t.Parallel()
+	synctest.Test(t, checkSlowParallelDisk)
+}
+
+func checkSlowParallelDisk(t *testing.T) {
 	store := openStore(t, makeConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileSyncData) && strings.Contains(op.Path, "segments") {
 			time.Sleep(2 * control.SlowSyncLatency)
@@ -34,20 +38,20 @@ func TestReadsDoNotHideSlowParallelDisk(t *testing.T) {
 	writeStable(t, store, objectA, 0, data)
 	var readers sync.WaitGroup
 	t.Cleanup(readers.Wait)
-	for range 32 {
+	for index := range 32 {
 		readers.Go(func() {
+			time.Sleep(time.Duration(index) * time.Millisecond)
 			for t.Context().Err() == nil {
 				_, _, _ = store.Read(objectA, readAccess, 0, make([]byte, blockSize)) // Only its duration matters.
 			}
 		})
 	}
-	require.Eventually(t, func() bool { return store.files.meter.readCount.Load() > 32 }, time.Minute, time.Millisecond)
-	slowCount := 0
-	for deadline := time.Now().Add(time.Minute); slowCount < 3; {
-		require.True(t, time.Now().Before(deadline), "the disk is not reported as slow")
+	time.Sleep(time.Second)
+	for range 3 {
 		writeStable(t, store, objectB, 0, data)
-		if slowCount++; store.GetStatistics().SyncLatency <= control.SlowSyncLatency {
-			slowCount = 0
-		}
+	}
+	for range 3 {
+		require.Greater(t, store.GetStatistics().SyncLatency, control.SlowSyncLatency)
+		writeStable(t, store, objectB, 0, data)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/checker/model"
 )
 
@@ -151,6 +152,8 @@ func (a *actor) runStep(ctx context.Context, subject string, step func(context.C
 	case err == nil || ctx.Err() != nil || errors.Is(err, errProcessKilled) || (hasCrashed && errors.Is(err, client.ErrClientClosed)):
 	case stepCtx.Err() != nil:
 		recorder.AddViolations(subject, model.NewViolation(model.CheckLiveness, "the step of %s that began at %v did not end within %v: %v", a.name, start, a.load.config.Timeout, err))
+	case errors.Is(err, errUnlinkedFileLost) && !a.hasStepLasted(a.load.config.LeasePeriod):
+		recorder.AddViolations(subject, model.NewViolation(model.CheckError, "the step of %s from %v to %v is too short for a lease expiry, but failed: %v", a.name, start, model.Now(), err))
 	case isLeaseError(err) && a.worker.kind.hasCutoffs && a.leaseRisk.hasOutageSince(start):
 		recorder.updateTotals(func(totals *Totals) { totals.CutoffErrorCount++ })
 	case isLeaseError(err) && a.mayHaveLostLease(start):
@@ -179,7 +182,19 @@ func isLeaseError(err error) bool {
 }
 
 func (a *actor) mayHaveLostLease(since model.Time) bool {
-	return a.leaseRisk.hasOutageSince(since) || a.load.leaseRisk.hasOutageSince(since)
+	return a.leaseRisk.hasOutageSince(since) || a.mayHaveExternalCutoff()
+}
+
+// mayHaveExternalCutoff reports whether a fault of unknown kind can have cost the client its state in the current step.
+func (a *actor) mayHaveExternalCutoff() bool {
+	config := &a.load.config
+	return config.HasExternalFaults && a.hasStepLasted(min(config.LeasePeriod, config.RecallTimeout, recovery.DefaultTiming.ReservationTimeout))
+}
+
+// hasStepLasted reports whether a timeout of the MDS can have expired in the current step. A step opens its own files,
+// so a cutoff that costs it their state also delays it. Half of timeout is required, which leaves a margin for clocks and late recalls.
+func (a *actor) hasStepLasted(timeout time.Duration) bool {
+	return time.Duration(model.Now()-model.Time(a.stepStart.Load())) >= timeout/2
 }
 
 // drawCrash sometimes schedules a crash of the client within the current step.

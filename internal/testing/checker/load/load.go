@@ -69,7 +69,6 @@ type Load struct {
 	drainCount      atomic.Int32
 	evictions       sync.WaitGroup
 	hasClientFaults atomic.Bool
-	leaseRisk       leaseRisk
 	reclaims        reclaimWatcher
 }
 
@@ -77,9 +76,7 @@ type Load struct {
 func New(config Config) *Load {
 	l := &Load{config: config, verifier: verify.New(nil, config.Operator)}
 	l.reclaims.isOpen = map[uint64]bool{}
-	if config.HasExternalFaults {
-		l.leaseRisk.startOutage()
-	} else {
+	if !config.HasExternalFaults {
 		l.reclaims.isClean = map[object.FileID]bool{}
 	}
 	for index := 0; len(l.actors) < max(config.ClientCount, MinimumClientCount); index++ {
