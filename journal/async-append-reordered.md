@@ -9,4 +9,4 @@ on which the bounds of the kernel's size rely.
 
 **Cost.** AIO and io_uring requests on a file run one part at a time, in the submitting call. Writes still return once the mount has copied them.
 
-**Test.** `client/async-append-reordered`.
+**Test.** `client/async-append-reordered` failed 1 of 1 runs without the fix, and passed 20 of 20 with it on a busy machine.

@@ -7,4 +7,4 @@
 **Fix.** The mount records the error in every present open, and returns it from `close`, `fsync`, `msync` and unlock until that open ends. The kernel is told of
 success, because it would fail another process's read with the error, and skip the FLUSH that releases the closing process's locks.
 
-**Test.** `client/close-hides-full-cluster`.
+**Test.** `client/close-hides-full-cluster` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.

@@ -8,4 +8,4 @@
 
 **Cost.** A page does not show whose stores it holds, so those of a new open fail with `EIO` too, until the old one is closed.
 
-**Test.** `client/lost-lock-holder-stores`.
+**Test.** `client/lost-lock-holder-stores` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.

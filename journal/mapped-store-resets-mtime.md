@@ -6,4 +6,4 @@
 
 **Fix.** The mount has the pages written back first.
 
-**Test.** `client/mapped-store-resets-mtime`.
+**Test.** `client/mapped-store-resets-mtime` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.

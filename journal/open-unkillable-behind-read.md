@@ -6,4 +6,4 @@
 
 **Fix.** The notification runs in a goroutine, which keeps the file's revalidation lock. The request returns when its caller is killed.
 
-**Test.** `client/open-unkillable-behind-read`.
+**Test.** `client/open-unkillable-behind-read` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.

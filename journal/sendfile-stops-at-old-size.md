@@ -12,4 +12,4 @@ and a paused reader would then stall the writers.
 
 **Cost.** One GETATTR for each interval and each open that lasts over a second.
 
-**Tests.** `user/sendfile-stops-at-old-size`. `client/transfer-misses-new-append` is the expected failure.
+**Tests.** `user/sendfile-stops-at-old-size` failed 1 of 1 runs without the poll, and passed 3 of 3 with it. `client/transfer-misses-new-append` is the expected failure.

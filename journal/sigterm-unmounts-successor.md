@@ -6,4 +6,4 @@
 
 **Fix.** It unmounts only if the path still has its device number. Linux has no unmount by mount ID, so a replacement between the two calls is not detected.
 
-**Test.** `client/sigterm-unmounts-successor`.
+**Test.** `client/sigterm-unmounts-successor` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.

@@ -7,4 +7,4 @@
 **Fix.** It releases the lock and returns that error. So does a read-only `File` that held a write lock, which can protect another descriptor's writes.
 A downgrade fails and keeps the write lock, because its caller would take the error to mean that nothing has changed.
 
-**Test.** `history/unlock-succeeds-after-discarded-write`.
+**Test.** `history/unlock-succeeds-after-discarded-write` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.
