@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
@@ -22,12 +24,28 @@ func startLeaseCluster(t *testing.T, dataServerCount int) *harness.Cluster {
 	})
 }
 
+// waitForRepairFences returns once each of mirrors has a repair fence after the grant of its filehandle.
+// A stall during the writer's first save can have caused earlier ones.
+func waitForRepairFences(t *testing.T, cluster *harness.Cluster, file object.FileID, mirrors []harness.Mirror) {
+	t.Helper()
+	for _, mirror := range mirrors {
+		grantEpoch, _, err := filehandle.DecodeGrant(mirror.Handle)
+		require.NoError(t, err)
+		serverName := cluster.FindDataServer(mirror.Address).Name
+		harness.WaitUntil(t, serverName+" has a repair fence", func() bool {
+			return slices.ContainsFunc(cluster.ReadEvents().SelectFile(file).SelectKind(eventlog.KindRepairFence), func(event harness.Event) bool {
+				return event.ServerName == serverName && event.Epoch > grantEpoch
+			})
+		})
+	}
+}
+
 func TestPausedWriterResumedAfterRepairChangesNoMirror(t *testing.T) {
 	t.Parallel()
 	cluster := startLeaseCluster(t, 3)
 	writer := startPausedWriter(t, cluster)
 	file := cluster.ExplainFile(writerFileName).File
-	cluster.WaitForEvents(file, eventlog.KindRepairFence, len(writer.mirrors))
+	waitForRepairFences(t, cluster, file, writer.mirrors)
 	cluster.WaitUntilVerified()
 
 	writer.resumeProcess(t)
@@ -62,7 +80,7 @@ func TestPausedWriterResumedDuringCopyChangesNoMirror(t *testing.T) {
 	file := cluster.ExplainFile(writerFileName).File
 	leavingServer := cluster.FindDataServer(writer.mirrors[0].Address).Name
 	require.NoError(t, cluster.Admin().MoveMirror(harness.NewContext(t), writerFileName, leavingServer))
-	cluster.WaitForEvents(file, eventlog.KindRepairFence, len(writer.mirrors))
+	waitForRepairFences(t, cluster, file, writer.mirrors)
 
 	ctx, stopReplays := context.WithCancel(t.Context())
 	defer stopReplays()
@@ -116,7 +134,7 @@ func TestPausedWriterResumedDuringBlockedRepairChangesNoMirror(t *testing.T) {
 	file := cluster.ExplainFile(writerFileName).File
 	hungServer := cluster.FindDataServer(writer.mirrors[1].Address).Name
 	require.NoError(t, cluster.PauseNode(hungServer))
-	cluster.WaitForEvents(file, eventlog.KindRepairFence, 1)
+	waitForRepairFences(t, cluster, file, writer.mirrors[:1])
 	harness.WaitUntil(t, "the write intent is released", func() bool { return cluster.GetStatus().WriteIntentCount == 0 })
 
 	writer.resumeProcess(t)

@@ -18,7 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -51,7 +53,6 @@ func TestMain(m *testing.M) {
 // mirrors with the filehandles that it wrote to, and whether the overwrite was saved.
 func runWriter(mdsAddress string) error {
 	resumed, reconnected := make(chan os.Signal, 1), make(chan os.Signal, 1)
-	signal.Notify(resumed, syscall.SIGCONT)
 	signal.Notify(reconnected, syscall.SIGUSR1)
 	ctx, output := context.Background(), json.NewEncoder(os.Stdout)
 	recorder := &handleRecorder{mdsAddress: mdsAddress, handleByAddress: map[string][]byte{}}
@@ -85,6 +86,7 @@ func runWriter(mdsAddress string) error {
 		}
 	}
 	recorder.dialer.Block(mdsAddress)
+	signal.Notify(resumed, syscall.SIGCONT)
 	if err := output.Encode(mirrors); err != nil {
 		return err
 	}
@@ -101,11 +103,12 @@ func runWriter(mdsAddress string) error {
 }
 
 // handleRecorder decodes a copy of a client's NFSv3 traffic and keeps the
-// filehandle of the latest WRITE to each data server.
+// filehandle of the latest WRITE to each data server under the latest grant.
 type handleRecorder struct {
 	dialer          harness.Dialer
 	mdsAddress      string
 	mutex           sync.Mutex
+	grantEpoch      object.Epoch
 	handleByAddress map[string][]byte
 }
 
@@ -135,7 +138,15 @@ func (r *handleRecorder) dialAndRecord(ctx context.Context, network, address str
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.handleByAddress[address] = slices.Clone(args.FileHandle)
+			// A stall can cause a new grant with other mirrors.
+			epoch, _, _ := filehandle.DecodeGrant(args.FileHandle)
+			if epoch > r.grantEpoch {
+				r.grantEpoch = epoch
+				clear(r.handleByAddress)
+			}
+			if epoch == r.grantEpoch {
+				r.handleByAddress[address] = slices.Clone(args.FileHandle)
+			}
 		}
 		request.Drop()
 	}
