@@ -57,5 +57,5 @@ which widens the previous fault to every `stat`. That was not built. Before 6.6,
 The kernel also drops all pages of a file at each `mmap` of an `O_RDWR` descriptor.
 
 **Runs at de68f10,** on a busy machine. Each reported script passed 3 of 3 runs on 7.3, `user/follower-reads-misplaced-append` 20 of 20, and the seeded test 20 new seeds.
-Each passed once in 6.1 and 6.12 guests, except that `client/locked-append-overwrites-record` was not run there, and `user/open-undoes-mapped-store` only on an earlier version.
-pjdfstest (8,798 tests) and fsx (47,000 operations; 3,500 in each guest) passed before the last two changes of the size.
+Each passed once in 6.1 and 6.12 guests, `client/locked-append-overwrites-record` at ebc9934, and `user/open-undoes-mapped-store` only on an earlier version. The script of the unkillable open ran only on 7.3.
+pjdfstest (8,798 tests) and fsx (47,000 operations; 3,500 in each guest) passed before the last two changes of the size, and fsx (23,500) on 7.3 after them.
