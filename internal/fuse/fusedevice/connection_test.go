@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,23 @@ func TestRequestsAreServedWhileInlineRequestWaits(t *testing.T) {
 	require.ErrorIs(t, <-waited, syscall.EACCES)
 	require.ErrorIs(t, otherErr, syscall.ENOENT)
 	require.ErrorIs(t, fs.connection.InvalidateInode(99, 0, 0), syscall.ENOENT)
+}
+
+func TestWaitEndsIfTheConnectionHasEndedBeforeIt(t *testing.T) {
+	requireFUSE(t)
+	directory := t.TempDir()
+	descriptor, err := mountWithHelper(directory, []string{"fsname=test"})
+	require.NoError(t, err)
+	defer syscall.Close(descriptor)
+	var reader deviceReader
+	require.NoError(t, reader.initialize(descriptor))
+	defer reader.poller.Close()
+	require.NoError(t, mountpoint.Detach(directory))
+	// The runtime's poller consumes the event meanwhile.
+	time.Sleep(100 * time.Millisecond)
+
+	require.NoError(t, reader.poller.SetReadDeadline(time.Now().Add(20*time.Second)))
+	require.NoError(t, reader.waitUntilReadable())
 }
 
 func TestHelperReturnsDescriptorOrItsMessage(t *testing.T) {

@@ -82,15 +82,31 @@ func (r *deviceReader) waitUntilReadable() error {
 	var errno syscall.Errno
 	isWatched := false
 	err := r.rawPoller.Read(func(poller uintptr) (isDone bool) {
-		var event unix.EpollEvent
-		if isWatched = !isWatched; isWatched {
-			event.Events = unix.EPOLLIN
+		if !isWatched {
+			isWatched = true
+			// epoll always watches for the end of the connection, and signals it only once. That may have preceded this wait.
+			if errno = r.setWatchedEvents(poller, unix.EPOLLIN); errno != 0 || !r.hasEnded() {
+				return errno != 0
+			}
 		}
-		_, _, errno = syscall.RawSyscall6(unix.SYS_EPOLL_CTL, poller, unix.EPOLL_CTL_MOD, r.descriptor, uintptr(unsafe.Pointer(&event)), 0, 0)
-		return !isWatched || errno != 0
+		errno = r.setWatchedEvents(poller, 0)
+		return true
 	})
 	if errno != 0 {
 		return os.NewSyscallError("epoll_ctl", errno)
 	}
 	return err
+}
+
+func (r *deviceReader) setWatchedEvents(poller uintptr, events uint32) syscall.Errno {
+	event := unix.EpollEvent{Events: events}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_CTL, poller, unix.EPOLL_CTL_MOD, r.descriptor, uintptr(unsafe.Pointer(&event)), 0, 0)
+	return errno
+}
+
+// hasEnded is also true if the check was interrupted, after which the caller reads and waits again.
+func (r *deviceReader) hasEnded() bool {
+	device, timeout := unix.PollFd{Fd: int32(r.descriptor)}, unix.Timespec{}
+	readyCount, _, _ := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&device)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return readyCount != 0
 }
