@@ -73,11 +73,14 @@ func TestPausedLeaderFailsWaitDurableAfterItsSuccessorIsElected(t *testing.T) {
 func TestWaitDurableWithoutBatchesWritesNoEntry(t *testing.T) {
 	c := newTestCluster(t, 1)
 	_, leader := c.startAll()
-	index := leader.GetCommittedIndex()
-	for range 100 {
-		require.NoError(t, leader.WaitDurable(newTestContext(t)))
-	}
-	require.Equal(t, index, leader.GetCommittedIndex())
+	// The exclusion or readmission of a late member writes an entry of its own.
+	waitUntil(t, "100 consecutive calls write no entry", func() bool {
+		index := leader.GetCommittedIndex()
+		for range 100 {
+			require.NoError(t, leader.WaitDurable(newTestContext(t)))
+		}
+		return leader.GetCommittedIndex() == index
+	})
 }
 
 func TestSlowDisksAndAnIsolatedFollowerCauseNoElection(t *testing.T) {
