@@ -11,5 +11,5 @@ Replies that follow the start of a raise carry its size, so a loop of `chmod` ca
 
 **Cost.** A raise just after such a call reads `/proc`, and waits about 30 ms if the caller keeps computing, or 5 s if it is outside the mount's PID namespace.
 
-**Tests.** `client/chmod-lowers-kernel-size` failed 1 of 1 runs before (13 early ends, 4 reads with zeros). `client/chmod-discards-locked-store` failed for the tester, and passed in one other run before the fix.
+**Tests.** `client/chmod-lowers-kernel-size` failed 1 of 1 runs before (13 early ends, 4 reads with zeros). `client/chmod-discards-locked-store` failed for its finder, and passed in one other run before the fix.
 Each passed 3 of 3 runs with the fix.

@@ -12,7 +12,7 @@ need the size and pages all the same, so the size now grows only by a notificati
 
 | Rejected, on paper | Reason |
 |---|---|
-| Direct I/O alone | It passed 10 of the 17 scripts in the testers' trial, and gives `ENODEV` for shared mappings before 6.6. |
+| Direct I/O alone | It passed 10 of the 17 scripts in an earlier trial, and gives `ENODEV` for shared mappings before 6.6. |
 | A store of length 0 to raise the size | `fuse_write_update_attr` ignores it. |
 | A copy of each page, and a write of the difference | The mount never learns of an eviction, so the copies would grow to the size of the file. |
 | `AUTO_INVAL_DATA` before 6.6, for a request before each read | The kernel would drop pages unknown to the mount, which then cannot tell whether a write holds its last page locked. |

@@ -26,7 +26,7 @@ omits the commit, holds only for the MDS outage. With two mounts, the return of 
 - A READ through the MDS that reaches the recorded end refreshes the size first.
 - The GETATTR before a CLOSE omits the size and the change attribute of such a file.
 
-Waiting for the verification instead of a query was not built; the tester had measured it as seven times slower. A count of the mounts that hold
+Waiting for the verification instead of a query was not built; its finder had measured it as seven times slower. A count of the mounts that hold
 a layout was dropped, because a mount can forget a layout without a return.
 
 **Cost.** A GETATTR within about 450 ms after a Linux writer's close takes one call to each mirror. It was not timed.
