@@ -19,5 +19,5 @@ The first version applied the rule to a sole object too. The independent test of
 that a repair or a drain had made, because a copy has no write: `operator/restore-loses-truncated-copy`.
 Requiring another object with the verified content then adopted an old disk that had the only reachable mirror:
 `operator/repeated-restore-adopts-only-old-disk` failed in 4 of 4 runs. A sole object is now rejected if it has writes, but not the
-backup's last committed one. If a repair had updated it, its current content is then an orphan. An old disk still passes if a copy
+backup's last committed one. That can reject a [repaired mirror](restore-loses-truncated-repaired-mirror.md). An old disk still passes if a copy
 made its object or Linux wrote the file, and the file is reported as `updated`.

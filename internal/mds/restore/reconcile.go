@@ -35,6 +35,8 @@ type foundObject struct {
 	rollbackEpoch object.Epoch
 	// isRolledBack means that the server's disk is older than the backup.
 	isRolledBack bool
+	// hasBackupBoot means that the server has not restarted since the backup, so its disk has not been replaced.
+	hasBackupBoot bool
 }
 
 // backupFile is a file as the backup describes it, with the objects that exist now.
@@ -114,9 +116,12 @@ func (f *backupFile) isComplete(found foundObject) bool {
 // isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.
 // That reveals an old disk even after an earlier admission, as by a failed restore, has hidden its rollback. A copy
 // transfers no write, so an object without any can be judged only beside one that has the verified content.
+// A repair in place leaves the last write outdated too, so only the boot distinguishes a later truncate from an old disk.
 func (f *backupFile) isOlderThanBackup(found foundObject) bool {
 	last := f.findLastWrite(found)
-	if !f.record.IsUnverified && found.status.DamagedBlockCount == 0 && last.Epoch != 0 && last.Compare(f.inode.CommittedWrite) < 0 {
+	lacksCommittedWrite := last.Epoch != 0 && last.Compare(f.inode.CommittedWrite) < 0
+	isTruncated := found.hasBackupBoot && found.status.Length < f.record.Length
+	if !f.record.IsUnverified && found.status.DamagedBlockCount == 0 && lacksCommittedWrite && !isTruncated {
 		return true
 	}
 	return last.Epoch <= f.record.GrantEpoch && slices.ContainsFunc(f.objects, func(other foundObject) bool {
@@ -190,14 +195,27 @@ func (f *backupFile) compareSources(a, b foundObject) int {
 }
 
 // canMirror reports whether other holds the content of source. Two damaged objects of one content can heal each other.
-func canMirror(source, other foundObject) bool {
+func (f *backupFile) canMirror(source, other foundObject) bool {
 	isSameVersion := other.status.Length == source.status.Length && other.status.Digest == source.status.Digest
-	return other.status.HasSameContent(source.status) || source.status.DamagedBlockCount > 0 && isSameVersion
+	return other.status.HasSameContent(source.status) || source.status.DamagedBlockCount > 0 && isSameVersion || f.differsOnlyByDamage(source, other)
+}
+
+// differsOnlyByDamage reports whether other is damaged, and both objects were verified mirrors at the backup and have had
+// no write or truncate since. Their digests cannot show that, because a damage mark discards the checksum of its block.
+func (f *backupFile) differsOnlyByDamage(source, other foundObject) bool {
+	isUnchanged := func(found foundObject) bool {
+		mirror, isListed := f.findMirror(found)
+		return isListed && mirror.IsComplete() && !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch &&
+			found.status.Length == f.record.Length && found.status.WriteEpoch <= f.record.GrantEpoch &&
+			(found.status.DamagedBlockCount > 0 || f.hasVerifiedContent(found))
+	}
+	return other.status.DamagedBlockCount > 0 && !f.record.IsUnverified && isUnchanged(source) && isUnchanged(other) &&
+		source.status.GetLastWrite() == other.status.GetLastWrite()
 }
 
 func (f *backupFile) hasOtherContent(source foundObject) bool {
 	return slices.ContainsFunc(f.objects, func(other foundObject) bool {
-		return other.id != source.id && !canMirror(source, other)
+		return other.id != source.id && !f.canMirror(source, other)
 	})
 }
 
@@ -206,7 +224,7 @@ func (f *backupFile) selectIdentical(source foundObject) []foundObject {
 	identical := []foundObject{source}
 	for _, other := range f.objects {
 		isServerUsed := slices.ContainsFunc(identical, func(selected foundObject) bool { return selected.store == other.store })
-		if !isServerUsed && canMirror(source, other) {
+		if !isServerUsed && f.canMirror(source, other) {
 			identical = append(identical, other)
 		}
 	}
@@ -219,13 +237,13 @@ func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 		record.Mirrors = append(record.Mirrors, recovery.Mirror{
 			Store: found.store, Serial: found.id.Serial, TruncateLength: object.NoTruncate, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
 		})
+		if found.status.DamagedBlockCount > 0 {
+			record.Evidence, record.IsUnverified = record.Evidence|recovery.EvidenceDamage, true
+		}
 	}
 	record.Source, record.Length, record.Digest = source.id.Serial, source.status.Length, source.status.Digest
 	if len(record.Mirrors) != int(record.MirrorCount) {
 		record.Evidence |= recovery.EvidenceMirrorCount
-	}
-	if source.status.DamagedBlockCount > 0 {
-		record.Evidence, record.IsUnverified = record.Evidence|recovery.EvidenceDamage, true
 	}
 	result.mirroredObjectCount, result.isContentUnknown = len(record.Mirrors), !f.hasVerifiedContent(source)
 	result.size, result.dataBytes = f.chooseSize(source), source.status.DataBlockCount*object.BlockSize

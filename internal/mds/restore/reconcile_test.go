@@ -161,3 +161,30 @@ func TestOnlySurvivingCopyIsAdoptedWithoutAWrite(t *testing.T) {
 		requireReconciliation(t, file, OutcomeUpdated, length, 1)
 	}
 }
+
+func TestRepairedMirrorIsTruncatedOnlyIfItsServerHasNotRestarted(t *testing.T) {
+	newRepairedFile := func(length uint64, hasBackupBoot bool) *backupFile {
+		file := newBackupFile(newObject(1, length, 5))
+		file.inode.CommittedWrite = object.WritePosition{Epoch: backupEpoch, Count: 1}
+		file.objects[0].hasBackupBoot = hasBackupBoot
+		return file
+	}
+	requireReconciliation(t, newRepairedFile(50, true), OutcomeUpdated, 50, 1)
+	requireReconciliation(t, newRepairedFile(50, false), OutcomeLost, backupLength, restoreEpoch)
+	requireReconciliation(t, newRepairedFile(300, true), OutcomeLost, backupLength, restoreEpoch)
+}
+
+func TestDamagedObjectWithOtherDigestStaysMirrorOnlyIfUnchanged(t *testing.T) {
+	for sourceDamageCount := range uint64(2) {
+		for writeEpoch, expectedMirrorCount := range map[object.Epoch]int{5: 1, backupEpoch: 2, 20: 1} {
+			file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, backupLength, writeEpoch))
+			file.objects[0].status.DamagedBlockCount = sourceDamageCount
+			file.objects[1].status.DamagedBlockCount, file.objects[1].status.Digest = 2, object.Digest{7}
+			record := file.reconcile().record
+			require.Len(t, record.Mirrors, expectedMirrorCount)
+			if expectedMirrorCount == 2 {
+				require.Equal(t, recovery.EvidenceDamage, record.Evidence)
+			}
+		}
+	}
+}

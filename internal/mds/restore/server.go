@@ -161,7 +161,7 @@ func (s *dataServer) fillPage(ctx context.Context) error {
 	for index, id := range listed.Objects {
 		s.page = append(s.page, foundObject{
 			id: id, status: fenced.Statuses[index], store: s.identity.Store, boot: s.identity.Boot,
-			rollbackEpoch: s.stored.RollbackEpoch, isRolledBack: isRolledBack,
+			rollbackEpoch: s.stored.RollbackEpoch, isRolledBack: isRolledBack, hasBackupBoot: s.stored.Boot == s.identity.Boot,
 		})
 	}
 	s.sequence, s.last = max(s.sequence, fenced.Sequence), listed.Objects[len(listed.Objects)-1]
