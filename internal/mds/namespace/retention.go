@@ -139,9 +139,19 @@ func (n *Namespace) findAncestorDestination(target *resolution) (trashDestinatio
 		return trashDestination{}, err
 	}
 	directoryPath := path.Join(parentPath, target.Name)
-	below, err := n.ListTrash(directoryPath, TrashKey{Path: directoryPath}, 1)
-	if len(below) == 0 {
-		return trashDestination{}, err
+	expiryTime, err := n.findLatestExpiry(directoryPath)
+	return trashDestination{path: directoryPath, retention: max(0, time.Duration(expiryTime-n.Now()))}, err
+}
+
+// findLatestExpiry returns the latest ExpiryTime of the entries below directoryPath, or 0 if there is none.
+func (n *Namespace) findLatestExpiry(directoryPath string) (expiryTime int64, err error) {
+	for after := (TrashKey{Path: directoryPath}); ; {
+		entries, err := n.ListTrash(directoryPath, after, orphanPageLength)
+		for index := range entries {
+			after, expiryTime = entries[index].TrashKey, max(expiryTime, entries[index].ExpiryTime)
+		}
+		if len(entries) < orphanPageLength {
+			return expiryTime, err
+		}
 	}
-	return trashDestination{path: directoryPath, retention: max(0, time.Duration(below[0].ExpiryTime-n.Now()))}, nil
 }

@@ -90,6 +90,15 @@ func (e *TrashEntry) makeIndexKeys() [2][]byte {
 	}
 }
 
+// getParentID returns the directory of the deleted name, or 0 if it is unknown. Earlier releases stored the
+// Parent and the cookie of the inode, which can describe any link of a file that has several.
+func (e *TrashEntry) getParentID() object.FileID {
+	if e.Inode.Type != TypeDirectory && e.Inode.LinkCount > 1 && e.Inode.cookie != 0 {
+		return 0
+	}
+	return e.Inode.Parent
+}
+
 // addTrashEntry precedes the removal or replacement of the file of r.
 func (t *transaction) addTrashEntry(destination trashDestination, r *resolution, caller Credentials, now int64) error {
 	if destination.retention == 0 {
@@ -103,7 +112,7 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 		ExpiryTime: now + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
 		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime, ParentUID: r.directory.UID,
 	}
-	entry.Inode.Parent = r.Directory
+	entry.Inode.Parent, entry.Inode.cookie = r.Directory, 0
 	t.namespace.trash.mayHaveEntries.Store(true)
 	if r.file.Type == TypeRegular {
 		r.file.trashCount++

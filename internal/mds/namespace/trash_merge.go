@@ -61,7 +61,7 @@ func checkSubstitute(directory, original *Inode) error {
 
 // checkMovedAncestors applies checkSubstitute if the directory of entry has been moved, so that its path now leads to id.
 func (n *Namespace) checkMovedAncestors(entry *TrashEntry, id object.FileID) error {
-	for originalID := entry.Inode.Parent; originalID != 0 && originalID != id && originalID != RootID && id != RootID; {
+	for originalID := entry.getParentID(); originalID != 0 && originalID != id && originalID != RootID && id != RootID; {
 		original, err := n.GetInode(originalID)
 		if errors.Is(err, syscall.ESTALE) {
 			return nil // A deleted directory is checked by its own entry.

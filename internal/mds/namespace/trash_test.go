@@ -60,3 +60,30 @@ func TestOnlyOneOfConcurrentRestoreAndPurgeSucceeds(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, remaining)
 }
+
+func TestEntryOfEarlierReleaseIsNotCheckedAgainstDirectoryOfOtherLink(t *testing.T) {
+	f := newFixture(t, Config{})
+	require.NoError(t, f.SetRetention(RootID, time.Hour))
+	private := f.createFile(alice, RootID, "private", TypeDirectory, 0o700)
+	public := f.createFile(alice, RootID, "public", TypeDirectory, 0o755)
+	file := f.createFile(alice, private.ID, "file", TypeRegular, 0o644)
+	_, err := f.Link(alice, file.ID, public.ID, "file", nil)
+	require.NoError(t, err)
+	linkedInode := f.requireInode(file.ID)
+	_, err = f.Remove(alice, public.ID, "file", nil)
+	require.NoError(t, err)
+	entries, err := f.ListTrash("/", TrashKey{}, 1)
+	require.NoError(t, err)
+	entry := entries[0]
+	require.Equal(t, public.ID, entry.getParentID())
+
+	// Release 573aadc stored the inode unchanged.
+	entry.Inode = linkedInode
+	rewrite, err := f.beginTransaction(0, file.ID)
+	require.NoError(t, err)
+	rewrite.setRecord(makeTrashKey(entry.TrashKey), (*trashRecord)(&entry))
+	rewrite.commit(nil, file.ID)
+	rewrite.release()
+	f.restart()
+	require.NoError(t, f.RestoreTrashEntry(entry.TrashKey, TrashRestoration{Target: Location{public.ID, "file"}, RequiresSameOwner: true}))
+}

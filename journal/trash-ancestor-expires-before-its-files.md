@@ -1,0 +1,16 @@
+# A private directory left the trash before the files below it
+
+**Found by.** The independent test of the fixes to the servers and the operator's tools.
+
+**Symptom.** A directory of mode 700 without a retention had subdirectories with different retentions. After `rm -r`, the expiry of the
+shorter one and a `mkdir` of the same name with mode 755, a restore made the remaining files readable for everyone.
+
+**Cause.** The directory's entry took the expiry of the first entry below it in path order.
+
+**Fix.** It takes the latest expiry. The `rmdir` of a directory outside any retention now reads all entries below its path.
+
+**Still open.** A directory that has or inherits a retention expires by that one, even if a subdirectory had a longer one. The same scan
+at every `rmdir` would read each entry once for every ancestor, so it was not added. `access/trash-directory-expires-before-its-files`
+is the expected failure. It failed in 1 of 1 runs, and its control passed.
+
+**Tests.** `access/trash-ancestor-expires-before-its-files` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
