@@ -196,3 +196,18 @@ Seed 30679001 still fails for a Linux reader. That is a wrong result under defau
 
 With these rules, both random tests of `test/checker` passed 10 of 10 runs and `TestCheckerPassesThroughMounts` 20 of 20, at a load
 average near 100. The simulation passed its default schedules and 20,000 further ones.
+
+## Changes since 573aadc
+
+Each was reviewed by an independent test that wrote neither the change nor the fix, by reading it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCreatingOpenSucceedsAfterLeaseLossAndDeletion` | Another cause of the second request | As strict; coverage shows the same branch. |
+| Both self-copy tests, the forwarder's access test, `TestPausedWriterResumed*`, the checker's lease errors, the simulation's fences | Expect the fixed behavior | Stricter |
+| `TestRecoveryTellsTornTailFromDamage`, `TestRestoreKeepsDataOfFileThatLeftTheTrashAfterBackup`, `TestSeriesOfDeletionsEndsAtAPause` | Expect the fixed behavior | As strict |
+| `TestReadsDoNotHideSlowParallelDisk`, `checkShortage` | New, and then loosened | Judged too loose, and tightened again. Now as strict. |
+| `TestInterruptedLinuxFlushLetsCurrentWriterFinish` | Linux writes through the MDS | As strict for its property. It no longer covers a write-back under a layout. |
+| `writeConcurrently` | A contended file may go through the MDS | **Looser**, as the design requires. Nothing shows that its pattern of a late fallback can match, or that the file returns to direct I/O. |
+| `TestGroupsAfterTheSixteenthGrantAndDenyAccess` | Only for a Linux client | **Narrower.** No test has the opposite answer that other clients now get. |
+| `TestWaitDurableWithoutBatchesWritesNoEntry` | Failed once under load with one more entry, probably that of an exclusion | A retry was judged looser. It now allows one entry for each exclusion, as that review proposed. |

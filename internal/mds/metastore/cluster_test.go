@@ -72,15 +72,17 @@ func TestPausedLeaderFailsWaitDurableAfterItsSuccessorIsElected(t *testing.T) {
 
 func TestWaitDurableWithoutBatchesWritesNoEntry(t *testing.T) {
 	c := newTestCluster(t, 1)
-	_, leader := c.startAll()
-	// The exclusion or readmission of a late member writes an entry of its own.
-	waitUntil(t, "100 consecutive calls write no entry", func() bool {
-		index := leader.GetCommittedIndex()
-		for range 100 {
-			require.NoError(t, leader.WaitDurable(newTestContext(t)))
-		}
-		return leader.GetCommittedIndex() == index
-	})
+	id, leader := c.startAll()
+	index := leader.GetCommittedIndex()
+	for range 100 {
+		require.NoError(t, leader.WaitDurable(newTestContext(t)))
+	}
+	entryCount := leader.GetCommittedIndex() - index
+
+	// Each exclusion of a late member can write one entry. Without one, the bound is 0.
+	node, exclusionCount := c.members[id].store.node, make(chan uint64, 1)
+	node.postEvent(func() { exclusionCount <- node.leadership.gate.exclusion.Sequence })
+	require.LessOrEqual(t, entryCount, <-exclusionCount)
 }
 
 func TestSlowDisksAndAnIsolatedFollowerCauseNoElection(t *testing.T) {

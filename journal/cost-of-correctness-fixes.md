@@ -1,0 +1,34 @@
+# What the fixes since 573aadc cost
+
+Both commits ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. Figures are the median (range).
+Costs in availability are in each bug's file.
+
+## The nightly run, at 5589123
+
+`bench nightly --clients 1200 --open-files 25000 --data-servers 90 --rate 60000 --duration 20s --grace-period 15s --faults mds-restart`.
+None of the 12 runs had an error, a wrong byte, an order violation or a needless repair. The new medians of the p99 and the stall are within the old ranges.
+
+| Members | Commit | Saved writes/s | p99, ms | Longest stall, ms |
+|---|---|---|---|---|
+| 1 | 573aadc | 59,915 | 190 (190 to 344) | 794 (609 to 1,294) |
+| 1 | 5589123 | 59,921 | 223 (219 to 266) | 680 (651 to 831) |
+| 3 | 573aadc | 59,864 | 418 (348 to 426) | 1,084 (879 to 1,212) |
+| 3 | 5589123 | 59,843 | 406 (365 to 414) | 1,073 (998 to 1,117) |
+
+## One process on a mount, at ab91139
+
+Seconds, from Python on `mirrorfs up --mounts 1`. The reads are random, in a file of 64 MiB that was just read.
+
+| Workload | 573aadc | ab91139 |
+|---|---|---|
+| 20,000 reads of 4 KiB, `O_RDONLY` | 0.13 (0.12 to 0.15) | 0.10 (0.10 to 0.15) |
+| The same, `O_RDWR` | 0.14 (0.09 to 0.14) | **6.9** (6.8 to 11.1) |
+| 20,000 overwrites of 4 KiB, `O_RDWR` | 0.93 (0.91 to 1.25) | **2.5** (2.3 to 3.1) |
+| SQLite: 200 transactions | 3.4 (3.3 to 4.8) | 3.9 (3.9 to 5.4) |
+| SQLite: 200,000 rows in one | 1.2 (0.6 to 1.2) | 1.2 (1.2 to 1.5) |
+| SQLite: 5 scans of them | 0.17 (0.12 to 0.17) | **3.5** (3.2 to 4.1) |
+| 1,000 creates | 3.9 (2.8 to 4.8) | 3.1 (3.1 to 4.6) |
+| 20,000 calls of `stat` | 0.96 (0.70 to 1.17) | 1.0 (0.72 to 1.25) |
+| 1,000 renames | 0.93 (0.93 to 1.28) | 0.99 (0.86 to 1.43) |
+
+The Linux NFS client, mapped reads and the pauses of reads on a saturated disk were not timed.
