@@ -50,6 +50,9 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	fs.continueWalk(&in.InHeader, entryName{})
 	n := fs.nodes.get(in.NodeId)
 	isJustCreated := n.takeCreatorThread(in.Pid)
+	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		n.pages.confirmForcedSizeAtSeek(in.Pid)
+	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		// SEEK_END and a cached read use the kernel's size, not that of this reply.

@@ -54,6 +54,17 @@ func (p *pageContents) confirmForcedSize() {
 	p.forced = nil
 }
 
+// confirmForcedSizeAtSeek belongs to a GETATTR. Only that of lseek is sent under the inode's lock,
+// for which the thread of the forcedSize may already be waiting in its next call.
+func (p *pageContents) confirmForcedSizeAtSeek(threadID uint32) {
+	p.mutex.Lock()
+	isForced := p.forced != nil
+	p.mutex.Unlock()
+	if isForced && readSystemCall(threadID).number == syscall.SYS_LSEEK {
+		p.confirmForcedSize()
+	}
+}
+
 // announceSize precedes a raise to observation.observed. It returns once no reply can undo that raise.
 func (p *pageContents) announceSize(observation sizeBounds) {
 	p.mutex.Lock()
