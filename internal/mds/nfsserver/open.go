@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"syscall"
-	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -127,31 +125,13 @@ func (o *opening) openByHandle(file object.FileID) error {
 
 // isCachedNameStale reports whether a Linux host opens a file whose name it has cached, and which only another open,
 // the trash or the grace period keeps. After NFS4ERR_STALE it looks the name up. A host that has the file open
-// may be opening it through /proc instead, and then repeats the request.
+// with that access may be opening it through /proc instead, which looks the same.
 func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if inode.LinkCount > 0 || !o.sessions.IsLinuxClient(o.client) {
 		return false
 	}
 	heldAccess := o.opens.GetAccess(o.client, inode.ID)
-	if heldAccess == 0 || o.request.Access&^heldAccess&openstate.ShareWrite == 0 {
-		return heldAccess == 0
-	}
-	key, refusals := staleOpenKey{o.client, inode.ID}, &o.staleOpens
-	if _, isRepeated := refusals.LoadAndDelete(key); isRepeated {
-		return false
-	}
-	refusalTime := time.Now()
-	refusals.Store(key, refusalTime)
-	time.AfterFunc(staleOpenTimeout, func() { refusals.CompareAndDelete(key, refusalTime) })
-	return true
-}
-
-// staleOpenTimeout bounds the time until Linux repeats an open through /proc after NFS4ERR_STALE.
-const staleOpenTimeout = 5 * time.Second
-
-type staleOpenKey struct {
-	client clientstate.Key
-	file   object.FileID
+	return heldAccess == 0 || o.request.Access&^heldAccess&openstate.ShareWrite != 0
 }
 
 // getVerifier returns the verifier to store for an exclusive create. That of Linux holds only

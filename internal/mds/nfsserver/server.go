@@ -61,8 +61,6 @@ type Server struct {
 	groups             usergroups.Resolver
 	// sillyRenames maps the original namespace.Location of a file to its recent *sillyRename.
 	sillyRenames sync.Map
-	// staleOpens maps a staleOpenKey to the time of its refusal.
-	staleOpens sync.Map
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
