@@ -1,0 +1,32 @@
+# Under load, running data servers were taken for offline
+
+**Found by** the independent run of the nightly benchmark with 6,000 clients:
+`bench nightly --clients 6000 --open-files 125000 --data-servers 30 --rate 30000 --duration 30s --grace-period 15s --faults mds-restart --seed 32522`.
+
+**Symptom.** The final check reported "the mirror on dsN is unavailable" for hundreds of files, and sometimes wrong bytes.
+
+**Cause.** In one run of 573aadc on a busy machine, the MDS declared a running server unreachable 35 times.
+
+- 19 times the probe ended in under 1 s, because no TCP handshake had shown the host to be alive. Starved goroutines of the MDS
+  observe a handshake as late as a reply, and a full accept queue drops it. Which of the two applied was not traced.
+- The other 16 used the whole timeout. That is five times as long while a quarter of the servers are late at the same moment, but they were late in turn.
+
+**Fix.** A host whose kernel has acknowledged the probe is not silent, and the MDS reads that from its own kernel. A late server now
+counts for 10 s toward the longer timeout.
+
+**Cost.** For 10 s after many servers were late, a real failure takes up to 5.5 s to detect. A host that loses power between its
+acknowledgment and its reply takes 1.1 s instead of 0.4 s.
+
+**Runs.** Alternately, on an idle machine with 32 cores:
+
+| Commit | Errors | Wrong bytes | Saved writes/s | Longest stall, s |
+|---|---|---|---|---|
+| 573aadc | 1,898; 665; 1,275 | 319,488; 0; 126,976 | 29,984; 29,984; 29,966 | 7.1; 3.7; 3.7 |
+| cffd6e3 | 0; 0; 0 | 0; 0; 0 | 29,988; 29,987; 29,987 | 4.2; 4.1; 3.8 |
+
+**The wrong bytes.** The check counted every byte of a file as wrong if no mirror returned it, which is the case while both of its
+servers count as offline. That fits the runs: 665 errors gave none, and two to three times as many gave some. It is an inference.
+A build of 573aadc that reads such files again ran twice on a busy machine, and had no unread file. The report now has
+`unread_byte_count` beside `wrong_byte_count`, which still includes those bytes.
+
+**Tests.** `TestProbeTimeoutIsLongerAfterServersWereLateInTurn` and `TestHostThatAcknowledgesTheProbeIsNotSilent` fail with their rule removed.
