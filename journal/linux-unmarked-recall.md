@@ -24,7 +24,7 @@ layout's end has interrupted. A host whose last layout has ended with more than 
 
 The first version gave that layout after every recall. The independent attempt to break it found that a buffered call which flushes one page then fails
 with `EAGAIN` (`linux/buffered-write-after-recall-gives-eagain`), which is now left to a visibly interrupted flush. By the source, a recall in the microseconds between the
-two mirrors of a flush's first page can therefore still cause the hang. A real layout in that case would let a host that keeps writing starve the others.
+two mirrors of a flush's first page can therefore still cause the hang, [as it later did](linux-fallback-hang.md). A real layout in that case would let a host that keeps writing starve the others.
 
 A temporary build that recalled in the middle of each flush ran 303 rounds on 6.1 without a hang or a late refusal. With a direct refusal, 304 rounds had
 3 late refusals, but no hang either, so that run does not prove that the extra layout is needed.
