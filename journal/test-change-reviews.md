@@ -199,7 +199,7 @@ average near 100. The simulation passed its default schedules and 20,000 further
 
 ## Changes since 573aadc
 
-Each was reviewed by an independent test that wrote neither the change nor the fix, by reading it.
+Each was read by a reviewer who wrote neither the change nor the fix.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -211,3 +211,4 @@ Each was reviewed by an independent test that wrote neither the change nor the f
 | `writeConcurrently` | A contended file may go through the MDS | **Looser**, as the design requires. Nothing shows that its pattern of a late fallback can match, or that the file returns to direct I/O. |
 | `TestGroupsAfterTheSixteenthGrantAndDenyAccess` | Only for a Linux client | **Narrower.** No test has the opposite answer that other clients now get. |
 | `TestWaitDurableWithoutBatchesWritesNoEntry` | Failed once under load with one more entry, probably that of an exclusion | A retry was judged looser. It now allows one entry for each exclusion, as that review proposed. |
+| `linux/unmarked-flush-undoes-saved-write` | Reports the [hang of a close](linux-fallback-hang.md) as a known issue | As strict for lost and stale data. The exception needs that hang's stack and no pending call. |
