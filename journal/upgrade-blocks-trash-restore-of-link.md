@@ -11,5 +11,5 @@ the directory of the deleted name.
 **Fix.** A new entry stores no cookie. An entry with a cookie and several links therefore has an unknown directory, and is checked by its
 owner only, as in 573aadc. The encoding is unchanged.
 
-**Tests.** `TestEntryOfEarlierReleaseIsNotCheckedAgainstDirectoryOfOtherLink` fails without the fix. The tester's script, which builds
+**Tests.** `TestEntryOfEarlierReleaseIsNotCheckedAgainstDirectoryOfOtherLink` fails without the fix. Its finder's script, which builds
 573aadc from the git history and is therefore not in the repository, failed in 2 of 2 runs before the fix, and passed 1 of 1 with it.
