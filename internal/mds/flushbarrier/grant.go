@@ -68,6 +68,14 @@ func WasStoppedHalfway(report *nfs4.FlexFilesReturn) bool {
 	})
 }
 
+// WasStoppedBeforeFirstWrite reports whether the LAYOUTRETURN after a recall shows a flush that has sent nothing yet, as while it
+// connects to the mirrors. Linux would have answered the recall of an unused layout with NFS4ERR_NOMATCHING_LAYOUT.
+func WasStoppedBeforeFirstWrite(report *nfs4.FlexFilesReturn) bool {
+	return !slices.ContainsFunc(report.IOStatistics, func(mirror nfs4.IOStatistics) bool {
+		return mirror.Update.Write.BytesRequested > 0 || mirror.Update.Read.OperationsRequested > 0
+	})
+}
+
 // WasInterrupted reports whether the ff_iostats4 in the grant's LAYOUTRETURN show an interrupted flush.
 // Linux counts bytes as requested when it sends a WRITE, and as completed once they are stable.
 func (g *Grant) WasInterrupted(report *nfs4.FlexFilesReturn, wasRecalled bool) bool {

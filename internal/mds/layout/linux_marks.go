@@ -122,11 +122,11 @@ func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, 
 	if args.FlexFiles.HasUndeliveredWrites() {
 		m.recordDiscardedPages(entry, client)
 	}
-	if flushbarrier.WasStoppedHalfway(&args.FlexFiles) {
+	wasRecalled := layout.Returned != nil
+	if flushbarrier.WasStoppedHalfway(&args.FlexFiles) || wasRecalled && flushbarrier.WasStoppedBeforeFirstWrite(&args.FlexFiles) {
 		entry.Barrier.RecordInterruption(time.Now(), client)
 		m.scheduleTask(entry, flushbarrier.ContinuationTimeout, func() {}) // There may be no mark to keep the entry in memory.
 	}
-	wasRecalled := layout.Returned != nil
 	switch {
 	case grant.WasInterrupted(&args.FlexFiles, wasRecalled):
 		m.addMark(entry, client, nil)
