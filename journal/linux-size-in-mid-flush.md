@@ -8,7 +8,7 @@
 - **Limit:** two overlapping flushes of one file look like a sparse write. The size then covers the synced one, as Linux's own LAYOUTCOMMIT does.
 - **Cost:** one more call to each mirror when a GETATTR finds growth, and one index lookup for each Linux WRITE. Neither was timed.
 - **Tests:** `TestOnlyTheWriterSeesTheSizeOfAnUnfinishedLinuxFlush`, and the script `linux/reader-of-growing-file-gets-zeros`.
-- **Still open:** the background write-back of a large copy without `sync` sends COMMITs while earlier WRITEs are still queued on the host. A follower read
-  138 of 320 MiB as zeros in one run. No server can tell that from a synced sparse write. `linux/follower-of-large-copy-gets-zeros` is an expected failure.
+- **Left open:** the background write-back of a large copy without `sync` sends COMMITs while earlier WRITEs are still queued on the host. A follower read
+  138 of 320 MiB as zeros in one run. `linux/follower-of-large-copy-gets-zeros` shows that, and has a [later fix](follower-of-large-copy-gets-zeros.md).
   In one of two runs with two guest CPUs, Linux 6.12 panicked on a corrupt slab list in its TCP send path. The cause is unknown. The script now uses one CPU, and four such runs had no panic.
 - **Runs:** `linux/reader-of-growing-file-gets-zeros` passed 3 of 3, on 6.12 and 6.1.

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/coverage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
@@ -57,6 +59,17 @@ type flush struct {
 	// writtenLength is the highest end offset of those unstable writes.
 	writtenLength uint64
 	replyTime     time.Time
+	// content has the holes beyond state.SyncedLength.
+	content coverage.Tracker
+	// calls belongs to the connection of the latest WRITE.
+	calls *callSequence
+	// hasSeveralConnections means that the WRITEs of the current flush came on more than one connection.
+	hasSeveralConnections bool
+}
+
+func (f *flush) raiseSyncedLength(length uint64) {
+	f.state.SyncedLength = max(f.state.SyncedLength, length)
+	f.content.AddRange(0, length)
 }
 
 func (f *flush) isFlushing() bool { return f.requestCount > 0 || f.committedCount < f.unstableCount }
@@ -77,17 +90,20 @@ func (t *flushTable) updateFlush(key flushKey, update func(*flush)) {
 }
 
 // beginWrite returns errWriteFailed if the write must not be stored. endWrite follows in either case.
-func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, getInfo func(object.ID) (objectstore.Info, error)) (err error) {
+func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, calls *callSequence, getInfo func(object.ID) (objectstore.Info, error)) (err error) {
 	policy, isLinuxWriter := object.ParseFlushUser(request.Credential.UID)
 	if !isLinuxWriter {
 		return nil
 	}
 	key := flushKey{handle.Object, handle.Epoch}
 	info, err := getInfo(handle.Object)
+	calls.startAt(request.XID)
 	t.updateFlush(key, func(f *flush) {
 		if !f.isFlushing() || f.state.WriteCount == 0 {
-			f.state.SyncedLength = max(f.state.SyncedLength, info.Status.Length)
+			f.raiseSyncedLength(info.Status.Length)
 		}
+		f.hasSeveralConnections = f.isFlushing() && (f.hasSeveralConnections || f.calls != calls)
+		f.calls = calls
 		f.policy = max(f.policy, policy)
 		f.requestCount++
 		if isRetransmission := t.countedWrites.storeValue(flushWrite{key, request.XID}, struct{}{}); !isRetransmission {
@@ -100,9 +116,23 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, 
 	return err
 }
 
+// recordExtents follows a Linux host's write that has been stored.
+func (t *flushTable) recordExtents(handle filehandle.Handle, extents []nfs3.Extent) {
+	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+		for _, extent := range extents {
+			f.content.AddRange(extent.Offset, extent.Offset+uint64(len(extent.Data)))
+		}
+	})
+}
+
+func isLinuxWriter(request *rpc.Request) bool {
+	_, isLinux := object.ParseFlushUser(request.Credential.UID)
+	return isLinux
+}
+
 // endWrite records the result err of a write that ends at endOffset, and returns the result for the client.
 func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, endOffset uint64, isUnstable bool, err error) error {
-	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); !isLinuxWriter {
+	if !isLinuxWriter(request) {
 		return err
 	}
 	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
@@ -116,7 +146,7 @@ func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, en
 			f.unstableCount++
 			f.writtenLength = max(f.writtenLength, endOffset)
 		} else if err == nil {
-			f.state.SyncedLength = max(f.state.SyncedLength, endOffset)
+			f.raiseSyncedLength(endOffset)
 		}
 		f.endRequest(err)
 	})
@@ -124,8 +154,8 @@ func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, en
 }
 
 // trackCommit calls commit, which covers the writes that have ended before it, and returns its result.
-func (t *flushTable) trackCommit(request *rpc.Request, handle filehandle.Handle, commit func() error) error {
-	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); !isLinuxWriter {
+func (t *flushTable) trackCommit(ctx context.Context, request *rpc.Request, handle filehandle.Handle, commit func() error) error {
+	if !isLinuxWriter(request) {
 		return commit()
 	}
 	key := flushKey{handle.Object, handle.Epoch}
@@ -136,10 +166,13 @@ func (t *flushTable) trackCommit(request *rpc.Request, handle filehandle.Handle,
 		coveredLength = f.writtenLength
 	})
 	err := commit()
+	if err == nil {
+		err = t.awaitQueuedWrites(ctx, key, coveredLength)
+	}
 	t.updateFlush(key, func(f *flush) {
 		if err == nil {
 			f.committedCount = max(f.committedCount, coveredCount)
-			f.state.SyncedLength = max(f.state.SyncedLength, coveredLength)
+			f.raiseSyncedLength(coveredLength)
 		}
 		f.endRequest(err)
 	})

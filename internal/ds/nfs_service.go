@@ -35,6 +35,7 @@ type nfsConnection struct {
 	*server
 	transport net.Conn
 	serial    uint64
+	calls     *callSequence
 }
 
 func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, permit *connlimit.Permit, serial uint64) {
@@ -43,7 +44,7 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 	}
 	transport = eventloop.Adopt(transport)
 	permit.ReplaceConnection(transport)
-	connection := &nfsConnection{server: s, transport: transport, serial: serial}
+	connection := &nfsConnection{server: s, transport: transport, serial: serial, calls: new(callSequence)}
 	err := rpc.NewConn(transport, rpc.Config{
 		Programs: []rpc.Program{{
 			Number: nfs3.Program, Version: nfs3.Version, Handler: connection.dispatchCall, InlineHandler: connection.tryWriteInline,
@@ -57,6 +58,9 @@ func (s *server) serveNFSConnection(ctx context.Context, transport net.Conn, per
 }
 
 func (c *nfsConnection) dispatchCall(ctx context.Context, request *rpc.Request) {
+	if request.Procedure != nfs3.ProcedureWrite {
+		c.calls.recordCall(request.XID)
+	}
 	switch request.Procedure {
 	case nfs3.ProcedureRead:
 		c.serveRead(request)
@@ -149,13 +153,9 @@ func (c *nfsConnection) serveWriteVector(ctx context.Context, request *rpc.Reque
 func (c *nfsConnection) writeAndReply(ctx context.Context, request *rpc.Request, encodedHandle nfs3.FileHandle, extents []nfs3.Extent, stability nfs3.Stability) {
 	handle, err := c.verifyHandle(request, encodedHandle, filehandle.AccessRead)
 	if err == nil {
-		if err = c.flushes.beginWrite(request, handle, c.store.GetInfo); err == nil {
-			err = c.writeObject(ctx, request, handle, extents, stability)
-		}
-		if err == nil && stability != nfs3.Unstable {
-			err = c.awaitWitnesses(ctx, request)
-		}
-		err = c.flushes.endWrite(request, handle, getEndOffset(extents), stability == nfs3.Unstable, err)
+		err = c.trackWrite(ctx, request, handle, extents, stability)
+	} else {
+		c.calls.recordCall(request.XID)
 	}
 	if errors.Is(err, errConnectionAbandoned) {
 		request.Drop()
@@ -167,6 +167,28 @@ func (c *nfsConnection) writeAndReply(ctx context.Context, request *rpc.Request,
 		}
 	}
 	c.sendWriteReply(request, nfs3.CountBytes(extents), stability, err)
+}
+
+// trackWrite is writeObject with the records and the waits of a Linux host's flush.
+func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, handle filehandle.Handle, extents []nfs3.Extent, stability nfs3.Stability) error {
+	if !isLinuxWriter(request) {
+		return c.writeObject(ctx, request, handle, extents, stability)
+	}
+	endOffset := getEndOffset(extents)
+	err := c.flushes.beginWrite(request, handle, c.calls, c.store.GetInfo)
+	if err == nil {
+		err = c.writeObject(ctx, request, handle, extents, stability)
+	}
+	if err == nil {
+		c.flushes.recordExtents(handle, extents)
+	}
+	c.calls.recordCall(request.XID)
+	if err == nil && stability != nfs3.Unstable {
+		if err = c.awaitWitnesses(ctx, request); err == nil {
+			err = c.flushes.awaitQueuedWrites(ctx, flushKey{handle.Object, handle.Epoch}, endOffset)
+		}
+	}
+	return c.flushes.endWrite(request, handle, endOffset, stability == nfs3.Unstable, err)
 }
 
 func getEndOffset(extents []nfs3.Extent) (endOffset uint64) {
@@ -218,7 +240,10 @@ func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, h
 }
 
 func (c *nfsConnection) newWriteCall(request *rpc.Request, handle filehandle.Handle) writeCall {
-	return writeCall{transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args, object: handle.Object}
+	return writeCall{
+		transport: c.transport, connectionSerial: c.serial, xid: request.XID, arguments: request.Args,
+		object: handle.Object, isFromLinux: isLinuxWriter(request),
+	}
 }
 
 func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
@@ -229,7 +254,7 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 	}
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
-		err = c.flushes.trackCommit(request, handle, func() error {
+		err = c.flushes.trackCommit(ctx, request, handle, func() error {
 			if err := c.commitObject(getAccount(request), handle); err != nil {
 				return err
 			}

@@ -98,7 +98,7 @@ func (s controlService) AssignWitnesses(_ context.Context, assignment control.Wi
 
 // awaitWitnesses must precede a reply that tells a client that its writes are durable. Only Linux hosts wait.
 func (s *server) awaitWitnesses(ctx context.Context, request *rpc.Request) error {
-	if _, isLinuxWriter := object.ParseFlushUser(request.Credential.UID); isLinuxWriter && s.sequenceReporter.AwaitRecord(ctx) != nil {
+	if isLinuxWriter(request) && s.sequenceReporter.AwaitRecord(ctx) != nil {
 		return errConnectionAbandoned
 	}
 	return nil

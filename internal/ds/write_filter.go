@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 
@@ -20,6 +21,10 @@ const (
 	// rememberedObjectCount is the least number of recently written objects whose newest connection is known.
 	rememberedObjectCount = 16384
 	objectLockCount       = 1024
+	// rememberedConnectionCount is the least number of recent connections of Linux hosts whose predecessors are recognized.
+	rememberedConnectionCount = 16384
+	// callBlockSize is the highest number of calls that Linux has in progress on one connection.
+	callBlockSize = 1 << 16
 )
 
 var errConnectionAbandoned = errors.New("client has closed the connection")
@@ -32,6 +37,8 @@ var errConnectionAbandoned = errors.New("client has closed the connection")
 //  2. A WRITE is dropped if its connection has ended.
 //  3. A WRITE is dropped if a newer connection has written the object and the
 //     kernel knows that the client closed the WRITE's connection.
+//  4. A WRITE of a Linux host is dropped, and its connection closed, if a newer
+//     connection of that host has continued its call numbers. Only Linux retransmits.
 //
 // A lock for each object makes these checks atomic with the write.
 type writeFilter struct {
@@ -39,13 +46,19 @@ type writeFilter struct {
 	objectLocks          [objectLockCount]sync.Mutex
 	appliedWrites        *recentMap[writeFingerprint, struct{}]
 	newestSerialByObject *recentMap[object.ID, uint64]
+	// linuxSerials is the set of connections that have carried a WRITE of a Linux host.
+	linuxSerials *recentMap[uint64, struct{}]
+	// successorSerialByBlock has the blocks around the first such WRITE of each connection.
+	successorSerialByBlock *recentMap[callBlock, uint64]
 }
 
 func newWriteFilter() *writeFilter {
 	return &writeFilter{
-		seed:                 maphash.MakeSeed(),
-		appliedWrites:        newRecentMap[writeFingerprint, struct{}](rememberedWriteCount),
-		newestSerialByObject: newRecentMap[object.ID, uint64](rememberedObjectCount),
+		seed:                   maphash.MakeSeed(),
+		appliedWrites:          newRecentMap[writeFingerprint, struct{}](rememberedWriteCount),
+		newestSerialByObject:   newRecentMap[object.ID, uint64](rememberedObjectCount),
+		linuxSerials:           newRecentMap[uint64, struct{}](rememberedConnectionCount),
+		successorSerialByBlock: newRecentMap[callBlock, uint64](3 * rememberedConnectionCount),
 	}
 }
 
@@ -64,8 +77,33 @@ type writeCall struct {
 	xid              uint32
 	// arguments is the encoded filehandle, offset and data. XIDs alone do not
 	// identify a call, because each connection of a client has its own sequence.
-	arguments []byte
-	object    object.ID
+	arguments   []byte
+	object      object.ID
+	isFromLinux bool
+}
+
+// callBlock identifies callBlockSize consecutive call numbers of one host.
+type callBlock struct {
+	host  netip.Addr
+	index uint16
+}
+
+// isSuperseded applies rule 4 to call. Linux keeps its call numbers when it reconnects.
+func (f *writeFilter) isSuperseded(call writeCall) bool {
+	peer, isTCP := call.transport.RemoteAddr().(*net.TCPAddr)
+	if !isTCP {
+		return false
+	}
+	block := callBlock{peer.AddrPort().Addr(), uint16(getCallNumber(call.xid) / callBlockSize)}
+	if successorSerial, _ := f.successorSerialByBlock.loadValue(block); successorSerial > call.connectionSerial {
+		return true
+	}
+	if isKnown := f.linuxSerials.storeValue(call.connectionSerial, struct{}{}); !isKnown {
+		for _, index := range []uint16{block.index - 1, block.index, block.index + 1} {
+			f.successorSerialByBlock.storeValue(callBlock{block.host, index}, call.connectionSerial)
+		}
+	}
+	return false
 }
 
 // filterWrite calls write unless call is a duplicate or abandoned. ctx ends with the connection.
@@ -98,6 +136,10 @@ func (f *writeFilter) getLock(id object.ID) *sync.Mutex {
 
 // applyRules requires the lock of the object.
 func (f *writeFilter) applyRules(ctx context.Context, call writeCall, key writeFingerprint, write func() error) (isDuplicate bool, err error) {
+	if call.isFromLinux && f.isSuperseded(call) {
+		_ = call.transport.Close() // A host that still uses the connection must reconnect and retransmit.
+		return false, errConnectionAbandoned
+	}
 	if _, isDuplicate := f.appliedWrites.loadValue(key); isDuplicate {
 		return true, nil
 	}

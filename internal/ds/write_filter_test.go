@@ -97,3 +97,23 @@ func TestRecentMapRetainsItsCapacityAndNoMoreThanTwice(t *testing.T) {
 		require.False(t, found)
 	}
 }
+
+func TestVeryLateWriteFromAReplacedLinuxConnectionIsDropped(t *testing.T) {
+	listener := listenOnLoopback(t)
+	defer listener.Close()
+	transport, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer transport.Close()
+
+	filter := newWriteFilter()
+	sendWrite := func(serial uint64, number uint32) error {
+		call := writeCall{transport: transport, connectionSerial: serial, xid: getCallNumber(number), object: testObject, isFromLinux: true}
+		_, err := filter.filterWrite(t.Context(), call, func() error { return nil })
+		return err
+	}
+	for number := range uint32(3 * rememberedWriteCount) {
+		require.NoError(t, sendWrite(3, number))
+	}
+	require.NoError(t, sendWrite(2, 1<<30), "another connection of the host has its own call numbers")
+	require.ErrorIs(t, sendWrite(1, 0), errConnectionAbandoned)
+}

@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -79,4 +82,58 @@ func TestLinuxLayoutOutlivesTheReturnOfASecondMount(t *testing.T) {
 	require.NoError(t, err)
 	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
 	writer.SaveData(flushBytes, generateData(2, flushBytes))
+}
+
+// startFlushWithHole leaves byte 1 of 3 unwritten.
+func startFlushWithHole(t *testing.T) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
+	t.Parallel()
+	c = harness.Start(t, clustertest.Options{})
+	writer, other = c.NewScriptedLinuxClient("writer").OpenFile("output"), c.NewScriptedClient("other").OpenFile("output")
+	for _, offset := range []uint64{2, 0} {
+		require.NoError(t, writer.TryWriteThroughMDS(offset, []byte("x")))
+	}
+	return c, writer, other
+}
+
+func TestGrantWaitsForTheHolesOfALinuxFlush(t *testing.T) {
+	_, writer, other := startFlushWithHole(t)
+	require.ErrorIs(t, other.TryGetLayout(), nfs4.ErrLayoutTryLater)
+	requireSize(t, 1, other)
+	require.NoError(t, writer.TryWriteThroughMDS(1, []byte("x")))
+	other.GetLayout()
+	requireSize(t, 3, other)
+}
+
+func TestFlushOfASecondLinuxHostRevealsNoHole(t *testing.T) {
+	c, _, other := startFlushWithHole(t)
+	second := c.NewScriptedLinuxClient("second").OpenFile("output")
+	require.NoError(t, second.TryWriteThroughMDS(0, []byte("y")))
+	second.CommitThroughMDS()
+	requireSize(t, 1, other)
+}
+
+func TestListingOmitsTheHolesOfALinuxFlush(t *testing.T) {
+	c, _, _ := startFlushWithHole(t)
+	var sizes []uint64
+	for entry, err := range c.NewClient(client.Options{}).ReadDir(t.Context(), "/") {
+		require.NoError(t, err)
+		sizes = append(sizes, entry.Attributes.Size)
+	}
+	require.Equal(t, []uint64{1}, sizes)
+}
+
+func TestRestartRevealsNoHoleOfALinuxFlush(t *testing.T) {
+	c, _, _ := startFlushWithHole(t)
+	c.RestartMDS()
+	requireSize(t, 1, c.NewScriptedClient("reader").OpenFile("output"))
+}
+
+func TestLinuxLayoutCommitOmitsWhatOneMirrorHasNotSynced(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	c.CommitAsLinux(writer.Mirrors[0])
+	require.NoError(t, writer.TryCommitLayout(t.Context(), flushBytes))
+	harness.WaitUntil(t, "no error report is expected", func() bool { return other.TryGetSize() == nil })
+	requireSize(t, 0, other)
+	finishLinuxFlush(c, writer)
+	requireSize(t, flushBytes, other)
 }

@@ -33,8 +33,10 @@ type Entry struct {
 	// ChangeCount is the number of queued requests to write or truncate; package layout maintains it.
 	ChangeCount    int
 	ChangeCoverage ChangeCoverage
-	// HiddenTail is maintained by package layout.
-	HiddenTail flushbarrier.HiddenTail
+	// Package layout maintains these for the writes through the metadata server.
+	HiddenTail            flushbarrier.HiddenTail
+	IsTailExpiryScheduled bool
+	PendingWrites         []PendingWrite
 	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
 	ContentionTime time.Time
 	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.
@@ -53,6 +55,9 @@ type Entry struct {
 	stored    indexState
 	isDeleted bool
 }
+
+// PendingWrite is the range of a write through the metadata server that has no result yet.
+type PendingWrite struct{ Offset, EndOffset uint64 }
 
 // Layout is the layout state of one client for one file (RFC 8881 section 12.5.3).
 type Layout struct {

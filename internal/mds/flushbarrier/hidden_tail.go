@@ -1,45 +1,132 @@
 package flushbarrier
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/coverage"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// HiddenTail is the end of a file that a Linux host is flushing through the metadata server. The WRITEs of a flush arrive
-// in any order, so until its COMMIT other clients get a size without the temporary holes. Its zero value hides nothing.
+// queuedWriteTimeout exceeds the time between two WRITEs that a host has queued for the metadata server.
+const queuedWriteTimeout = 2 * time.Second
+
+// HiddenTail is the end of a file that Linux hosts are flushing through the metadata server. The WRITEs of a flush
+// arrive in any order, so other clients get the size up to the first hole. Its zero value hides nothing.
+//
+// Invariant: no synced write is hidden. A reply that makes a write beyond a hole synced follows a HoleWait.
 type HiddenTail struct {
-	writer clientstate.Key
-	offset uint64
-	// expiryTime ends the hiding if the COMMIT never comes.
+	content coverage.Tracker
+	// flushes has an entry for each host with an unstable WRITE since its last COMMIT.
+	flushes []tailFlush
+	// retryDeadline is the time by which Linux repeats the latest WRITE that was told to retry.
+	retryDeadline time.Time
+	// expiryTime ends the hiding if no COMMIT comes.
 	expiryTime time.Time
 }
 
+type tailFlush struct {
+	writer    clientstate.Key
+	endOffset uint64
+}
+
+// IsActive reports whether a flush awaits its COMMIT.
+func (t *HiddenTail) IsActive() bool { return len(t.flushes) > 0 }
+
+// HasHoles reports whether a part of the file is hidden.
+func (t *HiddenTail) HasHoles() bool { return t.content.GetContiguousLength() < t.content.GetLength() }
+
+// GetExpiryTime returns the time from which the missing WRITEs count as lost.
+func (t *HiddenTail) GetExpiryTime() time.Time { return t.expiryTime }
+
 // RecordWrite precedes the update of size for a WRITE of client from offset to endOffset.
 func (t *HiddenTail) RecordWrite(now time.Time, client clientstate.Key, size, offset, endOffset uint64, isUnstable bool) {
-	if t.writer != client || !now.Before(t.expiryTime) {
-		*t = HiddenTail{offset: size}
+	if !t.IsActive() {
+		if !isUnstable {
+			return
+		}
+		t.content.AddRange(0, size)
 	}
-	if !isUnstable || offset <= t.offset {
-		t.offset = max(t.offset, endOffset)
-	}
-	if t.offset < max(size, endOffset) {
-		t.writer = client
+	t.content.AddRange(offset, endOffset)
+	if isUnstable {
+		flush := tailFlush{client, max(endOffset, t.GetFlushEnd(client))}
+		t.flushes = append(slices.DeleteFunc(t.flushes, func(old tailFlush) bool { return old.writer == client }), flush)
 		t.expiryTime = now.Add(writeBackTimeout)
-	} else {
-		*t = HiddenTail{}
 	}
 }
 
-// IsWrittenBy reports whether there is a tail, and client has written it.
-func (t *HiddenTail) IsWrittenBy(client clientstate.Key) bool {
-	return t.writer != 0 && t.writer == client
+// RecordDelayedWrite records that a WRITE was told to retry.
+func (t *HiddenTail) RecordDelayedWrite(now time.Time) { t.retryDeadline = now.Add(retryTimeout) }
+
+// GetFlushEnd returns the highest end offset of the WRITEs of client that await a COMMIT, or 0.
+func (t *HiddenTail) GetFlushEnd(client clientstate.Key) uint64 {
+	for _, flush := range t.flushes {
+		if flush.writer == client {
+			return flush.endOffset
+		}
+	}
+	return 0
+}
+
+// RevealPrefix records that the holes below endOffset are those of a sparse file.
+func (t *HiddenTail) RevealPrefix(endOffset uint64) { t.content.AddRange(0, endOffset) }
+
+// RecordCommit follows the HoleWait of a COMMIT that covers the WRITEs of client up to endOffset.
+func (t *HiddenTail) RecordCommit(client clientstate.Key, endOffset uint64) {
+	t.flushes = slices.DeleteFunc(t.flushes, func(flush tailFlush) bool { return flush == tailFlush{client, endOffset} })
+	if !t.IsActive() {
+		t.content = coverage.Tracker{}
+	}
 }
 
 // LimitSize returns the part of size that client may learn.
-func (t *HiddenTail) LimitSize(now time.Time, client clientstate.Key, size uint64) uint64 {
-	if t.writer == client || !now.Before(t.expiryTime) {
+func (t *HiddenTail) LimitSize(client clientstate.Key, size uint64) uint64 {
+	if !t.HasHoles() {
 		return size
 	}
-	return min(size, t.offset)
+	return min(size, max(t.content.GetContiguousLength(), t.GetFlushEnd(client)))
 }
+
+// HoleWait waits for the WRITEs that hosts have queued for the holes below EndOffset.
+type HoleWait struct {
+	EndOffset    uint64
+	missingBytes uint64
+	deadline     time.Time
+}
+
+// HasHoles reports whether holes remained at the latest call of IsOver.
+func (w *HoleWait) HasHoles() bool { return w.missingBytes > 0 }
+
+// IsOver reports whether the holes in tail are filled, or no WRITE is expected for them.
+// hasPendingWrite means that a WRITE below EndOffset has arrived, and has no result yet.
+func (w *HoleWait) IsOver(now time.Time, tail *HiddenTail, hasPendingWrite bool) bool {
+	if missingBytes := tail.content.CountMissing(w.EndOffset); missingBytes != w.missingBytes || hasPendingWrite {
+		w.missingBytes, w.deadline = missingBytes, now.Add(queuedWriteTimeout)
+	}
+	return !w.HasHoles() || now.After(w.deadline) && now.After(tail.retryDeadline)
+}
+
+// HasHoleIn reports whether a byte from offset up to endOffset is in a hole.
+func (t *HiddenTail) HasHoleIn(offset, endOffset uint64) bool {
+	return t.content.CountMissing(endOffset) > t.content.CountMissing(offset)
+}
+
+// CodeXDR implements xdr.Value. A decoded tail has a single hole, which ends before its last byte, and needs RenewExpiry.
+func (t *HiddenTail) CodeXDR(c *xdr.Codec) {
+	visibleLength, length := t.content.GetContiguousLength(), t.content.GetLength()
+	xdr.Uint64(c, &visibleLength)
+	xdr.Uint64(c, &length)
+	xdr.SliceFunc(c, &t.flushes, math.MaxInt32, func(c *xdr.Codec, flush *tailFlush) {
+		xdr.Uint64(c, &flush.writer)
+		xdr.Uint64(c, &flush.endOffset)
+	})
+	if c.IsDecoding() {
+		t.content.AddRange(0, visibleLength)
+		t.content.AddRange(length-1, length)
+	}
+}
+
+// RenewExpiry gives the writers time to continue their flushes after a restart.
+func (t *HiddenTail) RenewExpiry(now time.Time) { t.expiryTime = now.Add(writeBackTimeout) }

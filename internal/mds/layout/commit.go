@@ -36,7 +36,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	defer m.Files.Unlock(entry)
-	writeTime := m.queryWriteTime(entry, client)
+	end, writeTime := m.queryCommittedWrites(entry, client, end)
 	if !layoutstate.AcceptsCommit(entry.File, client, layoutID) {
 		if args.Reclaim {
 			return nil, nfs4.ErrReclaimBad

@@ -97,12 +97,20 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 	if len(data) == 0 {
 		return nil
 	}
+	endOffset := offset + uint64(len(data))
 	for deadline := time.Now().Add(holdTimeout); ; {
 		err := m.UpdateFile(file, func(entry *filestate.Entry) error {
+			defer trackPendingWrite(entry, filestate.PendingWrite{Offset: offset, EndOffset: endOffset})()
 			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
 			m.recordWriteResult(entry, client, err)
+			if isUnstable && errors.Is(err, recovery.ErrMustWait) {
+				entry.HiddenTail.RecordDelayedWrite(time.Now())
+			}
 			return err
 		})
+		if err == nil && !isUnstable {
+			return m.UpdateFile(file, func(entry *filestate.Entry) error { return m.awaitQueuedWrites(entry, endOffset) })
+		}
 		if !errors.Is(err, recovery.ErrMustWait) || errors.Is(err, errTooManyWaiters) || time.Now().After(deadline) || ctx.Err() != nil {
 			return toStatus(err, nfs4.ErrDelay)
 		}
@@ -137,9 +145,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err
 	}
-	if inode, err := m.Namespace.GetInode(file.ID); err == nil {
-		entry.HiddenTail.RecordWrite(time.Now(), client, inode.Size, offset, offset+uint64(len(data)), isUnstable)
-	}
+	m.recordTailWrite(entry, client, offset, offset+uint64(len(data)), isUnstable)
 	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
 	return err
 }

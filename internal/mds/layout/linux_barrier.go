@@ -89,7 +89,7 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 	}
 	err := m.queueChange(ctx, entry, client, waiter, attempt)
 	if err == nil && waiter != recovery.ServerWriter {
-		entry.HiddenTail = flushbarrier.HiddenTail{} // It would hide this change too.
+		m.updateTail(entry, func() { entry.HiddenTail = flushbarrier.HiddenTail{} }) // It does not follow this change of the size.
 	}
 	if err != nil && isWrite {
 		entry.Barrier.PostponeMark(time.Now(), client)
@@ -125,8 +125,10 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 		}
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
 	}
+	// A grant or a change of the attributes reveals the whole size.
+	isBehindHoles := func() bool { return waiter != recovery.ServerWriter && entry.HiddenTail.HasHoles() }
 	isBlocked := func() bool {
-		return barrier.IsBlockingChanges(client, entry.File.Intent.Client) && !isContinuing() || isBehindOwnMark()
+		return barrier.IsBlockingChanges(client, entry.File.Intent.Client) && !isContinuing() || isBehindOwnMark() || isBehindHoles()
 	}
 	if err := m.awaitMarks(ctx, entry, client, isBlocked); err != nil {
 		return err

@@ -70,18 +70,21 @@ func (m *Manager) queryFlush(entry *filestate.Entry, grant *flushbarrier.Grant) 
 	return m.queryFlushWithTimeout(entry, grant, holdTimeout)
 }
 
-// queryWriteTime returns the time of the last write under the grant of client in Unix nanoseconds, or zero if
-// it is unknown. A commit of Linux states none, and can follow much later. It unlocks entry meanwhile.
-func (m *Manager) queryWriteTime(entry *filestate.Entry, client clientstate.Key) int64 {
+// queryCommittedWrites completes a layout commit of client up to end. It unlocks entry meanwhile.
+//
+// Linux commits a range once one mirror has synced it, so syncedEnd omits what another mirror is still receiving.
+// writeTime is the time of the last write in Unix nanoseconds, or zero if it is unknown. A commit of Linux
+// states none, and can follow much later.
+func (m *Manager) queryCommittedWrites(entry *filestate.Entry, client clientstate.Key, end uint64) (syncedEnd uint64, writeTime int64) {
 	grant := findLinuxGrant(entry, client)
 	if grant == nil {
-		return 0
+		return end, 0
 	}
-	idleDuration, isKnown := m.queryFlushWithTimeout(entry, grant, writeTimeTimeout).GetIdleDuration()
-	if !isKnown {
-		return 0
+	mirrors := m.queryFlushWithTimeout(entry, grant, writeTimeTimeout)
+	if idleDuration, isKnown := mirrors.GetIdleDuration(); isKnown {
+		writeTime = m.Namespace.Now() - int64(idleDuration)
 	}
-	return m.Namespace.Now() - int64(idleDuration)
+	return mirrors.LimitToSyncedLength(end), writeTime
 }
 
 func (m *Manager) queryFlushWithTimeout(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration) flushbarrier.Mirrors {

@@ -126,6 +126,9 @@ func (m *Manager) LoadFiles() error {
 	if err := m.loadFlushRecords(); err != nil {
 		return err
 	}
+	if err := m.loadHiddenTails(); err != nil {
+		return err
+	}
 	m.Namespace.SetRestoringReservations(true)
 	go m.loadIntents(intents)
 	go m.runQuotaRecalls()

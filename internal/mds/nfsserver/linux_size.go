@@ -47,3 +47,12 @@ func (c *compound) refreshEntries(entries []namespace.EntryWithInode) {
 	}
 	_ = refreshes.Wait() // No call returns an error.
 }
+
+// limitEntrySizes applies Layouts.LimitSize to a listing.
+func (c *compound) limitEntrySizes(entries []namespace.EntryWithInode) {
+	for index := range entries {
+		if inode := &entries[index].Inode; inode.Type == namespace.TypeRegular {
+			inode.Size = c.layouts.LimitSize(c.client, inode.ID, inode.Size)
+		}
+	}
+}

@@ -42,6 +42,7 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 	}
 	if encoded.Attributes.Mask.Has(nfs4.AttrSize) {
 		c.refreshEntries(entries)
+		c.limitEntrySizes(entries)
 	}
 	if maxCount < nfs4.EmptyDirectoryPageSize {
 		return nil, overflowStatus

@@ -32,6 +32,7 @@ const (
 	PrefixSizeLimit         Prefix = 'Q' // file: index of the files that have a quota reservation but no intent
 	PrefixInterruptedFlush  Prefix = 'F' // file, client: a Linux host must repeat a flush
 	PrefixLostFlush         Prefix = 'G' // file: a Linux host could not repeat a flush
+	PrefixHiddenTail        Prefix = 'H' // file: a Linux host's flush through the metadata server has left holes
 )
 
 // The records of NFS clients, whose packages define their keys.

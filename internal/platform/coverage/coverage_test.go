@@ -1,0 +1,28 @@
+package coverage
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTrackerMatchesPerOffsetModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 500 {
+		var tracker Tracker
+		model := make([]byte, 64)
+		for range 20 {
+			start := random.Uint64N(48)
+			end := start + random.Uint64N(12)
+			tracker.AddRange(start, end)
+			copy(model[start:end], bytes.Repeat([]byte{1}, 12))
+			sequence := bytes.TrimRight(model, "\x00")
+			limit := random.IntN(len(model))
+			require.EqualValues(t, len(sequence), tracker.GetLength())
+			require.EqualValues(t, bytes.IndexByte(model, 0), tracker.GetContiguousLength())
+			require.EqualValues(t, bytes.Count(sequence[:min(limit, len(sequence))], []byte{0}), tracker.CountMissing(uint64(limit)))
+		}
+	}
+}
