@@ -7,7 +7,10 @@ applies to the wrapped sum.
 
 **Cause.** The usage has 64 bits. It is exact again once the files are removed.
 
-**Open.** Refusing truncates beyond 8 EiB would pass the script, but not cover writes at large offsets or a tree that gets
-its quota later. An exact fix needs a wider stored counter, and was not attempted.
+**Fix.** The sum has 128 bits, in memory and in the quota's record (namespace format 6). Reports and checks saturate at 16 EiB.
+Refusing truncates beyond 8 EiB would not have covered writes at large offsets, or a tree that gets its quota later.
 
-**Tests.** `access/quota-usage-wraps` is an expected failure. It failed in 1 of 1 runs, and its control passed.
+**Cost.** A mutex in place of an atomic addition for each growth of a file in a quota.
+
+**Tests.** `access/quota-usage-wraps` failed in 1 of 1 runs before the fix, and passed 1 of 1 with it.
+`TestQuotaUsageBeyond64BitsDoesNotWrap` adds a restart.

@@ -9,8 +9,8 @@ shorter one and a `mkdir` of the same name with mode 755, a restore made the rem
 
 **Fix.** It takes the latest expiry. The `rmdir` of a directory outside any retention now reads all entries below its path.
 
-**Still open.** A directory that has or inherits a retention expires by that one, even if a subdirectory had a longer one. The same scan
-at every `rmdir` would read each entry once for every ancestor, so it was not added. `access/trash-directory-expires-before-its-files`
-is the expected failure. It failed in 1 of 1 runs, and its control passed.
+**Second fix.** A directory that has or inherits a retention still expires by that one. The same scan at every `rmdir` would read each
+entry once for every ancestor. Each entry [records its ancestors](trash-restore-exposes-file-of-renamed-parent.md) instead.
+`access/trash-directory-expires-before-its-files` failed in 1 of 1 runs before that, and passed 3 of 3 with it.
 
 **Tests.** `access/trash-ancestor-expires-before-its-files` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.

@@ -7,7 +7,14 @@ takes the first name. `trash restore` puts the file there, where everyone can re
 
 **Cause.** `checkMovedAncestors` leaves a deleted directory to the check of its own entry, but that entry has the new path.
 
-**Not fixed.** No fix was attempted. Refusing every deleted parent would refuse each restore of a tree, whose directories get new IDs. The
-check needs an index of entries by directory ID, or the ancestors' modes in each entry. Storing either changes the format.
+**Fix.** Each entry stores the ID, owner, group and mode of every directory above it. A restore compares each directory that has
+another ID with that record, so the check no longer depends on any other entry. `--to` creates directories from the same record. A
+missing sticky bit now counts as an additional right. Entries of earlier releases have no record, and keep the former check.
 
-**Tests.** `access/trash-restore-exposes-file-of-renamed-parent` is the expected failure, and failed in 2 of 2 runs.
+**Rejected.** Refusing every deleted parent would refuse each restore of a tree, whose directories get new IDs.
+
+**Cost.** 20 bytes for each ancestor of an entry, in namespace format 6. If a directory's mode was widened between the file's deletion and its
+own, the restore refuses the file until `chmod` or `--to`.
+
+**Tests.** `access/trash-restore-exposes-file-of-renamed-parent` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+`TestRestoreChecksAncestorsThatHaveLeftTheTrash` has the rule.

@@ -16,17 +16,18 @@ no change of a stored format.
 existing directory would refuse the most common restore. Ending a series at every write would split an `rm -r` of a running
 job's tree. Without the order of creation, `echo >a; echo >b; rm a` looks exactly like a commit.
 
-**Limit.** The signs are evidence, not proof. A journal with an unrelated name returns if it had not just been written and
-its database was written again later, or if its whole tree was deleted within 3 s. A wrongly held file is always listed.
+**Limit.** The signs are evidence, not proof. A journal with an unrelated name returns if its database was deleted within 3 s of the
+commit and not written in between. No rule can tell that from an `rm -r` during the transaction, after which the journal must return:
+the server receives the same requests. A wrongly held file is always listed.
 
 **Cost.** One listing of each directory that receives files, which is held in memory.
 
 **Tests.** `user/trash-restore-rolls-back-sqlite` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
 `TestWorkingFilesStayInTheTrash` has a case for each sign, and three that show none.
 
-`user/trash-restores-unrelated-journal` shows that limit as an expected failure. Closing it needs the time of every write, or the
-identity of the deleting process. Holding back every file that has an older, later written neighbor would refuse each restore
-beside a log.
+The first version let an idle journal return if its database was written again later, so that outputs beside a growing log would return
+too. The two cases send the same requests, so both are now held back and listed. That costs a second command for such outputs.
+`user/trash-restores-unrelated-journal` failed before that change, and passed 3 of 3 runs with it.
 
 The independent test of this fix paused the data servers for 4 s in a commit, which put the journal's removal outside the window of
 3 s. A file that is named after another now has a window of 10 minutes: `access/trash-restore-undoes-slow-commit`.

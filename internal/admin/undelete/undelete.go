@@ -47,7 +47,7 @@ type Summary struct {
 	EmptyWorkingFileCount int `json:"empty_working_file_count"`
 }
 
-// restorer is the state of one Restore. Its memory grows with the directories, but not with the deleted files.
+// restorer is the state of one Restore. Its memory grows with the directories and with the files that were written during the selected deletions.
 type restorer struct {
 	Options
 	trash     admin.Trash
@@ -80,10 +80,14 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 	if err := r.selectDeletions(ctx); err != nil {
 		return Summary{}, err
 	}
-	r.detector = workingFileDetector{trash: trash, pauseStarts: r.selection.pauseStarts, directoryByPath: map[string]existingDirectory{}}
+	r.detector = workingFileDetector{
+		trash: trash, pauseStarts: r.selection.pauseStarts, startTime: r.selection.start,
+		recentFilesByDirectory: map[string][]writtenFile{}, directoryByPath: map[string]existingDirectory{},
+	}
 	if r.summary.EarlierCount, err = r.visitSelected(ctx, r.recordEntry); err != nil {
 		return Summary{}, err
 	}
+	r.detector.sortRecentFiles()
 	if r.Target == r.Path && len(r.firstChildByPath) > 0 {
 		if err := r.restoreAncestor(ctx, path.Dir(r.Path)); err != nil {
 			return r.summary, err

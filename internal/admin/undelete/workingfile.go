@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 	"unicode"
@@ -30,6 +30,10 @@ type workingFileDetector struct {
 	trash admin.Trash
 	// pauseStarts is as in series.
 	pauseStarts []int64
+	// startTime is the start of the selection.
+	startTime int64
+	// recentFilesByDirectory holds the selected files that were written since just before startTime.
+	recentFilesByDirectory map[string][]writtenFile
 	// latestWriteTime is the latest mtime of the selected files.
 	latestWriteTime int64
 	// prefixFiles holds the visited files whose paths are prefixes of the current one.
@@ -41,14 +45,54 @@ type workingFileDetector struct {
 // existingDirectory is the content of a directory before the restore.
 type existingDirectory struct {
 	fileByName map[string]admin.DirectoryEntry
-	// regularFiles is ordered by mtime.
-	regularFiles []admin.DirectoryEntry
+	// regularFiles is a result of selectOldestFiles.
+	regularFiles []writtenFile
 }
 
-// recordEntry must receive every selected entry before findReason receives the first.
+// writtenFile is a file that may depend on the absence of another.
+type writtenFile struct {
+	name                     string
+	id                       uint64
+	modifyTime, deletionTime int64
+}
+
+// selectOldestFiles returns the files that are older than all that were written later, in ascending order of both ID and mtime.
+func selectOldestFiles(files []writtenFile) (selected []writtenFile) {
+	slices.SortFunc(files, func(first, second writtenFile) int { return cmp.Compare(first.id, second.id) })
+	for _, file := range files {
+		if len(selected) == 0 || file.modifyTime > selected[len(selected)-1].modifyTime {
+			selected = append(selected, file)
+		}
+	}
+	return selected
+}
+
+// selectDependents returns those of oldestFiles that are older than entry, and were written just before its removal or since.
+// Only a file's latest write is known, and that may have followed the one in question.
+func selectDependents(oldestFiles []writtenFile, entry admin.TrashEntry) []writtenFile {
+	start := sort.Search(len(oldestFiles), func(index int) bool { return oldestFiles[index].modifyTime >= getActivityStart(entry) })
+	end := sort.Search(len(oldestFiles), func(index int) bool { return oldestFiles[index].id >= entry.FileID })
+	return oldestFiles[min(start, end):end]
+}
+
+func (f writtenFile) describeDependence() string {
+	return fmt.Sprintf("the older file %q was written after it, and may depend on its absence", f.name)
+}
+
+// recordEntry must receive every selected entry before sortRecentFiles.
 func (d *workingFileDetector) recordEntry(entry admin.TrashEntry) {
 	if !entry.IsDirectory && entry.ModifyTime <= entry.DeletionTime {
 		d.latestWriteTime = max(d.latestWriteTime, entry.ModifyTime)
+		if directory, name := path.Split(string(entry.Path)); entry.ModifyTime >= d.startTime-activityWindow {
+			d.recentFilesByDirectory[directory] = append(d.recentFilesByDirectory[directory], writtenFile{name, entry.FileID, entry.ModifyTime, entry.DeletionTime})
+		}
+	}
+}
+
+// sortRecentFiles precedes findReason.
+func (d *workingFileDetector) sortRecentFiles() {
+	for directory, files := range d.recentFilesByDirectory {
+		d.recentFilesByDirectory[directory] = selectOldestFiles(files)
 	}
 }
 
@@ -78,6 +122,12 @@ func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 			return fmt.Sprintf("it is named after %q, which was in use at its removal", otherName)
 		}
 	}
+	// A file that was deleted at once may have been in the middle of its update, and then needs entry.
+	for _, other := range selectDependents(d.recentFilesByDirectory[directory], entry) {
+		if other.modifyTime > entry.DeletionTime || other.deletionTime > entry.DeletionTime+activityWindow {
+			return other.describeDependence()
+		}
+	}
 	if isLock && d.latestWriteTime > entry.DeletionTime {
 		return "it was removed right after its creation, and other files were written later"
 	}
@@ -95,18 +145,8 @@ func (e existingDirectory) findReason(entry admin.TrashEntry) string {
 			return fmt.Sprintf("it is named after %q, which exists and may depend on its absence", stem)
 		}
 	}
-	// Only a file's latest write is known, and that may have followed the one in question.
-	activityEnd := entry.DeletionTime
-	if isShortLived(entry) {
-		activityEnd = math.MaxInt64
-	}
-	index, _ := slices.BinarySearchFunc(e.regularFiles, getActivityStart(entry), func(other admin.DirectoryEntry, start int64) int {
-		return cmp.Compare(other.ModifyTime, start)
-	})
-	for ; index < len(e.regularFiles) && e.regularFiles[index].ModifyTime <= activityEnd; index++ {
-		if other := e.regularFiles[index]; other.FileID < entry.FileID {
-			return fmt.Sprintf("the older file %q was written after it, and may depend on its absence", other.Name)
-		}
+	if dependents := selectDependents(e.regularFiles, entry); len(dependents) > 0 {
+		return dependents[0].describeDependence()
 	}
 	return ""
 }
@@ -129,11 +169,11 @@ func (d *workingFileDetector) getDirectory(ctx context.Context, directoryPath st
 		for _, file := range page {
 			directory.fileByName[string(file.Name)], position.Cookie = file, file.Cookie
 			if file.IsRegular {
-				directory.regularFiles = append(directory.regularFiles, file)
+				directory.regularFiles = append(directory.regularFiles, writtenFile{name: string(file.Name), id: file.FileID, modifyTime: file.ModifyTime})
 			}
 		}
 	}
-	slices.SortFunc(directory.regularFiles, func(first, second admin.DirectoryEntry) int { return cmp.Compare(first.ModifyTime, second.ModifyTime) })
+	directory.regularFiles = selectOldestFiles(directory.regularFiles)
 	d.directoryByPath[directoryPath] = directory
 	return directory, nil
 }

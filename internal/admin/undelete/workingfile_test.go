@@ -80,8 +80,16 @@ func TestWorkingFilesStayInTheTrash(t *testing.T) {
 			[]testFile{{"lock", 0, now, now + 10}, {"output", 1, now + 15, now + 20}}, []string{"output"}},
 		"temporary file from before the deletion": {
 			[]testFile{{"output", 1, earlier, now + 20_000}, {"spill", 1, now, now + 10}}, []string{"output"}},
-		"old files beside a growing log": {
-			[]testFile{{"log", 1, now + 500, 0}, {"a.bam", 1, earlier, 0}, {"a.bam.bai", 1, earlier + 1, now}, {"b.bam", 1, earlier, now}}, []string{"a.bam.bai", "b.bam"}},
+		"idle journal of a file that was written again": {
+			[]testFile{{"data", 1, now + 500, 0}, {"undo", 1, earlier, now}}, nil},
+		"idle journal of a file that was written again and deleted": {
+			[]testFile{{"data", 1, now + 500, now + 600}, {"undo", 1, earlier, now}}, []string{"data"}},
+		"idle journal of a file that was deleted after a pause": {
+			[]testFile{{"data", 1, now - 5, now + 20_000}, {"undo", 1, earlier, now}}, []string{"data"}},
+		"tree of a running job": {
+			[]testFile{{"log", 1, now - 5, now + 10}, {"output", 1, earlier, now}}, []string{"log", "output"}},
+		"old files beside a newer growing log": {
+			[]testFile{{"a.bam", 1, earlier, 0}, {"a.bam.bai", 1, earlier + 1, now}, {"b.bam", 1, earlier, now}, {"log", 1, now + 500, 0}}, []string{"a.bam.bai", "b.bam"}},
 		"old files whose deletion paused": {
 			[]testFile{{"a", 1, earlier, now}, {"b", 0, earlier, now + 20_000}}, []string{"a", "b"}},
 		"new files beside newer ones": {

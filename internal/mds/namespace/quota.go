@@ -23,7 +23,7 @@ var ErrInvalidQuota = errors.New("invalid quota")
 
 // QuotaAmount is a usage or a limit. A limit of 0 is no limit.
 type QuotaAmount struct {
-	// Bytes is the total Size of the regular files.
+	// Bytes is the total Size of the regular files, up to math.MaxUint64.
 	Bytes uint64
 	// FileCount is the number of inodes, including the quota's directory and orphans.
 	FileCount uint64
@@ -47,6 +47,8 @@ type quotaID uint64
 type quotaRecord struct {
 	directory      object.FileID
 	limit, settled QuotaAmount
+	// settledHigh extends settled.Bytes to a sizeSum.
+	settledHigh int64
 	// isScanning means that some inodes of the tree may lack the quota's ID.
 	isScanning bool
 }
@@ -58,6 +60,13 @@ func (r *quotaRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &amount.FileCount)
 	}
 	xdr.Bool(c, &r.isScanning)
+	if c.HasMoreFields() {
+		xdr.Int64(c, &r.settledHigh)
+	}
+}
+
+func (r *quotaRecord) getSettledBytes() sizeSum {
+	return sizeSum{low: r.settled.Bytes, high: r.settledHigh}
 }
 
 // quota is a quota in memory.
@@ -66,7 +75,7 @@ type quota struct {
 	// record is replaced, never modified, under quotaTable.mutex.
 	record atomic.Pointer[quotaRecord]
 	// usedBytes is record.settled.Bytes plus the unsettled bytes of this term.
-	usedBytes atomic.Uint64
+	usedBytes sizeCounter
 	// reservedBytes and reservationCount sum up the quota's reservations. They rise only under admissionMutex.
 	reservedBytes    atomic.Uint64
 	reservationCount atomic.Int64
@@ -104,7 +113,7 @@ func (table *quotaTable) load(leader *metastore.Leader) error {
 		loaded, record := &quota{id: quotaID(binary.BigEndian.Uint64(key[len(quotaKeyPrefix):]))}, &quotaRecord{}
 		decodeError = decodeRecord(key, value, record)
 		loaded.record.Store(record)
-		loaded.usedBytes.Store(record.settled.Bytes)
+		loaded.usedBytes.sum = record.getSettledBytes()
 		byID[loaded.id] = loaded
 		return decodeError == nil
 	})

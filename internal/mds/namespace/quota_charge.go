@@ -141,7 +141,9 @@ func (t *transaction) settleCharge(m *member) {
 func (t *transaction) addUsage(q *quota, settled QuotaAmount, usedBytes uint64) {
 	q.usedBytes.Add(usedBytes)
 	q.changeRecord(t.batch, func(record *quotaRecord) {
-		record.settled.Bytes += settled.Bytes
+		sum := record.getSettledBytes()
+		sum.add(settled.Bytes)
+		record.settled.Bytes, record.settledHigh = sum.low, sum.high
 		record.settled.FileCount += settled.FileCount
 	})
 }

@@ -85,7 +85,7 @@ func (table *quotaTable) checkUnreserved(q *quota, byteCount, ownByteCount uint6
 	if !table.reservations.isRestoring.Load() && table.hasSettled.Load() {
 		// Growth is charged before its reservation ends, so this order of the loads misses no byte.
 		reservedBytes := q.reservedBytes.Load() - ownByteCount
-		unreservedBytes = subtractSaturating(q.record.Load().limit.Bytes, reservedBytes+q.usedBytes.Load())
+		unreservedBytes = subtractSaturating(subtractSaturating(q.record.Load().limit.Bytes, reservedBytes), q.usedBytes.Load())
 		if byteCount > unreservedBytes {
 			table.reservations.requestRecall(q)
 		}

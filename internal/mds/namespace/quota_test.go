@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -289,4 +290,20 @@ func BenchmarkGrowth(b *testing.B) {
 			})
 		})
 	}
+}
+
+func TestQuotaUsageBeyond64BitsDoesNotWrap(t *testing.T) {
+	const size = 1 << 62
+	f := newFixture(t, Config{})
+	directory := f.createQuota("project", QuotaAmount{})
+	var files []object.FileID
+	for index := range 5 {
+		files = append(files, f.createSizedFile(directory, strconv.Itoa(index), size))
+	}
+	f.restart()
+	require.Equal(t, uint64(math.MaxUint64), f.ListQuotas()[0].Usage.Bytes)
+	for _, id := range files[:2] {
+		require.NoError(t, f.setSize(id, 0))
+	}
+	require.Equal(t, uint64(3*size), f.ListQuotas()[0].Usage.Bytes)
 }

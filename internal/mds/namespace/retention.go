@@ -98,6 +98,7 @@ func (t *transaction) removeDeletedRetentions() {
 type trashDestination struct {
 	path      string
 	retention time.Duration
+	ancestors []TrashAncestor
 }
 
 // findTrashDestination precedes the locks of a removal, because it reads the ancestors. It leaves
@@ -124,8 +125,19 @@ func (n *Namespace) findTrashDestination(location Location) (trashDestination, e
 		}
 		id = directory.Parent
 	}
+	destination, err := n.describeLocation(location)
+	destination.retention = retention
+	return destination, err
+}
+
+// describeLocation returns the destination of location, without a retention.
+func (n *Namespace) describeLocation(location Location) (trashDestination, error) {
 	directoryPath, err := n.buildPath(location.Directory)
-	return trashDestination{path: path.Join(directoryPath, location.Name), retention: retention}, err
+	if err != nil {
+		return trashDestination{}, err
+	}
+	ancestors, err := n.listTrashAncestors(location.Directory)
+	return trashDestination{path: path.Join(directoryPath, location.Name), ancestors: ancestors}, err
 }
 
 // findAncestorDestination retains a directory without a retention for as long as what was deleted below it. A
@@ -134,13 +146,13 @@ func (n *Namespace) findAncestorDestination(target *resolution) (trashDestinatio
 	if target.fileID == 0 || !n.trash.mayHaveEntries.Load() || target.bucket.entries[target.bucket.findIndex(target.Name)].Type != TypeDirectory {
 		return trashDestination{}, nil
 	}
-	parentPath, err := n.buildPath(target.Directory)
+	destination, err := n.describeLocation(target.Location)
 	if err != nil {
 		return trashDestination{}, err
 	}
-	directoryPath := path.Join(parentPath, target.Name)
-	expiryTime, err := n.findLatestExpiry(directoryPath)
-	return trashDestination{path: directoryPath, retention: max(0, time.Duration(expiryTime-n.Now()))}, err
+	expiryTime, err := n.findLatestExpiry(destination.path)
+	destination.retention = max(0, time.Duration(expiryTime-n.Now()))
+	return destination, err
 }
 
 // findLatestExpiry returns the latest ExpiryTime of the entries below directoryPath, or 0 if there is none.

@@ -36,6 +36,8 @@ type TrashEntry struct {
 	Inode            Inode
 	ParentModifyTime int64
 	ParentUID        uint32
+	// Ancestors has the directories of Path at the deletion, from the parent upwards. It is empty in an entry of an earlier release.
+	Ancestors []TrashAncestor
 
 	symlinkTarget string
 	xattrs        []retainedXattr
@@ -56,9 +58,15 @@ func (r *trashRecord) CodeXDR(c *xdr.Codec) {
 	(*inodeRecord)(&r.Inode).CodeXDR(c)
 	xdr.Int64(c, &r.ParentModifyTime)
 	xdr.Uint32(c, &r.ParentUID)
-	if r.Inode.Type == TypeRegular {
-		return
+	if r.Inode.Type != TypeRegular {
+		r.codeCapturedRecords(c)
 	}
+	if c.HasMoreFields() {
+		xdr.SliceFunc(c, &r.Ancestors, MaxTrashPathLength, codeTrashAncestor)
+	}
+}
+
+func (r *trashRecord) codeCapturedRecords(c *xdr.Codec) {
 	xdr.String(c, &r.symlinkTarget, MaxSymlinkLength)
 	xdr.SliceFunc(c, &r.xattrs, MaxXattrCount, func(c *xdr.Codec, xattr *retainedXattr) {
 		xdr.String(c, &xattr.name, MaxXattrNameLength)
@@ -104,13 +112,13 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 	if destination.retention == 0 {
 		return nil
 	}
-	if len(destination.path) > MaxTrashPathLength {
+	if max(len(destination.path), len(destination.ancestors)) > MaxTrashPathLength {
 		return syscall.ENAMETOOLONG
 	}
 	entry := TrashEntry{
 		TrashKey:   TrashKey{Path: destination.path, DeletionTime: now},
 		ExpiryTime: now + destination.retention.Nanoseconds(), DeleterUID: caller.UID,
-		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime, ParentUID: r.directory.UID,
+		Inode: *r.file, ParentModifyTime: r.directory.ModifyTime, ParentUID: r.directory.UID, Ancestors: destination.ancestors,
 	}
 	entry.Inode.Parent, entry.Inode.cookie = r.Directory, 0
 	t.namespace.trash.mayHaveEntries.Store(true)

@@ -32,7 +32,7 @@ func (n *Namespace) RestoreTrashEntry(key TrashKey, restoration TrashRestoration
 		return err
 	}
 	if restoration.RequiresSameOwner {
-		if err := n.checkMovedAncestors(&entry, restoration.Target.Directory); err != nil {
+		if err := n.checkAncestors(&entry, restoration.Target.Directory); err != nil {
 			return err
 		}
 	}

@@ -87,3 +87,34 @@ func TestEntryOfEarlierReleaseIsNotCheckedAgainstDirectoryOfOtherLink(t *testing
 	f.restart()
 	require.NoError(t, f.RestoreTrashEntry(entry.TrashKey, TrashRestoration{Target: Location{public.ID, "file"}, RequiresSameOwner: true}))
 }
+
+func TestRestoreChecksAncestorsThatHaveLeftTheTrash(t *testing.T) {
+	for _, test := range []struct {
+		originalMode, substituteMode uint32
+		isRestored                   bool
+	}{{0o700, 0o755, false}, {0o755, 0o750, true}, {0o1777, 0o777, false}, {0o1777, 0o755, true}} {
+		f := newFixture(t, Config{})
+		createTree := func(mode uint32) (outer, inner Inode) {
+			outer = f.createFile(alice, RootID, "outer", TypeDirectory, mode)
+			return outer, f.createFile(alice, outer.ID, "inner", TypeDirectory, 0o755)
+		}
+		outer, inner := createTree(test.originalMode)
+		f.createFile(alice, inner.ID, "file", TypeRegular, 0o644)
+		require.NoError(t, f.SetRetention(RootID, time.Hour))
+		for _, location := range []Location{{inner.ID, "file"}, {outer.ID, "inner"}, {RootID, "outer"}} {
+			_, err := f.Remove(alice, location.Directory, location.Name, nil)
+			require.NoError(t, err)
+		}
+		require.NoError(t, f.FilterTrash(t.Context(), func(entry *TrashEntry) bool { return entry.Inode.Type == TypeRegular }))
+		f.restart()
+		entries, err := f.ListTrash("/", TrashKey{}, 1)
+		require.NoError(t, err)
+		_, inner = createTree(test.substituteMode)
+		err = f.RestoreTrashEntry(entries[0].TrashKey, TrashRestoration{Target: Location{inner.ID, "file"}, RequiresSameOwner: true})
+		if test.isRestored {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "grants more than the original one")
+		}
+	}
+}

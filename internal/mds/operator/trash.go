@@ -105,11 +105,19 @@ func (b *Backend) RestoreTrash(ctx context.Context, restorations []admin.Restora
 
 func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, err error) {
 	directoryPath, name := path.Dir(string(restoration.Target)), path.Base(string(restoration.Target))
-	directory, err := b.createDirectories(directoryPath, path.Dir(string(restoration.Path)), restoration.ParentCount)
+	key := toTrashKey(restoration.TrashKey)
+	var ancestors []namespace.TrashAncestor
+	if restoration.ParentCount > 0 {
+		entry, err := b.Namespace.GetTrashEntry(key)
+		if err != nil && !errors.Is(err, namespace.ErrNotInTrash) {
+			return false, err
+		}
+		ancestors = entry.Ancestors
+	}
+	directory, err := b.createDirectories(directoryPath, path.Dir(string(restoration.Path)), ancestors, restoration.ParentCount)
 	if err != nil {
 		return false, fmt.Errorf("%q: %w", directoryPath, err)
 	}
-	key := toTrashKey(restoration.TrashKey)
 	var linked namespace.Inode
 	if len(restoration.LinkedPath) > 0 {
 		linked, _ = b.Namespace.ResolvePath(string(restoration.LinkedPath)) // If it is gone, the file is created again.
@@ -143,19 +151,23 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 }
 
 // createDirectories returns the inode at directoryPath, and creates up to maxCount missing directories of that path.
-// Each gets the owner and the mode of its counterpart in originalPath, or is private to root if that is gone.
-func (b *Backend) createDirectories(directoryPath, originalPath string, maxCount int) (namespace.Inode, error) {
+// Each gets the owner and the mode of its counterpart in originalPath. If that is gone or another
+// directory, it gets those in ancestors, or else is private to root.
+func (b *Backend) createDirectories(directoryPath, originalPath string, ancestors []namespace.TrashAncestor, maxCount int) (namespace.Inode, error) {
 	directory, err := b.Namespace.ResolvePath(directoryPath)
 	if maxCount <= 0 || !errors.Is(err, syscall.ENOENT) {
 		return directory, err
 	}
-	parent, err := b.createDirectories(path.Dir(directoryPath), path.Dir(originalPath), maxCount-1)
+	parent, err := b.createDirectories(path.Dir(directoryPath), path.Dir(originalPath), ancestors[min(1, len(ancestors)):], maxCount-1)
 	if err != nil {
 		return parent, err
 	}
 	original, err := b.Namespace.ResolvePath(originalPath)
 	if err != nil || original.Type != namespace.TypeDirectory {
 		original = namespace.Inode{Mode: 0o700}
+	}
+	if len(ancestors) > 0 && ancestors[0].ID != original.ID {
+		original = namespace.Inode{Mode: ancestors[0].Mode, UID: ancestors[0].UID, GID: ancestors[0].GID}
 	}
 	directory, _, err = b.Namespace.Create(namespace.Credentials{}, parent.ID, path.Base(directoryPath), namespace.CreateRequest{
 		Type: namespace.TypeDirectory, Attributes: namespace.Attributes{Mode: &original.Mode, UID: &original.UID, GID: &original.GID},

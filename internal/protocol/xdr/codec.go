@@ -103,6 +103,9 @@ func (c *Codec) Len() int {
 // Remaining returns the unread input of a decoder.
 func (c *Codec) Remaining() []byte { return c.buffer[c.offset:] }
 
+// HasMoreFields is false at the end of the input. It guards the fields that a later release has appended to a value.
+func (c *Codec) HasMoreFields() bool { return !c.decoding || len(c.Remaining()) > 0 }
+
 // Bytes returns the output of an encoder, first copying a referenced payload
 // into it. The result is valid until the next use of c.
 func (c *Codec) Bytes() []byte {
