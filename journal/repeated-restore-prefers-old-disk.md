@@ -19,5 +19,6 @@ The first version applied the rule to a sole object too. The independent test of
 that a repair or a drain had made, because a copy has no write: `operator/restore-loses-truncated-copy`.
 Requiring another object with the verified content then adopted an old disk that had the only reachable mirror:
 `operator/repeated-restore-adopts-only-old-disk` failed in 4 of 4 runs. A sole object is now rejected if it has writes, but not the
-backup's last committed one. That can reject a [repaired mirror](restore-loses-truncated-repaired-mirror.md). An old disk still passes if a copy
-made its object or Linux wrote the file, and the file is reported as `updated`.
+backup's last committed one. That can reject a [repaired mirror](restore-loses-truncated-repaired-mirror.md). An old disk still passed if a copy
+made its object or Linux wrote the file. The list of runs that is described there ends that: `operator/repeated-restore-adopts-old-copy` failed in
+1 of 1 runs without it, and passed 3 of 3.

@@ -10,9 +10,11 @@ the last committed write missing. A truncate leaves no trace in the object's sta
 
 **Fix.** A shorter object is accepted if its server has the boot ID that the backup recorded, because its disk cannot have been replaced.
 
-**Still open.** After a restart of that server, the object looks like one on an old disk that precedes an append. Accepting it could
-give old content, so it remains an orphan. A complete fix must store the position of a repair or a truncate, which changes a format.
-`operator/restore-loses-repaired-mirror-after-restart` is the expected failure, and failed in 1 of 1 runs.
+**Second fix.** After a restart of that server, the object looked like one on an old disk again. The cause of this whole series is that
+a sequence number forgets a rollback once later writes have raised it. A data server now stores the boot ID and first sequence number of
+its last 48 runs (DS state format 3). The restore looks up the backup's run there, and sees exactly whether any later run began below the
+backup's number. That number now includes the receipts of writes, which the restore had omitted. The checks of single objects remain for a
+backup that is older than the list. `operator/restore-loses-repaired-mirror-after-restart` failed in 1 of 1 runs before, and passed 3 of 3.
 
 **Tests.** `operator/restore-loses-truncated-repaired-mirror` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
-`TestRepairedMirrorIsTruncatedOnlyIfItsServerHasNotRestarted` has the rule.
+`TestRepairedMirrorIsTruncatedOnlyIfItsDiskContinuesTheBackup` has the rule.

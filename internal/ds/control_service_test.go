@@ -14,6 +14,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
@@ -214,7 +215,18 @@ func TestFailedSyncStopsTheServer(t *testing.T) {
 func TestNewerStateFormatIsRefused(t *testing.T) {
 	encoded := xdr.Marshal(&serviceState{})
 	encoded[3] = stateFormatVersion + 1
-	require.ErrorContains(t, xdr.Unmarshal(encoded, &serviceState{}), "format version 3")
+	require.ErrorContains(t, xdr.Unmarshal(encoded, &serviceState{}), "format version 4")
+}
+
+func TestStateWithManyRunsFitsTheStore(t *testing.T) {
+	var state serviceState
+	for index := range uint64(1000) {
+		state.runs.AppendRun(control.Run{Boot: object.BootID(index), BootSequence: index})
+	}
+	require.LessOrEqual(t, len(xdr.Marshal(&state)), objectstore.MaxServiceStateBytes)
+	isListed, isRolledBack := state.runs.CheckRun(998, 1000)
+	require.True(t, isListed)
+	require.True(t, isRolledBack)
 }
 
 // On a slow disk, one write for each fence would delay the writers that wait for the call.

@@ -110,14 +110,14 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 			err = closeError
 		}
 	}()
-	state, err := loadState(store)
+	boot := object.BootID(1 + rand.Uint64N(math.MaxUint64))
+	state, err := loadState(store, boot)
 	if err != nil {
 		return err
 	}
 	eventWriter := eventlog.NewWriter(config.Directory)
 	defer eventWriter.Close()
 
-	boot := object.BootID(1 + rand.Uint64N(math.MaxUint64))
 	s := &server{
 		config: config, boot: boot, store: store, state: state, startTime: time.Now(),
 		admission: &admissionGate{boot: boot, state: state},
@@ -223,7 +223,7 @@ func (s *server) getIdentity() control.Identity {
 	return control.Identity{
 		Name: s.config.Name, FailureDomain: s.config.FailureDomain,
 		NFSAddress: s.config.AdvertisedNFSAddress, ControlAddress: s.config.AdvertisedControlAddress,
-		ClusterID: state.clusterID, History: state.history, IsProbed: s.isProbed(),
+		ClusterID: state.clusterID, History: state.history, IsProbed: s.isProbed(), Runs: state.runs,
 		Store: s.store.GetID(), Boot: s.boot, BootSequence: s.state.getDurableState().bootSequence, Sequence: s.store.GetSequence(),
 	}
 }

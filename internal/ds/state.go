@@ -7,10 +7,15 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-const stateFormatVersion = 2
+const (
+	stateFormatVersion = 3
+	// firstStateFormatVersion lacks the runs.
+	firstStateFormatVersion = 2
+)
 
 // serviceState is what a DS persists besides its objects.
 type serviceState struct {
@@ -21,12 +26,13 @@ type serviceState struct {
 	// isUnadmitted. Cleaning advances the store's own number, which could hide a rollback.
 	bootSequence uint64
 	isUnadmitted bool
+	runs         control.RunList
 }
 
 // CodeXDR implements xdr.Value.
 func (v *serviceState) CodeXDR(c *xdr.Codec) {
 	version := uint32(stateFormatVersion)
-	if xdr.Uint32(c, &version); version != stateFormatVersion {
+	if xdr.Uint32(c, &version); version < firstStateFormatVersion || version > stateFormatVersion {
 		c.Fail(fmt.Errorf("format version %d, but this program supports version %d", version, stateFormatVersion))
 	}
 	xdr.Uint64(c, &v.clusterID)
@@ -36,6 +42,9 @@ func (v *serviceState) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.scrubCursor.Offset)
 	xdr.Uint64(c, &v.bootSequence)
 	xdr.Bool(c, &v.isUnadmitted)
+	if version > firstStateFormatVersion {
+		v.runs.CodeXDR(c)
+	}
 }
 
 // applyAdmission adopts the cluster and the history of request, or refuses it without a change.
@@ -73,7 +82,7 @@ type stateKeeper struct {
 	current serviceState
 }
 
-func loadState(store *objectstore.Store) (*stateKeeper, error) {
+func loadState(store *objectstore.Store, boot object.BootID) (*stateKeeper, error) {
 	var state serviceState
 	if encoded := store.GetServiceState(); len(encoded) > 0 {
 		if err := xdr.Unmarshal(encoded, &state); err != nil {
@@ -83,6 +92,7 @@ func loadState(store *objectstore.Store) (*stateKeeper, error) {
 	if !state.isUnadmitted || store.GetBootSequence() < state.bootSequence {
 		state.bootSequence, state.isUnadmitted = store.GetBootSequence(), true
 	}
+	state.runs.AppendRun(control.Run{Boot: boot, BootSequence: state.bootSequence})
 	keeper := &stateKeeper{store: store, current: state}
 	return keeper, keeper.saveState()
 }

@@ -35,8 +35,9 @@ type foundObject struct {
 	rollbackEpoch object.Epoch
 	// isRolledBack means that the server's disk is older than the backup.
 	isRolledBack bool
-	// hasBackupBoot means that the server has not restarted since the backup, so its disk has not been replaced.
-	hasBackupBoot bool
+	// isContinuation means that the server's disk is known to have kept all that it held at the backup.
+	isContinuation bool
+	server         *dataServer
 }
 
 // backupFile is a file as the backup describes it, with the objects that exist now.
@@ -49,6 +50,8 @@ type backupFile struct {
 	isRetired func(object.StoreID) bool
 	// epoch is the Serial of no object.
 	epoch object.Epoch
+	// hasEqualIntactBlocks has the result for each pair of listDamagedPairs.
+	hasEqualIntactBlocks map[[2]object.ID]bool
 }
 
 // reconciliation is the state of a file after the restore.
@@ -114,13 +117,13 @@ func (f *backupFile) isComplete(found foundObject) bool {
 }
 
 // isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.
-// That reveals an old disk even after an earlier admission, as by a failed restore, has hidden its rollback. A copy
+// That reveals an old disk whose list of runs does not reach back to the backup. A copy
 // transfers no write, so an object without any can be judged only beside one that has the verified content.
-// A repair in place leaves the last write outdated too, so only the boot distinguishes a later truncate from an old disk.
+// A repair in place leaves the last write outdated too, so only isContinuation distinguishes a later truncate from an old disk.
 func (f *backupFile) isOlderThanBackup(found foundObject) bool {
 	last := f.findLastWrite(found)
 	lacksCommittedWrite := last.Epoch != 0 && last.Compare(f.inode.CommittedWrite) < 0
-	isTruncated := found.hasBackupBoot && found.status.Length < f.record.Length
+	isTruncated := found.isContinuation && found.status.Length < f.record.Length
 	if !f.record.IsUnverified && found.status.DamagedBlockCount == 0 && lacksCommittedWrite && !isTruncated {
 		return true
 	}
@@ -197,20 +200,42 @@ func (f *backupFile) compareSources(a, b foundObject) int {
 // canMirror reports whether other holds the content of source. Two damaged objects of one content can heal each other.
 func (f *backupFile) canMirror(source, other foundObject) bool {
 	isSameVersion := other.status.Length == source.status.Length && other.status.Digest == source.status.Digest
-	return other.status.HasSameContent(source.status) || source.status.DamagedBlockCount > 0 && isSameVersion || f.differsOnlyByDamage(source, other)
+	return other.status.HasSameContent(source.status) || source.status.DamagedBlockCount > 0 && isSameVersion ||
+		other.status.DamagedBlockCount > 0 && f.hasEqualIntactBlocks[[2]object.ID{source.id, other.id}]
 }
 
-// differsOnlyByDamage reports whether other is damaged, and both objects were verified mirrors at the backup and have had
-// no write or truncate since. Their digests cannot show that, because a damage mark discards the checksum of its block.
-func (f *backupFile) differsOnlyByDamage(source, other foundObject) bool {
-	isUnchanged := func(found foundObject) bool {
+// listDamagedPairs returns the pairs of objects of which one is damaged, and neither can have missed a write that the other has.
+// Otherwise an outdated block could replace a damaged one.
+func (f *backupFile) listDamagedPairs() (pairs []objectPair) {
+	wasIntact := func(found foundObject) bool {
 		mirror, isListed := f.findMirror(found)
-		return isListed && mirror.IsComplete() && !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch &&
-			found.status.Length == f.record.Length && found.status.WriteEpoch <= f.record.GrantEpoch &&
-			(found.status.DamagedBlockCount > 0 || f.hasVerifiedContent(found))
+		return isListed && mirror.IsComplete() && !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
 	}
-	return other.status.DamagedBlockCount > 0 && !f.record.IsUnverified && isUnchanged(source) && isUnchanged(other) &&
-		source.status.GetLastWrite() == other.status.GetLastWrite()
+	for index, first := range f.objects {
+		for _, second := range f.objects[:index] {
+			a, b := first.status, second.status
+			hasSameWrites := a.GetLastWrite() == b.GetLastWrite() ||
+				!f.record.IsUnverified && first.isContinuation && second.isContinuation && max(a.WriteEpoch, b.WriteEpoch) <= f.record.GrantEpoch
+			if a.DamagedBlockCount+b.DamagedBlockCount > 0 && a.Length == b.Length && hasSameWrites && wasIntact(first) && wasIntact(second) {
+				pairs = append(pairs, objectPair{first, second})
+			}
+		}
+	}
+	return pairs
+}
+
+// compareDamagedObjects precedes reconcile. compare is objectPair.hasEqualIntactBlocks.
+func (f *backupFile) compareDamagedObjects(compare func(objectPair) (bool, error)) error {
+	f.hasEqualIntactBlocks = map[[2]object.ID]bool{}
+	for _, pair := range f.listDamagedPairs() {
+		isEqual, err := compare(pair)
+		if err != nil {
+			return err
+		}
+		f.hasEqualIntactBlocks[[2]object.ID{pair[0].id, pair[1].id}] = isEqual
+		f.hasEqualIntactBlocks[[2]object.ID{pair[1].id, pair[0].id}] = isEqual
+	}
+	return nil
 }
 
 func (f *backupFile) hasOtherContent(source foundObject) bool {

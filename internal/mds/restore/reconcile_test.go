@@ -162,11 +162,11 @@ func TestOnlySurvivingCopyIsAdoptedWithoutAWrite(t *testing.T) {
 	}
 }
 
-func TestRepairedMirrorIsTruncatedOnlyIfItsServerHasNotRestarted(t *testing.T) {
-	newRepairedFile := func(length uint64, hasBackupBoot bool) *backupFile {
+func TestRepairedMirrorIsTruncatedOnlyIfItsDiskContinuesTheBackup(t *testing.T) {
+	newRepairedFile := func(length uint64, isContinuation bool) *backupFile {
 		file := newBackupFile(newObject(1, length, 5))
 		file.inode.CommittedWrite = object.WritePosition{Epoch: backupEpoch, Count: 1}
-		file.objects[0].hasBackupBoot = hasBackupBoot
+		file.objects[0].isContinuation = isContinuation
 		return file
 	}
 	requireReconciliation(t, newRepairedFile(50, true), OutcomeUpdated, 50, 1)
@@ -174,15 +174,22 @@ func TestRepairedMirrorIsTruncatedOnlyIfItsServerHasNotRestarted(t *testing.T) {
 	requireReconciliation(t, newRepairedFile(300, true), OutcomeLost, backupLength, restoreEpoch)
 }
 
-func TestDamagedObjectWithOtherDigestStaysMirrorOnlyIfUnchanged(t *testing.T) {
-	for sourceDamageCount := range uint64(2) {
-		for writeEpoch, expectedMirrorCount := range map[object.Epoch]int{5: 1, backupEpoch: 2, 20: 1} {
-			file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, backupLength, writeEpoch))
+func TestDamagedObjectWithOtherDigestStaysMirrorOnlyWithEqualWritesAndBlocks(t *testing.T) {
+	for _, test := range []struct {
+		sourceEpoch, otherEpoch object.Epoch
+		hasEqualBlocks          bool
+		expectedMirrorCount     int
+	}{
+		{backupEpoch, 5, true, 1}, {backupEpoch, backupEpoch, true, 2}, {backupEpoch, 20, true, 1}, {20, 20, true, 2}, {20, 20, false, 1},
+	} {
+		for sourceDamageCount := range uint64(2) {
+			file := newBackupFile(newObject(1, backupLength, test.sourceEpoch), newObject(2, backupLength, test.otherEpoch))
 			file.objects[0].status.DamagedBlockCount = sourceDamageCount
 			file.objects[1].status.DamagedBlockCount, file.objects[1].status.Digest = 2, object.Digest{7}
+			require.NoError(t, file.compareDamagedObjects(func(objectPair) (bool, error) { return test.hasEqualBlocks, nil }))
 			record := file.reconcile().record
-			require.Len(t, record.Mirrors, expectedMirrorCount)
-			if expectedMirrorCount == 2 {
+			require.Len(t, record.Mirrors, test.expectedMirrorCount)
+			if test.expectedMirrorCount == 2 {
 				require.Equal(t, recovery.EvidenceDamage, record.Evidence)
 			}
 		}

@@ -157,11 +157,11 @@ func (s *dataServer) fillPage(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("fence the objects of data server %q: %w", s.identity.Name, err)
 	}
-	isRolledBack := s.stored.HasOldDisk(s.identity)
+	isContinuation, isRolledBack := s.stored.CheckDisk(s.identity)
 	for index, id := range listed.Objects {
 		s.page = append(s.page, foundObject{
 			id: id, status: fenced.Statuses[index], store: s.identity.Store, boot: s.identity.Boot,
-			rollbackEpoch: s.stored.RollbackEpoch, isRolledBack: isRolledBack, hasBackupBoot: s.stored.Boot == s.identity.Boot,
+			rollbackEpoch: s.stored.RollbackEpoch, isRolledBack: isRolledBack, isContinuation: isContinuation, server: s,
 		})
 	}
 	s.sequence, s.last = max(s.sequence, fenced.Sequence), listed.Objects[len(listed.Objects)-1]

@@ -46,7 +46,7 @@ func (w *fileWalk) reconcileFiles(ctx context.Context) (err error) {
 		}
 		objects, err := w.takeObjects(ctx, id)
 		if err == nil {
-			err = w.reconcileFile(id, objects)
+			err = w.reconcileFile(ctx, id, objects)
 		}
 		if err != nil {
 			return fmt.Errorf("file %d: %w", id, err)
@@ -108,7 +108,7 @@ func (w *fileWalk) isRetired(store object.StoreID) bool {
 	return stored.IsRetired || slices.ContainsFunc(w.servers, func(server *dataServer) bool { return server.identity.Name == stored.Name })
 }
 
-func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error {
+func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects []foundObject) error {
 	inode, err := w.names.GetInode(id)
 	if errors.Is(err, syscall.ESTALE) {
 		w.summary.OrphanCount += len(objects)
@@ -121,6 +121,9 @@ func (w *fileWalk) reconcileFile(id object.FileID, objects []foundObject) error 
 		return err
 	}
 	file := backupFile{record: stored.Record, inode: inode, objects: objects, isReachable: w.isReachable, isRetired: w.isRetired, epoch: getRestoreEpoch(w.summary.Term)}
+	if err := file.compareDamagedObjects(func(pair objectPair) (bool, error) { return pair.hasEqualIntactBlocks(ctx) }); err != nil {
+		return err
+	}
 	result := file.reconcile()
 	if inode.IsOnlyInTrash() && result.outcome == OutcomeLost {
 		w.isPurged[id], result = true, file.makeEmptyResult()

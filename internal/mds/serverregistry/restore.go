@@ -20,9 +20,12 @@ type StoredServer struct {
 	record serverRecord
 }
 
-// HasOldDisk reports whether the disk of identity lacks something that the metadata has recorded.
-func (s *StoredServer) HasOldDisk(identity control.Identity) bool {
-	return s.record.isAheadOf(identity)
+// CheckDisk reports whether the disk of identity is known to continue the run that the
+// metadata has recorded, and whether it lacks or once lacked something of that run.
+func (s *StoredServer) CheckDisk(identity control.Identity) (isContinuation, isRolledBack bool) {
+	isListed, wasRolledBack := identity.Runs.CheckRun(s.record.Boot, s.record.Sequence)
+	isRolledBack = wasRolledBack || s.record.isAheadOf(identity)
+	return !isRolledBack && (isListed || identity.Boot == s.record.Boot), isRolledBack
 }
 
 // LoadStoredServers returns the cluster ID and the stores of metadata that has no running Registry.
@@ -32,6 +35,11 @@ func LoadStoredServers(leader *metastore.Leader) (clusterID uint64, servers map[
 	loaded, serversErr := loadServerRecords(leader)
 	servers = map[object.StoreID]StoredServer{}
 	for _, record := range loaded {
+		receiptSequence, err := leader.LoadCounter(makeReceiptKey(record.Store))
+		if err != nil {
+			return 0, nil, err
+		}
+		record.Sequence = max(record.Sequence, uint64(receiptSequence.GetValue()))
 		servers[record.Store] = StoredServer{
 			Name: record.Name, ControlAddress: record.ControlAddress, Boot: record.Boot, record: record,
 			RollbackEpoch: record.RollbackEpoch, IsRetired: record.IsReplaced || record.Policy == PolicyDead,

@@ -12,9 +12,6 @@ const MaxTextLength = 1024
 
 const maxDamagedObjectCount = 1024
 
-// hasMoreFields is false at the end of an earlier release's reply. That release in turn ignores the added fields.
-func hasMoreFields(c *xdr.Codec) bool { return !c.IsDecoding() || len(c.Remaining()) > 0 }
-
 func codeID(c *xdr.Codec, v *object.ID) {
 	xdr.Uint64(c, &v.File)
 	xdr.Uint64(c, &v.Serial)
@@ -78,10 +75,13 @@ func (v *Identity) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.BootSequence)
 	v.History.CodeXDR(c)
 	xdr.Bool(c, &v.IsProbed)
-	if hasMoreFields(c) {
+	if c.HasMoreFields() {
 		xdr.Uint64(c, &v.Sequence)
 	} else {
 		v.Sequence = math.MaxUint64
+	}
+	if c.HasMoreFields() {
+		v.Runs.CodeXDR(c)
 	}
 }
 
@@ -118,7 +118,7 @@ func (v *ProbeReply) CodeXDR(c *xdr.Codec) {
 	}
 	xdr.Int64(c, &v.Uptime)
 	xdr.SliceFunc(c, &v.Damaged, maxDamagedObjectCount, codeID)
-	if hasMoreFields(c) {
+	if c.HasMoreFields() {
 		xdr.Uint64(c, &v.DamageCount)
 		v.History.CodeXDR(c)
 	}

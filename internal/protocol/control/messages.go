@@ -50,6 +50,8 @@ type Identity struct {
 	History HistoryPosition `json:"history"`
 	// IsProbed means that an MDS has probed the DS within the last second.
 	IsProbed bool `json:"probed"`
+	// Runs ends with this run. It is empty if the DS does not report it.
+	Runs RunList `json:"-"`
 }
 
 // AdmitRequest lets a DS serve. The DS persists ClusterID and History before it
