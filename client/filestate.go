@@ -39,6 +39,8 @@ type fileState struct {
 	dataGeneration uint64
 	// truncateCount increases whenever a version reports a size below version.size.
 	truncateCount uint64
+	// reopenTime is when an open was last replaced after the expiry of the lease, in Unix nanoseconds.
+	reopenTime int64
 
 	writes  writeState
 	layouts layoutState
@@ -135,16 +137,20 @@ func (s *fileState) applyOwnVersion(version fileVersion) {
 // applyVersion records a version that any client may have caused.
 func (s *fileState) applyVersion(version fileVersion) {
 	if version.change > s.version.change {
-		// Another client may have written under a layout that excludes one of our
-		// mirrors. If the recall did not reach us, our read layout is out of date. The
-		// server reveals no version to the holder of a revoked read-write layout.
-		s.dataGeneration++
-		s.dropReadLayout()
-		if s.writes.log.GetRecordCount() > 0 && (s.layouts.write == nil || s.layouts.isReleasing) {
-			s.writes.isInDoubt = true
-		}
+		s.recordPossibleChange()
 	}
 	s.applyOwnVersion(version)
+}
+
+// recordPossibleChange records that another client may have written, even under a layout that excludes
+// one of our mirrors. If the recall did not reach us, our read layout is out of date. The
+// server reveals no version to the holder of a revoked read-write layout.
+func (s *fileState) recordPossibleChange() {
+	s.dataGeneration++
+	s.dropReadLayout()
+	if s.writes.log.GetRecordCount() > 0 && (s.layouts.write == nil || s.layouts.isReleasing) {
+		s.writes.isInDoubt = true
+	}
 }
 
 // mergeAttributes records attributes from the server, and then amends them with

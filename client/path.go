@@ -235,7 +235,8 @@ func (c *Client) removeTree(ctx context.Context, parent location, name string) e
 			err = c.remove(ctx, parent, name)
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	// ESTALE means that another client has removed the directory.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESTALE) {
 		return nil
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -129,10 +130,9 @@ func collectOpenReclaims(s *fileState, tasks *taskList) {
 
 // openTask reclaims an open (ClaimPrevious), or replaces a lost one (ClaimFH).
 type openTask struct {
-	file    *File
-	claim   nfs4.ClaimType
-	result  nfs4.OpenResult
-	version *nfs4.GetAttrResult
+	file   *File
+	claim  nfs4.ClaimType
+	result nfs4.OpenResult
 	// method is zero in a reclaim.
 	method reopenMethod
 	// layout, if not nil, follows the reclaim of the open.
@@ -147,10 +147,6 @@ func (t *openTask) AppendOperations(compound *nfs4client.Compound) {
 	}
 	compound.Add(&t.file.state.putFH, nil)
 	compound.Add(&args, &t.result)
-	if t.claim == nfs4.ClaimFH {
-		t.version = new(nfs4.GetAttrResult)
-		compound.Add(getVersionArgs, t.version)
-	}
 	if t.layout != nil {
 		compound.Add(&t.layout.args, &t.layout.result)
 	}
@@ -187,7 +183,10 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		}
 	default:
 		file.stateID, file.isStateLost, file.wasCloseSent = t.result.StateID, false, false
-		s.applyVersion(decodeVersion(&t.version.Attributes))
+		// A GETATTR could wait for another client's writes, and the whole session waits for this task.
+		s.invalidate()
+		s.recordPossibleChange()
+		s.reopenTime = time.Now().UnixNano()
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
@@ -154,7 +155,10 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		s.wereAttributesRead = false
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
 		u.commitBody.Receipts = append(u.commitBody.Receipts[:0], u.receipts...)
-		u.commitBody.LastWrite = u.committed.LastWrite
+		u.commitBody.LastWrite, u.commitBody.SendTime = u.committed.LastWrite, 0
+		if u.committed.WriteTime < s.reopenTime {
+			u.commitBody.SendTime = time.Now().UnixNano()
+		}
 		u.commitArgs = nfs4.LayoutCommitArgs{
 			Body: xdr.Append(u.commitArgs.Body[:0], &u.commitBody),
 			// The range of a superseded prefix is empty, which leaves its offset free for the epoch.

@@ -10,3 +10,6 @@
 
 **Tests.** `operator/size-with-decimal-comma-is-misread` failed in 1 of 1 runs before the fix, and passed 1 of 1 with it.
 `TestSizeIsNeverMisread` has the other cases.
+
+`0,500TiB` still passed as 500 TiB. A comma now separates thousands only after one to three digits without a leading zero.
+`TestSizeIsNeverMisread` failed on that value before.

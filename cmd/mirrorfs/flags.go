@@ -118,7 +118,7 @@ func validateAddresses(flagName string, addresses []string) error {
 // byteSize is a flag value that accepts sizes such as 4096, 4KiB and 1.5GB.
 type byteSize uint64
 
-var thousandsSeparatorPattern = regexp.MustCompile(`(?:,\d{3})+(\D|$)`)
+var thousandsSeparatorPattern = regexp.MustCompile(`^[1-9]\d{0,2}(?:,\d{3})+(\D|$)`)
 
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)

@@ -12,7 +12,7 @@ func TestSizeIsNeverMisread(t *testing.T) {
 		require.NoError(t, size.Set(text), text)
 		require.Equal(t, expected, size, text)
 	}
-	for _, text := range []string{"0.4", "1,5TiB", "1,50", "1,5000"} {
+	for _, text := range []string{"0.4", "1,5TiB", "1,50", "1,5000", "0,500TiB", "1234,567GiB"} {
 		require.Error(t, size.Set(text), text)
 	}
 	var count decimalCount

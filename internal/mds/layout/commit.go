@@ -47,7 +47,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if args.LastWriteOffset == nil && args.Length > 0 && args.Length != nfs4.LengthToEOF && !entry.File.Intent.SavesWithoutCommit {
 		return &nfs4.LayoutCommitResult{}, m.announceAppend(entry.File, args.Offset, args.Length)
 	}
-	lastWrite, err := m.recordCommitBody(entry, args.Body)
+	body, err := m.recordCommitBody(entry, args.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
 	}
-	hasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, lastWrite)
+	hasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, body)
 	if err != nil {
 		return nil, err
 	}
@@ -98,15 +98,15 @@ func (m *Manager) announceAppend(file *recovery.File, offset, length uint64) err
 
 // recordWrite updates the inode for saved writes of at most byteCount bytes that end at end. writeTime is the
 // client's time of the last one, in Unix nanoseconds, or zero.
-func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeTime int64, lastWrite object.WritePosition) (hasGrown bool, err error) {
+func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeTime int64, body nfs4.CommitBody) (hasGrown bool, err error) {
 	_, err = m.Namespace.Update(file.ID, nil, func(inode *namespace.Inode) error {
 		hasGrown = end > inode.Size
 		inode.SetSize(max(inode.Size, end), byteCount)
-		if lastWrite.Compare(inode.CommittedWrite) > 0 {
-			inode.CommittedWrite = lastWrite
+		if body.LastWrite.Compare(inode.CommittedWrite) > 0 {
+			inode.CommittedWrite = body.LastWrite
 		}
 		now := m.Namespace.Now()
-		inode.ModifyTime = file.ChooseModifyTime(writeTime, inode.ModifyTime, now)
+		inode.ModifyTime = file.ChooseModifyTime(writeTime, body.SendTime, inode.ModifyTime, now)
 		// The writer has already shown this ctime to its programs.
 		inode.ChangeTime = max(min(inode.ChangeTime, now), inode.ModifyTime)
 		return nil

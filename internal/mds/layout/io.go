@@ -146,7 +146,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 		return err
 	}
 	m.recordTailWrite(entry, client, offset, offset+uint64(len(data)), isUnstable)
-	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, object.WritePosition{Epoch: grant.Epoch, Count: 1})
+	_, err = m.recordWrite(file, offset+uint64(len(data)), uint64(len(data)), 0, nfs4.CommitBody{LastWrite: object.WritePosition{Epoch: grant.Epoch, Count: 1}})
 	return err
 }
 

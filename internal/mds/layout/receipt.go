@@ -3,23 +3,21 @@ package layout
 import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// recordCommitBody is recordReceipts for the body of a LAYOUTCOMMIT. It returns the body's LastWrite.
-func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte) (object.WritePosition, error) {
-	var body nfs4.CommitBody
+// recordCommitBody is recordReceipts for the body of a LAYOUTCOMMIT. It returns the decoded body.
+func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte) (body nfs4.CommitBody, _ error) {
 	if len(encoded) == 0 {
 		entry.File.RecordWritesWithoutReceipts()
 		m.Files.Flush(entry)
 	} else if xdr.Unmarshal(encoded, &body) != nil {
-		return object.WritePosition{}, nfs4.ErrBadXDR
+		return body, nfs4.ErrBadXDR
 	}
 	if body.LastWrite.Epoch > entry.File.GrantEpoch {
-		return object.WritePosition{}, nfs4.ErrInval
+		return body, nfs4.ErrInval
 	}
-	return body.LastWrite, m.recordReceipts(entry, body.Receipts)
+	return body, m.recordReceipts(entry, body.Receipts)
 }
 
 // recordReceipts must precede the inode change of the writes that receipts cover.

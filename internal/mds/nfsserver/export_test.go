@@ -107,6 +107,15 @@ func TestGroupsAfterTheSixteenthGrantAndDenyAccess(t *testing.T) {
 		require.Equal(t, nfs4.ErrAccess, c.getOpenStatus(denied, nfs4.ClaimFH, nfs4.ShareAccessRead, 0), "%+v", test)
 		require.Equal(t, nfs4.OK, c.getOpenStatus(public, nfs4.ClaimFH, nfs4.ShareAccessRead, 0), "%+v", test)
 	}
+
+	// A FUSE mount of the first release states 16 groups too, but its kernel has checked the mode with all of them.
+	mount := s.connect("mount")
+	mount.credential = rpc.Credential{Flavor: rpc.AuthSys, UID: unknownUser, GID: unknownUser, Groups: groups[:rpc.MaxGroupCount]}
+	require.Equal(t, nfs4.ErrAccess, mount.getOpenStatus(granted, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+	require.Equal(t, nfs4.OK, mount.getOpenStatus(denied, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+	mount.credential.UID = knownUser
+	require.Equal(t, nfs4.OK, mount.getOpenStatus(granted, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
+	require.Equal(t, nfs4.ErrAccess, mount.getOpenStatus(denied, nfs4.ClaimFH, nfs4.ShareAccessRead, 0))
 }
 
 func TestReportsOfAReadOnlyClientAreNoEvidence(t *testing.T) {

@@ -10,8 +10,14 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // writeTime outside those bounds comes from a wrong clock, so the server's own applies.
 // A current mtime in the future was set explicitly, and is no bound.
 // A commit whose reply was lost is repeated under a later grant, with the time that it has already set.
-func (f *File) ChooseModifyTime(writeTime, current, now int64) int64 {
+//
+// A client whose lease has expired repeats its writes under a later grant too. Its sendTime, which is otherwise
+// zero, then shows whether its clock is right. current may be the slightly later time at which a mirror received them.
+func (f *File) ChooseModifyTime(writeTime, sendTime, current, now int64) int64 {
 	isRepeated := writeTime != 0 && writeTime == current
+	if !isRepeated && f.earliestWriteTime < sendTime && max(writeTime, sendTime, current) < now {
+		return max(writeTime, current+1)
+	}
 	isTooEarly := writeTime <= f.earliestWriteTime && !isRepeated || writeTime < current && current <= now
 	if isTooEarly || writeTime > now {
 		return now

@@ -22,6 +22,8 @@ type CommitBody struct {
 	Receipts Receipts
 	// LastWrite is the position of the last committed write on the mirrors.
 	LastWrite object.WritePosition
+	// SendTime is the client's clock in Unix nanoseconds if the writes precede its lease, and otherwise zero.
+	SendTime int64
 }
 
 // CodeXDR implements xdr.Value.
@@ -29,6 +31,9 @@ func (v *CommitBody) CodeXDR(c *xdr.Codec) {
 	v.Receipts.CodeXDR(c)
 	xdr.Uint64(c, &v.LastWrite.Epoch)
 	xdr.Uint64(c, &v.LastWrite.Count)
+	if v.SendTime != 0 || c.IsDecoding() && c.HasMoreFields() {
+		xdr.Int64(c, &v.SendTime)
+	}
 }
 
 // Receipts covers the committed writes that no earlier commit's Receipts covered.
