@@ -18,3 +18,6 @@ own, the restore refuses the file until `chmod` or `--to`.
 
 **Tests.** `access/trash-restore-exposes-file-of-renamed-parent` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
 `TestRestoreChecksAncestorsThatHaveLeftTheTrash` has the rule.
+
+The third independent test of the operator's tools found the same cause after `--to` had taken the directory's entry, and the sticky bit:
+`access/trash-restore-exposes-file-after-restore-to` and `access/trash-restore-ignores-sticky-bit` each failed 2 runs of 2 before the fix, and passed 1 of 1.

@@ -58,6 +58,8 @@ type TrashEntry struct {
 	ModifyTime int64  `json:"modify_time"`
 	// HasSpecialLinks marks a symbolic link or a special file that had another name at the deletion.
 	HasSpecialLinks bool `json:"special_links,omitempty"`
+	// IsTreeDeleted means that the directory which contained the entry at TrashPosition.Path has been deleted since.
+	IsTreeDeleted bool `json:"tree_deleted,omitempty"`
 	// ParentModifyTime is the mtime that the entry's directory had before the deletion.
 	ParentModifyTime int64 `json:"parent_modify_time"`
 }

@@ -36,11 +36,27 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 		return createTemporary(ctx, source, target)
 	case c.isReplaceable(ctx, source, target):
 		// A writable file can be in a directory that is not writable, or at its file limit.
-		if output, err := createTemporary(ctx, source, target); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EDQUOT) {
+		if output, err := createReplacement(ctx, source, target); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EDQUOT) {
 			return output, err
 		}
 	}
 	return openInPlace(ctx, target)
+}
+
+// createReplacement is createTemporary for a target that isReplaceable. A server may squash root, so
+// it fails with fs.ErrPermission if root lacks the privileges that isReplaceable has assumed.
+func createReplacement(ctx context.Context, source, target entry) (*outputFile, error) {
+	output, err := createTemporary(ctx, source, target)
+	if err != nil || os.Geteuid() != 0 {
+		return output, err
+	}
+	// Only a privileged caller can give a file to root.
+	if err := target.FileSystem.SetOwner(ctx, output.Path, 0, target.getIdentity().GID, false); err != nil {
+		_ = output.file.Close() // It is empty.
+		output.removeUnpublished(ctx)
+		return nil, err
+	}
+	return output, nil
 }
 
 // openInPlace marks and truncates the regular file target, once it is known to be writable.

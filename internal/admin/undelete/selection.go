@@ -34,7 +34,8 @@ func findLatestSeries(ctx context.Context, trash admin.Trash, treePath string) (
 		second := entry.DeletionTime / int64(time.Second)
 		lastTimeBySecond[second] = max(lastTimeBySecond[second], entry.DeletionTime)
 		latestTime = max(latestTime, entry.DeletionTime)
-		if string(entry.Path) == treePath {
+		// An earlier restore may have taken the entry of treePath, and left others of its series.
+		if string(entry.Path) == treePath || entry.IsTreeDeleted {
 			ownTime = max(ownTime, entry.DeletionTime)
 		}
 	}

@@ -56,16 +56,11 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		return nfs4.StateID{}, err
 	}
 	defer t.notifyWaiters(f)
-	if err := f.admitLock(request, owner.name); err != nil {
+	if err := t.admitLock(f, request, owner.name); err != nil {
 		if request.IsReclaim {
 			err = nfs4.ErrReclaimConflict
 		}
 		return nfs4.StateID{}, err
-	}
-	if !request.IsReclaim {
-		if err := t.observer.CheckExclusion(f.id); err != nil {
-			return nfs4.StateID{}, err
-		}
 	}
 	locks := owner.locks.ReplaceRange(request.Lock.Range, request.Lock)
 	if t.exceedsLockLimit(h, owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {

@@ -56,13 +56,17 @@ func (f *file) checkQueue(position int, lock rangelock.Lock) error {
 	return nil
 }
 
-// admitLock returns the conflict of request. It keeps the request in the queue if, and only if, it blocks and has one.
-func (f *file) admitLock(request LockRequest, owner string) error {
+// admitLock returns the conflict of request, or the error of CheckExclusion.
+// It keeps the request in the queue if, and only if, it blocks and fails.
+func (t *Table) admitLock(f *file, request LockRequest, owner string) error {
 	position := f.findWaiter(request, owner)
 	err := f.checkLock(request.Client, owner, request.Lock)
 	isBlocking := request.IsBlocking && !request.IsReclaim
 	if err == nil && isBlocking {
 		err = f.checkQueue(position, request.Lock)
+	}
+	if err == nil && !request.IsReclaim {
+		err = t.observer.CheckExclusion(f.id)
 	}
 	var replacement []*lockWaiter
 	if err != nil && isBlocking && position < maxLockWaiterCount {
@@ -84,10 +88,13 @@ func (t *Table) notifyWaiters(f *file) {
 			continue
 		}
 		if time.Since(waiter.requestTime) > lockClaimTimeout || f.checkQueue(position, waiter.lock) == nil {
+			// A request that is told to wait can hold up the others of its client, so their silence shows nothing.
+			isDelayed := t.observer.CheckExclusion(f.id) != nil
 			waiter.expiry = time.AfterFunc(lockClaimTimeout, func() {
 				f := t.lockFile(f.id)
 				defer t.unlockFile(f)
-				f.waiters = slices.DeleteFunc(f.waiters, func(other *lockWaiter) bool { return other == waiter })
+				waiter.expiry = nil
+				f.waiters = slices.DeleteFunc(f.waiters, func(other *lockWaiter) bool { return other == waiter && !isDelayed })
 				t.notifyWaiters(f)
 			})
 			t.observer.NotifyLock(waiter.client, f.id, waiter.owner)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,11 +51,12 @@ func toTrashKey(key admin.TrashKey) namespace.TrashKey {
 func (b *Backend) ListTrash(ctx context.Context, position admin.TrashPosition) (page []admin.TrashEntry, err error) {
 	entries, err := b.Namespace.ListTrash(string(position.Path), toTrashKey(position.After), trashPageLength)
 	for _, entry := range entries {
+		_, treeErr := b.Namespace.GetInode(cmp.Or(entry.TreeID, namespace.RootID))
 		page = append(page, admin.TrashEntry{
 			TrashKey:   admin.TrashKey{Path: []byte(entry.Path), DeletionTime: entry.DeletionTime},
 			ExpiryTime: entry.ExpiryTime, IsDirectory: entry.Inode.Type == namespace.TypeDirectory,
 			Size: entry.Inode.Size, UID: entry.Inode.UID, DeleterUID: entry.DeleterUID, ParentModifyTime: entry.ParentModifyTime,
-			FileID: uint64(entry.Inode.ID), ModifyTime: entry.Inode.ModifyTime,
+			FileID: uint64(entry.Inode.ID), ModifyTime: entry.Inode.ModifyTime, IsTreeDeleted: errors.Is(treeErr, syscall.ESTALE),
 			HasSpecialLinks: entry.Inode.LinkCount > 1 && entry.Inode.Type != namespace.TypeRegular && entry.Inode.Type != namespace.TypeDirectory,
 		})
 	}
