@@ -44,7 +44,7 @@ encode a retry afresh.
   since, which reported an error for a change that had succeeded; the independent checker found that.
 - Records of a session that has ended are deleted by the second hourly sweep. BADSESSION then proves nothing, so the
   Go client fails a change with `EIO` instead of repeating it an hour after its first attempt. It does so after an
-  MDS outage of that length too, which it cannot tell apart. Linux repeats the change.
+  MDS outage of that length too, which it cannot tell apart. A Linux host's records [stay until it returns](linux-change-runs-twice.md).
 - OPEN returns state, so it cannot be answered on a lost session. The first design relied on the
   exclusive verifier. The independent checker showed the gap: if another client removes the file
   before the retry, a lock file is created twice. A creating OPEN now stores a record too. Its

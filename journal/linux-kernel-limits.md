@@ -1,13 +1,12 @@
 # What stays open on the Linux client
 
-Each has a script in `test/reproducers/scripts/linux` that is expected to fail, and that failed with its symptom on Linux 6.12.
+Each has a script in `test/reproducers/scripts/linux` that is expected to fail, and that failed with its symptom on Linux 6.12, or on 6.1 if its name says so.
 
 | Script | Why no change to a server fixes it |
 |---|---|
-| `open-beside-writer-shows-old-pages` | The OPEN has the new change attribute, but Linux [defers the invalidation](linux-page-cache.md#what-no-server-can-do). |
-| `read-beyond-truncate-gives-zeros` | Linux [pads a short read](reads-and-clocks.md#a-size-from-before-a-truncate) up to its cached size. |
-| `unlocked-append-overwrites-other-host` | A WRITE has [no append flag](linux-close.md#what-no-server-can-do). |
-| `rmdir-removes-file` | Both calls send the same REMOVE. |
+| `open-beside-writer-shows-old-pages` | The OPEN has the new change attribute, but Linux [defers the invalidation](linux-page-cache.md#what-no-server-can-do). In `nfs_update_inode`, neither that nor a new size discards pages while the file has writers. Only `NFS4ERR_STALE` or another filehandle would: the first breaks the open descriptor, and the second hides the host's own writes from it. |
+| `unlocked-append-overwrites-other-host` | A WRITE has [no append flag](linux-close.md#what-no-server-can-do). Without `O_APPEND`, the script sends the same requests, and must then overwrite. |
+| `direct-write-returns-zero-on-linux-6-1` | On 6.1, `nfs_direct_write_reschedule_io` does not queue the failed requests again. The upstream fix, b11243f720ee, was reverted in that series. A dead DS cannot avoid the error, and a LAYOUTGET does not tell `O_DIRECT`. |
 | `close-without-sync-loses-data` | The pages were [never sent](linux-sync-option.md). |
 
 Two more need to know whether a host has dirty pages, which only CB_GETATTR under a write delegation tells. That was not built.

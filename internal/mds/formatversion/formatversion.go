@@ -22,7 +22,7 @@ const (
 	// Reclaimable covers the records of locks and share denials.
 	Reclaimable = 1
 	// Replay covers the stored replies of session slots.
-	Replay = 1
+	Replay = 2
 )
 
 // Store is the version of the metadata as a whole. Every log frame, backup,

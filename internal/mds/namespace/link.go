@@ -48,6 +48,8 @@ func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name
 
 // RemoveResult is the outcome of Remove.
 type RemoveResult struct {
+	// Type is that of the removed file.
+	Type   FileType
 	Change ChangeInfo
 	// Orphan is the regular file that lost its last link, or 0. It exists until Destroy.
 	Orphan object.FileID
@@ -88,7 +90,7 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 		return RemoveResult{}, err
 	}
 	t.removeEntry(&target)
-	result := RemoveResult{Change: t.writeDirectory(&target, now), Orphan: orphan}
+	result := RemoveResult{Type: target.file.Type, Change: t.writeDirectory(&target, now), Orphan: orphan}
 	t.commit(hook, target.fileID)
 	return result, nil
 }

@@ -19,6 +19,8 @@ type fileCursor struct {
 	// isWritten follows a layout commit, or a write grant without an OPEN. A GETATTR then serves
 	// the file's writer and precedes no open or lock, so it waits for no other host's flush.
 	isWritten bool
+	// isReopened follows the OPEN that checkCachedSize has caused.
+	isReopened bool
 }
 
 func (f *fileCursor) getFile() (object.FileID, error) {

@@ -63,6 +63,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
+	c.recordResolution(namespace.Location{Directory: directory, Name: args.Name})
 	c.setCurrentNamedFile(&inode)
 	return &nfs4.CreateResult{ChangeInfo: toChangeInfo(change), AttributesSet: args.Attributes.Mask}, nil
 }
@@ -81,6 +82,7 @@ func (c *compound) createRegularFile(
 	if err != nil {
 		return inode, change, attributesSet, err
 	}
+	c.recordResolution(namespace.Location{Directory: directory, Name: name})
 	return inode, toChangeInfo(directoryChange), attributes.Mask, nil
 }
 
@@ -127,9 +129,10 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 	if _, isReplayed := c.takeReplayedResult(); isReplayed {
 		return &nfs4.RemoveResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
-	location, expectedType := namespace.Location{Directory: directory, Name: args.Name}, namespace.AnyType
-	if c.typeVerified.location == location {
-		expectedType = c.typeVerified.named.Type
+	location := namespace.Location{Directory: directory, Name: args.Name}
+	expectedType, err := c.getExpectedType(location)
+	if err != nil {
+		return nil, toUnlinkError(err)
 	}
 	result, err := c.namespace.RemoveOfType(c.credentials, location, expectedType, c.addReplayRecord)
 	if errors.Is(err, namespace.ErrTypeMismatch) {
@@ -137,7 +140,9 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 	} else if err != nil {
 		return nil, toUnlinkError(err)
 	}
+	c.formerNames.recordRemoval(c.client, location, result.Type)
 	if result.Orphan != 0 {
+		c.opens.RecordUnlink(c.client, result.Orphan)
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}
 	return &nfs4.RemoveResult{ChangeInfo: toChangeInfo(result.Change)}, nil
@@ -173,6 +178,7 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	} else if err != nil {
 		return nil, toUnlinkError(err)
 	}
+	c.formerNames.recordRemoval(c.client, source, result.Type)
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}

@@ -122,7 +122,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	}
 	isProvisional := err == nil && mask.Has(nfs4.AttrProvisionalSize) && c.layouts.HasUnfinishedWrites(file)
 	var minimumSize uint64
-	if err == nil && !c.current.isWritten && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
+	if err == nil && !c.current.isWritten && !c.current.isReopened && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
 		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
 	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.
@@ -145,6 +145,8 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	}
 	if c.isSizeTrustedByLinux(&inode) {
 		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrSize))
+	} else if result.Attributes.Mask.Has(nfs4.AttrSize) && c.isCachedByLinux(&inode) {
+		c.opens.RecordRevealedSize(c.client, inode.ID, inode.Change)
 	}
 	if mask.Has(nfs4.AttrChange) {
 		if err := c.recordRevealedChange(&inode); err != nil {

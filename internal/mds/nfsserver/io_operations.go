@@ -48,6 +48,9 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkCachedSize(file, args.StateID); err != nil {
+		return nil, err
+	}
 	if args.Offset >= object.MaxLength {
 		return &nfs4.ReadResult{EOF: true}, nil
 	}

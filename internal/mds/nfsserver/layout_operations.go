@@ -33,8 +33,11 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	if err := c.authorizeLayout(&inode, args); err != nil {
 		return nil, err
 	}
-	// Read layouts expire within hours, so this covers a file that stays open for days.
 	if args.IOMode == nfs4.IOModeRead {
+		if err := c.checkCachedSize(inode.ID, args.StateID); err != nil {
+			return nil, err
+		}
+		// Read layouts expire within hours, so this covers a file that stays open for days.
 		if err := c.namespace.RecordAccess(inode.ID); err != nil {
 			return nil, err
 		}

@@ -191,3 +191,7 @@ func (f *fakeLayouts) Write(_ context.Context, client clientstate.Key, file obje
 func (f *fakeLayouts) GetSpace() (totalBytes, freeBytes uint64) { return 1 << 40, 1 << 39 }
 
 func (*fakeLayouts) HasOfflineMirror(object.FileID) bool { return false }
+
+func (f *fakeLayouts) RecordStateRecovery(client clientstate.Key, file object.FileID) {
+	f.recordCall(layoutCall{method: "RecordStateRecovery", client: client, file: file})
+}

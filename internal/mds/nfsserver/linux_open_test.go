@@ -23,3 +23,25 @@ func TestEqualVerifiersOfTwoLinuxHostsCreateAFileOnce(t *testing.T) {
 	first.completeReclaim()
 	require.Equal(t, created.file, first.mustOpen(namespace.RootID, args).file)
 }
+
+func TestLinuxReaderOpensAFileAgainAfterATruncate(t *testing.T) {
+	server := newTestServer(t)
+	reader, writer := server.connect("Linux NFSv4.2 reader"), server.connect("writer")
+	written := writer.createFile("log")
+	file := putFile(written.file)
+	args := &nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: nfs4.ShareAccessRead}
+	opened := reader.mustOpen(written.file, args)
+	sizeMask := nfs4.NewBitmap(nfs4.AttrSize)
+	for _, size := range []uint64{2, 1} {
+		reader.mustCall(file, newReadOperation(opened.stateID, 1))
+		writer.mustCall(file, newOperation(&nfs4.SetAttrArgs{StateID: written.stateID, Attributes: nfs4.Attributes{Mask: sizeMask, Size: size}}, new(nfs4.SetAttrResult)))
+	}
+	require.Equal(t, nfs4.ErrBadStateID, reader.call(file, newReadOperation(opened.stateID, 1)))
+	require.Equal(t, nfs4.ErrBadStateID, reader.call(file, newLayoutGetOperation(opened.stateID, nfs4.IOModeRead)))
+
+	writer.mustCall(putFile(namespace.RootID), newRemoveOperation("log"))
+	reopened := reader.mustOpen(written.file, args)
+	require.EqualValues(t, 1, reopened.stateID.Sequence)
+	reader.mustCall(file, newOperation(&nfs4.GetAttrArgs{Mask: sizeMask}, new(nfs4.GetAttrResult)))
+	reader.mustCall(file, newLayoutGetOperation(reopened.stateID, nfs4.IOModeRead))
+}

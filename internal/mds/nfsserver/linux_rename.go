@@ -72,12 +72,14 @@ func (c *compound) trackSillyRename(source, target namespace.Location) (finish f
 
 // lookUpName is Lookup in the compound's view, but waits for the replacement of a name that another Linux host has moved aside.
 func (c *compound) lookUpName(directory object.FileID, name string) (namespace.Inode, error) {
+	location := namespace.Location{Directory: directory, Name: name}
+	c.recordResolution(location)
 	for awaited := (*sillyRename)(nil); ; {
 		inode, err := c.view.Lookup(c.credentials, directory, name)
 		if !errors.Is(err, syscall.ENOENT) {
 			return inode, err
 		}
-		rename := c.findSillyRename(namespace.Location{Directory: directory, Name: name})
+		rename := c.findSillyRename(location)
 		if rename == nil || rename == awaited || rename.client == c.client {
 			return inode, err
 		}

@@ -29,6 +29,8 @@ type opening struct {
 	args    *nfs4.OpenArgs
 	request openstate.OpenRequest
 	result  *nfs4.OpenResult
+	// isReopen means that checkCachedSize has caused the OPEN.
+	isReopen bool
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
@@ -69,6 +71,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	c.setCurrentFile(o.request.File)
 	c.current.stateID = o.result.StateID
+	c.current.isReopened = o.isReopen
 	return o.result, nil
 }
 
@@ -92,7 +95,7 @@ func newOpenResult(args *nfs4.OpenArgs) *nfs4.OpenResult {
 	return result
 }
 
-// openByHandle ignores the caller's permissions in a reclaim: the mode may have changed
+// openByHandle ignores the caller's permissions in a reclaim or a reopen: the mode may have changed
 // since the file was opened, and that does not affect an open file.
 func (o *opening) openByHandle(file object.FileID) error {
 	if o.args.Create {
@@ -101,6 +104,9 @@ func (o *opening) openByHandle(file object.FileID) error {
 	inode, err := o.view.GetInode(file)
 	if err != nil {
 		return err
+	}
+	if o.isReopen = o.isCachedByLinux(&inode) && o.opens.IsRequestedReopen(o.request, file); o.isReopen {
+		return o.registerOpen(file, nil)
 	}
 	if !o.request.IsReclaim {
 		if o.isCachedNameStale(&inode) {
@@ -125,9 +131,9 @@ func (o *opening) openByHandle(file object.FileID) error {
 
 // isCachedNameStale reports whether a Linux host opens a file whose name it has cached, and which only another open,
 // the trash or the grace period keeps. After NFS4ERR_STALE it looks the name up. A host that has the file open
-// with that access may be opening it through /proc instead, which looks the same.
+// with that access may be opening it through /proc instead, which looks the same. One that has removed the name itself is.
 func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
-	if inode.LinkCount > 0 || !o.sessions.IsLinuxClient(o.client) {
+	if inode.LinkCount > 0 || !o.sessions.IsLinuxClient(o.client) || o.opens.HasUnlinked(o.client, inode.ID) {
 		return false
 	}
 	heldAccess := o.opens.GetAccess(o.client, inode.ID)

@@ -2,6 +2,7 @@ package nfsserver
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/formatversion"
@@ -18,6 +19,10 @@ const (
 	replayKeyLength = 1 + len(nfs4.SessionID{}) + 4
 	// replayRetention is the least time for which a record outlives its session.
 	replayRetention = nfs4.ReplayRetention
+	// maxAbsentHostRecordCount limits the records that are kept for Linux hosts that may never return.
+	maxAbsentHostRecordCount = 1 << 18
+	// firstReplayVersionWithClientType added replayRecord.isFromLinux.
+	firstReplayVersionWithClientType = 2
 )
 
 // replayRecord proves that a slot's last namespace change succeeded. It is in
@@ -31,6 +36,7 @@ type replayRecord struct {
 	// identityHash finds the client again after its key has changed. It is 0 in the
 	// record of an OPEN that changed nothing, which exists only for undeliveredGrants.
 	identityHash uint64
+	isFromLinux  bool
 }
 
 func (r *replayRecord) CodeXDR(c *xdr.Codec) {
@@ -40,6 +46,9 @@ func (r *replayRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.client)
 	xdr.Uint64(c, &r.file)
 	xdr.Uint64(c, &r.identityHash)
+	if c.FormatVersion >= firstReplayVersionWithClientType {
+		xdr.Bool(c, &r.isFromLinux)
+	}
 }
 
 func makeReplayKey(sequence *nfs4.SequenceArgs) []byte {
@@ -74,6 +83,7 @@ func (c *compound) addReplayRecord(batch *metastore.Batch, file object.FileID) {
 	if _, isCreate := c.computeCreateHash(); isCreate || c.isReplayable() {
 		record := c.newReplayRecord(file)
 		record.identityHash = c.request.ComputeIdentityHash()
+		record.isFromLinux = c.sessions.IsLinuxClient(c.client)
 		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(record))
 		c.hasReplayRecord = true
 	}
@@ -160,6 +170,7 @@ func (c *compound) handleLostSession() {
 
 // replaySweeper deletes the records of a session in the second sweep that
 // finds the session gone, so they outlive it by at least the sweep interval.
+// Linux repeats a request after any time, so its records stay until the host has returned.
 type replaySweeper struct {
 	goneSessions map[nfs4.SessionID]bool
 }
@@ -167,12 +178,36 @@ type replaySweeper struct {
 func (r *replaySweeper) sweepRecords(s *Server) error {
 	previouslyGone := r.goneSessions
 	r.goneSessions = make(map[nfs4.SessionID]bool)
-	return records.Scan(s.leader, replayPrefix, replayKeyLength, func(key, _ []byte) error {
-		if id := nfs4.SessionID(key[1:]); previouslyGone[id] {
+	connectedHosts := map[uint64]bool{}
+	keysByHost := map[uint64][][]byte{}
+	err := records.Scan(s.leader, replayPrefix, replayKeyLength, func(key, value []byte) error {
+		var record replayRecord
+		if err := xdr.Unmarshal(value, &record); err != nil {
+			return err
+		}
+		id := nfs4.SessionID(key[1:])
+		if s.sessions.HasSession(id) {
+			connectedHosts[record.identityHash] = true
+			return nil
+		}
+		r.goneSessions[id] = true
+		if previouslyGone[id] && record.isFromLinux {
+			keysByHost[record.identityHash] = append(keysByHost[record.identityHash], slices.Clone(key))
+		} else if previouslyGone[id] {
 			records.Delete(s.leader, key)
-		} else if !s.sessions.HasSession(id) {
-			r.goneSessions[id] = true
 		}
 		return nil
 	})
+	// The order is random, so that an excess is unlikely to concern any given host.
+	keptCount := 0
+	for host, keys := range keysByHost {
+		if !connectedHosts[host] && keptCount < maxAbsentHostRecordCount {
+			keptCount += len(keys)
+			continue
+		}
+		for _, key := range keys {
+			records.Delete(s.leader, key)
+		}
+	}
+	return err
 }

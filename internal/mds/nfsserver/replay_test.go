@@ -139,3 +139,20 @@ func TestRetransmissionExecutesOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayRecordOfALinuxHostLastsUntilItsReturn(t *testing.T) {
+	const name = "Linux NFSv4.2 host"
+	server := newTestServer(t)
+	client := server.connect(name)
+	root := putFile(namespace.RootID)
+	client.mustCall(root, newMakeDirectoryOperation("first"))
+	require.NoError(t, server.sessions.EvictClient(name))
+	var sweeper replaySweeper
+	for range 3 {
+		require.NoError(t, sweeper.sweepRecords(server.Server))
+		require.Equal(t, nfs4.OK, client.retry(root, newMakeDirectoryOperation("first")))
+	}
+	server.connect(name).mustCall(root, newMakeDirectoryOperation("second"))
+	require.NoError(t, sweeper.sweepRecords(server.Server))
+	require.Equal(t, nfs4.ErrBadSession, client.retry(root, newMakeDirectoryOperation("first")))
+}

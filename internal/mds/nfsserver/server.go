@@ -61,6 +61,7 @@ type Server struct {
 	groups             usergroups.Resolver
 	// sillyRenames maps the original namespace.Location of a file to its recent *sillyRename.
 	sillyRenames sync.Map
+	formerNames  *formerNames
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -71,6 +72,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		interruptedCreates: interrupted,
+		formerNames:        newFormerNames(),
 		leader:             config.Leader,
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,

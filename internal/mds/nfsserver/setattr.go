@@ -128,7 +128,11 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 		cancel()
 	}
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
-		return c.namespace.ApplyAttributes(c.credentials, inode, changes)
+		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
+		if err == nil && size != nil && *size < inode.Size {
+			c.opens.RecordTruncate(file, inode.Change+1)
+		}
+		return err
 	})
 	return err
 }

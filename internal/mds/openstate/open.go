@@ -25,6 +25,10 @@ type open struct {
 	owner        string
 	access, deny Share
 	uid          uint32
+	// isReopenRequested means that the client has been told that stateID is invalid. See RequestReopen.
+	isReopenRequested bool
+	// isReopening outlasts isReopenRequested, because Linux sends one OPEN for each access mode.
+	isReopening bool
 }
 
 // OpenRequest describes an OPEN of an existing regular file. The caller has
@@ -67,6 +71,9 @@ func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
 		f.openCount++
 	}
 	o := h.opens[index]
+	if err := t.completeReopen(f, h, o); err != nil {
+		return nfs4.StateID{}, err
+	}
 	o.access |= request.Access
 	f.hadWriter = f.hadWriter || o.access&ShareWrite != 0
 	if request.Deny&^o.deny != 0 {
@@ -231,6 +238,26 @@ func (t *Table) GetAccess(client clientstate.Key, id object.FileID) (access Shar
 		}
 	}
 	return access
+}
+
+// RecordUnlink records that client has removed the last name of a file. That lasts until its last close.
+func (t *Table) RecordUnlink(client clientstate.Key, id object.FileID) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { h.hasUnlinked = true })
+}
+
+// HasUnlinked reports whether RecordUnlink applies.
+func (t *Table) HasUnlinked(client clientstate.Key, id object.FileID) (hasUnlinked bool) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { hasUnlinked = h.hasUnlinked })
+	return hasUnlinked
+}
+
+// visitHolder calls visit with the file locked, if client has state in it.
+func (t *Table) visitHolder(client clientstate.Key, id object.FileID, visit func(*file, *holder)) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	if h := f.holderByClient[client]; h != nil {
+		visit(f, h)
+	}
 }
 
 // HasOtherReadWriter reports whether a client other than client has an open of a file with both access modes.

@@ -163,7 +163,10 @@ func (t *Table) TestStateID(client clientstate.Key, stateID nfs4.StateID) error 
 		return err
 	}
 	defer t.unlockFile(f)
-	_, err = f.resolveOpen(client, stateID)
+	o, err := f.resolveOpen(client, stateID)
+	if o != nil && o.isReopenRequested && stateID.Other == o.stateID.Other {
+		return nfs4.ErrBadStateID
+	}
 	return err
 }
 

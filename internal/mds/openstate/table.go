@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -96,6 +97,8 @@ type shard struct {
 type file struct {
 	id             object.FileID
 	referenceCount int // guarded by shard.mutex
+	// truncateChange is the change attribute after the latest truncate that shortened the file, or zero.
+	truncateChange atomic.Uint64
 
 	mutex          sync.Mutex
 	holderByClient map[clientstate.Key]*holder
@@ -121,6 +124,10 @@ type holder struct {
 	unreclaimed *record
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
+	// hasUnlinked means that the client has removed the file's last name.
+	hasUnlinked bool
+	// sizeChange is a change attribute up to which the client needs to learn of no truncate.
+	sizeChange uint64
 }
 
 // New loads the durable locks and denials. It must precede the first file

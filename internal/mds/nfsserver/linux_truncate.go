@@ -1,0 +1,25 @@
+package nfsserver
+
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// checkCachedSize precedes a read layout or a READ. Linux fills a short read with zeros up to its cached size, and
+// neither reply has attributes. After NFS4ERR_BAD_STATEID it opens the file again, gets the size, and repeats the request.
+func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) error {
+	if !c.sessions.IsLinuxClient(c.client) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.opens.HasOutdatedSize(c.client, file) {
+		return nil
+	}
+	// The whole mount waits for that OPEN, so this request takes over the waits of its GETATTR.
+	if _, err := c.layouts.RefreshAttributes(c.ctx, c.client, file); err != nil {
+		return err
+	}
+	if err := c.layouts.CheckAttributeAccess(c.client, file); err != nil {
+		return err
+	}
+	for _, written := range c.opens.ListWriteOpens(c.client) {
+		c.layouts.RecordStateRecovery(c.client, written)
+	}
+	return c.opens.RequestReopen(c.client, file, stateID)
+}
