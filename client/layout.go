@@ -294,8 +294,11 @@ func (c *Client) recallLayout(handle Handle, stateID nfs4.StateID) nfs4.Status {
 	// Contending writers make progress only if each grant writes something.
 	ctx, cancel := context.WithTimeout(c.lifetime, firstUseTimeout)
 	defer cancel()
-	if s.waitUntil(ctx, func() bool { return !s.isAboutToWrite() }) != nil && s.layouts.getUsable(nfs4.IOModeReadWrite) == nil && len(s.reports) == 0 {
+	if s.waitUntil(ctx, func() bool { return !s.isAboutToWrite() && !s.defersRecall() }) != nil && s.layouts.getUsable(nfs4.IOModeReadWrite) == nil && len(s.reports) == 0 {
 		s.dropReadLayout()
+		return nfs4.ErrDelay
+	}
+	if s.defersRecall() {
 		return nfs4.ErrDelay
 	}
 	// Unsaved writes need a return even of an unused grant, because that reserves the next one.

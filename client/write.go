@@ -33,7 +33,8 @@ type writeState struct {
 	// grant tells whether the unsaved writes still belong to its content.
 	isInDoubt bool
 	// isAppending serializes the appends of this client.
-	isAppending bool
+	isAppending    bool
+	recallDeferral recallDeferral
 	// attributeChangeCount counts this client's changes of attributes in progress, for which writes wait.
 	attributeChangeCount int
 	saveTimer            *time.Timer

@@ -32,7 +32,7 @@ A read into a shared mapping lost 13 of 600 blocks beside a process that opened 
 for a file of 20,363 bytes: that reply had been voided, and so had the seek's. The mount now lowers the size through a child's `stat`, and reads it back.
 Without locks, `client/seek-after-truncate-gives-old-size` got 68 wrong sizes in 600 before, and none in 3 runs after. Each such truncate costs one child process on a host that then locks, seeks or reads.
 
-**Still open: an `O_RDWR` input read into a mapping.** The data of a direct read is lost if its buffer is a mapped page that is dropped meanwhile. An unlock does that
+**[Fixed later](direct-read-into-mapping-is-lost.md): an `O_RDWR` input read into a mapping.** The data of a direct read is lost if its buffer is a mapped page that is dropped meanwhile. An unlock does that
 (`client/unlock-drops-direct-read-into-mapping`, 1 of 600 blocks), and the kernel does it at each `mmap` of a direct open (`client/second-mapping-loses-read-data`, 17 of 2,000).
 The pin precedes the request, and no reply makes the kernel repeat it. 573aadc had this only for `O_DIRECT`, and for inputs that another host had open with `O_RDWR`.
 

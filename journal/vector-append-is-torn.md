@@ -1,10 +1,18 @@
-# `writev` tore appends, and `RWF_APPEND` by AIO overwrites them
+# `writev` tore appends, and `RWF_APPEND` by AIO overwrote them
 
 **Found by** the review of the mount's documented limits.
 
 **`writev`: fixed from Linux 6.6.** On an `O_RDWR` descriptor that got `O_APPEND` later, the page cache split the call at a page boundary, and another host's append came
-in between. Writers now bypass the cache. `client/vector-append-is-torn` tore 212 of 300 appends on 573aadc, and none since. Older kernels need the cache for mappings, and still split: `client/vector-append-is-torn-on-linux-6-1` tore 132 and 171.
+in between. Writers now bypass the cache. `client/vector-append-is-torn` tore 212 of 300 appends on 573aadc, and none since. Older kernels need the cache for mappings, and so does an opener that the mount cannot trace.
 
-**`RWF_APPEND` by AIO or io_uring: open.** `fuse_write_flags` sends only the descriptor's flags, so the request equals that of a plain write at the kernel's size. Treating
-such a write as an append, or refusing it, would break hosts that fill disjoint ranges in order: theirs are at the kernel's size too. The flags of io_uring are in a ring that the
-program may already have reused. `client/asynchronous-append-overwrites` is the expected failure; `O_APPEND` is safe.
+**`writev` through the cache: fixed.** `fuse_fill_write_pages` ends a request early only after its first page. Before an append that ends there, the mount makes
+the client defer recalls until the next WRITE, for at most 1 s, unless `/proc` shows that the call has no second part. If a fault takes the grant all the same,
+a traced call gets a short count. `client/vector-append-is-torn-on-linux-6-1` tore 160 of 300 appends before, and passed 3 of 3 runs after.
+An untraced append that happens to end at a page boundary can delay another host by that second.
+
+**`RWF_APPEND` by AIO: fixed.** `fuse_write_flags` sends only the descriptor's flags. Direct AIO is synchronous on this mount, so the caller is still in `io_submit`,
+and the mount reads its control blocks. `client/asynchronous-append-overwrites` failed 1 of 1 runs before, and passed 3 of 3 after.
+
+**`RWF_APPEND` by io_uring or an untraced caller: open.** The request equals that of a plain write at the kernel's size, as from hosts that fill disjoint ranges in order.
+The flags of io_uring are in a ring that the program may already have reused. **Tried:** raising the kernel's size and answering `EAGAIN`, so that io_uring would choose
+the offset again. On 7.3 the program got that error, with and without `IOSQE_ASYNC`. `client/io-uring-append-overwrites` is the expected failure; `O_APPEND` is safe.

@@ -3,8 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,76 +17,98 @@ import (
 // offset is the size that the kernel knows. Where the difference matters, the mount
 // therefore reads the caller's system call from /proc; see journal/fuse-correctness.md.
 
-const (
-	// blockTimeout bounds the wait for a caller that was preempted after it sent its request.
-	blockTimeout      = time.Second
-	blockPollInterval = 10 * time.Microsecond
-)
+// callInspectionTimeout ends a deadlock with a thread of the caller that holds its mmap_lock and waits for the written page.
+const callInspectionTimeout = 5 * time.Second
 
-// writeOrAppend passes data to the client, and returns its offset in the file. It requires node.writeLock.
-func (f *openFile) writeOrAppend(ctx context.Context, in *fuse.WriteIn, data []byte) (offset uint64, count int, err error) {
-	n := f.node
-	isAppend := in.Flags&syscall.O_APPEND != 0
-	if isAppend || in.Offset >= n.pages.getSizes().minAppendOffset {
+// writePlacement selects the offset of a WRITE in the file. The zero value is the offset of the request.
+type writePlacement struct {
+	isAppend bool
+	// requiredEnd, unless it is nil, gives client.ErrNotAtEnd for a file that ends elsewhere.
+	requiredEnd *uint64
+}
+
+// writeCall describes the system call of a WRITE.
+type writeCall struct {
+	isAppend bool
+	// length is 0 if the call is unknown.
+	length uint64
+}
+
+// splitAppend is a cached append that the kernel may continue with a second WRITE. Other hosts wait for that one.
+type splitAppend struct {
+	open *openFile
+	// isCertain means that the system call is longer than its first part.
+	isCertain bool
+	// requestEnd and fileEnd follow the first part, in the kernel's pages and in the file.
+	requestEnd, fileEnd uint64
+}
+
+// placeWrite chooses the offset of a WRITE, and has the results of writeData. The kernel sends one for each file at a time.
+func (fs *fileSystem) placeWrite(ctx context.Context, open *openFile, in *fuse.WriteIn, data []byte) (written, outdated byteRange, err error) {
+	n := open.node
+	previous := n.splitAppend.Swap(nil)
+	isDeferred := previous != nil
+	defer func() {
+		if isDeferred && n.splitAppend.Load() == nil {
+			open.file.SetRecallDeferral(false)
+		}
+	}()
+	if previous != nil && previous.isCertain && previous.open == open && previous.requestEnd == in.Offset {
+		// After an error the kernel returns the count of the first part, so the caller sees the split.
+		return open.writeData(ctx, in, data, writePlacement{isAppend: true, requiredEnd: &previous.fileEnd})
+	}
+	placement := writePlacement{isAppend: in.Flags&syscall.O_APPEND != 0}
+	if !placement.isAppend && in.Offset < n.pages.getSizes().minAppendOffset {
+		return open.writeData(ctx, in, data, placement)
+	}
+	// The kernel ends a cached request after a first page that is incomplete and holds no data.
+	requested := newByteRange(in.Offset, len(data))
+	mayBeFirstPart := !bypassesPageCache(in) && uint64(len(data)) < pageSize && requested.end%pageSize == 0
+	if !mayBeFirstPart {
 		// At the end of the file, both modes have the same effect.
-		count, err = f.file.WriteAtEndContext(ctx, data, in.Offset, isAppend)
+		written, outdated, err = open.writeData(ctx, in, data, writePlacement{placement.isAppend, &in.Offset})
 		if !errors.Is(err, client.ErrNotAtEnd) {
-			return in.Offset, count, err
-		}
-		call := readSystemCall(in.Pid)
-		isAppend = call.isAppend(isAppend)
-		if isAppend && call.isSecondPart(in, len(data)) {
-			// After an error the kernel returns the count of the first part, so the caller sees the split.
-			count, err = f.file.WriteAtEndContext(ctx, data, n.lastWriteEnd, true)
-			return n.lastWriteEnd, count, err
+			return written, outdated, err
 		}
 	}
-	if isAppend {
-		return f.file.AppendContext(ctx, data)
+	call := fs.inspectWriteCall(in, n)
+	if mayBeFirstPart && call.isAppend && call.length != uint64(len(data)) {
+		isDeferred = true
+		open.file.SetRecallDeferral(true)
+		defer func() {
+			if err == nil {
+				n.splitAppend.Store(&splitAppend{open, call.length > 0 && call.length <= maxRequestSize-pageSize, requested.end, written.end})
+			}
+		}()
 	}
-	count, err = f.file.WriteAtContext(ctx, data, int64(in.Offset))
-	return in.Offset, count, err
+	return open.writeData(ctx, in, data, writePlacement{isAppend: call.isAppend})
 }
 
-// systemCall is the call in which a thread is blocked.
-type systemCall struct {
-	// number is -1 if the call is unknown.
-	number    int
-	arguments [6]uint64
-}
-
-// readSystemCall returns the system call that sent a thread's request. That needs the right to trace the thread.
-func readSystemCall(threadID uint32) systemCall {
-	line := readThreadFile(threadID, "syscall")
-	for start := time.Now(); line == "running\n" && time.Since(start) < blockTimeout; line = readThreadFile(threadID, "syscall") {
-		// time.Sleep would take a millisecond in an idle process. EINTR only shortens the interval.
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(blockPollInterval.Nanoseconds())), nil)
+// inspectWriteCall relies on the descriptor's O_APPEND unless it can identify the write. It must not
+// hold node.writeLock, for which the holder of the caller's mmap_lock can be waiting.
+func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node) writeCall {
+	fs.connection.PrepareToWait(in.Unique)
+	hasAppendFlag, threadID, found := in.Flags&syscall.O_APPEND != 0, in.Pid, make(chan []transfer, 1)
+	go func() { found <- fs.findTransfers(threadID, n, true) }()
+	var transfers []transfer
+	select {
+	case transfers = <-found:
+	case <-time.After(callInspectionTimeout):
 	}
-	var call systemCall
-	fields := []any{&call.number}
-	for index := range call.arguments {
-		fields = append(fields, &call.arguments[index])
+	var candidates []writeCall
+	for _, requested := range transfers {
+		call := writeCall{requested.flags&unix.RWF_APPEND != 0 || hasAppendFlag && requested.flags&unix.RWF_NOAPPEND == 0, requested.getLength()}
+		if call.length >= uint64(in.Size) && (call.isAppend || requested.offset < 0 || requested.coversRequest(in.Offset, in.Size)) {
+			candidates = append(candidates, call)
+		}
 	}
-	if _, err := fmt.Sscan(line, fields...); err != nil {
-		return systemCall{number: -1}
+	candidates = slices.Compact(candidates)
+	switch {
+	case len(candidates) == 1:
+		return candidates[0]
+	case len(candidates) == 0 || slices.ContainsFunc(candidates, func(call writeCall) bool { return call.isAppend == hasAppendFlag }):
+		return writeCall{isAppend: hasAppendFlag}
+	default:
+		return writeCall{isAppend: !hasAppendFlag}
 	}
-	return call
-}
-
-// isAppend applies the flags of pwritev2 to hasAppendFlag, which is the descriptor's O_APPEND.
-func (c systemCall) isAppend(hasAppendFlag bool) bool {
-	if c.number != unix.SYS_PWRITEV2 {
-		return hasAppendFlag
-	}
-	flags := c.arguments[5]
-	return flags&unix.RWF_APPEND != 0 || hasAppendFlag && flags&unix.RWF_NOAPPEND == 0
-}
-
-// isSecondPart reports whether in, with byteCount bytes, continues a write(2) that would fit
-// in one request. Through the page cache, the kernel ends a request at an incomplete page.
-func (c systemCall) isSecondPart(in *fuse.WriteIn, byteCount int) bool {
-	pageSize := uint64(os.Getpagesize())
-	totalCount := c.arguments[2]
-	return c.number == unix.SYS_WRITE && !bypassesPageCache(in) && in.Offset%pageSize == 0 &&
-		uint64(byteCount) < totalCount && totalCount <= maxRequestSize-pageSize
 }

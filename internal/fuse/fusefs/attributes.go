@@ -81,10 +81,8 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 			return fs.toStatus(err)
 		}
 	}
-	if openID, hasOpen := in.GetFh(); hasOpen && update.Size != nil {
-		open := getOpen[openFile](fs, openID)
-		open.isFlushExpected.Store(true)
-		attributes, err = open.file.SetAttributes(ctx, update)
+	if update.Size != nil {
+		attributes, err = fs.truncateNode(ctx, in, n, update)
 	} else {
 		attributes, err = fs.client.SetAttributes(ctx, n.handle, update)
 	}
@@ -92,6 +90,21 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 		err = fs.prepareForcedAttributes(ctx, &in.InHeader, n, &attributes, update.Size != nil)
 	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
+}
+
+// truncateNode excludes writeWithinSize, which would extend the file again.
+func (fs *fileSystem) truncateNode(ctx context.Context, in *fuse.SetAttrIn, n *node, update client.AttributeUpdate) (client.Attributes, error) {
+	if err := n.lockWrites(ctx); err != nil {
+		return client.Attributes{}, err
+	}
+	defer n.unlockWrites()
+	openID, hasOpen := in.GetFh()
+	if !hasOpen {
+		return fs.client.SetAttributes(ctx, n.handle, update)
+	}
+	open := getOpen[openFile](fs, openID)
+	open.isFlushExpected.Store(true)
+	return open.file.SetAttributes(ctx, update)
 }
 
 func decodeAttributeUpdate(in *fuse.SetAttrIn) client.AttributeUpdate {

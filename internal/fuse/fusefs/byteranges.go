@@ -17,6 +17,11 @@ func (r byteRange) extendTo(other byteRange) byteRange {
 	return byteRange{min(r.start, other.start), max(r.end, other.end)}
 }
 
+// intersect returns a range whose start is not below its end unless r and other overlap.
+func (r byteRange) intersect(other byteRange) byteRange {
+	return byteRange{max(r.start, other.start), min(r.end, other.end)}
+}
+
 // byteRangeSet is a set of offsets. The zero value is empty.
 type byteRangeSet struct {
 	// startByEnd holds ranges that neither overlap nor touch.
@@ -71,7 +76,7 @@ func (s *byteRangeSet) listGaps(r byteRange) (gaps []byteRange) {
 // listOverlaps returns the parts of r that are in the set, in order.
 func (s *byteRangeSet) listOverlaps(r byteRange) (overlaps []byteRange) {
 	for _, member := range s.listTouching(r) {
-		if overlap := (byteRange{max(member.start, r.start), min(member.end, r.end)}); overlap.start < overlap.end {
+		if overlap := member.intersect(r); overlap.start < overlap.end {
 			overlaps = append(overlaps, overlap)
 		}
 	}

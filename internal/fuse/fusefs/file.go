@@ -42,27 +42,33 @@ func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, open
 		openerThreadID: openerThreadID,
 		isReadable:     access != syscall.O_WRONLY,
 		isWritable:     access != syscall.O_RDONLY,
-		isDirect:       fs.bypassesCache(file, flags),
+		isDirect:       fs.bypassesCache(file, flags, openerThreadID),
 	}
 }
 
 // bypassesCache is true for a writer, whose data the kernel would put into its pages before the client has accepted them,
 // and for a reader beside another host's updates. Linux before 6.6 could not share the mappings of such a descriptor,
-// so there O_RDWR is cached, unless only the client knows the offsets.
+// so there O_RDWR is cached, unless only the client knows the offsets. The same holds
+// for an opener whose system calls are unknown, because storeInMappedBuffers needs them.
 //
 // Other readers are cached, because a direct read has faults of its own; see docs/page-cache.md.
-func (fs *fileSystem) bypassesCache(file *client.File, flags uint32) bool {
+func (fs *fileSystem) bypassesCache(file *client.File, flags, openerThreadID uint32) bool {
 	switch flags & syscall.O_ACCMODE {
 	case syscall.O_RDONLY:
 		return file.IsUpdatedRemotely()
 	case syscall.O_RDWR:
-		return flags&syscall.O_APPEND != 0 || fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+		return flags&syscall.O_APPEND != 0 || fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) && readSystemCall(openerThreadID).isOpen()
 	default:
 		return true
 	}
 }
 
 func (f *openFile) canDirtyPages() bool { return f.isReadable && f.isWritable }
+
+// isSavedByClose reports whether a close will save the stores through a mapping. With several opens, f may not be the mapping's.
+func (f *openFile) isSavedByClose() bool {
+	return f.isFlushExpected.Load() && f.node.readWriterCount.Load() == 1
+}
 
 func (f *openFile) addToNode() {
 	f.adjustOpenCounts(1)
@@ -198,6 +204,7 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.OpenOut) error {
 	// The counts come first, so that a concurrent write drops its pages if the revalidation does not.
 	open.addToNode()
+	defer fs.updateMappableCount(open.node)
 	// No further grant follows; see node.acceptsGrant.
 	fs.kernelCache.revokeAttributes(open.node.id)
 	if err := fs.revalidate(ctx, open.node); err != nil {
@@ -224,12 +231,13 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
 	// The kernel names a lock owner only in a read that bypasses the page cache.
-	filledCount := -1
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+	isFill, filledCount := in.ReadFlags&fuse.READ_LOCKOWNER == 0, -1
+	if isFill {
 		requested := newByteRange(in.Offset, int(in.Size))
 		open.node.wasFetched.Store(true)
 		minSize := open.node.pages.beginFill(requested, open.file.GetRemoteChange())
 		defer func() { open.node.pages.endFill(requested, filledCount, minSize) }()
+		fs.updateMappableCount(open.node)
 	}
 	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -238,6 +246,11 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	if filledCount = count; count < int(in.Size) {
 		// Few writers follow their file, so they start the poll only at its end.
 		fs.startSizePoll(open)
+	}
+	if !isFill {
+		if err := fs.storeInMappedBuffers(ctx, in, open.node, buffer[:count]); err != nil {
+			return nil, fs.toStatus(err)
+		}
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
 }
@@ -285,6 +298,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	open := getOpen[openFile](fs, in.Fh)
 	fs.openByID.Delete(in.Fh)
 	open.removeFromNode()
+	fs.updateMappableCount(open.node)
 	if hasLockOwners := open.node.locks.recordClose(open, true); !hasLockOwners {
 		fs.releasedFiles.addFile(open)
 		return

@@ -66,6 +66,8 @@ type fileSystem struct {
 	// openByID holds an *openFile or an *openDirectory for each FUSE file handle.
 	openByID   sync.Map
 	lastOpenID atomic.Uint64
+	// mappableCount counts the files that can have a page in a writable shared mapping.
+	mappableCount atomic.Int64
 	// repeatedWalkByThread holds a *repeatedWalk for each thread that recently got ESTALE.
 	repeatedWalkByThread sync.Map
 	// detachedIDByLookup holds the directory that the first LOOKUP of a threadLookup has detached.

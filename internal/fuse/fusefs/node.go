@@ -63,8 +63,8 @@ type node struct {
 	// writeLock makes a write and its effect on pages one step.
 	writeLock *semaphore.Weighted
 	pages     pageContents
-	// lastWriteEnd is the offset in the file after the latest write. writeLock guards it.
-	lastWriteEnd uint64
+	// splitAppend is nil unless the latest WRITE may be continued.
+	splitAppend atomic.Pointer[splitAppend]
 
 	locks lockOwners
 }

@@ -28,6 +28,8 @@ type pageContents struct {
 	forced *forcedSize
 	// wasCached is false as long as the kernel has never had data of the file in a page.
 	wasCached bool
+	// isMappable means that fileSystem.mappableCount includes the file.
+	isMappable bool
 	// remoteChange is a result of File.GetRemoteChange that precedes the fill of every page.
 	remoteChange uint64
 	// outdated holds the bytes that a write has changed since their page's last fill. The

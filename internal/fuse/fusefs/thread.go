@@ -48,6 +48,9 @@ func splitThreadStat(stat string) []string {
 // readThreadFile returns "" for a kernel request, and for a thread that has
 // exited or is outside this PID namespace.
 func readThreadFile(threadID uint32, name string) string {
+	if checkProcNamespace() != nil {
+		return ""
+	}
 	content, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(threadID), 10) + "/" + name)
 	return string(content)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -55,12 +56,17 @@ func (p threadProgress) hasConsumedReply(first threadProgress) bool {
 		(p.state != "R" && p.readAt.Sub(first.readAt) > maxUninterruptibleDuration)
 }
 
-// checkThreadsVisible returns nil if /proc shows all threads under the IDs that FUSE requests have.
-func checkThreadsVisible() error {
+// checkProcNamespace returns nil if /proc uses the thread IDs that FUSE requests have.
+var checkProcNamespace = sync.OnceValue(func() error {
 	ownID, err := os.Readlink("/proc/self")
 	if err == nil && ownID != strconv.Itoa(os.Getpid()) {
 		return fmt.Errorf("/proc belongs to another PID namespace: /proc/self is %s, expected %d", ownID, os.Getpid())
 	}
-	_, initErr := os.ReadFile("/proc/1/stat")
-	return errors.Join(err, initErr)
+	return err
+})
+
+// checkThreadsVisible returns nil if /proc shows all threads of the mount's PID namespace.
+func checkThreadsVisible() error {
+	_, err := os.ReadFile("/proc/1/stat")
+	return errors.Join(checkProcNamespace(), err)
 }

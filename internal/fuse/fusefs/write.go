@@ -24,13 +24,14 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	n.pages.confirmForcedSize()
-	written, outdated, err := fs.writeData(ctx, open, in, data)
+	written, outdated, err := fs.acceptWrite(ctx, open, in, data)
 	count := int(written.end - written.start)
 	if count > 0 {
 		defer n.pages.recordWriteEnd(in.Offset + uint64(count))
 	}
 	switch {
 	case !bypassesPageCache(in):
+		fs.updateMappableCount(n)
 		err = errors.Join(err, fs.dropCopiedPages(n, newByteRange(in.Offset, len(data)), written, outdated))
 	case count > 0:
 		err = errors.Join(err, fs.dropPages(n, outdated), fs.publishExtension(n, in.Offset+uint64(count)))
@@ -64,30 +65,50 @@ func (n *node) lockWrites(ctx context.Context) error { return acquireSemaphore(c
 
 func (n *node) unlockWrites() { n.writeLock.Release(1) }
 
-// writeData passes the data of a system call to the client. outdated covers the bytes in which a page can now
-// differ from the file: those that were written, and those into which the kernel has copied data, refused or not.
-func (fs *fileSystem) writeData(ctx context.Context, open *openFile, in *fuse.WriteIn, data []byte) (written, outdated byteRange, err error) {
-	n := open.node
+// getCopiedRange returns the bytes that the kernel has copied into its pages before a WRITE.
+func getCopiedRange(in *fuse.WriteIn) byteRange {
+	if bypassesPageCache(in) {
+		return byteRange{}
+	}
+	return newByteRange(in.Offset, int(in.Size))
+}
+
+// acceptWrite takes the data of a system call, and has the results of writeData.
+func (fs *fileSystem) acceptWrite(ctx context.Context, open *openFile, in *fuse.WriteIn, data []byte) (written, outdated byteRange, err error) {
 	if !bypassesPageCache(in) {
-		n.pages.recordCachedWrite()
-		outdated = newByteRange(in.Offset, len(data))
+		open.node.pages.recordCachedWrite()
+		open.node.pages.markOutdated(getCopiedRange(in))
 	}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		err = fs.clearSetIDBits(ctx, n)
+		if err := fs.clearSetIDBits(ctx, open.node); err != nil {
+			return byteRange{}, getCopiedRange(in), err
+		}
 	}
-	if err == nil {
-		err = n.lockWrites(ctx)
-	}
-	if err != nil {
-		n.pages.markOutdated(outdated)
+	return fs.placeWrite(ctx, open, in, data)
+}
+
+// writeData passes data to the client. outdated covers the bytes in which a page can now differ
+// from the file: those that were written, and those into which the kernel has copied data, refused or not.
+func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte, placement writePlacement) (written, outdated byteRange, err error) {
+	n, outdated := f.node, getCopiedRange(in)
+	if err := n.lockWrites(ctx); err != nil {
 		return byteRange{}, outdated, err
 	}
 	defer n.unlockWrites()
-	open.hasWritten.Store(true)
-	offset, count, err := open.writeOrAppend(ctx, in, data)
+	f.hasWritten.Store(true)
+	offset := in.Offset
+	var count int
+	switch {
+	case placement.requiredEnd != nil:
+		offset = *placement.requiredEnd
+		count, err = f.file.WriteAtEndContext(ctx, data, offset, placement.isAppend)
+	case placement.isAppend:
+		offset, count, err = f.file.AppendContext(ctx, data)
+	default:
+		count, err = f.file.WriteAtContext(ctx, data, int64(offset))
+	}
 	if count > 0 {
 		written = newByteRange(offset, count)
-		n.lastWriteEnd = written.end
 		outdated = outdated.extendTo(written)
 	}
 	if n.readerCount.Load() == 0 {
@@ -100,7 +121,7 @@ func (fs *fileSystem) writeData(ctx context.Context, open *openFile, in *fuse.Wr
 	return written, outdated, err
 }
 
-// dropCopiedPages follows a write through the page cache, which only Linux before 6.6 makes. The kernel has copied
+// dropCopiedPages follows a write through the page cache, as bypassesCache permits. The kernel has copied
 // the data to copied, but has unlocked those pages, so a READ may have filled them with the old data since.
 // The exception is an incomplete last page that held no data: that one stays locked until the reply.
 func (fs *fileSystem) dropCopiedPages(n *node, copied, written, outdated byteRange) error {
@@ -151,8 +172,7 @@ func (fs *fileSystem) writeDirtyPages(open *openFile, offset uint64, data []byte
 		return
 	}
 	switch {
-	case open.isFlushExpected.Load() && n.readWriterCount.Load() == 1:
-		// With several opens, the request can name another one than the mapping's.
+	case open.isSavedByClose():
 		return
 	case n.pages.isDropping():
 		// An invalidation writes one page at a time. Its caller saves them together.
@@ -173,15 +193,22 @@ func (f *openFile) writeStoredRanges(offset uint64, data []byte) error {
 	}
 	defer f.node.unlockWrites()
 	f.hasWritten.Store(true)
-	// The kernel names the open of the newest mapping, but the stores can be those of an open that has lost its lock.
-	for _, other := range f.node.listOpens() {
-		if other.canDirtyPages() && other.file.HasLostLock() {
-			return client.ErrLockLost
-		}
+	if err := f.node.checkMappingLocks(); err != nil {
+		return err
 	}
 	for _, stored := range f.node.pages.selectStoredRanges(offset, data) {
 		if _, err := f.file.WriteAt(data[stored.start-offset:stored.end-offset], int64(stored.start)); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkMappingLocks covers all opens, because the stores in a page can be those of any open that has lost its lock.
+func (n *node) checkMappingLocks() error {
+	for _, open := range n.listOpens() {
+		if open.canDirtyPages() && open.file.HasLostLock() {
+			return client.ErrLockLost
 		}
 	}
 	return nil
