@@ -19,8 +19,8 @@ const (
 	Keyed = 6
 	// Client covers the records of clients that may reclaim.
 	Client = 3
-	// Reclaimable covers the records of locks and share denials.
-	Reclaimable = 1
+	// Reclaimable covers the records of locks, share denials and opens.
+	Reclaimable = 2
 	// Replay covers the stored replies of session slots.
 	Replay = 2
 )

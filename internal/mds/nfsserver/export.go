@@ -55,15 +55,39 @@ func squashID(id uint32) uint32 {
 }
 
 // checkReclaimPermission keeps a reclaim, which ignores the caller's permissions,
-// from bypassing root squash: some identity other than root's must have the access.
+// from bypassing root squash: some identity other than root's must have the access, or have had it at the open.
 func (c *compound) checkReclaimPermission(inode *namespace.Inode, access openstate.Share) error {
-	if c.peer.access.TrustsRoot || inode.UID != 0 {
+	if access &^= getUnprivilegedAccess(inode); c.peer.access.TrustsRoot || access == 0 || access&^c.opens.GetRecordedAccess(c.client, inode.ID) == 0 {
 		return nil
 	}
-	if checkDataPermission(namespace.Credentials{UID: nobodyID, GID: squashID(inode.GID)}, inode, access) == nil {
-		return nil
+	return nfs4.ErrAccess
+}
+
+// getUnprivilegedAccess returns the access to inode that some identity other than root's has or can get.
+func getUnprivilegedAccess(inode *namespace.Inode) (access openstate.Share) {
+	if inode.UID != 0 {
+		return openstate.ShareBoth
 	}
-	return checkDataPermission(namespace.Credentials{UID: nobodyID, GID: nobodyID}, inode, access)
+	for _, mode := range []openstate.Share{openstate.ShareRead, openstate.ShareWrite} {
+		for _, gid := range []uint32{squashID(inode.GID), nobodyID} {
+			if checkDataPermission(namespace.Credentials{UID: nobodyID, GID: gid}, inode, mode) == nil {
+				access |= mode
+			}
+		}
+	}
+	return access
+}
+
+// isTakeover reports whether changes would make checkReclaimPermission refuse an open that inode may have now.
+func (c *compound) isTakeover(inode *namespace.Inode, changes namespace.Attributes) bool {
+	changed := *inode
+	for field, value := range map[*uint32]*uint32{&changed.Mode: changes.Mode, &changed.UID: changes.UID, &changed.GID: changes.GID} {
+		if value != nil {
+			*field = *value
+		}
+	}
+	return inode.Type == namespace.TypeRegular && getUnprivilegedAccess(inode)&^getUnprivilegedAccess(&changed) != 0 &&
+		c.credentials.CheckAttributes(inode, changes) == nil
 }
 
 // checkReadOnly refuses a change through a read-only export. A replayed change was made earlier.

@@ -108,6 +108,11 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	if err != nil {
 		return err
 	}
+	if c.isTakeover(&inode, changes) {
+		// The first record is durable before the change. The second covers the opens during it.
+		c.opens.RecordOpens(file, getUnprivilegedAccess(&inode))
+		defer c.opens.RecordOpens(file, 0)
+	}
 	hasExplicitModifyTime := changes.ModifyTime != nil && changes.ModifyTime.IsExplicit
 	// The commit of an earlier write would clear a set-ID bit, and a later write under the same layout would keep it.
 	setsSetIDBit := changes.Mode != nil && *changes.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0

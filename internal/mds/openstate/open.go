@@ -233,9 +233,7 @@ func (t *Table) GetAccess(client clientstate.Key, id object.FileID) (access Shar
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	if h := f.holderByClient[client]; h != nil {
-		for _, o := range h.opens {
-			access |= o.access
-		}
+		access = h.getAccess()
 	}
 	return access
 }

@@ -23,6 +23,8 @@ const (
 type record struct {
 	deny  Share
 	locks []rangelock.Lock
+	// access is that of the opens after RecordOpens, and otherwise zero.
+	access Share
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -33,6 +35,9 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &lock.Last)
 		xdr.Bool(c, &lock.IsExclusive)
 	})
+	if c.FormatVersion >= 2 {
+		xdr.Uint32(c, &r.access)
+	}
 }
 
 // coverLock adds lock unless r covers it, and returns false if r is full. A
@@ -68,10 +73,14 @@ func (h *holder) buildRecord() *record {
 	for _, owner := range h.lockOwners {
 		locks = append(locks, owner.locks...)
 	}
-	if deny == 0 && len(locks) == 0 {
+	var access Share
+	if h.recordsAccess {
+		access = h.getAccess()
+	}
+	if deny == 0 && len(locks) == 0 && access == 0 {
 		return nil
 	}
-	return &record{deny: deny, locks: locks}
+	return &record{deny: deny, locks: locks, access: access}
 }
 
 // saveRecord submits or deletes the record of h, and updates f.recorded and the lock counts.
@@ -97,7 +106,7 @@ func (t *Table) saveRecord(f *file, h *holder) {
 func (t *Table) loadRecord(key, value []byte) error {
 	client := clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	id := object.FileID(binary.BigEndian.Uint64(key[9:]))
-	if !t.clients.HasClient(client) {
+	if client != anyReclaimer && !t.clients.HasClient(client) {
 		// The previous term ended while it was releasing this client.
 		records.Delete(t.leader, key)
 		return nil
@@ -109,7 +118,7 @@ func (t *Table) loadRecord(key, value []byte) error {
 	f := t.lockFile(id)
 	defer t.unlockFile(f)
 	h := f.ensureHolder(client)
-	h.unreclaimed = unreclaimed
+	h.unreclaimed, h.recordsAccess = unreclaimed, unreclaimed.access != 0
 	f.recorded = append(f.recorded, h)
 	index := t.ensureIndex(client)
 	index.unreclaimedFiles = append(index.unreclaimedFiles, id)

@@ -122,6 +122,8 @@ type holder struct {
 	// unreclaimed is the durable record from before the restart. It is kept
 	// until the client completes its reclaim, and covers all that it reclaimed.
 	unreclaimed *record
+	// recordsAccess is set by RecordOpens.
+	recordsAccess bool
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
 	// hasUnlinked means that the client has removed the file's last name.
@@ -207,6 +209,9 @@ func (t *Table) CompleteReclaim(client clientstate.Key) {
 	for _, id := range index.takeUnreclaimedFiles() {
 		f := t.lockFile(id)
 		h := f.holderByClient[client]
+		if client == anyReclaimer {
+			t.recordOpens(f)
+		}
 		h.unreclaimed = nil
 		t.saveRecord(f, h)
 		f.removeHolderIfEmpty(h)
@@ -257,6 +262,7 @@ func (t *Table) ReleaseClosedFile(id object.FileID) {
 // SweepOrphans deletes every unlinked file that is not in use. Call it once
 // the grace period has ended.
 func (t *Table) SweepOrphans() error {
+	t.CompleteReclaim(anyReclaimer)
 	var releaseErr error
 	scanErr := t.inodes.ScanOrphans(func(id object.FileID) bool {
 		releaseErr = t.ReleaseUnlinkedFile(id)
