@@ -50,6 +50,8 @@ func (s Status) AssessHealth() Health {
 		return Health{state, SeverityCritical, slices.Insert(problems, 0, cause)}
 	}
 	switch {
+	case s.LacksLogWitnesses:
+		return Health{"Cannot write", SeverityCritical, slices.Insert(problems, 0, "changes wait for the data servers that failed last")}
 	case s.Repair.AtRiskFileCount > 0 || s.LostFlushCount > 0:
 		return Health{"At risk", SeverityCritical, problems}
 	case len(problems) > 0:

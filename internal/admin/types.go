@@ -19,6 +19,8 @@ type Status struct {
 	ClientCount int         `json:"client_count"`
 	// IsUnconfirmed means that the MDS serves no client and admits no data server until more of them have confirmed its metadata.
 	IsUnconfirmed bool `json:"unconfirmed"`
+	// LacksLogWitnesses means that all changes wait, because too few of the data servers that would reveal their rollback are online.
+	LacksLogWitnesses bool `json:"lacks_log_witnesses"`
 	// CapacityBytes and FreeBytes cover the data servers that are not dead. A disk that several share counts once.
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	FreeBytes     uint64 `json:"free_bytes"`

@@ -46,6 +46,7 @@ type server struct {
 	state     *stateKeeper
 	admission *admissionGate
 	witnesses *witnessStore
+	position  positionFile
 	signer    *filehandle.Signer
 	writes    *writeFilter
 	flushes   flushTable
@@ -128,6 +129,10 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 		throttle:  throttle.New(config.MinimumCopyBytesPerSecond),
 		events:    newEventRecorder(eventWriter, boot, config.Logger),
 	}
+	if err := s.loadPosition(); err != nil {
+		return err
+	}
+	defer s.position.opened.Close()
 	s.requestMemory = rpc.NewMemoryPool(maxRequestBytes)
 	s.copySourceMemory = rpc.NewPayloadPool(maxCopySourceBytes)
 	s.copies = mirrorcopy.New(mirrorcopy.Config{

@@ -54,14 +54,14 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		return nil, err
 	}
 	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{
-		InitialWatermark: exportsEpoch,
-		Leader:           leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
+		InitialWatermark: exportsEpoch, IsReplicated: len(config.Members) > 1,
+		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
 	if err != nil {
 		return nil, err
 	}
 	stalls := &commitStallMeter{}
-	go stalls.measureStalls(ctx, leader.WaitDurable)
+	go stalls.measureStalls(ctx, s.registry.AwaitHeldReplies)
 	s.sessions, err = session.New(leader, session.Config{
 		LeasePeriod: config.LeasePeriod, GracePeriod: config.GracePeriod, MaxHostClientCount: config.MaxHostConnectionCount,
 		GetStalledDuration: stalls.getStalledDuration, Logger: logger,
@@ -97,7 +97,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	go func() { _ = s.awaitFiles() }() // fail has the error.
 	s.nfs, err = nfsserver.New(nfsserver.Config{
 		Leader: leader, Sessions: s.sessions, Namespace: s.namespace, Layouts: s.layouts, StartTime: startTime,
-		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.registry.GetClusterID()), Logger: logger, AwaitFiles: s.awaitFiles,
+		ServerScope: fmt.Sprintf("mirrorfs-%016x", s.registry.GetClusterID()), Logger: logger, AwaitFiles: s.awaitFiles, LogWitnesses: s.registry,
 	})
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 
 func TestRestoreKeepsTruncateThatHadReachedNoMirror(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{})
+	c := startCluster(t, clustertest.Options{DataServerCount: 4}) // The truncate needs two log witnesses.
 	c.writeFile("/file", 0, []byte("kept and removed"))
 	c.WaitUntilVerified()
 	servers := c.listMirrorServers("/file")

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 func TestFailoverNeedsNoConfirmationByMostDataServers(t *testing.T) {
@@ -31,5 +34,37 @@ func TestRestartedMDSWaitsForMostDataServersOrTheOperator(t *testing.T) {
 	c.applyToNodes(c.StartNode, "mds0")
 	require.True(t, c.GetStatus().IsUnconfirmed)
 	c.setServerState("ds4", admin.ServerDead)
+	c.setServerState("ds3", admin.ServerDead)
 	c.saveFiles(contentByPath{"/file": generateData(1, 100)})
+}
+
+func TestOneFailureDomainServesReadsAndDelaysChanges(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("members=", memberCount), func(t *testing.T) {
+			t.Parallel()
+			c, ctx := startCluster(t, clustertest.Options{MDSMemberCount: memberCount, DataServerCount: 2}), harness.NewContext(t)
+			expected := generateData(1, 100)
+			c.saveFiles(contentByPath{"/file": expected, "/old": expected})
+			c.applyToNodes(c.KillNode, "ds1")
+			harness.WaitUntil(t, "changes wait", func() bool { return c.GetStatus().LacksLogWitnesses })
+			files := c.NewClient(client.Options{})
+			var changes errgroup.Group
+			changes.Go(func() error { return files.Rename(ctx, "/old", "/new") })
+			// More changes wait than a session has slots.
+			for index := range 200 {
+				changes.Go(func() error { return files.Mkdir(ctx, fmt.Sprint("/directory", index), 0o755) })
+				changes.Go(func() error { return files.WriteFile(ctx, fmt.Sprint("/file", index), expected, 0o644) })
+			}
+			for range 20 {
+				actual, err := files.ReadFile(ctx, "/file")
+				require.NoError(t, err)
+				require.Equal(t, expected, actual)
+			}
+			_, err := files.Resolve(ctx, "/old")
+			require.NoError(t, err)
+			c.applyToNodes(c.StartNode, "ds1")
+			require.NoError(t, changes.Wait())
+		})
+	}
 }

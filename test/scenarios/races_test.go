@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/eventlog"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
@@ -89,6 +90,8 @@ func TestTruncateReachesAMirrorThatWasOffline(t *testing.T) {
 	content := generateData(1, mebibyte)
 	c.saveFiles(contentByPath{"file": content})
 	c.WaitUntilVerified()
+	// Changes need a second log witness, which takes no mirror.
+	c.setServerState(c.addDataServer(), admin.ServerDraining)
 	c.applyToNodes(c.KillNode, "ds0")
 	require.NoError(t, c.client.Truncate(c.newContext(), "file", 1000))
 	require.NoError(t, c.client.Truncate(c.newContext(), "file", mebibyte))

@@ -86,8 +86,13 @@ func (f File) OverwriteRecord(record xdr.Value) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(xdr.Marshal(f.frameRecord(record)), 0); err == nil {
-		err = file.SyncData()
+	return errors.Join(f.OverwriteOpenFile(file, record), file.Close())
+}
+
+// OverwriteOpenFile is OverwriteRecord for a user that keeps the file open.
+func (f File) OverwriteOpenFile(file vfs.File, record xdr.Value) error {
+	if _, err := file.WriteAt(xdr.Marshal(f.frameRecord(record)), 0); err != nil {
+		return err
 	}
-	return errors.Join(err, file.Close())
+	return file.SyncData()
 }

@@ -64,6 +64,8 @@ type compound struct {
 	replayed *replayRecord
 	// hasReplayRecord means that this execution has submitted such a record.
 	hasReplayRecord bool
+	// acknowledgesChange means that the reply must wait for the log witnesses.
+	acknowledgesChange bool
 
 	view            namespace.View
 	current, saved  fileCursor
@@ -254,6 +256,7 @@ func (c *compound) executeFrom(firstIndex int) {
 			result, err = c.executeOperation(op.args)
 			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
 			c.extendScope(op, status)
+			c.acknowledgesChange = c.acknowledgesChange || status == nfs4.OK && isAcknowledgedChange(op.args)
 		}
 		c.reply.AppendResult(op.opcode, status, result)
 		if c.getReplySpace() < 0 {

@@ -27,12 +27,13 @@ import (
 // maxIOSize limits one READ or WRITE through the metadata server, in bytes.
 const maxIOSize = 1 << 20
 
-// Config holds the parts of a Server. Only Logger is optional.
+// Config holds the parts of a Server. Only LogWitnesses and Logger are optional.
 type Config struct {
-	Leader    *metastore.Leader
-	Sessions  *session.Manager
-	Namespace *namespace.Namespace
-	Layouts   Layouts
+	Leader       *metastore.Leader
+	Sessions     *session.Manager
+	Namespace    *namespace.Namespace
+	Layouts      Layouts
+	LogWitnesses LogWitnesses
 	// AwaitFiles returns once Layouts may be used, or the term has failed. It waits only for the metastore.
 	AwaitFiles func() error
 	// ServerScope identifies the cluster. It must be the same on all members
@@ -49,6 +50,7 @@ type Server struct {
 	sessions           *session.Manager
 	namespace          *namespace.Namespace
 	layouts            Layouts
+	logWitnesses       LogWitnesses
 	awaitFiles         func() error
 	opens              *openstate.Table
 	cacheLeases        *cachelease.Manager
@@ -77,6 +79,7 @@ func New(config Config) (*Server, error) {
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,
 		layouts:            config.Layouts,
+		logWitnesses:       config.LogWitnesses,
 		awaitFiles:         config.AwaitFiles,
 		cacheLeases:        cachelease.NewManager(config.StartTime, config.Sessions),
 		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},

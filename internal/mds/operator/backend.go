@@ -61,6 +61,17 @@ func (b *Backend) finishCall(ctx context.Context, err error) error {
 	return err
 }
 
+// finishChange is finishCall for a change of files or directories, which a rollback must not undo unnoticed.
+func (b *Backend) finishChange(ctx context.Context, err error) error {
+	if err != nil {
+		return b.finishCall(ctx, err)
+	}
+	if err := b.Registry.AwaitAcknowledgeable(ctx); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	}
+	return nil
+}
+
 // Announce implements admin.Backend.
 func (b *Backend) Announce(_ context.Context, identity control.Identity) error {
 	if err := b.Registry.Announce(identity); err != nil {

@@ -62,7 +62,7 @@ func (b *Backend) SetMirrorCount(ctx context.Context, path string, count uint32)
 		err = b.setInodeMirrorCount(inode.ID, inode.Type, count)
 		b.AwaitInvalidations()
 	}
-	return b.finishCall(ctx, err)
+	return b.finishChange(ctx, err)
 }
 
 func hasMirrorCount(fileType namespace.FileType) bool {
@@ -119,7 +119,7 @@ func (b *Backend) SetChildMirrorCounts(ctx context.Context, position admin.Direc
 			page.FileCount++
 		}
 	}
-	return page, b.finishCall(ctx, b.setRenamedMirrorCounts(&page, count))
+	return page, b.finishChange(ctx, b.setRenamedMirrorCounts(&page, count))
 }
 
 // setRenamedMirrorCounts handles the files that were renamed in the tree since page.Renames, and advances that.

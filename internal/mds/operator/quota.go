@@ -26,7 +26,7 @@ func (b *Backend) SetQuota(ctx context.Context, path string, limit *admin.QuotaU
 	} else if err != nil {
 		err = fmt.Errorf("%q: %w", path, err)
 	}
-	return b.finishCall(ctx, err)
+	return b.finishChange(ctx, err)
 }
 
 // mergeQuotaLimit returns the limits of directory after update.

@@ -24,6 +24,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	counts, counters := b.Files.GetCounts(), b.Layouts.GetCounters()
 	status := admin.Status{
 		MDSAddress: b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(), IsUnconfirmed: !b.Registry.IsConfirmed(),
+		LacksLogWitnesses: !b.Registry.AcceptsChanges(),
 		Grace: admin.GraceStatus{
 			IsActive:       sessions.IsGraceActive || hasUndecidedIntents,
 			RemainingMS:    sessions.GraceRemaining.Milliseconds(),
@@ -68,6 +69,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	status.Members, membersErr = b.listMembers(ctx)
 	status.CapacityBytes, status.FreeBytes = b.Registry.GetSpace()
 	status.Health = status.AssessHealth()
+	b.Registry.AwaitLogWitnesses(ctx)
 	return status, b.finishCall(ctx, errors.Join(serversErr, membersErr))
 }
 

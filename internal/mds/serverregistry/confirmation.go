@@ -18,12 +18,8 @@ import (
 // down proves nothing. Until enough of them have confirmed the metadata, a term serves no client and admits
 // no server, because an admission would store the position of a history that is about to be refused.
 
-const (
-	// recentPeriod is how long an unreachable server still counts as recent. Data servers save their position that often.
-	recentPeriod = time.Second
-	// announcementPeriod is the time in which every running data server announces itself to a new leader.
-	announcementPeriod = time.Second
-)
+// announcementPeriod is the time in which every running data server announces itself to a new leader.
+const announcementPeriod = time.Second
 
 // contact is what a server's first answer in a term says about the metadata. The log contains its position.
 type contact struct {
@@ -57,32 +53,30 @@ func (d domainSet) getMargin() (margin int) {
 	return margin
 }
 
-// hasConfirmationQuorum requires half of the failure domains of the recent servers, or a majority of all.
-// Half, because one of two domains may be lost. It ignores the servers that can never confirm.
-func hasConfirmationQuorum(votes []confirmationVote, restoreTerm uint64) bool {
+// hasConfirmationQuorum requires an answer from every quorum of log witnesses. It ignores the servers that can never confirm.
+// Three members have checked each other's disks, so half of the witnesses' failure domains suffice too.
+func hasConfirmationQuorum(votes []confirmationVote, isReplicated bool) bool {
 	contactedNames := map[string]bool{}
 	for _, vote := range votes {
 		if vote.contact != nil {
 			contactedNames[vote.contact.name] = true
 		}
 	}
-	all, recent := domainSet{}, domainSet{}
+	witnesses, missing := domainSet{}, domainSet{}
 	for _, vote := range votes {
 		record, hasConfirmed := &vote.record, vote.contact != nil
-		isRetired := record.IsReplaced || record.Policy == PolicyDead || contactedNames[record.Name]
-		if record.Boot == 0 || hasConfirmed && vote.contact.hasOldDisk || !hasConfirmed && isRetired {
+		role := record.getWitnessRole()
+		if role == roleExcluded || hasConfirmed && vote.contact.hasOldDisk || !hasConfirmed && contactedNames[record.Name] {
 			continue
 		}
-		all.addServer(record.FailureDomain, hasConfirmed)
-		// A restore has skipped the servers that lack its term.
-		if !record.IsLagging && record.History.Term >= restoreTerm {
-			recent.addServer(record.FailureDomain, hasConfirmed)
+		if role == roleWitness {
+			witnesses.addServer(record.FailureDomain, hasConfirmed)
+		}
+		if !hasConfirmed {
+			missing.addServer(record.FailureDomain, false)
 		}
 	}
-	if len(recent) == 0 {
-		recent = all
-	}
-	return recent.getMargin() >= 0 || all.getMargin() > 0
+	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount) || isReplicated && witnesses.getMargin() >= 0
 }
 
 // confirmation holds the state of a term's confirmation.
@@ -135,7 +129,7 @@ func (r *Registry) checkConfirmation() {
 		position := vote.record.History
 		return position.Term > r.history.restoreTerm && position.Index > r.config.Leader.GetJoinIndex()
 	})
-	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes, r.history.restoreTerm)) {
+	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes, r.config.IsReplicated)) {
 		close(r.confirmation.done)
 		r.notifyChange()
 	}
@@ -167,13 +161,6 @@ func (s *server) confirmMetadata(ctx context.Context, client *control.Client, id
 		return rpc.ErrClosed
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-// recordLag follows a failed contact, and needs s.mutex. The last servers to fail stay recent.
-func (s *server) recordLag() {
-	if time.Since(s.downTime) > recentPeriod && s.registry.hasServerInState(recovery.ServerUp) {
-		s.record.IsLagging = true
 	}
 }
 

@@ -10,13 +10,17 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
-func TestOnlyEnoughRecentServersConfirmMetadata(t *testing.T) {
+func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	// makeVotes has a server for each state, in the domain with the same index. Upper case means that it has answered.
-	// The states are r for recent, l for lagging, d for declared dead, o for an old disk and n for a new store.
+	// The states are r for a witness, l for excluded, j for joining, d for declared dead, o for an old disk and n for a new store.
 	makeVotes := func(states, domains string) (votes []confirmationVote) {
 		for index, state := range states {
-			record := serverRecord{Name: fmt.Sprint(index), FailureDomain: domains[index:][:1], Boot: 1, IsLagging: state == 'l' || state == 'L'}
+			record := serverRecord{Name: fmt.Sprint(index), FailureDomain: domains[index:][:1], Boot: 1}
 			switch state {
+			case 'l', 'L':
+				record.WitnessRole = roleExcluded
+			case 'j':
+				record.WitnessRole = roleJoining
 			case 'd':
 				record.Policy = PolicyDead
 			case 'N':
@@ -31,23 +35,29 @@ func TestOnlyEnoughRecentServersConfirmMetadata(t *testing.T) {
 		return votes
 	}
 	for states, expected := range map[string]bool{
-		"": true, "N": true, "r": false, "Rr": true, "rL": false, "dL": true, "rO": false, "rN": false,
-		"Rrr": false, "RRr": true, "rrL": false, "Rll": true, "rLL": true, "Rdd": true, "RRrr": true, "Rrrr": false,
+		"": true, "N": true, "r": false, "Rr": true, "rL": false, "dL": true, "rO": false, "rN": false, "Rrr": false, "RRr": true,
+		"rrL": false, "Rll": true, "rLL": false, "Rdd": true, "RRrr": false, "Rrrr": false, "RRrl": true, "RRrj": false, "RRj": true,
 	} {
-		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "abcd"), 0), states)
+		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "abcd"), false), states)
 	}
-	require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abbb"), 0), "one host of two is lost")
-	require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc"), 0), "one host of three has answered")
+	require.True(t, hasConfirmationQuorum(makeVotes("RRrr", "abcd"), true), "three members and half of the hosts")
+	for _, isReplicated := range []bool{false, true} {
+		require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abbb"), isReplicated), "one host of two is lost")
+		require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc"), isReplicated), "one host of three has answered")
+		require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb"), isReplicated), "one disk of four has answered")
+		require.Equal(t, isReplicated, hasConfirmationQuorum(makeVotes("RrRr", "aabb"), isReplicated), "each host has lost one disk of two")
 
-	require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb"), 0), "one disk of four has answered")
-	require.True(t, hasConfirmationQuorum(makeVotes("RrRr", "aabb"), 0), "each host has lost one disk of two")
+		replaced := makeVotes("rLN", "aba")
+		replaced[2].contact.name = replaced[0].record.Name
+		require.True(t, hasConfirmationQuorum(replaced, isReplicated), "the witness has a new disk")
+	}
+}
 
-	replaced := makeVotes("rLN", "aba")
-	replaced[2].contact.name = replaced[0].record.Name
-	require.True(t, hasConfirmationQuorum(replaced, 0), "the recent server has a new disk")
-	restored := makeVotes("Rrr", "abc")
-	restored[0].record.History.Term = 9
-	require.True(t, hasConfirmationQuorum(restored, 9), "a restore has skipped the others")
+func TestServersThatRestoreHasSkippedAreNoLogWitnesses(t *testing.T) {
+	records := []serverRecord{{History: control.HistoryPosition{Term: 9}}, {}}
+	excludeSkippedServers(records, 9)
+	require.Equal(t, roleWitness, records[0].WitnessRole)
+	require.Equal(t, roleExcluded, records[1].WitnessRole)
 }
 
 func TestMetadataWithFewerServersThanAnotherClusterStops(t *testing.T) {

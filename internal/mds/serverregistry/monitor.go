@@ -38,7 +38,6 @@ func (s *server) monitor() {
 		}
 		s.update(func() {
 			s.recordOutage(err)
-			s.recordLag()
 			s.connection = nil
 		})
 		retry := time.After(probeInterval)
@@ -211,7 +210,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			}
 			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
 			s.record.Sequence = max(s.record.Sequence, health.Sequence)
-			s.record.OfflineDuration, s.record.IsLagging = 0, false
+			s.record.OfflineDuration = 0
 			if s.record.History.Precedes(health.History) {
 				s.record.History = health.History
 			}

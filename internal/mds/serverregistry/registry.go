@@ -36,6 +36,8 @@ var ErrServerOnline = errors.New("data server is online")
 type Config struct {
 	Leader *metastore.Leader
 	TLS    *tls.Config
+	// IsReplicated means that other members reveal an old disk of this one.
+	IsReplicated bool
 	// DeadTimeout is how long a server is down before its files are re-mirrored.
 	DeadTimeout time.Duration
 	// InitialWatermark expires the earlier read handles from the start of the term.
@@ -54,6 +56,9 @@ type Registry struct {
 	history *history
 
 	confirmation confirmation
+	witnessQueue witnessQueue
+	// heldReplyCount is the number of replies in witnessQueue.
+	heldReplyCount atomic.Int64
 
 	// servers is replaced, never modified, under mutex.
 	servers atomic.Pointer[serverSet]
@@ -82,7 +87,8 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{config: config, ctx: ctx, history: history}
+	excludeSkippedServers(records, history.restoreTerm)
+	r := &Registry{config: config, ctx: ctx, history: history, witnessQueue: witnessQueue{wake: make(chan struct{}, 1)}}
 	r.confirmation = confirmation{startTime: time.Now(), done: make(chan struct{}), foreignNames: map[uint64]map[string]bool{}}
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
@@ -99,6 +105,8 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 	r.tasks.Go(r.runConfirmation)
 	r.tasks.Go(r.updateStatistics)
 	r.tasks.Go(r.reportPositions)
+	r.tasks.Go(r.savePositions)
+	r.tasks.Go(r.maintainLogWitnesses)
 	return r, nil
 }
 
@@ -142,7 +150,7 @@ func (r *Registry) Announce(identity control.Identity) error {
 		return fmt.Errorf("data server %q: the cluster already has %d stores", identity.Name, MaxServerCount)
 	}
 	if r.ctx.Err() == nil {
-		r.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress})
+		r.addServer(serverRecord{Store: identity.Store, Name: identity.Name, ControlAddress: identity.ControlAddress, WitnessRole: roleExcluded})
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.Store, record.Name, record.FailureDomain = identity.Store, identity.Name, identity.FailureDomain
 	record.NFSAddress, record.ControlAddress = identity.NFSAddress, identity.ControlAddress
 	record.Boot, record.Sequence, record.IsReplaced = identity.Boot, sequence, false
-	record.History, record.IsLagging = control.HistoryPosition{Term: term}, false
+	record.History, record.WitnessRole = control.HistoryPosition{Term: term}, roleWitness
 	// The server may have had other runs and witnesses since the backup.
 	record.Witnesses = sequenceWitnesses{}
 	record.IsPreviousBootConfirmed, record.EarlierRuns = false, earlierRuns{}

@@ -2,9 +2,11 @@ package serverregistry
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +24,9 @@ type fakeDataServer struct {
 	control.Service
 	mutex    sync.Mutex
 	identity control.Identity
+	// diskMutex and isDiskFailing affect only SavePosition.
+	diskMutex     sync.Mutex
+	isDiskFailing atomic.Bool
 }
 
 func (f *fakeDataServer) changeIdentity(change func(*control.Identity)) control.Identity {
@@ -54,6 +59,15 @@ func (f *fakeDataServer) Probe(_ context.Context, request control.ProbeRequest) 
 	return control.ProbeReply{Sequence: identity.Sequence, History: identity.History}, nil
 }
 
+func (f *fakeDataServer) SavePosition(ctx context.Context, request control.PositionRequest) error {
+	f.diskMutex.Lock()
+	defer f.diskMutex.Unlock()
+	if f.isDiskFailing.Load() {
+		return control.ErrNoSpace
+	}
+	return f.Admit(ctx, control.AdmitRequest{Boot: request.Header.Boot, History: request.History})
+}
+
 func (f *fakeDataServer) EndRun(control.Header) error {
 	f.changeIdentity(func(identity *control.Identity) {
 		identity.Boot++
@@ -70,27 +84,37 @@ func (f *fakeDataServer) AssignWitnesses(context.Context, control.WitnessAssignm
 	return control.AssignmentReply{}, nil
 }
 
+var testKey = clusterkey.Generate()
+
 // startFakeDataServer returns a registry that has admitted run 1 of the server at sequence number 100.
 func startFakeDataServer(t *testing.T) (*Registry, *fakeDataServer) {
-	ctx, key := t.Context(), clusterkey.Generate()
+	registry, err := Start(t.Context(), Config{
+		Leader: metastoretest.NewLeader(t), TLS: testKey.ClientTLSConfig(), DeadTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	t.Cleanup(registry.Wait)
+	fake := announceFakeDataServer(t, registry, 1, "a")
+	waitForRun(t, registry, 1)
+	return registry, fake
+}
+
+func announceFakeDataServer(t *testing.T, registry *Registry, store object.StoreID, domain string) *fakeDataServer {
+	ctx := t.Context()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	address := listener.Addr().String()
 	fake := &fakeDataServer{identity: control.Identity{
-		Name: "ds0", NFSAddress: address, ControlAddress: address, Store: 1, Boot: 1, BootSequence: 100, Sequence: 100,
+		Name: fmt.Sprint("ds", store), FailureDomain: domain, NFSAddress: address, ControlAddress: address,
+		Store: store, Boot: 1, BootSequence: 100, Sequence: 100,
 	}}
 	go func() {
 		for transport, err := listener.Accept(); err == nil; transport, err = listener.Accept() {
-			go func() { _ = control.ServeConnection(ctx, transport, key.ServerTLSConfig(), fake, nil, func() {}) }() // It ends with ctx.
+			go func() { _ = control.ServeConnection(ctx, transport, testKey.ServerTLSConfig(), fake, nil, func() {}) }() // It ends with ctx.
 		}
 	}()
-	registry, err := Start(ctx, Config{Leader: metastoretest.NewLeader(t), TLS: key.ClientTLSConfig(), DeadTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(t, err)
-	t.Cleanup(registry.Wait)
 	require.NoError(t, registry.Announce(fake.Identify()))
-	waitForRun(t, registry, 1)
-	return registry, fake
+	return fake
 }
 
 // waitForRun returns the rollback epoch once the run boot is up.

@@ -53,8 +53,8 @@ type serverRecord struct {
 	OfflineDuration time.Duration
 	// History is the latest log position that the store is known to have persisted. See rollback.go.
 	History control.HistoryPosition
-	// IsLagging means that the log has advanced with other servers while this one was unreachable. See confirmation.go.
-	IsLagging   bool
+	// WitnessRole is the part of the store in the check of the metadata. See logwitness.go.
+	WitnessRole witnessRole
 	EarlierRuns earlierRuns
 }
 
@@ -91,7 +91,7 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Bool(c, &r.NeedsDomainScan)
 		xdr.Int64(c, &r.OfflineDuration)
 		r.History.CodeXDR(c)
-		xdr.Bool(c, &r.IsLagging)
+		xdr.Uint32(c, &r.WitnessRole) // Version 6 has no roleJoining.
 		r.EarlierRuns.CodeXDR(c)
 	} else {
 		r.NeedsDomainScan = true
@@ -128,6 +128,7 @@ type View struct {
 	// Disk is zero until the server has described it in this term.
 	Disk control.Disk
 
+	witnessRole witnessRole
 	// connection is nil unless the server is up.
 	connection *connection
 }
@@ -155,10 +156,12 @@ type server struct {
 	probeClient atomic.Pointer[control.Client]
 	// isReportPending is set while a call of startPositionReport awaits its reply.
 	isReportPending atomic.Bool
-	announcements   chan struct{}
-	fences          chan *pendingFence
-	deletions       deletionQueue
-	released        releasedSpace
+	// isJoinPending is set while roleJoining waits for the log witnesses.
+	isJoinPending atomic.Bool
+	announcements chan struct{}
+	fences        chan *pendingFence
+	deletions     deletionQueue
+	released      releasedSpace
 
 	mutex      sync.Mutex
 	record     serverRecord
@@ -218,7 +221,7 @@ func (s *server) publish() {
 		NFSAddress: record.NFSAddress, ControlAddress: record.ControlAddress,
 		Policy: record.Policy, IsReplaced: record.IsReplaced, NeedsDomainScan: record.NeedsDomainScan,
 		NeedsRollbackScan: record.ScannedRollbackEpoch < record.RollbackEpoch,
-		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk,
+		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, witnessRole: record.getWitnessRole(),
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	view.IsConfirmationPending = record.hasUncheckedRun()

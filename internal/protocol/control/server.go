@@ -42,6 +42,7 @@ const (
 	procedureDescribeDisk
 	procedureListDamaged
 	procedureEndRun
+	procedureSavePosition
 )
 
 const (
@@ -63,6 +64,7 @@ type Service interface {
 	List(context.Context, ListRequest) (ListReply, error)
 	ListDamaged(context.Context, ListRequest) (ListReply, error)
 	EndRun(Header) error
+	SavePosition(context.Context, PositionRequest) error
 	QueryFlush(context.Context, FlushQuery) (object.FlushState, error)
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 	AssignWitnesses(context.Context, WitnessAssignment) (AssignmentReply, error)
@@ -135,6 +137,11 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		var header Header
 		if call.Decode(&header) {
 			call.Reply(newEnvelope(nil, service.EndRun(header)))
+		}
+	case procedureSavePosition:
+		var request PositionRequest
+		if call.Decode(&request) {
+			call.Reply(newEnvelope(nil, service.SavePosition(ctx, request)))
 		}
 	case procedureMergeWitnessRecord:
 		serveCall(ctx, call, service.MergeWitnessRecord)

@@ -1,0 +1,225 @@
+package serverregistry
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// hedgeDelay is the time after which another log witness is asked as well.
+	hedgeDelay = 10 * time.Millisecond
+	// waitersPerGoroutine balances the cost of a goroutine against the delay of its last reply.
+	waitersPerGoroutine = 16
+)
+
+// witnessWaiter waits until a quorum of log witnesses has synced index.
+type witnessWaiter struct {
+	index uint64
+	run   func(error)
+}
+
+// witnessQueue holds the waiters in the order of their indexes.
+type witnessQueue struct {
+	wake    chan struct{}
+	mutex   sync.Mutex
+	waiters []witnessWaiter
+}
+
+// takeWaiters removes the waiters up to the first for whose index isDone is false.
+func (q *witnessQueue) takeWaiters(isDone func(index uint64) bool) (taken []witnessWaiter, nextIndex uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var doneIndex uint64
+	count := 0
+	for ; count < len(q.waiters); count++ {
+		if index := q.waiters[count].index; index > doneIndex {
+			if !isDone(index) {
+				nextIndex = index
+				break
+			}
+			doneIndex = index
+		}
+	}
+	taken, q.waiters = q.waiters[:count:count], q.waiters[count:]
+	return taken, nextIndex
+}
+
+func runWaiters(waiters []witnessWaiter, err error) {
+	for chunk := range slices.Chunk(waiters, waitersPerGoroutine) {
+		go func() {
+			for _, waiter := range chunk {
+				waiter.run(err)
+			}
+		}()
+	}
+}
+
+// runAfterWitnessed calls run once a quorum of log witnesses has synced the committed position, or with commitErr.
+func (r *Registry) runAfterWitnessed(commitErr error, run func(error)) {
+	q := &r.witnessQueue
+	q.mutex.Lock()
+	if commitErr == nil {
+		commitErr = context.Cause(r.ctx)
+	}
+	if commitErr == nil {
+		if q.waiters = append(q.waiters, witnessWaiter{r.config.Leader.GetCommittedIndex(), run}); len(q.waiters) == 1 {
+			signal(q.wake)
+		}
+	}
+	q.mutex.Unlock()
+	if commitErr != nil {
+		run(commitErr)
+	}
+}
+
+// RunWhenAcknowledgeable follows the commit of a change, whose result is commitErr. It calls run once a rollback
+// of the change would be detected, or with the error that prevents that. run must not wait for another such call.
+func (r *Registry) RunWhenAcknowledgeable(commitErr error, run func(error)) {
+	if r.config.IsReplicated {
+		run(commitErr)
+		return
+	}
+	r.heldReplyCount.Add(1)
+	r.runAfterWitnessed(commitErr, func(err error) {
+		r.heldReplyCount.Add(-1)
+		run(err)
+	})
+}
+
+// AwaitAcknowledgeable returns nil once all submitted changes are durable and may be acknowledged.
+func (r *Registry) AwaitAcknowledgeable(ctx context.Context) error {
+	result := make(chan error, 1)
+	r.RunWhenAcknowledgeable(r.config.Leader.WaitDurable(ctx), func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// AwaitHeldReplies returns once neither the log nor its witnesses hold back an earlier reply.
+func (r *Registry) AwaitHeldReplies(ctx context.Context) error {
+	if r.heldReplyCount.Load() == 0 {
+		return r.config.Leader.WaitDurable(ctx)
+	}
+	return r.AwaitAcknowledgeable(ctx)
+}
+
+// positionSave is a call that syncs a log index on one server.
+type positionSave struct {
+	store object.StoreID
+	index uint64
+	err   error
+}
+
+// saveState describes the latest positionSave of a server.
+type saveState struct {
+	savedIndex uint64
+	// pendingIndex is zero unless the call is in progress. After hedgeDelay the call isLate.
+	pendingIndex uint64
+	isLate       bool
+	startTime    time.Time
+	latency      time.Duration
+	// retryTime follows a failure.
+	retryTime time.Time
+}
+
+// positionSaver sends the committed position to log witnesses while a waiter needs it. One goroutine uses it.
+type positionSaver struct {
+	*Registry
+	stateByStore map[object.StoreID]saveState
+	results      chan positionSave
+}
+
+func (r *Registry) savePositions() {
+	p := positionSaver{Registry: r, stateByStore: map[object.StoreID]saveState{}, results: make(chan positionSave, MaxServerCount)}
+	var hedge <-chan time.Time
+	for r.ctx.Err() == nil {
+		finished, nextIndex := r.witnessQueue.takeWaiters(func(index uint64) bool {
+			return r.hasQuorum(func(view *View) bool { return p.stateByStore[view.Store].savedIndex >= index })
+		})
+		if runWaiters(finished, nil); len(finished) > 0 {
+			hedge = nil
+		}
+		if nextIndex != 0 {
+			if p.startSaves(nextIndex); hedge == nil {
+				hedge = time.After(hedgeDelay)
+			}
+		}
+		select {
+		case <-r.witnessQueue.wake:
+		case result := <-p.results:
+			p.recordResult(result)
+		case <-hedge:
+			hedge = nil
+			p.markLateSaves()
+		case <-r.ctx.Done():
+		}
+	}
+	remaining, _ := r.witnessQueue.takeWaiters(func(uint64) bool { return true })
+	runWaiters(remaining, context.Cause(r.ctx))
+}
+
+// startSaves calls the fastest idle witnesses, until a quorum has index or is expected to have it soon.
+func (p *positionSaver) startSaves(index uint64) {
+	isExpected := func(view *View) bool {
+		state := p.stateByStore[view.Store]
+		return state.savedIndex >= index || state.pendingIndex >= index && !state.isLate
+	}
+	for now := time.Now(); !p.hasQuorum(isExpected); {
+		var expected, fastest *View
+		servers := p.servers.Load().list
+		for _, s := range servers {
+			if view := s.view.Load(); view.witnessRole == roleWitness && isExpected(view) {
+				expected = view
+			}
+		}
+		for _, s := range servers {
+			view := s.view.Load()
+			state := p.stateByStore[view.Store]
+			isIdle := view.witnessRole == roleWitness && view.connection != nil && state.pendingIndex == 0 && now.After(state.retryTime)
+			isUseful := expected == nil || view.FailureDomain != expected.FailureDomain
+			if isIdle && isUseful && (fastest == nil || state.latency < p.stateByStore[fastest.Store].latency) {
+				fastest = view
+			}
+		}
+		if fastest == nil {
+			return
+		}
+		p.startSave(fastest)
+	}
+}
+
+func (p *positionSaver) startSave(view *View) {
+	request := control.PositionRequest{Header: view.connection.header, History: p.history.getPosition()}
+	state := p.stateByStore[view.Store]
+	state.pendingIndex, state.isLate, state.startTime = request.History.Index, false, time.Now()
+	p.stateByStore[view.Store] = state
+	p.tasks.Go(func() {
+		p.results <- positionSave{view.Store, request.History.Index, view.connection.SavePosition(p.ctx, request)}
+	})
+}
+
+func (p *positionSaver) recordResult(result positionSave) {
+	state := p.stateByStore[result.store]
+	state.pendingIndex, state.latency = 0, time.Since(state.startTime)
+	if result.err == nil {
+		state.savedIndex = result.index
+	} else {
+		state.latency, state.retryTime = probeInterval, time.Now().Add(probeInterval)
+	}
+	p.stateByStore[result.store] = state
+}
+
+func (p *positionSaver) markLateSaves() {
+	for store, state := range p.stateByStore {
+		state.isLate = true
+		p.stateByStore[store] = state
+	}
+}

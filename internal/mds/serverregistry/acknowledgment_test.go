@@ -1,0 +1,63 @@
+package serverregistry
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+func waitForRole(t *testing.T, registry *Registry, store object.StoreID, role witnessRole) {
+	t.Helper()
+	require.Eventually(t, func() bool { return registry.GetView(store).witnessRole == role }, time.Minute, time.Millisecond)
+}
+
+func acknowledgeChange(t *testing.T, registry *Registry, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	records.Delete(registry.config.Leader, []byte("key"))
+	return registry.AwaitAcknowledgeable(ctx)
+}
+
+func TestChangeIsAcknowledgedOnlyWithWitnessesInTwoDomains(t *testing.T) {
+	registry, first := startFakeDataServer(t)
+	announceFakeDataServer(t, registry, 2, "a")
+	waitForRole(t, registry, 2, roleWitness)
+	other := announceFakeDataServer(t, registry, 3, "b")
+	waitForRole(t, registry, 3, roleWitness)
+
+	first.isDiskFailing.Store(true)
+	previousIndex := registry.config.Leader.GetCommittedIndex()
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+	require.Greater(t, other.Identify().History.Index, previousIndex)
+
+	first.isDiskFailing.Store(false)
+	other.isDiskFailing.Store(true)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded, "one domain")
+	// A prefix of the log does not name the new server, and the failing one alone confirms that prefix.
+	announceFakeDataServer(t, registry, 4, "c")
+	waitForRole(t, registry, 4, roleJoining)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded, "joining server")
+
+	other.isDiskFailing.Store(false)
+	waitForRole(t, registry, 4, roleWitness)
+	other.isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
+func TestHungWitnessIsReplacedByAnother(t *testing.T) {
+	registry, first := startFakeDataServer(t)
+	fakes := []*fakeDataServer{first, announceFakeDataServer(t, registry, 2, "b"), announceFakeDataServer(t, registry, 3, "c")}
+	waitForRole(t, registry, 2, roleWitness)
+	waitForRole(t, registry, 3, roleWitness)
+	for _, fake := range fakes {
+		fake.diskMutex.Lock()
+		err := acknowledgeChange(t, registry, time.Minute)
+		fake.diskMutex.Unlock()
+		require.NoError(t, err)
+	}
+}

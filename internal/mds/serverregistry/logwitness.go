@@ -1,0 +1,163 @@
+package serverregistry
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+)
+
+// The log witnesses are the data servers that can reveal an old disk of the metadata server.
+// A quorum has witnesses in two failure domains, or in one if there are no others.
+//
+// Invariant: for each prefix of the log that lacks an acknowledged change, a quorum of the witnesses that the
+// prefix names has a durable position beyond it. Hence the prefix is current if all witnesses outside one domain
+// confirm it. A removal keeps the invariant at once. An addition takes effect after the earlier witnesses have its
+// position, unless no quorum can avoid them. See journal/stale-server-confirms-metadata.md.
+
+type witnessRole uint32
+
+const (
+	roleWitness witnessRole = iota
+	roleExcluded
+	// roleJoining must confirm the metadata, but is in no quorum.
+	roleJoining
+)
+
+const (
+	quorumDomainCount = recovery.MinimumMirrorCount
+	// exclusionDelay keeps servers that fail together as witnesses, so that any of them can return first.
+	exclusionDelay = time.Second
+	joinTimeout    = time.Second
+)
+
+// getWitnessRole excludes a store that is not expected to return.
+func (r *serverRecord) getWitnessRole() witnessRole {
+	if r.Boot == 0 || r.IsReplaced || r.Policy == PolicyDead {
+		return roleExcluded
+	}
+	return r.WitnessRole
+}
+
+// countWitnessDomains returns the number of failure domains with a matching witness, up to limit.
+func (r *Registry) countWitnessDomains(limit int, isMatch func(*View) bool) int {
+	domains := make([]string, 0, quorumDomainCount+1)
+	for _, s := range r.servers.Load().list {
+		if view := s.view.Load(); view.witnessRole == roleWitness && !slices.Contains(domains, view.FailureDomain) && isMatch(view) {
+			if domains = append(domains, view.FailureDomain); len(domains) == limit {
+				break
+			}
+		}
+	}
+	return len(domains)
+}
+
+func matchAll(*View) bool { return true }
+
+func (r *Registry) hasQuorum(isMatch func(*View) bool) bool {
+	return r.countWitnessDomains(quorumDomainCount, isMatch) >= r.countWitnessDomains(quorumDomainCount, matchAll)
+}
+
+// AcceptsChanges reports whether a quorum of log witnesses is up or has not been tried yet.
+func (r *Registry) AcceptsChanges() bool {
+	return r.hasQuorum(func(view *View) bool {
+		return view.State == recovery.ServerUp || view.State == recovery.ServerConnecting
+	})
+}
+
+// AwaitLogWitnesses briefly waits until the servers that are up are witnesses. Whoever
+// has then seen a new server online can stop an old one.
+func (r *Registry) AwaitLogWitnesses(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	isJoining := func(s *server) bool {
+		view := s.view.Load()
+		return view.State == recovery.ServerUp && view.Policy != PolicyDead && view.witnessRole != roleWitness
+	}
+	for slices.ContainsFunc(r.servers.Load().list, isJoining) && r.AcceptsChanges() {
+		if !contexttime.Sleep(ctx, hedgeDelay) {
+			return
+		}
+	}
+}
+
+// maintainLogWitnesses adds the servers that are up, and removes those that are down, so that a start does not wait for them.
+func (r *Registry) maintainLogWitnesses() {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for r.ctx.Err() == nil {
+		changed := r.Changed()
+		for _, s := range r.servers.Load().list {
+			s.updateWitnessRole()
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+func (s *server) updateWitnessRole() {
+	r := s.registry
+	s.mutex.Lock()
+	isChanged := s.selectWitnessRole() != s.record.WitnessRole
+	s.mutex.Unlock()
+	if isChanged {
+		s.update(func() { s.record.WitnessRole = s.selectWitnessRole() })
+	}
+	if s.view.Load().witnessRole == roleJoining && !s.isJoinPending.Swap(true) {
+		r.config.Leader.RunAfterDurable(func(err error) {
+			r.runAfterWitnessed(err, func(err error) {
+				if err == nil {
+					s.updateRecord(func(record *serverRecord) { record.WitnessRole = roleWitness })
+					s.isJoinPending.Store(false)
+				}
+			})
+		})
+	}
+}
+
+// selectWitnessRole needs s.mutex.
+func (s *server) selectWitnessRole() witnessRole {
+	r, view := s.registry, s.view.Load()
+	switch role := s.record.WitnessRole; {
+	case role == roleWitness && (view.witnessRole == roleExcluded || s.isDispensableWitness()):
+		return roleExcluded
+	case role != roleExcluded || view.State != recovery.ServerUp || view.Policy == PolicyDead:
+		return role
+	case r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&
+		r.countWitnessDomains(1, func(other *View) bool { return other.FailureDomain == view.FailureDomain }) == 0:
+		return roleWitness
+	}
+	return roleJoining
+}
+
+// isDispensableWitness reports whether the server is down, and its removal leaves a quorum that survives the
+// loss of any domain that it survives now. One that has exceeded Config.DeadTimeout needs no such spare. It needs s.mutex.
+func (s *server) isDispensableWitness() bool {
+	r, view := s.registry, s.view.Load()
+	isUp := func(other *View) bool { return other.State == recovery.ServerUp }
+	if s.downTime.IsZero() || time.Since(s.downTime) <= exclusionDelay || !r.hasQuorum(isUp) {
+		return false
+	}
+	return view.State == recovery.ServerDead ||
+		r.countWitnessDomains(quorumDomainCount+1, func(other *View) bool { return other.Store != view.Store }) > quorumDomainCount ||
+		r.countWitnessDomains(1, func(other *View) bool { return isUp(other) && other.FailureDomain == view.FailureDomain }) > 0
+}
+
+// excludeSkippedServers excludes the servers that the restore of restoreTerm has not admitted.
+// The records of a program that stored no positions do not tell them apart.
+func excludeSkippedServers(records []serverRecord, restoreTerm uint64) {
+	isAdmitted := func(record serverRecord) bool { return record.History.Term >= restoreTerm }
+	if !slices.ContainsFunc(records, isAdmitted) {
+		return
+	}
+	for index := range records {
+		if !isAdmitted(records[index]) {
+			records[index].WitnessRole = roleExcluded
+		}
+	}
+}
