@@ -42,8 +42,8 @@ func verifyModel(t *testing.T, modelName string, macros ...string) string {
 	return string(output)
 }
 
-func requireNoCounterexample(t *testing.T, modelName string) {
-	report := verifyModel(t, modelName)
+func requireNoCounterexample(t *testing.T, modelName string, macros ...string) {
+	report := verifyModel(t, modelName, macros...)
 	require.Contains(t, report, "errors: 0")
 	require.NotContains(t, report, "Search not completed")
 	require.NotContains(t, report, "max search depth too small")
@@ -67,8 +67,13 @@ func TestMemberAdmissionHoldsInAllStates(t *testing.T) {
 	requireNoCounterexample(t, "member_admission.pml")
 }
 
+func TestMemberAdmissionWithBoundedExclusionsHoldsInAllStates(t *testing.T) {
+	requireNoCounterexample(t, "member_admission.pml", "WITH_BOUND")
+}
+
 func TestRemovingAnyAdmissionRuleYieldsCounterexample(t *testing.T) {
 	requireCounterexamples(t, "member_admission.pml",
 		"WITHOUT_FLOOR", "WITHOUT_THIRD_ACKNOWLEDGMENT", "WITHOUT_EXCLUSION_CHECK", "WITHOUT_CATCH_UP",
-		"WITHOUT_BARRIER", "WITHOUT_TERM_RECORD", "WITHOUT_TERM_ADOPTION", "WITHOUT_QUORUM_INTERSECTION")
+		"WITHOUT_BARRIER", "WITHOUT_TERM_RECORD", "WITHOUT_TERM_ADOPTION", "WITHOUT_QUORUM_INTERSECTION",
+		"WITHOUT_BOUND_CHECK", "WITHOUT_BOUND_WAIT", "WITHOUT_FENCE_TERM")
 }

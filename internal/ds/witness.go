@@ -18,7 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
-const witnessFormatVersion = 1
+const witnessFormatVersion = 2
 
 // lostExclusion stands for that of a damaged record. Every exclusion that a leader writes replaces it.
 var lostExclusion = witness.Exclusion{Sequence: math.MaxUint64}
@@ -60,7 +60,13 @@ func (w *witnessStore) mergeRecord(update witness.Record) (witness.Record, error
 		return witness.Record{}, fmt.Errorf("witness record %s was damaged, and no leader has replaced it: %w", path, cmp.Or(readErr, recordfile.ErrDamaged))
 	}
 	if merged != w.durable {
-		if err := file.ReplaceRecord(&merged); err != nil {
+		write := file.ReplaceRecord
+		// Only a file that this process has written is known to have the current length and a durable name.
+		if stored == w.durable && stored != (witness.Record{}) {
+			write = file.OverwriteRecord
+		}
+		if err := write(&merged); err != nil {
+			w.durable = witness.Record{}
 			return witness.Record{}, err
 		}
 		w.durable = merged

@@ -53,3 +53,19 @@ func TestDamagedWitnessRecordGivesNoAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestWitnessRecordOfVersion1HasNoBound(t *testing.T) {
+	disk := vfs.NewMem()
+	expected := witness.Record{ElectionTerm: 5, Exclusion: witness.Exclusion{Term: 5, Sequence: 1, MemberID: 3}}
+	require.NoError(t, recordfile.File{FileSystem: disk, Path: "/witness-0000000000000000", FormatVersion: 1}.ReplaceRecord(&expected))
+	store := newWitnessStore(Config{FileSystem: disk, Directory: "/"})
+	for range 3 {
+		actual, err := store.mergeRecord(witness.Record{})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		expected.Exclusion.Sequence = 2
+		expected.Exclusion.MaxIndex++
+		_, err = store.mergeRecord(expected)
+		require.NoError(t, err)
+	}
+}

@@ -135,7 +135,7 @@ func Run(ctx context.Context, config Config) error {
 	store, err := metastore.Open(metastore.Config{
 		Directory: config.Directory, MemberID: config.MemberID, Peers: peers, Listener: config.Key.GuardListener(config.RaftListener),
 		ServerTLS: config.Key.ServerTLSConfig(), ClientTLS: config.Key.ClientTLSConfig(), Logger: config.Logger,
-		CallWitness: serverregistry.NewWitnessCall(config.Key.ClientTLSConfig()),
+		CallWitness: serverregistry.NewWitnessCall(ctx, config.Key.ClientTLSConfig()),
 		CountReachableServers: func(ctx context.Context, addresses []string) int {
 			return serverregistry.CountReachableServers(ctx, config.Key.ClientTLSConfig(), addresses)
 		},

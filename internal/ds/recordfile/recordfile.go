@@ -38,11 +38,15 @@ func (f File) frameRecord(record xdr.Value) xdr.Value {
 		version := f.FormatVersion
 		if xdr.Uint32(c, &version); version > f.FormatVersion && version <= maxFormatVersion {
 			c.Fail(fmt.Errorf("%w: version %d, expected %d", errUnsupportedVersion, version, f.FormatVersion))
-		} else if version != f.FormatVersion {
+		} else if version == 0 || version > f.FormatVersion {
 			c.FailInvalid("format version", version)
 		}
-		record.CodeXDR(c)
-		expectedChecksum := xxh3.Hash(xdr.Marshal(record))
+		versioned := xdr.Func(func(c *xdr.Codec) {
+			c.FormatVersion = version
+			record.CodeXDR(c)
+		})
+		versioned.CodeXDR(c)
+		expectedChecksum := xxh3.Hash(xdr.Marshal(versioned))
 		checksum := expectedChecksum
 		if xdr.Uint64(c, &checksum); checksum != expectedChecksum {
 			c.Fail(fmt.Errorf("checksum %#x, expected %#x", checksum, expectedChecksum))

@@ -47,8 +47,10 @@ type admission struct {
 	peerIDs []uint64
 	// floorsByPeer holds one report of each peer, made after this member started.
 	floorsByPeer map[uint64]memberReport
-	hasJoined    bool
-	isCaughtUp   bool
+	// ownCertificate is the result of certifyOwnLog.
+	ownCertificate certificate
+	hasJoined      bool
+	isCaughtUp     bool
 }
 
 // recordReport keeps the latest report before joining, and the lowest after it. Each report is a
@@ -75,7 +77,7 @@ func (a *admission) tryJoin(state memberState, last entryID, incarnation uint64)
 		return hasReported
 	})
 	isCertified := slices.ContainsFunc(a.peerIDs, func(id uint64) bool { return a.floorsByPeer[id].Certificate.Incarnation == incarnation })
-	if len(missingIDs) > 0 && !isCertified {
+	if len(missingIDs) > 0 && !isCertified && a.ownCertificate.Incarnation == 0 {
 		return state, fmt.Errorf("members %v must be reachable to verify this member's disk, "+
 			"unless the data servers confirm that one reachable member holds all metadata; "+
 			"to replace a lost member, start an empty one with its ID", missingIDs)
@@ -90,7 +92,7 @@ func (a *admission) tryJoin(state memberState, last entryID, incarnation uint64)
 			}
 			state.LineageID, hasLineage = report.LineageID, true
 		}
-		if term := max(report.Term, report.Certificate.ElectionTerm); term > state.Term {
+		if term := max(report.Term, report.Certificate.ElectionTerm, a.ownCertificate.ElectionTerm); term > state.Term {
 			state.Term = term
 			state.Vote = 0
 		}

@@ -62,9 +62,10 @@ func (n *node) advanceCampaign() {
 		return
 	}
 	current.state = campaignRecording
-	current.witnesses = &witnessWriter{call: n.config.CallWitness, sets: sets, record: witness.Record{LineageID: n.state.LineageID}}
+	current.witnesses = newWitnessWriter(n.config.CallWitness, sets, n.state.LineageID)
 	n.startWitnessTask(func(ctx context.Context) error {
-		return current.witnesses.writeRecord(ctx, witness.Record{ElectionTerm: current.term})
+		_, err := current.witnesses.writeRecord(ctx, witness.Record{ElectionTerm: current.term})
+		return err
 	}, func(err error) {
 		current.state = campaignForMajority
 		if err != nil {

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -41,6 +42,9 @@ type memberProgress struct {
 //  3. The other two acknowledge an entry that was proposed after that, the barrier. An earlier
 //     acknowledgment may be from a member that has since been rolled back, and been admitted by a
 //     read of the witnesses that preceded step 2.
+//
+// While the exclusion is bounded, each commit also waits until the witnesses have stored its index.
+// They can then check the disk of either other member without the third; see certifyOwnLog.
 type commitGate struct {
 	members [replicatedMemberCount]memberProgress
 	// firstIndex is the first entry of the term. It follows all that earlier terms have committed.
@@ -54,6 +58,9 @@ type commitGate struct {
 	barrierIndex uint64
 	// recordedID is the member in the latest exclusion that they have stored.
 	recordedID uint64
+	// isBounded means that commits without the excluded member end at recordedIndex.
+	isBounded     bool
+	recordedIndex uint64
 }
 
 func newCommitGate(memberIDs []uint64, first entryID, committedIndex uint64) *commitGate {
@@ -92,10 +99,28 @@ func (g *commitGate) recordAcknowledgment(id, index uint64) {
 	member := g.getMember(id)
 	member.durableIndex = max(member.durableIndex, index)
 	member.incarnationIndex = max(member.incarnationIndex, index)
+	g.raiseLimit()
+}
+
+func (g *commitGate) raiseLimit() {
 	g.limitIndex = max(g.limitIndex, g.getCommonIndex(0))
 	if commonIndex := g.getCommonIndex(g.exclusion.MemberID); g.barrierIndex != 0 && commonIndex >= g.barrierIndex {
-		g.limitIndex = max(g.limitIndex, commonIndex)
+		g.limitIndex = max(g.limitIndex, min(commonIndex, cmp.Or(g.recordedIndex, commonIndex)))
 	}
+}
+
+// setBounded chooses whether exclusions have a bound. It renews the current one after a change.
+func (g *commitGate) setBounded(isBounded bool) {
+	if g.isBounded != isBounded && g.exclusion.MemberID != 0 {
+		g.beginExclusion(g.exclusion.MemberID)
+	}
+	g.isBounded = isBounded
+}
+
+func (g *commitGate) beginExclusion(id uint64) {
+	g.exclusion.MemberID = id
+	g.exclusion.Sequence++
+	g.barrierIndex = 0
 }
 
 // recordDisconnection excludes a member without the usual delay, if a commit waits for it.
@@ -131,22 +156,33 @@ func (g *commitGate) updateExclusion() {
 		}
 	}
 	if excludedID != g.exclusion.MemberID {
-		g.exclusion.MemberID = excludedID
-		g.exclusion.Sequence++
-		g.barrierIndex = 0
+		g.beginExclusion(excludedID)
 	}
 }
 
-// isRecordDue reports whether exclusion is true and the witnesses still lack it.
-func (g *commitGate) isRecordDue() bool {
-	return g.barrierIndex == 0 && g.getCommonIndex(g.exclusion.MemberID) >= max(g.firstIndex, g.limitIndex)
+// getRecord returns exclusion with its current bound.
+func (g *commitGate) getRecord() witness.Exclusion {
+	record := g.exclusion
+	if g.isBounded && record.MemberID != 0 {
+		record.MaxIndex = g.getCommonIndex(record.MemberID)
+	}
+	return record
 }
 
-// confirmRecord notes that the witnesses had stored recorded when the log ended at lastIndex.
+// isRecordDue reports whether the result of getRecord is true and the witnesses still lack it.
+func (g *commitGate) isRecordDue() bool {
+	if g.barrierIndex != 0 {
+		return g.getRecord().MaxIndex > max(g.recordedIndex, g.limitIndex)
+	}
+	return g.getCommonIndex(g.exclusion.MemberID) >= max(g.firstIndex, g.limitIndex)
+}
+
+// confirmRecord notes that the witnesses had stored recorded when the log ended at lastIndex. It may raise limitIndex.
 func (g *commitGate) confirmRecord(recorded witness.Exclusion, lastIndex uint64) {
 	g.recordedID = recorded.MemberID
-	if recorded == g.exclusion {
-		g.barrierIndex = lastIndex + 1
+	if recorded.Sequence == g.exclusion.Sequence {
+		g.barrierIndex, g.recordedIndex = cmp.Or(g.barrierIndex, lastIndex+1), recorded.MaxIndex
+		g.raiseLimit()
 	}
 }
 

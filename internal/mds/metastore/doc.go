@@ -18,7 +18,7 @@
 //     partitions, provided that at most one member at a time has an empty or rolled-back disk and
 //     has not caught up yet. This includes a restart of all members at once.
 //   - A starting member takes no part until it has reached both other members, in any state, or
-//     one that holds every committed entry. Witnesses outside the members prove that: see
+//     one such that either holds every committed entry. Witnesses outside the members prove that: see
 //     commitGate, campaign and certificate, and model/member_admission.pml.
 //   - A new cluster forms only when all three members are empty. With two empty members the cluster
 //     stays down; take a Backup from the third and Restore it.

@@ -17,10 +17,16 @@ func (n *node) handleAcknowledgment(message *raftpb.Message) {
 	if current := n.leadership; current.leader != nil {
 		current.leader.queue.recordMajority(int(min(gate.getMajorityIndex(), current.proposedIndex)) - int(current.finishedIndex))
 	}
+	n.passAcknowledgments(message.GetFrom(), previousLimit)
+}
+
+// passAcknowledgments gives raft the index of senderID, and those of the others that were held at previousLimit.
+func (n *node) passAcknowledgments(senderID, previousLimit uint64) {
+	gate, term := n.leadership.gate, n.leadership.term
 	for _, member := range gate.members {
 		index := min(member.incarnationIndex, gate.limitIndex)
-		if member.id == message.GetFrom() || index > previousLimit {
-			n.stepRaft(&raftpb.Message{Type: message.Type, From: new(member.id), To: message.To, Term: message.Term, Index: new(index)})
+		if member.id == senderID || index > previousLimit {
+			n.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(member.id), To: new(n.config.MemberID), Term: &term, Index: new(index)})
 		}
 	}
 }
@@ -33,23 +39,33 @@ func (n *node) advanceExclusion() {
 			current.gate.recordDisconnection(id)
 		}
 	}
-	if current.isRecording || !current.gate.isRecordDue() {
+	// Without a spare witness, the next failure of one would stop all commits that need a bound.
+	if current.gate.setBounded(current.witnesses.hasSpareWitness()); current.isRecording || !current.gate.isRecordDue() {
 		return
 	}
 	current.isRecording = true
-	exclusion := current.gate.exclusion
-	n.startWitnessTask(func(ctx context.Context) error {
-		err := current.witnesses.writeRecord(ctx, witness.Record{Exclusion: exclusion})
-		if err != nil {
+	exclusion, isFirstRecord := current.gate.getRecord(), current.gate.barrierIndex == 0
+	var electionTerm uint64
+	n.startWitnessTask(func(ctx context.Context) (err error) {
+		if electionTerm, err = current.witnesses.writeRecord(ctx, witness.Record{Exclusion: exclusion}); err != nil {
 			waitForDuration(ctx, reportInterval)
 		}
 		return err
 	}, func(err error) {
 		current.isRecording = false
-		if err != nil {
+		if err != nil || n.leadership != current {
 			return
 		}
+		if exclusion.MaxIndex != 0 && electionTerm > current.term {
+			// A member may have checked its log against an earlier bound. Raft steps down for any message of a later term.
+			n.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &exclusion.MemberID, To: new(n.config.MemberID), Term: &electionTerm})
+			return
+		}
+		previousLimit := current.gate.limitIndex
 		current.gate.confirmRecord(exclusion, current.proposedIndex)
+		if n.passAcknowledgments(0, previousLimit); !isFirstRecord {
+			return
+		}
 		if exclusion.MemberID != 0 {
 			n.logger.Info("metadata commits exclude a member", "excluded_member", exclusion.MemberID)
 		} else if exclusion.Sequence != 0 {

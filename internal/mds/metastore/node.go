@@ -85,6 +85,7 @@ type node struct {
 	// certificate is the latest one that this member has issued.
 	certificate         certificate
 	isCertifying        bool
+	isCertifyingOwnLog  bool
 	witnessWarningLimit rate.Sometimes
 	// receivedSnapshot is the database of the snapshot message that is being stepped.
 	receivedSnapshot *database

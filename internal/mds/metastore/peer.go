@@ -46,6 +46,7 @@ func (n *node) onReport(peerID uint64, report memberReport, outbox chan<- *raftp
 		n.certifyIfRequired(sender)
 		if n.raft == nil {
 			n.tryJoin()
+			n.certifyOwnLog(peerID, report)
 		}
 		n.updateCaughtUp()
 	})

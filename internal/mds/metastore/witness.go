@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
@@ -109,18 +110,51 @@ type witnessWriter struct {
 	sets  []witnessSet
 	// record is the merge of all writes, failed ones included.
 	record witness.Record
+
+	// latestSet is the last of sets, and failedIDs has the witnesses whose latest call has failed. Neither needs mutex.
+	latestSet atomic.Pointer[witnessSet]
+	failedIDs sync.Map
 }
 
-func (w *witnessWriter) writeRecord(ctx context.Context, update witness.Record) error {
+func newWitnessWriter(call WitnessCall, sets []witnessSet, lineageID uint64) *witnessWriter {
+	w := &witnessWriter{sets: sets, record: witness.Record{LineageID: lineageID}}
+	w.latestSet.Store(new(sets[len(sets)-1]))
+	w.call = func(ctx context.Context, target Witness, update witness.Record) (witness.Record, error) {
+		merged, err := call(ctx, target, update)
+		if err != nil {
+			w.failedIDs.Store(target.ID, true)
+		} else {
+			w.failedIDs.Delete(target.ID)
+		}
+		return merged, err
+	}
+	return w
+}
+
+// hasSpareWitness reports whether a write is expected to succeed after the failure of one more witness.
+func (w *witnessWriter) hasSpareWitness() bool {
+	set, workingCount := *w.latestSet.Load(), 0
+	for _, target := range set {
+		if _, hasFailed := w.failedIDs.Load(target.ID); !hasFailed {
+			workingCount++
+		}
+	}
+	return workingCount > set.getWriteQuorum()
+}
+
+// writeRecord returns the highest ElectionTerm of the witnesses that formed its quorums.
+func (w *witnessWriter) writeRecord(ctx context.Context, update witness.Record) (electionTerm uint64, _ error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.record = w.record.Merge(update)
 	for _, set := range w.sets {
-		if _, err := set.callQuorum(ctx, w.call, w.record, set.getWriteQuorum()); err != nil {
-			return err
+		merged, err := set.callQuorum(ctx, w.call, w.record, set.getWriteQuorum())
+		if err != nil {
+			return 0, err
 		}
+		electionTerm = max(electionTerm, merged.ElectionTerm)
 	}
-	return nil
+	return electionTerm, nil
 }
 
 // addSet copies the record to set, and includes set in all later writes.
@@ -130,6 +164,7 @@ func (w *witnessWriter) addSet(ctx context.Context, set witnessSet) error {
 	_, err := set.callQuorum(ctx, w.call, w.record, set.getWriteQuorum())
 	if err == nil {
 		w.sets = append(w.sets, set)
+		w.latestSet.Store(&set)
 	}
 	return err
 }
@@ -167,7 +202,8 @@ func (l *Leader) RefreshWitnesses(ctx context.Context) error {
 	if l.witnesses == nil {
 		return nil
 	}
-	return l.witnesses.writeRecord(ctx, witness.Record{})
+	_, err := l.witnesses.writeRecord(ctx, witness.Record{})
+	return err
 }
 
 // HasWitnessQuorum reports whether two members can elect a leader and commit

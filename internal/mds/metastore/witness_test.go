@@ -166,3 +166,68 @@ func TestCertifiedMemberCannotVoteInAWitnessedTerm(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [2]uint64{7, 1}, [2]uint64{state.Term, state.Vote})
 }
+
+func TestIntactMemberServesWithAnExcludedOne(t *testing.T) {
+	for _, survivor := range []string{"leader", "follower", "old follower"} {
+		t.Run(survivor, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			survivorID, leader := c.startWithWitnesses()
+			lostID, laggingID := getOtherIDs(survivorID)
+			c.crashMembers(laggingID)
+			commitValue(t, leader, "a", "1")
+			disk := c.copyDisk(lostID)
+			// The excluded member never learns of these witnesses.
+			require.NoError(t, leader.SetWitnesses(newTestContext(t), []Witness{{ID: 4}, {ID: 5}, {ID: 6}}))
+			stop := c.load.startWriters(t, leader)
+			c.load.waitForProgress(t, 100)
+			c.crashMembers(survivorID, lostID)
+			stop()
+			if survivor != "leader" {
+				survivorID, lostID = lostID, survivorID
+			}
+			if survivor == "old follower" {
+				c.members[survivorID].disk = disk
+			}
+			c.witnesses.setDown(1, 4)
+			c.startMembers(survivorID, laggingID)
+			if survivor == "old follower" {
+				c.requireNoNewLeader()
+				c.startMembers(lostID)
+			}
+			_, leader = c.awaitNewLeader()
+			requireValue(t, leader, "a", "1")
+		})
+	}
+}
+
+func TestLeaderCommitsNothingBeyondTheBoundAfterALaterTermIsWitnessed(t *testing.T) {
+	c := newTestCluster(t, 1)
+	id, leader := c.startWithWitnesses()
+	_, laggingID := getOtherIDs(id)
+	c.crashMembers(laggingID)
+	commitValue(t, leader, "a", "1")
+	for _, target := range []Witness{{ID: 1}, {ID: 2}} {
+		_, err := c.witnesses.mergeRecord(t.Context(), target, witness.Record{ElectionTerm: leader.Term() + 1})
+		require.NoError(t, err)
+	}
+	submitValue(leader, "a", "2")
+	require.ErrorIs(t, leader.WaitDurable(newTestContext(t)), ErrNotLeader)
+	c.awaitNewLeader()
+}
+
+func TestTwoMembersKeepCommittingWhileTheWitnessesFailInTurn(t *testing.T) {
+	c := newTestCluster(t, 1)
+	id, leader := c.startWithWitnesses()
+	_, lostID := getOtherIDs(id)
+	c.crashMembers(lostID)
+	commitValue(t, leader, "a", "1")
+	c.witnesses.setDown(1)
+	waitUntil(t, "the exclusion has no bound", func() bool {
+		commitValue(t, leader, "a", "2")
+		record, err := c.witnesses.mergeRecord(t.Context(), Witness{ID: 3}, witness.Record{})
+		return err == nil && record.Exclusion.MaxIndex == 0
+	})
+	commitValue(t, leader, "a", "3")
+	c.witnesses.setDown(1, 2, 3)
+	commitValue(t, leader, "a", "4")
+}

@@ -2,16 +2,11 @@ package serverregistry
 
 import (
 	"cmp"
-	"context"
-	"crypto/tls"
 	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
 const (
@@ -22,18 +17,6 @@ const (
 	// witnessRefreshInterval bounds the time for which a witness has a damaged record.
 	witnessRefreshInterval = time.Minute
 )
-
-// NewWitnessCall returns the function with which a member calls a data server as its witness.
-func NewWitnessCall(tlsConfig *tls.Config) metastore.WitnessCall {
-	return func(ctx context.Context, target metastore.Witness, update witness.Record) (witness.Record, error) {
-		client, err := control.Dial(ctx, target.Address, tlsConfig)
-		if err != nil {
-			return witness.Record{}, err
-		}
-		defer client.Close()
-		return client.MergeWitnessRecord(ctx, control.WitnessRequest{Store: object.StoreID(target.ID), Record: update})
-	}
-}
 
 // RunWitnessSelection keeps reachable data servers as the witnesses of the members until the term ends.
 func (r *Registry) RunWitnessSelection() {

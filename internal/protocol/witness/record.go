@@ -14,6 +14,8 @@ type Exclusion struct {
 	Term, Sequence uint64
 	// MemberID is 0 if all three members hold every committed entry.
 	MemberID uint64
+	// MaxIndex bounds the commits without that member, and the other two hold that entry. It is 0 if there is no bound.
+	MaxIndex uint64
 }
 
 // Record is the state of one witness. It only grows under Merge, so a delayed or repeated write is harmless.
@@ -28,7 +30,9 @@ type Record struct {
 // Merge returns r with the higher ElectionTerm and the later Exclusion of r and other.
 func (r Record) Merge(other Record) Record {
 	r.ElectionTerm = max(r.ElectionTerm, other.ElectionTerm)
-	if cmp.Or(cmp.Compare(other.Exclusion.Term, r.Exclusion.Term), cmp.Compare(other.Exclusion.Sequence, r.Exclusion.Sequence)) > 0 {
+	own, theirs := r.Exclusion, other.Exclusion
+	// The subtraction makes the absence of a bound the highest one.
+	if cmp.Or(cmp.Compare(theirs.Term, own.Term), cmp.Compare(theirs.Sequence, own.Sequence), cmp.Compare(theirs.MaxIndex-1, own.MaxIndex-1)) > 0 {
 		r.Exclusion = other.Exclusion
 	}
 	return r
@@ -41,4 +45,8 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Exclusion.Term)
 	xdr.Uint64(c, &r.Exclusion.Sequence)
 	xdr.Uint64(c, &r.Exclusion.MemberID)
+	// Neither a record of version 1 nor the message of an earlier release has a bound.
+	if c.FormatVersion != 1 && (!c.IsDecoding() || len(c.Remaining()) > 0) {
+		xdr.Uint64(c, &r.Exclusion.MaxIndex)
+	}
 }
