@@ -47,7 +47,7 @@ type Config struct {
 
 // tuning holds the dependencies and limits that only tests change. A zero field is the default.
 type tuning struct {
-	dial func(ctx context.Context, network, address string) (net.Conn, error)
+	dial func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
 	// segmentBytes is the size of a log segment.
 	segmentBytes int
 	// retainedSegmentCount is how many segments a three-member log keeps for absent followers.
@@ -69,7 +69,9 @@ func (c *Config) applyDefaults() {
 		c.FileSystem = vfs.Default
 	}
 	if c.tuning.dial == nil {
-		c.tuning.dial = new(net.Dialer).DialContext
+		c.tuning.dial = func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}
 	}
 	c.tuning.segmentBytes = cmp.Or(c.tuning.segmentBytes, 4<<20)
 	c.tuning.retainedSegmentCount = cmp.Or(c.tuning.retainedSegmentCount, 64)

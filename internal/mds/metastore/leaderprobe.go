@@ -2,17 +2,26 @@ package metastore
 
 import (
 	"context"
+	"errors"
+	"net"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
 
 const (
 	// leaderProbeTicks is the silence after which a follower probes the leader's host: two heartbeats.
 	leaderProbeTicks = 2 * heartbeatTicks
-	// leaderProbeTimeout limits the TCP handshake of that probe.
-	leaderProbeTimeout = 100 * time.Millisecond
+	// The host is silent once the handshake is incomplete at handshakeCheckCount checks, which takes at least 100 ms.
+	handshakeCheckInterval = 10 * time.Millisecond
+	handshakeCheckCount    = 10
 )
+
+var errSilentHost = errors.New("no reply to the TCP handshake")
 
 // leaderProbe tells a leader whose host has failed from one that is slow.
 //
@@ -34,12 +43,7 @@ func (n *node) tickLeaderProbe() {
 		return
 	}
 	n.supervisor.startTask(func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
-		defer cancel()
-		connection, err := n.config.tuning.dial(ctx, "tcp", n.config.Peers[leaderID])
-		if err == nil {
-			_ = connection.Close() // The handshake was the whole probe.
-		}
+		err := n.probeHost(ctx, n.config.Peers[leaderID])
 		n.postEvent(func() {
 			if err != nil && n.leaderProbe.silentTicks >= leaderProbeTicks {
 				n.logger.Info("the leader's host does not answer", "leader", leaderID, "error", err)
@@ -50,4 +54,35 @@ func (n *node) tickLeaderProbe() {
 		})
 		return nil
 	})
+}
+
+// probeHost returns nil if the host of address completes a TCP handshake. It asks this host's kernel
+// for the state of the socket, because a timeout would also expire while this process is short of CPU.
+func (n *node) probeHost(ctx context.Context, address string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dialer := &net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		go func() {
+			for count := 0; count < handshakeCheckCount && contexttime.Sleep(ctx, handshakeCheckInterval); {
+				if isHandshakePending(socket) {
+					count++
+				}
+			}
+			cancel(errSilentHost)
+		}()
+		return nil
+	}}
+	connection, err := n.config.tuning.dial(ctx, dialer, address)
+	if err != nil {
+		return errors.Join(context.Cause(ctx), err)
+	}
+	_ = connection.Close() // The handshake was the whole probe.
+	return nil
+}
+
+func isHandshakePending(socket syscall.RawConn) (isPending bool) {
+	return socket.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		isPending = err == nil && info.State == unix.BPF_TCP_SYN_SENT
+	}) == nil && isPending
 }

@@ -33,6 +33,8 @@ type testCluster struct {
 	logger               *slog.Logger
 	load                 workload
 	witnesses            testWitnesses
+	// dialDelay is a time.Duration that stands for a process that is short of CPU.
+	dialDelay atomic.Int64
 	// members is indexed by member ID.
 	members [1 + replicatedMemberCount]testMember
 }
@@ -83,7 +85,10 @@ func (c *testCluster) startMembers(ids ...uint64) {
 			return int(member.reachableCount.Load())
 		}
 		config.tuning.stallTimeout = c.stallTimeout
-		config.tuning.dial = func(ctx context.Context, _, name string) (net.Conn, error) { return c.dialMember(ctx, member, name) }
+		config.tuning.dial = func(ctx context.Context, dialer *net.Dialer, name string) (net.Conn, error) {
+			time.Sleep(time.Duration(c.dialDelay.Load()))
+			return c.dialMember(ctx, dialer, member, name)
+		}
 		store, err := Open(config)
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() {
@@ -95,7 +100,7 @@ func (c *testCluster) startMembers(ids ...uint64) {
 	}
 }
 
-func (c *testCluster) dialMember(ctx context.Context, from *testMember, name string) (net.Conn, error) {
+func (c *testCluster) dialMember(ctx context.Context, dialer *net.Dialer, from *testMember, name string) (net.Conn, error) {
 	id, err := strconv.Atoi(name)
 	if err != nil {
 		return nil, err
@@ -106,7 +111,7 @@ func (c *testCluster) dialMember(ctx context.Context, from *testMember, name str
 	if address == nil || isBlocked() {
 		return nil, fmt.Errorf("dial member %d: %w", id, syscall.EHOSTUNREACH)
 	}
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", *address)
+	raw, err := dialer.DialContext(ctx, "tcp", *address)
 	return &partitionedConnection{Conn: raw, isBlocked: isBlocked}, err
 }
 

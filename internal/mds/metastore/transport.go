@@ -137,7 +137,7 @@ func sendMessages(ctx context.Context, connection *wireConnection, outbox <-chan
 func (t *transport) dialPeer(ctx context.Context, peerID uint64, isSnapshot bool) (*wireConnection, error) {
 	setupCtx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
-	raw, err := t.config.tuning.dial(setupCtx, "tcp", t.config.Peers[peerID])
+	raw, err := t.config.tuning.dial(setupCtx, new(net.Dialer), t.config.Peers[peerID])
 	if err != nil {
 		return nil, err
 	}
