@@ -196,6 +196,9 @@ func TestHoleIsReadableWithoutDataServers(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.Options{DataServerCount: 2})
 	files := cluster.NewClient(client.Options{})
+	_, err := files.MknodAt(t.Context(), files.Root(), "sparse", syscall.S_IFREG|0o644, 0, 0)
+	require.NoError(t, err)
+	require.NoError(t, files.Truncate(t.Context(), "sparse", 5000))
 	require.NoError(t, cluster.KillNode("ds0"))
 	require.NoError(t, cluster.KillNode("ds1"))
 	require.Eventually(t, func() bool {
@@ -203,10 +206,7 @@ func TestHoleIsReadableWithoutDataServers(t *testing.T) {
 		return err == nil && status.CountOnlineServers() == 0
 	}, waitTimeout, pollInterval)
 
-	_, err := files.MknodAt(t.Context(), files.Root(), "sparse", syscall.S_IFREG|0o644, 0, 0)
-	require.NoError(t, err)
-	require.NoError(t, files.Truncate(t.Context(), "sparse", 5000))
-	requireContents(t, files, "sparse", make([]byte, 5000))
+	requireContents(t, cluster.NewClient(client.Options{}), "sparse", make([]byte, 5000))
 }
 
 func TestDataDamagedOnEveryMirrorGivesEIO(t *testing.T) {

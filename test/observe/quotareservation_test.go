@@ -151,7 +151,9 @@ func TestWriteOfRevokedWriterStaysWithinQuota(t *testing.T) {
 	for name, restartsMDS := range map[string]bool{"one term": false, "restart": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, clustertest.Options{DataServerCount: 2})
+			cluster := harness.Start(t, clustertest.Options{DataServerCount: 3})
+			// This server is only a log witness.
+			require.NoError(t, cluster.Admin().SetServerState(harness.NewContext(t), "ds2", admin.ServerDraining))
 			setByteLimit(t, cluster)
 			require.Zero(t, getUsedBytes(t, cluster))
 			first := cluster.NewScriptedClient("first").CreateFile("first", []byte{1})
