@@ -66,6 +66,9 @@ func checkSafe(status Status) error {
 func (s Status) IsFromFirstRelease() bool { return s.Health.State == "" }
 
 func checkVerified(status Status) error {
+	if status.IsUnconfirmed {
+		return fmt.Errorf("no client is served: %s", status.Health.FormatProblems())
+	}
 	for _, server := range status.DataServers {
 		if status.IsFromFirstRelease() && !server.IsOnline && server.State != ServerDead && !server.IsEmpty {
 			return fmt.Errorf("data server %s is offline", server.Name)

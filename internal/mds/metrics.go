@@ -12,6 +12,9 @@ import (
 // serve a client, itself or by forwarding to the leader.
 func (n *node) CheckReadiness(ctx context.Context) error {
 	if current := n.service.Load(); current != nil && current.awaitFiles() == nil {
+		if !current.isConfirmed() {
+			return errors.New("too few data servers are reachable to confirm the metadata")
+		}
 		return current.leader.WaitDurable(ctx)
 	}
 	switch status := n.store.GetStatus(); {
@@ -28,12 +31,21 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 // WriteMetrics implements monitoring.Component.
 func (n *node) WriteMetrics(ctx context.Context, writer monitoring.Writer) {
 	status, current := n.store.GetStatus(), n.service.Load()
-	isActive := current != nil && current.awaitFiles() == nil && current.operator.backend.WriteMetrics(ctx, writer) == nil
-	writer.WriteFlag("mds_active", "Whether this member leads and can commit.", isActive)
+	isActive := current != nil && current.awaitFiles() == nil && current.operator.backend.WriteMetrics(ctx, writer) == nil && current.isConfirmed()
+	writer.WriteFlag("mds_active", "Whether this member leads, serves clients and can commit.", isActive)
 	writer.WriteGauge("mds_term", "Raft term.", float64(status.Term))
 	writer.WriteGauge("mds_committed_index", "Highest committed Raft index.", float64(status.CommittedIndex))
 	writer.WriteGauge("mds_applied_index", "Highest applied Raft index.", float64(status.AppliedIndex))
 	for stage, snapshot := range n.store.GetStageLatencies() {
 		writer.WithLabel("stage", stage).WriteHistogram("mds_stage_duration_seconds", "Duration of the stages of a metadata commit.", snapshot)
+	}
+}
+
+func (s *service) isConfirmed() bool {
+	select {
+	case <-s.confirmed:
+		return true
+	default:
+		return false
 	}
 }
