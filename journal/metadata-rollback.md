@@ -29,5 +29,4 @@ its answer, between the arrival of each change and its reply; to survive a power
 
 That is the cost of three members, which [detect every rollback of one disk](member-witnesses.md) and keep the data too.
 
-`mds/unwitnessed-metadata-rollback` shows the case as an expected failure. It pauses the data servers, so that no position
-reaches them, and the length of the undetected rollback has no bound then.
+A single member has [since been made to pay it too](change-without-log-witness.md).

@@ -26,14 +26,12 @@
 
 **Cost:** if more than half of the domains fail together with a single MDS or with all members, it waits for them or for `set-server-state NAME dead`. With
 two domains, it also waits if only the one that failed over 1 s earlier returns. That is the same
-state as an old image beside a stale server, so no rule can serve one and refuse the other (`mds/last-stopped-server-blocks-start`, an expected failure).
+state as an old image beside a stale server, so no rule can serve one and refuse the other.
 
-**What remains:** an old image is accepted if a quorum of domains has been down ever since it was taken. Those servers cannot tell
-that from a real crash at that time. The MDS stops when any other server returns.
-`mds/absent-server-confirms-old-metadata` is the expected failure.
+An old image was still accepted if a quorum of domains had been down ever since it was taken. [Log witnesses](change-without-log-witness.md) have since replaced the rule of recent servers.
 
 ## Tests
 
-`TestOnlyEnoughRecentServersConfirmMetadata`, `TestMetadataWithFewerServersThanAnotherClusterStops`,
+`TestOnlyEnoughLogWitnessesConfirmMetadata`, `TestMetadataWithFewerServersThanAnotherClusterStops`,
 `TestRestartedMDSWaitsForMostDataServersOrTheOperator`, `TestFailoverNeedsNoConfirmationByMostDataServers`. The scripts
 `mds/old-metadata-disk-serves` and `operator/empty-metadata-server-serves` each failed 1 of 1 runs before, and passed 3 of 3 after.

@@ -10,6 +10,6 @@ Expected failure: `TestOnlyRestartedMirrorOfLinuxWriterIsServed`.
 **Two members.** One member misses a commit, the other two stop, and one of them starts beside the lagging one. The
 [witnesses](member-witnesses.md) record the exclusion, but not each later commit. So the starting member looks the same whether
 it is current or has lost commits that only the absent member still has. A fix needs a third party in each commit during an
-exclusion, and was not built. Expected failure: `mds/lagging-peer-blocks-two-members`, whose control passed 1 of 1 runs.
+exclusion, and [has since been built](lagging-peer-blocks-two-members.md).
 
 Both tests require that the saved data is served once the missing server returns.
