@@ -30,7 +30,7 @@ func (b *Backend) SetRetention(ctx context.Context, retention admin.Retention) e
 	if err != nil {
 		err = fmt.Errorf("%q: %w", retention.Path, err)
 	}
-	return b.finishCall(ctx, err)
+	return b.finishChange(ctx, err)
 }
 
 // ListRetentions implements admin.Backend.
@@ -102,7 +102,7 @@ func (b *Backend) RestoreTrash(ctx context.Context, restorations []admin.Restora
 		}
 	}
 	b.AwaitInvalidations()
-	return results, b.finishCall(ctx, nil)
+	return results, b.finishChange(ctx, nil)
 }
 
 func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, err error) {

@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
@@ -58,6 +61,22 @@ func TestServersThatRestoreHasSkippedAreNoLogWitnesses(t *testing.T) {
 	excludeSkippedServers(records, 9)
 	require.Equal(t, roleWitness, records[0].WitnessRole)
 	require.Equal(t, roleExcluded, records[1].WitnessRole)
+}
+
+func TestOnlyServersWithMirrorsAreLogWitnessesAfterAnUpgrade(t *testing.T) {
+	leader := metastoretest.NewLeader(t)
+	var batch metastore.Batch
+	for _, record := range []serverRecord{{Store: 1}, {Store: 2}} {
+		batch.Set(records.MakeKey(records.PrefixServer, uint64(record.Store)), xdr.Marshal(xdr.Func(func(c *xdr.Codec) {
+			records.CodeVersion(c, witnessesVersion)
+			record.CodeXDR(c)
+		})))
+	}
+	batch.Set(records.MakeKey(records.PrefixStoreMirror, 1, 100), nil)
+	leader.Submit(&batch)
+	loaded, err := loadServerRecords(leader)
+	require.NoError(t, err)
+	require.Equal(t, []witnessRole{roleWitness, roleExcluded}, []witnessRole{loaded[0].WitnessRole, loaded[1].WitnessRole})
 }
 
 func TestMetadataWithFewerServersThanAnotherClusterStops(t *testing.T) {

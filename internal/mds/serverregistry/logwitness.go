@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 )
@@ -24,6 +26,8 @@ const (
 	roleExcluded
 	// roleJoining must confirm the metadata, but is in no quorum.
 	roleJoining
+	// roleUnknown is that of a record from before the roles, until it is loaded.
+	roleUnknown
 )
 
 const (
@@ -39,6 +43,18 @@ func (r *serverRecord) getWitnessRole() witnessRole {
 		return roleExcluded
 	}
 	return r.WitnessRole
+}
+
+// resolveWitnessRole replaces roleUnknown. A store without mirrors may have been stopped long ago, so it must first join.
+func (r *serverRecord) resolveWitnessRole(leader *metastore.Leader) error {
+	if r.WitnessRole != roleUnknown {
+		return nil
+	}
+	r.WitnessRole = roleExcluded
+	return records.ScanKeys(leader, records.MakeKey(records.PrefixStoreMirror, uint64(r.Store)), nil, func(_, _ []byte) bool {
+		r.WitnessRole = roleWitness
+		return false
+	})
 }
 
 // countWitnessDomains returns the number of failure domains with a matching witness, up to limit.

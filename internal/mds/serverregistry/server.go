@@ -94,7 +94,7 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Uint32(c, &r.WitnessRole) // Version 6 has no roleJoining.
 		r.EarlierRuns.CodeXDR(c)
 	} else {
-		r.NeedsDomainScan = true
+		r.NeedsDomainScan, r.WitnessRole = true, roleUnknown
 	}
 }
 
@@ -103,6 +103,9 @@ func loadServerRecords(leader *metastore.Leader) ([]serverRecord, error) {
 	err := records.ScanValues(leader, records.MakeKey(records.PrefixServer), func(_ []byte, record *serverRecord) {
 		loaded = append(loaded, *record)
 	})
+	for index := 0; index < len(loaded) && err == nil; index++ {
+		err = loaded[index].resolveWitnessRole(leader)
+	}
 	return loaded, err
 }
 
