@@ -51,3 +51,4 @@ Four Go tests made a change with at most one domain, and timed out: `TestTruncat
 `TestRestoreKeepsTruncateThatHadReachedNoMirror` and `TestWriteOfRevokedWriterStaysWithinQuota` have one more server without a mirror, and
 `TestHoleIsReadableWithoutDataServers` creates its file first. The first version opened `log-position` for each save, which created it again
 during the deletion in `TestServerWhoseDirectoryIsDeletedStops`.
+It also ignored a failed sync of that file, which `TestFailedSyncIsNotTrusted` found.

@@ -23,7 +23,7 @@ at the same moment, commits stop until one of them or the member returns.
 
 `TestIntactMemberServesWithAnExcludedOne`, `TestLeaderCommitsNothingBeyondTheBoundAfterALaterTermIsWitnessed`,
 `TestTwoMembersKeepCommittingWhileTheWitnessesFailInTurn` and `TestWitnessRecordOfVersion1HasNoBound`. The script
-`mds/lagging-peer-blocks-two-members` failed 1 of 1 runs before, and passed 3 of 3 after.
+`mds/lagging-peer-blocks-two-members` failed 1 of 1 runs before, and passed 3 of 3 after. `TestStatusNamesMemberThatOthersWaitFor` used this wait, and now also stops two witnesses.
 
 `model/member_admission.pml` has the rules under `WITH_BOUND`, and gives a counterexample without each of the three. The test allows one term
 before the admission. With three entries and two records, Spin found no error in all 14 million states. With three terms in any order, Spin found no error in 50 million states, and then ran out of memory.

@@ -3,15 +3,20 @@ package ds
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/diskerror"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 )
 
 const positionFormatVersion = 1
+
+// errPositionSave stops the server, as any other failed sync does.
+var errPositionSave = errors.New("save the log position")
 
 // positionFile holds a log position of the MDS that can be later than that of the durable serviceState.
 // Replies of the MDS wait for it, so it does not share the queue of the store's log.
@@ -54,5 +59,9 @@ func (s controlService) SavePosition(_ context.Context, request control.Position
 	if history.Term != request.History.Term {
 		return control.ErrDeposed
 	}
-	return s.position.file.OverwriteOpenFile(s.position.opened, &history)
+	err := s.position.file.OverwriteOpenFile(s.position.opened, &history)
+	if err != nil && !diskerror.IsFull(err) {
+		s.endRun(fmt.Errorf("%w: %w", errPositionSave, err))
+	}
+	return err
 }

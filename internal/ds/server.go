@@ -178,7 +178,7 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 		case <-s.store.Done():
 			return fmt.Errorf("store stopped: %w", s.store.Err())
 		case <-ctx.Done():
-			if cause := context.Cause(ctx); errors.Is(cause, errRunEnded) {
+			if cause := context.Cause(ctx); errors.Is(cause, errRunEnded) || errors.Is(cause, errPositionSave) {
 				return cause
 			}
 			return nil

@@ -72,10 +72,10 @@ func TestTwoMembersServeAfterEachRestartsWhileTheThirdAndAWitnessAreLost(t *test
 func TestStatusNamesMemberThatOthersWaitFor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{MDSMemberCount: 3})
-	// mds1 lacks this file, so it cannot prove that the disk of mds0 is current.
+	// mds1 lacks this file, so only the witnesses could prove that the disk of mds0 is current.
 	c.runCommand("node", "kill", "mds1")
 	c.writeFile("/file", 0, []byte("content"))
-	for _, name := range []string{"mds0", "mds2"} {
+	for _, name := range []string{"mds0", "mds2", "ds0", "ds1"} {
 		c.runCommand("node", "kill", name)
 	}
 	require.NoError(t, c.StartNode("mds0"))
