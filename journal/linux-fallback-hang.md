@@ -1,6 +1,6 @@
 # A recall at the start of a flush hangs Linux
 
-This bug is open. It came with the [refusal of layouts for contended files](linux-unmarked-recall.md#contended-files), which is part of a fix for lost data and therefore stays.
+It came with the [refusal of layouts for contended files](linux-unmarked-recall.md#contended-files), which is part of a fix for lost data and therefore stays.
 
 - **Found by** a full run of the reproducers. In `linux/unmarked-flush-undoes-saved-write`, a `close` did not return before the guest's timeout of 600 s.
 - **Symptom:** the caller waits in `folio_wait_writeback`, and the guest has no RPC pending. The MDS shows the file as awaiting a flush, with no write intent.
@@ -24,20 +24,26 @@ Each round aims a recall at the start of a flush of 1020 KiB, on Linux 6.12 with
 
 Three of the four traced hangs had the fallback event among the last 45 events, which were all that was printed. Linux 6.1 and the mount option `sync` were not measured.
 
-## Fixes that were considered
+## Fix
 
-None was built. The LAYOUTGET of such a flush has the same arguments as that of a new one, so only its arrival soon after the LAYOUTRETURN can identify it.
+**A host that has lost a layout with several mirrors is refused no layout of that file until it has received one with a single mirror, or has closed the file.**
+`ff_layout_pg_init_write` answers a changed mirror count with `EAGAIN`, which releases the requests of all mirrors, and the flush starts again.
+The rule needs no statistics and no timer.
 
-| Answer to a LAYOUTGET soon after a recall | Drawback, from the source |
-|---|---|
-| The layout that restarts a flush | A call that flushes a single page in that interval fails with `EAGAIN`. The interval would be far longer than the race. |
-| A real layout | It needs another recall, which restarts the mark of 80 s. A host that keeps writing meets the same race again, or starves the others. |
+That layout is now an [indirect](linux-indirect-layouts.md) one, which works, so a new flush simply uses it. The earlier layout on no device gave
+`EAGAIN` to every call that flushes a single page, and could therefore be used only after a visible interruption. Most handovers now need no recall at all.
+
+**Failed attempt:** an indirect layout at a quota too. `TestQuotaErrorsReachApplications` then got `EIO` in place of `EDQUOT` on all four client versions.
+A flush that fails in any case therefore still gets the layout on no device.
+
+## What no reply prevents
+
+Linux also falls back by itself if it cannot connect to a mirror. By the source that hangs only if a recall has met the first page of a flush,
+and the next layout names a new server that the host cannot reach. No test has hung that way. `FF_FLAGS_NO_IO_THRU_MDS` would prevent it,
+but patches for later kernels keep that flag for the life of the inode, which would break every later refusal.
 
 ## Test
 
-`linux/unmarked-flush-undoes-saved-write` now gives `close` 200 s. It counts as the known failure only if the stack is in `folio_wait_writeback`, no RPC but a lease renewal is pending,
-and all earlier files pass the checks for stale and lost data. Both hangs of the runs with 200 files ended that way. The script passed 3 of 3 runs,
-and failed 3 of 3 on 573aadc with 2 to 5 lost writes.
-
-Any test in which a second writer causes a recall can meet this race by chance, such as `TestTwoHostsShareFiles`, `TestCheckerPassesThroughMounts` and
-`linux/exit-beside-second-writer-skips-flush`. They do not aim the recall at the start of a flush, and have no exemption.
+`TestRecalledLinuxFlushIsRestartedBeforeItIsRefused` returns a layout with clean statistics, which was refused at once before the fix.
+`linux/unmarked-flush-undoes-saved-write` no longer accepts the hang. It met the race in about one of 400 rounds, so its runs alone do not prove the fix.
+`TestTwoHostsShareFiles` now forbids every fallback of a flush that has chosen its mirror count.

@@ -112,7 +112,9 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 	if config.NFSListener, err = listenAndAdvertise("--nfs", f.nfsAddress, &config.AdvertisedNFSAddress); err != nil {
 		return err
 	}
-	config.Announce = admin.NewClient(admin.ClientConfig{Addresses: global.adminAddresses, TLS: config.Key.ClientTLSConfig()}).Announce
+	adminConfig := admin.ClientConfig{Addresses: global.adminAddresses, TLS: config.Key.ClientTLSConfig()}
+	config.Announce = admin.NewClient(adminConfig).Announce
+	config.ExecuteIndirectCall = admin.NewIndirectCallClient(adminConfig).ExecuteIndirectCall
 	interceptor := proxy.NewInterceptor(ctx, proxy.Config{Key: config.Key, AdminAddresses: global.adminAddresses, Logger: logger})
 	config.InterceptConnection = interceptor.InterceptConnection
 	gctuning.ConfigureHeap(dsHeapHeadroom, config.Logger)

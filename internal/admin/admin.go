@@ -19,6 +19,8 @@ type Backend interface {
 	Trash
 	// Announce tells the MDS that a data server waits for admission.
 	Announce(ctx context.Context, identity control.Identity) error
+	// ExecuteIndirectCall serves a Linux host's call that a data server has refused.
+	ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error)
 	// GetStatus returns the health of the cluster.
 	GetStatus(ctx context.Context) (Status, error)
 	// GetActivity returns the traffic counters and the head of the repair queue.
@@ -60,7 +62,8 @@ const (
 )
 
 const (
-	maxRequestBytes = 64 << 10
+	// maxRequestBytes holds an indirect WRITE of 1 MiB in base64.
+	maxRequestBytes = 2 << 20
 	maxReplyBytes   = 64 << 20
 )
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // NewHandler returns the HTTP handler of the operator API. It authenticates
@@ -18,6 +19,9 @@ func NewHandler(backend Backend) http.Handler {
 	mux := http.NewServeMux()
 	registerCall(mux, announcePath, func(ctx context.Context, identity control.Identity) (emptyReply, error) {
 		return emptyReply{}, backend.Announce(ctx, identity)
+	})
+	registerCall(mux, indirectCallPath, func(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error) {
+		return backend.ExecuteIndirectCall(ctx, call)
 	})
 	registerCall(mux, getStatusPath, func(ctx context.Context, _ request) (Status, error) {
 		return backend.GetStatus(ctx)

@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Defaults of Config.
@@ -54,6 +55,8 @@ type Config struct {
 	// Announce asks the MDS to connect to the control address. It is called at
 	// the start and whenever probes cease. It may be nil.
 	Announce func(context.Context, control.Identity) error
+	// ExecuteIndirectCall sends a call to the MDS. It may be nil.
+	ExecuteIndirectCall func(context.Context, object.IndirectCall) (object.IndirectResult, error)
 	// InterceptConnection gets each NFS connection first. If it returns true, it has served
 	// and closed the connection, which was meant for the MDS. It may be nil.
 	InterceptConnection func(context.Context, net.Conn, *connlimit.Permit) bool

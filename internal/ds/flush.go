@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
@@ -35,6 +36,8 @@ type flushTable struct {
 	// countedWrites keeps a retransmission out of WriteCount. A recall of any file makes Linux reconnect
 	// and retransmit, and mirrors with different counts would show an unfinished flush for the rest of the grant.
 	countedWrites *recentMap[flushWrite, struct{}]
+	// indirectBytes is the data of the calls that wait for the MDS.
+	indirectBytes atomic.Int64
 }
 
 // flushWrite is equal for a WRITE and its retransmissions.
@@ -59,6 +62,8 @@ type flush struct {
 	// writtenLength is the highest end offset of those unstable writes.
 	writtenLength uint64
 	replyTime     time.Time
+	// fenceDeadline ends the wait of WRITEs for an announced fence.
+	fenceDeadline time.Time
 	// content has the holes beyond state.SyncedLength.
 	content coverage.Tracker
 	// calls belongs to the connection of the latest WRITE.
@@ -142,6 +147,9 @@ func (t *flushTable) endWrite(request *rpc.Request, handle filehandle.Handle, en
 		if errors.Is(err, errWriteFailed) && !f.state.HasFailedWrite {
 			err = errFirstWriteFailed
 		}
+		if errors.Is(err, nfs3.ErrJukebox) {
+			f.state.WriteCount-- // The repetition has a new XID.
+		}
 		if err == nil && isUnstable {
 			f.unstableCount++
 			f.writtenLength = max(f.writtenLength, endOffset)
@@ -184,7 +192,7 @@ func (f *flush) endRequest(err error) {
 	f.replyTime = time.Now()
 	if errors.Is(err, errWriteFailed) {
 		f.state.HasFailedWrite = true
-	} else if err != nil && !errors.Is(err, errConnectionAbandoned) {
+	} else if err != nil && !errors.Is(err, errConnectionAbandoned) && !errors.Is(err, nfs3.ErrJukebox) {
 		f.state.HasRefusedRequest = true
 	}
 }
@@ -197,6 +205,9 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 		f.policy = max(f.policy, query.Policy)
 		state = f.state
 		state.IsFlushing = f.isFlushing()
+		if query.AnnouncesFence && !state.IsFlushing {
+			f.fenceDeadline = time.Now().Add(announcedFenceTimeout)
+		}
 		if state.WriteCount == 0 {
 			state.SyncedLength = object.MaxLength // A COMMIT has outlasted the record of its writes.
 		}

@@ -63,7 +63,7 @@ func (c *nfsConnection) dispatchCall(ctx context.Context, request *rpc.Request) 
 	}
 	switch request.Procedure {
 	case nfs3.ProcedureRead:
-		c.serveRead(request)
+		c.serveRead(ctx, request)
 	case nfs3.ProcedureWrite:
 		c.serveWrite(ctx, request)
 	case nfs3.ProcedureWriteVector:
@@ -86,7 +86,7 @@ func rejectMalformed(request *rpc.Request, decoder *xdr.Codec) bool {
 	return decoder.Err() != nil
 }
 
-func (c *nfsConnection) serveRead(request *rpc.Request) {
+func (c *nfsConnection) serveRead(ctx context.Context, request *rpc.Request) {
 	var args nfs3.ReadArgs
 	decoder := xdr.NewDecoder(request.Args)
 	if args.CodeXDR(decoder); rejectMalformed(request, decoder) {
@@ -100,7 +100,9 @@ func (c *nfsConnection) serveRead(request *rpc.Request) {
 			request.Drop()
 			return
 		}
-		result, err = c.readObject(getAccount(request), handle, args.Offset, buffer)
+		if result, err = c.readObject(getAccount(request), handle, args.Offset, buffer); c.mayBeIndirect(request, err) {
+			result, err = c.passRead(ctx, request, handle, err, args.Offset, buffer)
+		}
 	}
 	result.Status = convertToStatus(err)
 	result.CodeXDR(request.BeginReply())
@@ -174,6 +176,7 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 	if !isLinuxWriter(request) {
 		return c.writeObject(ctx, request, handle, extents, stability)
 	}
+	c.awaitAnnouncedFence(ctx, handle)
 	endOffset := getEndOffset(extents)
 	err := c.flushes.beginWrite(request, handle, c.calls, c.store.GetInfo)
 	if err == nil {
@@ -183,7 +186,9 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 		c.flushes.recordExtents(handle, extents)
 	}
 	c.calls.recordCall(request.XID)
-	if err == nil && stability != nfs3.Unstable {
+	if c.mayBeIndirect(request, err) {
+		err = c.passWrite(ctx, request, handle, err, extents[0], stability)
+	} else if err == nil && stability != nfs3.Unstable {
 		if err = c.awaitWitnesses(ctx, request); err == nil {
 			err = c.flushes.awaitQueuedWrites(ctx, flushKey{handle.Object, handle.Epoch}, endOffset)
 		}
@@ -255,7 +260,11 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 	handle, err := c.verifyHandle(request, args.FileHandle, filehandle.AccessRead)
 	if err == nil {
 		err = c.flushes.trackCommit(ctx, request, handle, func() error {
-			if err := c.commitObject(getAccount(request), handle); err != nil {
+			err := c.commitObject(getAccount(request), handle)
+			if c.mayBeIndirect(request, err) {
+				err = c.passCommit(ctx, request, handle, err)
+			}
+			if err != nil {
 				return err
 			}
 			return c.awaitWitnesses(ctx, request)
@@ -311,8 +320,11 @@ func (s *server) verifyHandle(request *rpc.Request, encoded nfs3.FileHandle, ref
 
 func convertToAccess(handle filehandle.Handle) fencing.Access {
 	access := fencing.Access{Mode: fencing.Write, Epoch: handle.Epoch, MinimumLength: handle.MinimumLength}
-	if handle.Access == filehandle.AccessRead {
+	switch handle.Access {
+	case filehandle.AccessRead:
 		access.Mode = fencing.Read
+	case filehandle.AccessIndirect:
+		access.Mode = fencing.Indirect
 	}
 	return access
 }

@@ -23,6 +23,12 @@ func (f *ScriptedFile) TryGetFlushLayout() (nfs4.LayoutGetResult, error) {
 	return f.requestWriteLayout(f.openStateID, linuxPageBytes)
 }
 
+// GetFlushLayout is TryGetFlushLayout for a request that must succeed. It records the layout.
+func (f *ScriptedFile) GetFlushLayout() {
+	f.cluster.t.Helper()
+	require.NoError(f.cluster.t, f.requestRange(nfs4.IOModeReadWrite, linuxPageBytes, linuxPageBytes))
+}
+
 // OvertakeLayoutReturn sends the LAYOUTGET of a flush, but does not record its reply. It returns a function that does.
 func (f *ScriptedFile) OvertakeLayoutReturn() (recordReply func(), err error) {
 	result, err := f.requestWriteLayout(f.layoutStateID, linuxPageBytes)

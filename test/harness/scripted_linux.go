@@ -23,6 +23,14 @@ func (c *Cluster) WriteAsLinux(mirror Mirror, offset uint64, data []byte) (resul
 	return result
 }
 
+// ReadAsLinux is WriteAsLinux for a READ of count bytes.
+func (c *Cluster) ReadAsLinux(mirror Mirror, offset uint64, count uint32) (result nfs3.ReadResult) {
+	c.t.Helper()
+	result.Data = make([]byte, count)
+	c.callAsLinux(mirror, nfs3.ProcedureRead, &nfs3.ReadArgs{FileHandle: mirror.Handle, Offset: offset, Count: count}, &result)
+	return result
+}
+
 // CommitAsLinux sends the COMMIT that ends a flush by WriteAsLinux.
 func (c *Cluster) CommitAsLinux(mirror Mirror) {
 	c.t.Helper()

@@ -14,8 +14,8 @@ const (
 
 	// fallbackPattern matches I/O through the metadata server.
 	fallbackPattern = `nfs4_(read|write|commit):|pnfs_mds_fallback`
-	// lateFallbackPattern matches the refusal of a layout to a flush that has already chosen its mirror count.
-	lateFallbackPattern = `pnfs_mds_fallback_pg_init_write:.* lseg=0x0\b`
+	// lateFallbackPattern matches every fallback of a flush that has already chosen its mirror count.
+	lateFallbackPattern = `pnfs_mds_fallback_(pg_init_write|write_)`
 	// dataServerErrorPattern matches failed I/O on a data server.
 	dataServerErrorPattern = `ff_layout_\w+_error`
 	// unknownXIDPattern matches a reply to no call.

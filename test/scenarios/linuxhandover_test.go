@@ -13,19 +13,18 @@ import (
 
 // recallIdleLinuxWriter returns a file whose Linux writer has answered a recall with statistics that show no interruption.
 func recallIdleLinuxWriter(t *testing.T) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
-	return recallLinuxWriter(t, 0)
-}
-
-func recallLinuxWriter(t *testing.T, unfinishedBytes uint64) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
 	t.Parallel()
 	c = harness.Start(t, clustertest.Options{RecallTimeout: time.Minute})
 	writer, other = openBesideLinuxWriter(c, c.NewScriptedLinuxClient("writer"), c.NewScriptedClient("other"), "output")
 	finishLinuxFlush(c, writer)
+	recordReply, err := writer.OvertakeLayoutReturn() // A repeated grant cannot become indirect.
+	require.NoError(t, err)
+	recordReply()
 	harness.WaitUntil(t, "the layout is recalled", func() bool {
 		require.Error(t, other.TryGetLayout())
 		return writer.IsLayoutRecalled()
 	})
-	writer.ReturnLayoutWithStatistics(flushBytes+unfinishedBytes, flushBytes)
+	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
 	return c, writer, other
 }
 
@@ -45,12 +44,6 @@ func TestLaterTruncateEndsTheMarkOfARecall(t *testing.T) {
 	require.Zero(t, c.GetStatus().InterruptedFlushCount)
 }
 
-func TestIdleLinuxWriterIsSentToTheMDSAfterItsRecall(t *testing.T) {
-	_, writer, _ := recallIdleLinuxWriter(t)
-	_, err := writer.TryGetFlushLayout()
-	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
-}
-
 func TestSizeOmitsHolesOfALinuxFlushThroughTheMDS(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, clustertest.Options{})
@@ -64,12 +57,15 @@ func TestSizeOmitsHolesOfALinuxFlushThroughTheMDS(t *testing.T) {
 	requireSize(t, 3, other)
 }
 
+// The statistics of a return do not show a flush that has queued its first page.
 func TestRecalledLinuxFlushIsRestartedBeforeItIsRefused(t *testing.T) {
-	_, writer, _ := recallLinuxWriter(t, 2*flushBytes)
-	result, err := writer.TryGetFlushLayout()
-	require.NoError(t, err)
-	require.Len(t, result.Layouts[0].FlexFiles.Mirrors, 1)
-	_, err = writer.TryGetFlushLayout()
+	c, writer, _ := recallIdleLinuxWriter(t)
+	writer.GetFlushLayout()
+	require.Len(t, writer.Mirrors, 1)
+	flushAsLinux(t, c, writer, 0, "x")
+	require.Equal(t, "x", string(writer.ReadThroughMDS(1)))
+	writer.ReturnLayoutWithStatistics(1, 1)
+	_, err := writer.TryGetFlushLayout()
 	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
 	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
 }

@@ -41,6 +41,8 @@ const (
 	Write
 	// Copy is either side of a repair copy. Its epoch must equal the minimum epoch.
 	Copy
+	// Indirect is always fenced.
+	Indirect
 )
 
 // Access is the authority of one request.
@@ -77,7 +79,8 @@ type State struct {
 func (s State) CheckAccess(access Access, watermark object.Epoch) error {
 	switch {
 	case access.Mode == Write && access.Epoch < s.MinimumEpoch,
-		access.Mode == Copy && access.Epoch != s.MinimumEpoch:
+		access.Mode == Copy && access.Epoch != s.MinimumEpoch,
+		access.Mode == Indirect:
 		return &FencedError{Epoch: access.Epoch, MinimumEpoch: s.MinimumEpoch}
 	case s.Presence == Deleted:
 		return fmt.Errorf("object is deleted: %w", ErrStale)

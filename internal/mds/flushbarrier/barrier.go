@@ -45,7 +45,7 @@ type Mark struct {
 // describes its current grant, and is empty if it has none.
 func (m *Mark) IsExpired(now time.Time, mirrors Mirrors) bool {
 	isIdle := mirrors.isIdle() && now.Sub(m.requestTime) >= requestTimeout
-	return m.IsDue(now) && !mirrors.hasFailure() && (isIdle || now.Sub(m.deadline) >= maxWriteBackDuration)
+	return m.IsDue(now) && !mirrors.HasFailure() && (isIdle || now.Sub(m.deadline) >= maxWriteBackDuration)
 }
 
 // IsExemptFromQuota reports whether the writer of a file of size bytes may write although its quota is
@@ -60,8 +60,8 @@ func (m *Mark) IsExemptFromQuota(size uint64) bool {
 // Barrier holds the marks of one file. Its zero value has none.
 type Barrier struct {
 	Marks map[clientstate.Key]*Mark
-	// interruptionTimes holds, for each host, the latest event that has stopped a flush halfway, or delayed its rest.
-	interruptionTimes map[clientstate.Key]time.Time
+	// IndirectGrants has the grant of each host with an indirect layout.
+	IndirectGrants map[clientstate.Key]*IndirectGrant
 	// reclaimers is the set of hosts whose reclaim still delays changes.
 	reclaimers         map[clientstate.Key]bool
 	changeRefusalTimes map[clientstate.Key]time.Time
@@ -79,9 +79,6 @@ func (b *Barrier) AddMark(now time.Time, client clientstate.Key, suspect *Grant)
 	}
 	if isNew || mark.Suspect != nil {
 		mark.Suspect = suspect
-	}
-	if b.MayContinueFlush(now, client) {
-		b.RecordInterruption(now, client)
 	}
 	mark.resetTimer(now)
 	mark.lockAttempts = lockAttempts{}
@@ -104,6 +101,9 @@ func (b *Barrier) RecordReclaim(now time.Time, client clientstate.Key, grant *Gr
 func (b *Barrier) RestoreMark(now time.Time, client clientstate.Key, checkpoint Checkpoint) *Mark {
 	mark := b.createMark(client, now.Add(checkpoint.Remaining-writeBackTimeout))
 	mark.timer = timer{deadline: now.Add(checkpoint.Remaining), updateTime: now, isPaused: true, discardedEpoch: checkpoint.DiscardedEpoch, checkpoint: checkpoint}
+	if checkpoint.HasDirtyPages {
+		mark.RecordDirtyPages(now)
+	}
 	// The restart may have delayed a write-back that had started.
 	b.PostponeMark(now, client)
 	return mark
@@ -120,7 +120,6 @@ func (b *Barrier) createMark(client clientstate.Key, startTime time.Time) *Mark 
 // RemoveMark records that client has no flush to repeat.
 func (b *Barrier) RemoveMark(client clientstate.Key) {
 	delete(b.Marks, client)
-	delete(b.interruptionTimes, client)
 }
 
 // RecordWriteRequest records that client asks for a layout, or writes through the metadata server.
@@ -166,22 +165,3 @@ func (b *Barrier) IsEndingBeforeRetry(now, refusalTime time.Time) bool {
 	}
 	return len(b.Marks) > 0
 }
-
-// ContinuationTimeout exceeds the time after which a flush that was stopped halfway asks for a layout.
-const ContinuationTimeout = retryTimeout
-
-// RecordInterruption records an event that has stopped a flush of client halfway.
-func (b *Barrier) RecordInterruption(now time.Time, client clientstate.Key) {
-	if b.interruptionTimes == nil {
-		b.interruptionTimes = map[clientstate.Key]time.Time{}
-	}
-	b.interruptionTimes[client] = now
-}
-
-// MayContinueFlush reports whether a request of client for a layout may belong to a flush that was stopped halfway.
-func (b *Barrier) MayContinueFlush(now time.Time, client clientstate.Key) bool {
-	return now.Sub(b.interruptionTimes[client]) < ContinuationTimeout
-}
-
-// RecordFlushRestart records that client abandons such a flush.
-func (b *Barrier) RecordFlushRestart(client clientstate.Key) { delete(b.interruptionTimes, client) }

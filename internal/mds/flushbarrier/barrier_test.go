@@ -143,5 +143,4 @@ func TestMarkedHostsWriteInTheOrderOfTheirMarks(t *testing.T) {
 	require.True(t, barrier.IsBlocking(other))
 	barrier.RemoveMark(other)
 	require.False(t, barrier.IsBlockingChanges(writer, 0))
-	require.False(t, barrier.MayContinueFlush(getTimeAt(3), other))
 }

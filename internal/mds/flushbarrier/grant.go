@@ -1,7 +1,6 @@
 package flushbarrier
 
 import (
-	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -16,7 +15,6 @@ const (
 	maxRecallDeferral = 30 * time.Second
 	// maxStatisticsCount is the number of mirrors that Linux describes in one LAYOUTRETURN.
 	maxStatisticsCount = 4
-	pageBytes          = 4096
 )
 
 // Grant is a write layout of a Linux host.
@@ -27,6 +25,9 @@ type Grant struct {
 	Policy    object.FlushPolicy
 	// IsForFlush means that the host asked with pages to write, not in an OPEN.
 	IsForFlush bool
+	// IsRepeated means that the host has got the grant twice. The second reply
+	// replaces the first, which cancels the writes under it as a recall does.
+	IsRepeated bool
 	// failureTime is when a mirror was first seen to have failed a write.
 	failureTime time.Time
 	// deferralStart is when a recall was first needed.
@@ -58,22 +59,6 @@ func (g *Grant) IsRecallDue(now time.Time, mirrors Mirrors) bool {
 // Linux counts bytes as not delivered only if it has received a stable reply with a count of 0.
 func (g *Grant) HasReportedFailure(report *nfs4.FlexFilesReturn) bool {
 	return g.Policy == object.FailAllWrites && report.HasUndeliveredWrites()
-}
-
-// WasStoppedHalfway reports whether a LAYOUTRETURN shows an unfinished flush of more than one page.
-func WasStoppedHalfway(report *nfs4.FlexFilesReturn) bool {
-	return slices.ContainsFunc(report.IOStatistics, func(mirror nfs4.IOStatistics) bool {
-		write := mirror.Update.Write
-		return write.BytesRequested > write.BytesCompleted+pageBytes
-	})
-}
-
-// WasStoppedBeforeFirstWrite reports whether the LAYOUTRETURN after a recall shows a flush that has sent nothing yet, as while it
-// connects to the mirrors. Linux would have answered the recall of an unused layout with NFS4ERR_NOMATCHING_LAYOUT.
-func WasStoppedBeforeFirstWrite(report *nfs4.FlexFilesReturn) bool {
-	return !slices.ContainsFunc(report.IOStatistics, func(mirror nfs4.IOStatistics) bool {
-		return mirror.Update.Write.BytesRequested > 0 || mirror.Update.Read.OperationsRequested > 0
-	})
 }
 
 // WasInterrupted reports whether the ff_iostats4 in the grant's LAYOUTRETURN show an interrupted flush.

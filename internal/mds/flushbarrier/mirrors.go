@@ -25,7 +25,8 @@ type Mirror struct {
 // Mirrors holds one answer for each mirror of a grant.
 type Mirrors []Mirror
 
-func (m Mirrors) hasFailure() bool {
+// HasFailure reports whether a request under the grant has failed, or may have.
+func (m Mirrors) HasFailure() bool {
 	return slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsUnreachable || mirror.HasRefusedRequest })
 }
 
@@ -36,7 +37,7 @@ func (m Mirrors) hasFailedWrite() bool {
 // HasUnfinishedFlush reports whether a flush is in progress or, once its grant has ended, was interrupted.
 // Linux sends the same WRITEs to every mirror, so different counts reveal one that has not arrived.
 func (m Mirrors) HasUnfinishedFlush() bool {
-	return m.hasFailure() || slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsFlushing || mirror.WriteCount != m[0].WriteCount })
+	return m.HasFailure() || slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsFlushing || mirror.WriteCount != m[0].WriteCount })
 }
 
 func (m Mirrors) hasRequestWithin(period time.Duration) bool {
@@ -57,7 +58,7 @@ func (m Mirrors) countWrites() (count uint64) {
 // then show that the flush is still running, because an error cancels the writes to all mirrors.
 func (m Mirrors) IsReportExpected(previous Mirrors) bool {
 	hasProgress := previous != nil && m.countWrites() > previous.countWrites()
-	return m.hasFailure() || m.HasUnfinishedFlush() && !hasProgress && m.hasRequestWithin(reportTimeout)
+	return m.HasFailure() || m.HasUnfinishedFlush() && !hasProgress && m.hasRequestWithin(reportTimeout)
 }
 
 // LimitToSyncedLength returns length without the part that only a flush in progress has written.

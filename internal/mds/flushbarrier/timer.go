@@ -56,13 +56,22 @@ type Checkpoint struct {
 	HasDelayedFlush bool
 	// DiscardedEpoch is that of the latest grant that the host has discarded in a reclaim.
 	DiscardedEpoch object.Epoch
+	// HasDirtyPages means that Mark.RecordDirtyPages applies.
+	HasDirtyPages bool
 }
+
+// InitialCheckpoint is the Checkpoint of a new mark.
+var InitialCheckpoint = Checkpoint{Remaining: writeBackTimeout}
 
 // CodeXDR implements xdr.Value.
 func (v *Checkpoint) CodeXDR(c *xdr.Codec) {
 	xdr.Int64(c, &v.Remaining)
 	xdr.Bool(c, &v.HasDelayedFlush)
 	xdr.Uint64(c, &v.DiscardedEpoch)
+	// The records of earlier releases end here.
+	if !c.IsDecoding() || len(c.Remaining()) > 0 {
+		xdr.Bool(c, &v.HasDirtyPages)
+	}
 }
 
 // timer counts the time in which a host is able to write back a file.
@@ -74,6 +83,8 @@ type timer struct {
 	pausedDuration time.Duration
 	discardedEpoch object.Epoch
 	checkpoint     Checkpoint
+	// dirtyTime is the time since which the host is known to have dirty pages, or zero.
+	dirtyTime time.Time
 }
 
 func (t *timer) extendDeadline(deadline time.Time) {
@@ -101,7 +112,9 @@ func (t *timer) AdvanceTimer(now time.Time, isPaused bool) {
 }
 
 // IsDue reports whether a running host has started its write-back.
-func (t *timer) IsDue(now time.Time) bool { return !t.isPaused && !now.Before(t.deadline) }
+func (t *timer) IsDue(now time.Time) bool {
+	return !t.isPaused && t.dirtyTime.IsZero() && !now.Before(t.deadline)
+}
 
 // HasExceededPauseLimit reports whether the wait must end although the host may not have written its pages.
 func (t *timer) HasExceededPauseLimit() bool { return t.pausedDuration >= maxPausedDuration }
@@ -109,8 +122,9 @@ func (t *timer) HasExceededPauseLimit() bool { return t.pausedDuration >= maxPau
 // UpdateCheckpoint returns the state to store, and whether it must replace the stored one.
 func (t *timer) UpdateCheckpoint(now time.Time, hasDelayedFlush bool) (checkpoint Checkpoint, isChanged bool) {
 	checkpoint = Checkpoint{Remaining: max(t.deadline.Sub(now), 0), HasDelayedFlush: hasDelayedFlush, DiscardedEpoch: t.discardedEpoch}
+	checkpoint.HasDirtyPages = !t.dirtyTime.IsZero()
 	progress := t.checkpoint.Remaining - checkpoint.Remaining
-	isChanged = progress < 0 || progress >= checkpointInterval ||
+	isChanged = progress < 0 || progress >= checkpointInterval || checkpoint.HasDirtyPages != t.checkpoint.HasDirtyPages ||
 		hasDelayedFlush != t.checkpoint.HasDelayedFlush || t.discardedEpoch != t.checkpoint.DiscardedEpoch
 	if isChanged {
 		t.checkpoint = checkpoint

@@ -20,13 +20,14 @@ import (
 // Table holds the confirmed marks, and the losses: the files whose mark ended without a write-back.
 // It is safe for concurrent use, but its user serializes the changes that concern one file.
 //
-// Invariant: after Load, marks and losses have exactly the keys of the submitted records.
+// Invariant: after Load, marks, indirectGrants and losses have exactly the keys of the submitted records.
 type Table struct {
 	leader *metastore.Leader
 	logger *slog.Logger
-	// marks is a set of markKey, and losses a set of object.FileID.
-	marks  sync.Map
-	losses sync.Map
+	// marks maps a markKey to its flushbarrier.Checkpoint. indirectGrants is a set of markKey, and losses a set of object.FileID.
+	marks          sync.Map
+	indirectGrants sync.Map
+	losses         sync.Map
 }
 
 type markKey struct {
@@ -53,19 +54,42 @@ func NewTable(leader *metastore.Leader, logger *slog.Logger) *Table {
 // StoreMark adds or replaces the record of the mark of client on file.
 func (t *Table) StoreMark(file object.FileID, client clientstate.Key, checkpoint flushbarrier.Checkpoint) {
 	key := markKey{file, client}
-	var batch metastore.Batch
-	records.SetValue(&batch, key.encode(), &checkpoint)
-	t.leader.Submit(&batch)
-	if _, isKnown := t.marks.Swap(key, nil); !isKnown {
+	if _, isKnown := t.marks.Swap(key, checkpoint); !isKnown {
 		t.logger.Info("a flush of a Linux host was interrupted", "file", file, "client", client)
 	}
+	t.updateRecord(key)
 }
 
 // DeleteMark undoes StoreMark.
 func (t *Table) DeleteMark(file object.FileID, client clientstate.Key) {
-	key := markKey{file, client}
-	records.Delete(t.leader, key.encode())
-	t.marks.Delete(key)
+	t.marks.Delete(markKey{file, client})
+	t.updateRecord(markKey{file, client})
+}
+
+// StoreIndirectGrant makes the next term load a new mark of client on file, because a restart ends an indirect layout.
+func (t *Table) StoreIndirectGrant(file object.FileID, client clientstate.Key) {
+	t.indirectGrants.Store(markKey{file, client}, nil)
+	t.updateRecord(markKey{file, client})
+}
+
+// DeleteIndirectGrant undoes StoreIndirectGrant.
+func (t *Table) DeleteIndirectGrant(file object.FileID, client clientstate.Key) {
+	t.indirectGrants.Delete(markKey{file, client})
+	t.updateRecord(markKey{file, client})
+}
+
+func (t *Table) updateRecord(key markKey) {
+	value, hasMark := t.marks.Load(key)
+	checkpoint, _ := value.(flushbarrier.Checkpoint)
+	if _, isIndirect := t.indirectGrants.Load(key); isIndirect {
+		checkpoint.Remaining = max(checkpoint.Remaining, flushbarrier.InitialCheckpoint.Remaining)
+	} else if !hasMark {
+		records.Delete(t.leader, key.encode())
+		return
+	}
+	var batch metastore.Batch
+	records.SetValue(&batch, key.encode(), &checkpoint)
+	t.leader.Submit(&batch)
 }
 
 // RecordLoss records that file may lack data for which a close has succeeded.
@@ -142,7 +166,7 @@ func (t *Table) loadMarks(restoreMark func(object.FileID, clientstate.Key, flush
 	}
 	for key, checkpoint := range checkpointByKey {
 		// A restored mark can end at once, so its key must be present before.
-		t.marks.Store(key, nil)
+		t.marks.Store(key, checkpoint)
 		if err := restoreMark(key.file, key.client, checkpoint); errors.Is(err, syscall.ESTALE) {
 			t.DeleteMark(key.file, key.client)
 		} else if err != nil {

@@ -33,6 +33,8 @@ type clientState struct {
 	isUndecided    atomic.Bool
 	fileByLayout   map[uint64]object.FileID
 	delayedFlushes flushbarrier.DelayedFlushes
+	// continuedFlushes is the set of open files whose flush may have outlived a mirrored layout.
+	continuedFlushes sync.Map
 	// heldRequestCount is the number of requests that wait for a mark.
 	heldRequestCount atomic.Int32
 	// faultExpiryTimes tells when the latest failure of each mirror is forgotten, and avoidExpiryTimes that of
@@ -105,6 +107,19 @@ func (c *clientState) hasDelayedFlush() bool {
 	return c.delayedFlushes.IsBlocking(time.Now())
 }
 
+func (c *clientState) setFlushContinuation(file object.FileID, isPossible bool) {
+	if isPossible {
+		c.continuedFlushes.Store(file, nil)
+	} else {
+		c.continuedFlushes.Delete(file)
+	}
+}
+
+func (c *clientState) mayContinueFlush(file object.FileID) bool {
+	_, isPossible := c.continuedFlushes.Load(file)
+	return isPossible
+}
+
 func (c *clientState) hasReachedLayoutLimit() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -165,6 +180,7 @@ func (m *Manager) removeLayout(entry *filestate.Entry, client clientstate.Key) {
 		return
 	}
 	delete(entry.Layouts, client)
+	m.removeIndirectGrant(entry, client)
 	if layout.Returned != nil {
 		close(layout.Returned)
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -64,16 +63,13 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	hasLayoutStateID := parseStateID(args.StateID) != 0
 	// Only a request with the layout's own stateid tells the client that the layout has ended.
 	if hasLayoutStateID && isRecallStalled(findLayout(entry, client, args.StateID)) {
-		if entry.Layouts[client].HasWrite {
-			entry.Barrier.RecordInterruption(time.Now(), client)
-			m.markWriter(entry, client)
-		}
+		m.recordLostReturn(entry, client)
 		m.abandonLayout(entry, client)
 	}
 	if hasLayoutStateID && findLayout(entry, client, args.StateID) == nil {
 		return nil, nfs4.ErrBadStateID
 	}
-	if entry.Layouts[client] == nil && m.getClient(client).hasReachedLayoutLimit() {
+	if entry.Layouts[client] == nil && m.getClient(client).hasReachedLayoutLimit() && m.canRefuseFlush(entry, client) {
 		return nil, nfs4.ErrLayoutUnavailable
 	}
 
@@ -101,7 +97,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		isFlushing := isLinux && !isInLinuxOpen
 		if isLinux && m.isContended(entry, client) {
 			if isFlushing {
-				return m.divertFlush(entry, client, args)
+				return m.divertFlush(ctx, entry, client)
 			}
 			return nil, nfs4.ErrLayoutTryLater
 		}
@@ -112,6 +108,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		err = m.awaitChange(ctx, entry, client, client, func() error {
 			if err := checkRecall(); err != nil {
 				return err
+			}
+			if entry.Barrier.IndirectGrants[client] != nil {
+				return errFlushInterrupted // A concurrent LAYOUTGET of the host has been diverted.
 			}
 			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: isLinux}
 			// The Go client of the first release states no minimum length, and never repeats an acknowledged write.
@@ -138,13 +137,13 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			return err
 		})
 		if isFlushing && errors.Is(err, recovery.ErrMustWait) && m.isContended(entry, client) {
-			return m.divertFlush(entry, client, args)
+			return m.divertFlush(ctx, entry, client)
 		} else if isFlushing {
 			m.recordFlushResult(entry, client, err)
 			if layout := entry.Layouts[client]; isWriteImpossible(err) && (layout == nil || !layout.HasWrite) {
 				// After such an error of its LAYOUTGET, an O_DIRECT write returns 0. Linux does report that of a WRITE.
 				entry.File.RecordRefusal(client)
-				return m.refuseFlush(entry, client, args)
+				return m.failFlush(entry, client)
 			}
 		}
 	} else {

@@ -135,6 +135,9 @@ func (m *Manager) CheckExclusion(file object.FileID) error {
 
 // CloseFile ends what client still holds after its last open of file.
 func (m *Manager) CloseFile(client clientstate.Key, file object.FileID) {
+	if state, isKnown := m.clients.Load(client); isKnown {
+		state.(*clientState).setFlushContinuation(file, false)
+	}
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -55,6 +56,7 @@ func (m *Manager) isReportExpected(entry *filestate.Entry, client clientstate.Ke
 
 // listLinuxWriters returns the clients that may be using a Linux grant: a revoked one, or one from before a restart too.
 func (m *Manager) listLinuxWriters(entry *filestate.Entry) (writers []clientstate.Key) {
+	writers = slices.Collect(maps.Keys(entry.Barrier.IndirectGrants))
 	holder := entry.File.Intent.Client
 	if entry.File.Intent.SavesWithoutCommit {
 		layout := entry.Layouts[holder]
@@ -80,6 +82,7 @@ var errFlushInterrupted = errors.New("a flush of the file was interrupted")
 // awaitChange is awaitGrant for a write or a truncate of client. It first waits for interrupted
 // flushes, and avoids causing one. waiter is client, ServerWriter or AttributeWaiter.
 func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, client, waiter clientstate.Key, attempt func() error) error {
+	m.checkIndirectWriters(entry, client)
 	isWrite := waiter != recovery.AttributeWaiter
 	if isWrite && entry.Barrier.Marks[client] != nil {
 		entry.Barrier.RecordWriteRequest(time.Now(), client)
@@ -93,6 +96,8 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 	}
 	if err != nil && isWrite {
 		entry.Barrier.PostponeMark(time.Now(), client)
+	} else if isWrite {
+		m.recordWriteBack(entry, client)
 	} else if errors.Is(err, recovery.ErrMustWait) && m.Sessions.IsLinuxClient(client) {
 		entry.Barrier.RecordRefusedChange(time.Now(), client)
 	}
@@ -102,7 +107,7 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 // recordOwnFlush accounts for the flush that precedes a truncate by a Linux host, or a change of the mtime.
 func (m *Manager) recordOwnFlush(entry *filestate.Entry, client clientstate.Key) {
 	layout := entry.Layouts[client]
-	if layout != nil && layout.HasWrite {
+	if findLayoutGrant(entry, client) != nil {
 		if layout.Returned != nil || layout.MayBeShared {
 			return
 		}
@@ -137,6 +142,9 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	err := m.awaitGrant(ctx, entry, waiter, func() error {
 		if isBlocked() {
 			return errFlushInterrupted
+		}
+		if waiter == recovery.AttributeWaiter && m.recallOwnIndirectLayout(entry, client) {
+			return recovery.ErrMustWait
 		}
 		if intent := entry.File.Intent; intent.SavesWithoutCommit && intent.Client != client {
 			m.recordContention(entry)

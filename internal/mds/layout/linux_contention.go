@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"context"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -49,14 +50,11 @@ func (m *Manager) scheduleTask(entry *filestate.Entry, delay time.Duration, task
 // isContended reports whether the Linux host client should get no write layout. It may unlock entry meanwhile.
 func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bool {
 	file := entry.File
-	hasOtherWriter := false
-	if !entry.ContentionTime.IsZero() {
-		m.Files.Suspend(entry)
-		hasOtherWriter = m.awaitOpens() && m.opens.HasOtherWriteOpen(client, file.ID)
-		m.Files.Resume(entry)
-	}
+	hasOtherWriter := !entry.ContentionTime.IsZero() && m.hasOtherWriter(entry, client)
 	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
 		return false
+	} else if entry.Barrier.IndirectGrants[client] != nil {
+		return true
 	} else if file.IsHeldBy(client) {
 		return entry.Barrier.IsBlockingChanges(client, client)
 	}
@@ -65,41 +63,57 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 	return hasOtherWriter || wasRecalled || file.HasIntent() && !file.Intent.IsClosed || entry.Barrier.IsBlockingChanges(client, file.Intent.Client)
 }
 
-// divertFlush answers the LAYOUTGET of a flush of a contended file.
-func (m *Manager) divertFlush(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
-	m.recordContention(entry)
-	m.recordFlushResult(entry, client, nil)
-	if entry.Barrier.MayContinueFlush(time.Now(), client) {
-		// An exiting process gives up its flush while Linux returns the layout of refuseFlush.
-		m.markPossibleInterruption(entry, client)
-	}
-	return m.refuseFlush(entry, client, args)
+// hasOtherWriter reports whether another client has the file open for writing. It unlocks entry meanwhile.
+func (m *Manager) hasOtherWriter(entry *filestate.Entry, client clientstate.Key) bool {
+	file := entry.File.ID
+	m.Files.Suspend(entry)
+	defer m.Files.Resume(entry)
+	return m.awaitOpens() && m.opens.HasOtherWriteOpen(client, file)
 }
 
-// refuseFlush makes Linux send a flush to the metadata server, even one that a recall or an error has interrupted.
-//
-// Such a flush may have requests queued for several mirrors, and Linux hangs if it is refused a layout. Its first
-// answer is therefore a layout with one mirror on no device. The different mirror count makes Linux start the
-// flush again, and its next LAYOUTGET is refused. A call that flushes a single page fails with EAGAIN instead,
-// so only a flush that has visibly stopped halfway gets that layout.
-func (m *Manager) refuseFlush(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
-	if !entry.Barrier.MayContinueFlush(time.Now(), client) {
+// divertFlush answers the LAYOUTGET of a flush of a contended file.
+func (m *Manager) divertFlush(ctx context.Context, entry *filestate.Entry, client clientstate.Key) (*nfs4.LayoutGetResult, error) {
+	m.recordContention(entry)
+	m.recordFlushResult(entry, client, nil)
+	if m.canRefuseFlush(entry, client) {
 		return nil, nfs4.ErrLayoutUnavailable
 	}
-	layout := entry.Layouts[client]
-	switch {
-	case layout == nil:
-		layout = m.addLayout(entry, client, m.Leader.AllocateID())
-	case layout.Returned != nil:
-		m.recordRefusedFlush(entry, client)
+	return m.grantIndirectLayout(ctx, entry, client)
+}
+
+// failFlush makes Linux send a flush that cannot succeed to the metadata server, whose WRITE has the exact error.
+// An indirect layout could give only EIO, so a layout with one mirror on no device precedes the refusal instead.
+// A call that flushes a single page then fails with EAGAIN.
+func (m *Manager) failFlush(entry *filestate.Entry, client clientstate.Key) (*nfs4.LayoutGetResult, error) {
+	if m.canRefuseFlush(entry, client) {
+		return nil, nfs4.ErrLayoutUnavailable
+	} else if layout := entry.Layouts[client]; layout != nil && layout.Returned != nil {
 		return nil, nfs4.ErrRecallConflict
-	default:
+	}
+	m.getClient(client).setFlushContinuation(entry.File.ID, false)
+	server := nfs4.DataServer{FileHandles: []nfs4.FileHandle{{0}}, User: writerUser, Group: writerUser}
+	return m.grantWithoutIntent(entry, client, nfs4.FlexFilesLayout{Flags: nfs4.FlexFilesNoReadIO, Mirrors: []nfs4.Mirror{{DataServers: []nfs4.DataServer{server}}}}), nil
+}
+
+// grantWithoutIntent records and returns a write layout with body, which gives no access to a mirror.
+func (m *Manager) grantWithoutIntent(entry *filestate.Entry, client clientstate.Key, body nfs4.FlexFilesLayout) *nfs4.LayoutGetResult {
+	layout := entry.Layouts[client]
+	if layout == nil {
+		layout = m.addLayout(entry, client, m.Leader.AllocateID())
+	} else {
 		layout.AdvanceSequence()
 	}
+	layout.GrantCount++
 	layout.GrantSequence = layout.Sequence
-	entry.Barrier.RecordFlushRestart(client)
-	server := nfs4.DataServer{FileHandles: []nfs4.FileHandle{{0}}, User: writerUser, Group: writerUser}
-	body := nfs4.FlexFilesLayout{Flags: nfs4.FlexFilesNoReadIO, Mirrors: []nfs4.Mirror{{DataServers: []nfs4.DataServer{server}}}}
-	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: args.IOMode, FlexFiles: body}}
-	return &nfs4.LayoutGetResult{ReturnOnClose: true, StateID: makeStateID(layout), Layouts: layouts}, nil
+	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: nfs4.IOModeReadWrite, FlexFiles: body}}
+	return &nfs4.LayoutGetResult{ReturnOnClose: true, StateID: makeStateID(layout), Layouts: layouts}
+}
+
+// canRefuseFlush reports whether a flush of client may get NFS4ERR_LAYOUTUNAVAILABLE.
+//
+// A flush that has outlived a mirrored layout may have a page queued for some of its mirrors. If it is refused
+// a layout, Linux loses that page and hangs. Its LAYOUTGET looks like any other, so until the host has
+// received a layout with one mirror, which makes such a flush start again, it is never refused.
+func (m *Manager) canRefuseFlush(entry *filestate.Entry, client clientstate.Key) bool {
+	return entry.Barrier.IndirectGrants[client] == nil && !m.getClient(client).mayContinueFlush(entry.File.ID)
 }

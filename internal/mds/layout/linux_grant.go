@@ -10,6 +10,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -29,23 +30,28 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 	if layout := entry.Layouts[client]; layout != nil && layout.LinuxGrant != nil && layout.LinuxGrant.Epoch == granted.Epoch {
 		grant = layout.LinuxGrant
 	}
+	grant.IsRepeated = findLayoutGrant(entry, client) != nil
 	m.expediteSuspect(entry, client)
 	grant.Time = time.Now()
 	grant.IsForFlush = grant.IsForFlush || isForFlush
 	if !m.Registry.HasSpareSpace() {
 		grant.Policy = max(grant.Policy, object.FailWritesWithoutSpace)
 	}
-	for _, mirror := range body.Mirrors {
-		mirror.DataServers[0].User = strconv.Itoa(int(grant.Policy.GetUser()))
-	}
+	setFlushUser(body, grant.Policy)
 	entry.File.ExtendHold(unlimitedHold)
 	return grant
 }
 
+func setFlushUser(body *nfs4.FlexFilesLayout, policy object.FlushPolicy) {
+	for _, mirror := range body.Mirrors {
+		mirror.DataServers[0].User = strconv.Itoa(int(policy.GetUser()))
+	}
+}
+
 // findLinuxGrant returns the write grant of client, from before a restart too, or nil unless it is a Linux host.
 func findLinuxGrant(entry *filestate.Entry, client clientstate.Key) *flushbarrier.Grant {
-	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
-		return layout.LinuxGrant
+	if grant := findLayoutGrant(entry, client); grant != nil {
+		return grant
 	}
 	file := entry.File
 	if !file.IsHeldBy(client) || !file.Intent.SavesWithoutCommit {
@@ -67,7 +73,7 @@ func findLinuxGrant(entry *filestate.Entry, client clientstate.Key) *flushbarrie
 
 // queryFlush asks the mirrors of grant for their state, and tells them its policy. It unlocks entry meanwhile.
 func (m *Manager) queryFlush(entry *filestate.Entry, grant *flushbarrier.Grant) flushbarrier.Mirrors {
-	return m.queryFlushWithTimeout(entry, grant, holdTimeout)
+	return m.sendFlushQueries(entry, grant, holdTimeout, false)
 }
 
 // queryCommittedWrites completes a layout commit of client up to end. It unlocks entry meanwhile.
@@ -80,15 +86,15 @@ func (m *Manager) queryCommittedWrites(entry *filestate.Entry, client clientstat
 	if grant == nil {
 		return end, 0
 	}
-	mirrors := m.queryFlushWithTimeout(entry, grant, writeTimeTimeout)
+	mirrors := m.sendFlushQueries(entry, grant, writeTimeTimeout, false)
 	if idleDuration, isKnown := mirrors.GetIdleDuration(); isKnown {
 		writeTime = m.Namespace.Now() - int64(idleDuration)
 	}
 	return mirrors.LimitToSyncedLength(end), writeTime
 }
 
-func (m *Manager) queryFlushWithTimeout(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration) flushbarrier.Mirrors {
-	policy := grant.Policy
+func (m *Manager) sendFlushQueries(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration, announcesFence bool) flushbarrier.Mirrors {
+	query := control.FlushQuery{Epoch: grant.Epoch, Policy: grant.Policy, AnnouncesFence: announcesFence}
 	m.Files.Suspend(entry)
 	defer m.Files.Resume(entry)
 	ctx, cancel := context.WithTimeout(m.ctx, timeout)
@@ -97,7 +103,7 @@ func (m *Manager) queryFlushWithTimeout(entry *filestate.Entry, grant *flushbarr
 	var queries sync.WaitGroup
 	for index, location := range grant.Locations {
 		queries.Go(func() {
-			state, err := m.Registry.QueryFlush(ctx, location, grant.Epoch, policy)
+			state, err := m.Registry.QueryFlush(ctx, location, query)
 			mirrors[index] = flushbarrier.Mirror{FlushState: state, IsUnreachable: err != nil}
 		})
 	}

@@ -73,6 +73,9 @@ func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.
 		m.markPossibleInterruption(entry, client) // A confirmed mark would exempt the flush from its quota.
 	default:
 		m.markWriter(entry, client)
+		if findLayoutGrant(entry, client) == nil {
+			m.recordDirtyPages(entry, client, time.Now())
+		}
 	}
 }
 
@@ -100,6 +103,7 @@ func (m *Manager) markWriter(entry *filestate.Entry, client clientstate.Key) {
 // suspectWriter records that the grant of client ends without the statistics of a LAYOUTRETURN.
 func (m *Manager) suspectWriter(entry *filestate.Entry, client clientstate.Key) {
 	if grant := findLinuxGrant(entry, client); grant != nil {
+		m.getClient(client).setFlushContinuation(entry.File.ID, true)
 		m.addMark(entry, client, grant)
 	}
 }
@@ -107,29 +111,45 @@ func (m *Manager) suspectWriter(entry *filestate.Entry, client clientstate.Key) 
 // suspectReclaimer is suspectWriter for a reclaim, in which Linux discards its layouts, in the middle of a flush too.
 func (m *Manager) suspectReclaimer(entry *filestate.Entry, client clientstate.Key) {
 	if grant := findLinuxGrant(entry, client); grant != nil {
+		m.getClient(client).setFlushContinuation(entry.File.ID, true)
 		mark, isNew := entry.Barrier.RecordReclaim(time.Now(), client, grant)
 		m.applyMark(entry, client, mark, isNew)
 	}
 }
 
+// recordLostReturn precedes the end of a recalled layout that client was using, but has not returned.
+func (m *Manager) recordLostReturn(entry *filestate.Entry, client clientstate.Key) {
+	if findLayoutGrant(entry, client) != nil {
+		m.markWriter(entry, client)
+	}
+}
+
+// findLayoutGrant returns the direct or indirect write grant in the layout of a Linux host, or nil.
+func findLayoutGrant(entry *filestate.Entry, client clientstate.Key) *flushbarrier.Grant {
+	if indirect := entry.Barrier.IndirectGrants[client]; indirect != nil {
+		return &indirect.Grant
+	} else if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
+		return layout.LinuxGrant
+	}
+	return nil
+}
+
 // examineReturn marks client if args, which returns its layout, shows an interrupted flush or follows a recall.
 func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutReturnArgs) {
 	layout := entry.Layouts[client]
-	grant := layout.LinuxGrant
-	if grant == nil || !layout.HasWrite || args.IOMode == nfs4.IOModeRead {
+	grant := findLayoutGrant(entry, client)
+	if grant == nil || args.IOMode == nfs4.IOModeRead {
 		return
 	}
+	m.getClient(client).setFlushContinuation(entry.File.ID, len(grant.Locations) > 1)
 	if args.FlexFiles.HasUndeliveredWrites() {
 		m.recordDiscardedPages(entry, client)
 	}
 	wasRecalled := layout.Returned != nil
-	if flushbarrier.WasStoppedHalfway(&args.FlexFiles) || wasRecalled && flushbarrier.WasStoppedBeforeFirstWrite(&args.FlexFiles) {
-		entry.Barrier.RecordInterruption(time.Now(), client)
-		m.scheduleTask(entry, flushbarrier.ContinuationTimeout, func() {}) // There may be no mark to keep the entry in memory.
-	}
 	switch {
 	case grant.WasInterrupted(&args.FlexFiles, wasRecalled):
 		m.addMark(entry, client, nil)
+		m.examineDirtyPages(entry, client, grant, &args.FlexFiles)
 	case wasRecalled && !layout.IsFlushExcluded && !grant.HasReportedFailure(&args.FlexFiles):
 		m.markPossibleInterruption(entry, client)
 	}
@@ -215,7 +235,6 @@ func (m *Manager) examineSuspect(entry *filestate.Entry, client clientstate.Key,
 		switch mirrors := m.queryFlush(entry, grant); {
 		case !isCurrent() || mark.Suspect != grant:
 		case mirrors.HasUnfinishedFlush():
-			entry.Barrier.RecordInterruption(time.Now(), client)
 			m.addMark(entry, client, nil)
 		default:
 			m.removeMark(entry, client)
@@ -249,8 +268,8 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	m.Files.Resume(entry)
 	isPollingLock := mark.IsPollingLock(now)
 	var mirrors flushbarrier.Mirrors
-	if layout := entry.Layouts[client]; (isRunning || isPollingLock) && layout != nil && layout.HasWrite && layout.LinuxGrant != nil {
-		mirrors = m.queryFlush(entry, layout.LinuxGrant)
+	if grant := findLayoutGrant(entry, client); (isRunning || isPollingLock) && grant != nil {
+		mirrors = m.queryFlush(entry, grant)
 	}
 	switch {
 	case entry.Barrier.Marks[client] != mark:

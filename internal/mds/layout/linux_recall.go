@@ -5,6 +5,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -31,8 +32,8 @@ func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, la
 	for isRecallNeeded(entry, writer, layout) {
 		grant := layout.LinuxGrant
 		mirrors := m.queryFlush(entry, grant)
-		if isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors)) {
-			m.recallWriter(entry, writer, layout)
+		isDue := isRecallNeeded(entry, writer, layout) && layout.LinuxGrant == grant && (layout.Returned != nil || grant.IsRecallDue(time.Now(), mirrors))
+		if isDue && m.displaceWriter(entry, writer, layout, mirrors) {
 			return
 		}
 		if !m.sleepUnlocked(entry, flushPollInterval) {
@@ -41,12 +42,23 @@ func (m *Manager) watchWriter(entry *filestate.Entry, writer clientstate.Key, la
 	}
 }
 
-// recallWriter starts the recall, and lets the file's plan revoke a writer that ignores it.
-func (m *Manager) recallWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout) {
+// displaceWriter makes layout indirect if it can. Otherwise it starts the recall, and lets the file's plan revoke a writer that ignores it.
+// It unlocks entry meanwhile, and returns false if it has done neither.
+func (m *Manager) displaceWriter(entry *filestate.Entry, writer clientstate.Key, layout *filestate.Layout, mirrors flushbarrier.Mirrors) bool {
+	if m.canBecomeIndirect(entry, layout, mirrors) {
+		// A flush that began between the fences of two mirrors would cost a repair, and the recovered size could cover its holes.
+		mirrors = m.sendFlushQueries(entry, layout.LinuxGrant, holdTimeout, true)
+		if !isRecallNeeded(entry, writer, layout) || !m.canBecomeIndirect(entry, layout, mirrors) {
+			return false
+		}
+		m.makeIndirect(entry, writer, layout)
+		return true
+	}
 	m.startRecall(entry, writer, layout)
 	if entry.File.EndExtendedHold() {
 		m.Scheduler.Schedule(entry)
 	}
+	return true
 }
 
 // recallDuringCommit sends a deferred recall while writer waits for the reply to its LAYOUTCOMMIT.
@@ -56,10 +68,14 @@ func (m *Manager) recallDuringCommit(entry *filestate.Entry, writer clientstate.
 	if layout == nil || !layout.IsRecallDeferred {
 		return
 	}
-	if m.queryFlush(entry, layout.LinuxGrant).HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
+	mirrors := m.queryFlush(entry, layout.LinuxGrant)
+	if mirrors.HasUnfinishedFlush() || !isRecallNeeded(entry, writer, layout) {
 		return
 	}
-	m.recallWriter(entry, writer, layout)
+	m.displaceWriter(entry, writer, layout, mirrors)
+	if layout.Returned == nil {
+		return
+	}
 	m.Files.Suspend(entry)
 	defer m.Files.Resume(entry)
 	select {

@@ -38,6 +38,7 @@ func (m *Manager) restoreMark(file object.FileID, client clientstate.Key, checkp
 		return err
 	}
 	defer m.Files.Unlock(entry)
+	m.getClient(client).setFlushContinuation(file, true)
 	if checkpoint.HasDelayedFlush {
 		const unknownFile object.FileID = 0
 		m.getClient(client).recordFlushDelay(unknownFile, true)

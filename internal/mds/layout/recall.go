@@ -57,10 +57,11 @@ func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects)
 
 func (m *Manager) recallIfNeeded(entry *filestate.Entry, client clientstate.Key, effects *recovery.Effects) {
 	layout := entry.Layouts[client]
-	if layout == nil || !layout.NeedsRecall(client, effects) {
+	isUnfenced := mayReadUnfencedMirror(entry, client, effects)
+	if layout == nil || !layout.NeedsRecall(client, effects) && !isUnfenced {
 		return
 	}
-	if !layout.IsStale && layout.BecomesStale(client, effects) {
+	if !layout.IsStale && (layout.BecomesStale(client, effects) || isUnfenced) {
 		layout.IsStale = true
 		m.staleLayouts.Store(layoutKey{client, entry.File.ID}, nil)
 		m.staleLayoutCount.Add(1)
@@ -90,6 +91,9 @@ func (m *Manager) startRecall(entry *filestate.Entry, client clientstate.Key, la
 	if client == recovery.ServerWriter {
 		time.AfterFunc(serverWriteDrain, layout.CancelWrite)
 		return
+	}
+	if grant := entry.Barrier.IndirectGrants[client]; grant != nil && !layout.IsFlushExcluded {
+		m.markPossibleInterruption(entry, client) // No intent makes other writers wait for the return.
 	}
 	layout.RecallAnswered = make(chan struct{})
 	layout.AdvanceSequence()
@@ -135,8 +139,8 @@ func (m *Manager) repeatRecall(client clientstate.Key, file object.FileID, layou
 				if entry.Layouts[client] != layout {
 					return
 				}
-				if wasAccepted && layout.HasWrite && entry.Barrier.Marks[client] == nil {
-					m.markWriter(entry, client) // The layout was in use, and its return is lost.
+				if wasAccepted && entry.Barrier.Marks[client] == nil {
+					m.recordLostReturn(entry, client)
 				}
 				m.abandonLayout(entry, client)
 			})

@@ -54,9 +54,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		}
 		if isWholeFile := args.Offset == 0 && args.Length == nfs4.LengthToEOF; isWholeFile {
 			m.examineReturn(entry, client, args)
-			if layout.ReturnModes(entry.File, client, args.IOMode, args.FlexFiles.HasUndeliveredWrites()) {
-				m.removeLayout(entry, client)
-			}
+			m.endModes(entry, client, args.IOMode, args.FlexFiles.HasUndeliveredWrites())
 		}
 		if entry.Layouts[client] != nil {
 			layout.AdvanceSequence()
@@ -67,8 +65,15 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 }
 
 func (m *Manager) returnModes(entry *filestate.Entry, client clientstate.Key, mode nfs4.IOMode) {
+	m.endModes(entry, client, mode, false)
+}
+
+func (m *Manager) endModes(entry *filestate.Entry, client clientstate.Key, mode nfs4.IOMode, hasUndeliveredWrites bool) {
+	if mode != nfs4.IOModeRead {
+		m.removeIndirectGrant(entry, client)
+	}
 	layout := entry.Layouts[client]
-	if layout != nil && layout.ReturnModes(entry.File, client, mode, false) {
+	if layout != nil && layout.ReturnModes(entry.File, client, mode, hasUndeliveredWrites) && entry.Barrier.IndirectGrants[client] == nil {
 		m.removeLayout(entry, client)
 	}
 }
@@ -100,6 +105,10 @@ func (m *Manager) RecordLostReports(file object.FileID, stateID nfs4.StateID, de
 
 // recordReport turns a client's errors into evidence.
 func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, deviceErrors []nfs4.DeviceError) {
+	if m.Sessions.IsLinuxClient(client) {
+		// Linux repeats a call that an indirect layout has delayed.
+		deviceErrors = slices.DeleteFunc(deviceErrors, func(failure nfs4.DeviceError) bool { return failure.Status == nfs4.ErrDelay })
+	}
 	if len(deviceErrors) == 0 {
 		return
 	}

@@ -13,13 +13,14 @@ import (
 // spareBytes is more than clients write to one server between its probe and the next change of their policy.
 const spareBytes = 4 << 30
 
-// QueryFlush returns the state of the layout with epoch on mirror, and raises its policy.
-func (r *Registry) QueryFlush(ctx context.Context, mirror recovery.Location, epoch object.Epoch, policy object.FlushPolicy) (object.FlushState, error) {
+// QueryFlush sends query, with the Header and the Object of mirror.
+func (r *Registry) QueryFlush(ctx context.Context, mirror recovery.Location, query control.FlushQuery) (object.FlushState, error) {
 	current := r.GetView(mirror.Store).connection
 	if current == nil || current.header.Boot != mirror.Boot {
 		return object.FlushState{}, errUnavailable
 	}
-	state, err := current.QueryFlush(ctx, control.FlushQuery{Header: current.header, Object: mirror.Object, Epoch: epoch, Policy: policy})
+	query.Header, query.Object = current.header, mirror.Object
+	state, err := current.QueryFlush(ctx, query)
 	if errors.Is(err, rpc.ErrProcedureUnavailable) {
 		return object.FlushState{}, nil // The server has not been upgraded yet.
 	}

@@ -14,6 +14,8 @@ type FlushQuery struct {
 	Object object.ID
 	Epoch  object.Epoch
 	Policy object.FlushPolicy
+	// AnnouncesFence makes the next WRITEs wait briefly for a fence, unless a flush is in progress.
+	AnnouncesFence bool
 }
 
 // CodeXDR implements xdr.Value.
@@ -23,6 +25,10 @@ func (v *FlushQuery) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.Epoch)
 	if xdr.Uint32(c, &v.Policy); v.Policy > object.FailAllWrites {
 		c.FailInvalid("flush policy", uint32(v.Policy))
+	}
+	// A server that has not been upgraded yet does not know this field.
+	if v.AnnouncesFence || c.IsDecoding() && len(c.Remaining()) > 0 {
+		xdr.Bool(c, &v.AnnouncesFence)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	AccessReadWrite
 	// AccessPartial permits WRITE and COMMIT on a partial mirror, which records the written ranges.
 	AccessPartial
+	// AccessIndirect permits no access to the object. The data server passes each call to the metadata server.
+	AccessIndirect
 )
 
 // Handle is the signed content of a filehandle.
@@ -102,7 +104,7 @@ func (s *Signer) Verify(store object.StoreID, encoded []byte) (Handle, error) {
 		return Handle{}, ErrMalformed
 	}
 	access := Access(encoded[versionOffset] & (1<<accessBitCount - 1))
-	if access < AccessRead || access > AccessPartial {
+	if access < AccessRead || access > AccessIndirect {
 		return Handle{}, ErrMalformed
 	}
 	if err := s.checkMAC(store, encoded); err != nil {

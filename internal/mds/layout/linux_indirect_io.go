@@ -1,0 +1,77 @@
+package layout
+
+import (
+	"context"
+	"errors"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
+)
+
+// indirectWriter stands for the user behind an indirect write, whose call carries only a synthetic ID.
+var indirectWriter = namespace.Credentials{UID: math.MaxUint32, GID: math.MaxUint32}
+
+// ExecuteIndirectCall serves call as if its host had sent it to the metadata server.
+func (m *Manager) ExecuteIndirectCall(call object.IndirectCall) (result object.IndirectResult) {
+	result.Outcome = object.IndirectRefused
+	entry := m.Files.LockIfActive(call.File)
+	if entry == nil {
+		return result
+	}
+	defer m.Files.Unlock(entry)
+	client, grant := entry.Barrier.FindIndirectGrant(call.Epoch)
+	if grant == nil {
+		return result
+	}
+	grant.CallTime = time.Now()
+	ctx := usage.WithAccount(grant.Context, usage.Account(call.Account))
+	var execute func() error
+	switch call.Procedure {
+	case object.IndirectRead:
+		execute = func() (err error) {
+			result.Data, result.EOF, err = m.Read(ctx, client, call.File, min(call.ID.Offset, object.MaxLength), min(call.ReadCount, maxDeviceIO))
+			return err
+		}
+	case object.IndirectWrite:
+		execute = grant.DeduplicateWrite(call.ID, func() error { return m.writeIndirectly(ctx, client, call) })
+	case object.IndirectCommit:
+		execute = func() error { return m.CommitWrites(client, call.File) }
+	default:
+		return result
+	}
+	switch err := m.runUnlocked(entry, execute); {
+	case err == nil:
+		result.Outcome = object.IndirectDone
+	case grant.Context.Err() != nil:
+	case errors.Is(err, nfs4.ErrDelay):
+		result.Outcome = object.IndirectDelayed
+	case call.Procedure == object.IndirectWrite && isFinalWriteError(err):
+		result.Outcome = object.IndirectFailed
+		grant.Policy = object.FailAllWrites
+	}
+	return result
+}
+
+func (m *Manager) runUnlocked(entry *filestate.Entry, run func() error) error {
+	m.Files.Suspend(entry)
+	defer m.Files.Resume(entry)
+	return run()
+}
+
+func (m *Manager) writeIndirectly(ctx context.Context, client clientstate.Key, call object.IndirectCall) error {
+	if err := m.Namespace.ClearSetIDBits(indirectWriter, call.File); err != nil {
+		return err
+	}
+	return m.writeData(ctx, client, call.File, call.ID.Offset, call.Data, call.IsUnstable)
+}
+
+func isFinalWriteError(err error) bool {
+	return errors.Is(err, syscall.EDQUOT) || errors.Is(err, nfs4.ErrNoSpc) || errors.Is(err, nfs4.ErrIO) || errors.Is(err, nfs4.ErrFBig)
+}

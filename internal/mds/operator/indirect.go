@@ -1,0 +1,16 @@
+package operator
+
+import (
+	"context"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// ExecuteIndirectCall implements admin.Backend.
+func (b *Backend) ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error) {
+	result := b.Layouts.ExecuteIndirectCall(call)
+	if call.Procedure != object.IndirectRead && result.Outcome == object.IndirectDone {
+		b.AwaitInvalidations()
+	}
+	return result, b.finishCall(ctx, nil)
+}

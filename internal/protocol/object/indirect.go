@@ -1,0 +1,53 @@
+package object
+
+// IndirectProcedure is the kind of an IndirectCall.
+type IndirectProcedure string
+
+// The values of IndirectProcedure.
+const (
+	IndirectRead   IndirectProcedure = "read"
+	IndirectWrite  IndirectProcedure = "write"
+	IndirectCommit IndirectProcedure = "commit"
+)
+
+// IndirectCall is a request of a Linux host that a data server has refused for its
+// epoch. The metadata server executes it if Epoch is that of an indirect layout of File.
+type IndirectCall struct {
+	Procedure IndirectProcedure `json:"procedure"`
+	File      FileID            `json:"file_id"`
+	Epoch     Epoch             `json:"epoch"`
+	ID        IndirectCallID    `json:"id"`
+	// Account is the usage.Account of the layout.
+	Account    uint32 `json:"account"`
+	IsUnstable bool   `json:"unstable,omitempty"`
+	ReadCount  uint32 `json:"read_count,omitempty"`
+	Data       []byte `json:"data,omitempty"`
+}
+
+// IndirectCallID is equal for a call and its retransmissions.
+type IndirectCallID struct {
+	Store  StoreID `json:"store_id"`
+	XID    uint32  `json:"xid"`
+	Offset uint64  `json:"offset"`
+}
+
+// IndirectOutcome tells a data server how to answer an IndirectCall.
+type IndirectOutcome string
+
+const (
+	// IndirectDone means that the call has succeeded. A write is then durable on every mirror.
+	IndirectDone IndirectOutcome = "done"
+	// IndirectDelayed means that the host must repeat the call.
+	IndirectDelayed IndirectOutcome = "delayed"
+	// IndirectFailed means that the write cannot succeed later either; see FlushPolicy.
+	IndirectFailed IndirectOutcome = "failed"
+	// IndirectRefused means that the data server's refusal stands.
+	IndirectRefused IndirectOutcome = "refused"
+)
+
+// IndirectResult is the reply to an IndirectCall.
+type IndirectResult struct {
+	Outcome IndirectOutcome `json:"outcome"`
+	Data    []byte          `json:"data,omitempty"`
+	EOF     bool            `json:"eof,omitempty"`
+}
