@@ -20,4 +20,5 @@ own, the restore refuses the file until `chmod` or `--to`.
 `TestRestoreChecksAncestorsThatHaveLeftTheTrash` has the rule.
 
 The third independent test of the operator's tools found the same cause after `--to` had taken the directory's entry, and the sticky bit:
-`access/trash-restore-exposes-file-after-restore-to` and `access/trash-restore-ignores-sticky-bit` each failed 2 runs of 2 before the fix, and passed 1 of 1.
+`access/trash-restore-exposes-file-after-restore-to`, `access/trash-restore-to-copies-mode-of-other-directory` and
+ `access/trash-restore-ignores-sticky-bit` each failed 2 runs of 2 before the fix, and passed 1 of 1.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"syscall"
 	"time"
 )
@@ -33,6 +34,10 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 		return &outputFile{Location: target.Location, targetPath: target.Path, file: file, mode: writeStream}, err
 	case c.options.IsUpdate:
 		// An interrupted overwrite would leave a partial file that the next update skips as newer.
+		var err error
+		if target.Location, err = resolveFinalLinks(ctx, target.Location); err != nil {
+			return nil, err
+		}
 		return createTemporary(ctx, source, target)
 	case c.isReplaceable(ctx, source, target):
 		// A writable file can be in a directory that is not writable, or at its file limit.
@@ -41,6 +46,26 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 		}
 	}
 	return openInPlace(ctx, target)
+}
+
+// resolveFinalLinks returns the name of the existing file to which location leads.
+func resolveFinalLinks(ctx context.Context, location Location) (Location, error) {
+	const maxLinkCount = 40
+	for range maxLinkCount {
+		if current, err := statEntry(ctx, location, false); err != nil || !current.isSymlink() {
+			return location, err
+		}
+		linkTarget, err := location.FileSystem.Readlink(ctx, location.Path)
+		if err != nil {
+			return location, err
+		}
+		// path.Join would remove a ".." that follows a symbolic link.
+		if directory, _ := path.Split(location.Path); !path.IsAbs(linkTarget) {
+			linkTarget = directory + linkTarget
+		}
+		location.Path = linkTarget
+	}
+	return location, syscall.ELOOP
 }
 
 // createReplacement is createTemporary for a target that isReplaceable. A server may squash root, so
