@@ -38,6 +38,9 @@ const (
 // Cluster is a handle of a local cluster. Reconfigure, Start and Close must not
 // run concurrently with another method; all others are safe for concurrent use.
 type Cluster struct {
+	// flagOverrides maps a node name and a flag name to a value.
+	flagOverrides sync.Map
+
 	// directory is absolute and contains no symbolic link.
 	directory string
 	options   Options

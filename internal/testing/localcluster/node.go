@@ -111,11 +111,19 @@ func (d description) listNodes(directory string) []Node {
 // copy rate. More servers divide that total, because they all use the same disk.
 const maxFullRateServerCount = 6
 
+// OverrideFlag replaces the value of a flag in this handle's later starts of a node.
+func (c *Cluster) OverrideFlag(nodeName, flagName string, value any) {
+	c.flagOverrides.Store([2]string{nodeName, flagName}, value)
+}
+
 // buildArguments returns the command line of a node, without the executable.
 func (c *Cluster) buildArguments(node Node) []string {
 	config := c.description.Config
 	arguments := []string{string(node.Kind)}
 	addFlag := func(name string, value any) {
+		if override, found := c.flagOverrides.Load([2]string{node.Name, name}); found {
+			value = override
+		}
 		arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value))
 	}
 	switch node.Kind {

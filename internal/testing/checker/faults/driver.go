@@ -124,6 +124,11 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 	if d.LosesDisks {
 		dataFaults = append(dataFaults, fault{"ds_wipe", wipeDataDisk}, fault{"ds_rollback", rollBackDataDisk})
 	}
+	networkFaults := []fault{{"client_partition", partitionClients}}
+	if d.hasSharedDomains() {
+		dataFaults = append(dataFaults, fault{"domain_kill", killDomain}, fault{"ds_full", fillDataServer})
+		networkFaults = append(networkFaults, fault{"connection_reset", resetConnections})
+	}
 	var group errgroup.Group
 	for index, run := range []func(*sequence) error{
 		func(s *sequence) error {
@@ -131,7 +136,7 @@ func (d *Driver) Run(ctx context.Context, stop <-chan struct{}) error {
 		},
 		func(s *sequence) error { return s.runFaults(ctx, stop, &d.dataMutex, dataFaults) },
 		func(s *sequence) error {
-			return s.runFaults(ctx, stop, new(sync.Mutex), []fault{{"client_partition", partitionClients}})
+			return s.runFaults(ctx, stop, new(sync.Mutex), networkFaults)
 		},
 	} {
 		group.Go(func() error { return run(&sequence{d, rand.New(rand.NewPCG(d.Seed, uint64(index)))}) })

@@ -66,10 +66,11 @@ type Load struct {
 	// stepGate is held shared by each step of an actor.
 	stepGate sync.RWMutex
 	// drainCount is positive while something waits for all steps to end.
-	drainCount      atomic.Int32
-	evictions       sync.WaitGroup
-	hasClientFaults atomic.Bool
-	reclaims        reclaimWatcher
+	drainCount         atomic.Int32
+	evictions          sync.WaitGroup
+	hasClientFaults    atomic.Bool
+	expectsTrashPurges atomic.Bool
+	reclaims           reclaimWatcher
 }
 
 // New returns a Load, whose clients connect when they are first used.

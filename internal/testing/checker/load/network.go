@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -141,8 +142,14 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	case c.lifetime.Err() != nil:
 		return 0, net.ErrClosed
 	case err != nil:
+		// The reset follows any part of the message.
+		count := 0
+		if !c.isHolding.Load() && len(buffer) > 0 && c.SetWriteDeadline(time.Now().Add(time.Millisecond)) == nil {
+			count, _ = c.Conn.Write(buffer[:rand.IntN(len(buffer))]) // err replaces its error.
+		}
+		_ = c.Conn.(*net.TCPConn).SetLinger(0) // It fails only for a closed socket.
 		c.Close()
-		return 0, err
+		return count, err
 	case healed == nil && !c.isHolding.Load():
 		return c.Conn.Write(buffer)
 	case !c.isHolding.Swap(true):

@@ -109,7 +109,7 @@ func (e *testCase) checkTrashEntries(ctx context.Context, name string, expectedC
 		if entries, err = operator.ListTrash(ctx, admin.TrashPosition{Path: []byte(path.Join(e.path, name))}); err != nil {
 			return err
 		}
-		mayBePurged := len(entries) == 0 && slices.ContainsFunc(status.DataServers, hasLowSpace)
+		mayBePurged := len(entries) == 0 && (e.load.expectsTrashPurges.Load() || slices.ContainsFunc(status.DataServers, hasLowSpace))
 		if isExpected = len(entries) == expectedCount; !isExpected && !mayBePurged {
 			e.addViolations(name, model.NewViolation(model.CheckTrash, "%d entries in the trash at %v, expected %d", len(entries), model.Now(), expectedCount))
 		}
@@ -117,6 +117,9 @@ func (e *testCase) checkTrashEntries(ctx context.Context, name string, expectedC
 	})
 	return entries, isExpected
 }
+
+// ExpectTrashPurges precedes a fault that makes a data server's space low for a while.
+func (l *Load) ExpectTrashPurges() { l.expectsTrashPurges.Store(true) }
 
 func hasLowSpace(server admin.DataServer) bool {
 	return float64(server.FreeBytes) < minimumFreeShare*float64(server.CapacityBytes)
