@@ -12,22 +12,27 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
+
+const keepaliveCount = 20
+
+func sendKeepalives(transport net.Conn) {
+	// This is a record of 24 bytes: a successful reply with XID 0.
+	keepalive := []byte{0: 0x80, 3: 24, 11: 1, 27: 0}
+	for range keepaliveCount {
+		time.Sleep(watchdogTick)
+		_, _ = transport.Write(keepalive)
+	}
+}
 
 func TestSilenceTimeoutGrowsByTheDurationOfKeepalives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const keepaliveCount = 20
-		// This is a record of 24 bytes: a successful reply with XID 0.
-		keepalive := []byte{0: 0x80, 3: 24, 11: 1, 27: 0}
 		pool := NewPool(func(context.Context, string, string) (net.Conn, error) {
 			clientEnd, serverEnd := net.Pipe()
-			go func() {
-				for range keepaliveCount {
-					time.Sleep(watchdogTick)
-					_, _ = serverEnd.Write(keepalive)
-				}
-			}()
+			go sendKeepalives(serverEnd)
 			return clientEnd, nil
 		})
 		defer pool.Close()
@@ -79,4 +84,26 @@ func TestSecondDialAttemptReplacesAnUnansweredOne(t *testing.T) {
 		require.Equal(t, dialAttemptDelay, time.Since(startTime))
 		require.EqualValues(t, 2, attemptCount.Load())
 	})
+}
+
+// Expected failure: see journal/retransmission-backoff-causes-repair.md.
+func TestRetransmissionBackoffCausesNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The kernel's timer began in an earlier round, so it outlasts the keepalives of this one.
+		const backoffDuration = 33 * time.Second
+		pool := NewPool(func(context.Context, string, string) (net.Conn, error) {
+			clientEnd, serverEnd := net.Pipe()
+			go func() {
+				sendKeepalives(serverEnd)
+				if contexttime.Sleep(t.Context(), backoffDuration) {
+					rpc.Start(serverEnd, rpc.Config{Programs: []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: new(fakeServer).serveCall}}})
+				}
+			}()
+			return clientEnd, nil
+		})
+		defer pool.Close()
+		err := pool.call(t.Context(), "server", nfs3.ProcedureWrite, new(nfs3.WriteArgs), new(nfs3.WriteResult), nil)
+		require.ErrorIs(t, err, ErrNoProgress, "the known failure has changed; update the known issues")
+	})
+	t.Skip("known failure: the write to a healthy server times out")
 }

@@ -190,3 +190,24 @@ func TestPeerMayPauseForAsLongAsItWaitedForMemory(t *testing.T) {
 		require.ErrorIs(t, server.Err(), ErrStalled)
 	})
 }
+
+// A pipe holds no whole call, like the small receive buffers of an overloaded server.
+func TestStalledPeersWithoutBuffersOnlyDelayAnotherClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewMemoryPool(testPoolBytes)
+		go pool.Run(t.Context())
+		record := frameRecord(encodeEchoCall(1, make([]byte, 1<<20)))
+		for range 2 * pool.budgetBytes / len(record) {
+			transport, _ := servePooled(t, newPipePair, pool, newConfig(handleEcho))
+			go func() { _, _ = io.Copy(io.Discard, transport) }()
+			writeBytes(t, transport, record[:1000])
+		}
+		synctest.Wait()
+		require.LessOrEqual(t, pool.GetUsedBytes(), pool.budgetBytes)
+		transport, server := servePooled(t, newPipePair, pool, newConfig(handleEcho))
+		go func() { _, _ = transport.Write(record) }()
+		_, err := io.CopyN(io.Discard, transport, 1<<20)
+		require.NoError(t, err)
+		require.NoError(t, server.Err())
+	})
+}
