@@ -124,7 +124,7 @@ func describeServer(view *serverregistry.View) admin.DataServer {
 		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
 		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
 		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount,
-		IsSlow: view.IsSlow, IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.HasSequenceWitnesses,
+		IsSlow: view.IsSlow || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.HasSequenceWitnesses,
 		IsTimedOut: state == admin.ServerDead && view.Policy != serverregistry.PolicyDead,
 	}
 }

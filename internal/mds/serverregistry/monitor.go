@@ -19,7 +19,7 @@ const (
 	// admissionTickCount is larger because an admission syncs the server's disk.
 	admissionTickCount = 100
 
-	// A disk is an outlier if its sync latency is outlierFactor times the median.
+	// A disk is an outlier if its sync latency is outlierFactor times the result of computeReferenceLatency.
 	outlierFactor = 10
 	// An outlier is slow above control.SlowSyncLatency for slowProbeCount probes, and stays so for
 	// slowPeriod. Those probes span more than a second, so they see two syncs even of an idle server.
@@ -191,7 +191,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			s.recordRevertedRun()
 			return errRevertedRun
 		}
-		isOutlier := health.SyncLatency > max(control.SlowSyncLatency, outlierFactor*time.Duration(s.registry.medianSyncLatency.Load()))
+		isOutlier := health.SyncLatency > max(control.SlowSyncLatency, outlierFactor*time.Duration(s.registry.referenceSyncLatency.Load()))
 		if isOutlier && health.SyncLatency > hungLatency {
 			return fmt.Errorf("a disk sync has taken %v", health.SyncLatency)
 		}

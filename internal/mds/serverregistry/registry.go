@@ -66,10 +66,10 @@ type Registry struct {
 	changed atomic.Pointer[chan struct{}]
 	version atomic.Uint64
 
-	reservations      spaceReservations
-	medianSyncLatency atomic.Int64
-	watermark         atomic.Uint64
-	spaceSource       atomic.Pointer[func(recovery.Shortage) bool]
+	reservations         spaceReservations
+	referenceSyncLatency atomic.Int64
+	watermark            atomic.Uint64
+	spaceSource          atomic.Pointer[func(recovery.Shortage) bool]
 }
 
 type serverSet struct {
@@ -255,16 +255,15 @@ func (r *Registry) updateStatistics() {
 			return
 		case <-ticker.C:
 		}
-		var latencies []time.Duration
+		var online []*View
 		for _, s := range r.servers.Load().list {
 			s.recentPlacementCount.Store(s.recentPlacementCount.Load() * 7 / 8)
 			if view := s.view.Load(); view.State == recovery.ServerUp {
-				latencies = append(latencies, view.Health.SyncLatency)
+				online = append(online, view)
 			}
 		}
-		if len(latencies) > 0 {
-			slices.Sort(latencies)
-			r.medianSyncLatency.Store(int64(latencies[(len(latencies)-1)/2]))
+		if len(online) > 0 {
+			r.referenceSyncLatency.Store(int64(computeReferenceLatency(online)))
 		}
 		if time.Since(sampleTime) > handleLifetime {
 			r.watermark.Store(uint64(sampleEpoch))
