@@ -88,10 +88,12 @@ func TestMountCanBeKilledWhileItInvalidatesLockedPage(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can abort a FUSE connection")
 	}
-	cluster := startCluster(t, clustertest.Options{})
+	cluster := startCluster(t, clustertest.Options{DataServerCount: 4}) // The chmod needs two log witnesses.
 	writeFile(t, cluster.getPath(0, "file"), "content")
-	for _, server := range cluster.NodesOfKind(localcluster.KindDS) {
-		require.NoError(t, cluster.PauseNode(server.Name))
+	explanation, err := cluster.Admin().ExplainFile(t.Context(), "/file")
+	require.NoError(t, err)
+	for _, mirror := range explanation.Mirrors {
+		require.NoError(t, cluster.PauseNode(mirror.ServerName))
 	}
 	// The first cat keeps a page locked. After the chmod, the open of the second waits for that page.
 	startProgram(t, "sh", "-c", `cat "$0" & sleep 0.3; chmod 600 "$0"; cat "$0" & sleep 0.3; echo blocked; wait`,
