@@ -97,7 +97,15 @@ func (s *server) callFence(current *connection, fences []object.Fence) ([]object
 }
 
 // Copy runs a copy on its target's server. It ends when either server is found to be down.
-func (r *Registry) Copy(planned recovery.Copy) (object.CopyResult, error) {
+func (r *Registry) Copy(planned recovery.Copy) (result object.CopyResult, err error) {
+	err = r.getCopyRoute(planned.Source.Store, planned.Target.Store).runCopy(planned.IsUrgent, func() error {
+		result, err = r.sendCopy(planned)
+		return err
+	})
+	return result, err
+}
+
+func (r *Registry) sendCopy(planned recovery.Copy) (object.CopyResult, error) {
 	target := r.findServer(planned.Target.Store)
 	current, source := target.view.Load().connection, r.GetView(planned.Source.Store)
 	if current == nil || current.header.Boot != planned.Target.Boot || source.connection == nil {

@@ -66,6 +66,8 @@ type Registry struct {
 	changed atomic.Pointer[chan struct{}]
 	version atomic.Uint64
 
+	// copyRoutes maps a source and a target store to their *copyRoute.
+	copyRoutes           sync.Map
 	reservations         spaceReservations
 	referenceSyncLatency atomic.Int64
 	watermark            atomic.Uint64
