@@ -49,6 +49,6 @@ dead and then starts can confirm an image from before that. Another client can r
 The first two scripts required that `mkdir` succeeds without the witnesses. If it does not, they now bring the servers back and repeat it.
 Five Go tests made a change with at most one domain, and timed out: `TestTruncateReachesAMirrorThatWasOffline`,
 `TestRestoreKeepsTruncateThatHadReachedNoMirror` and `TestWriteOfRevokedWriterStaysWithinQuota` have one more server without a mirror, and
-`TestHoleIsReadableWithoutDataServers` creates its file first. `TestMountCanBeKilledWhileItInvalidatesLockedPage` pauses only the mirrors. The first version opened `log-position` for each save, which created it again
+`TestHoleIsReadableWithoutDataServers` creates its file first. `TestMountCanBeKilledWhileItInvalidatesLockedPage` and `client/open-unkillable-behind-read` have two servers that stay running. The first version opened `log-position` for each save, which created it again
 during the deletion in `TestServerWhoseDirectoryIsDeletedStops`.
 It also ignored a failed sync of that file, which `TestFailedSyncIsNotTrusted` found.
