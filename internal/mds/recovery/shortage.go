@@ -22,7 +22,9 @@ type Deficit struct {
 
 // Shortage describes a file that can be written once the Deficits of DomainCount failure domains are covered.
 type Shortage struct {
-	File        object.FileID
+	File object.FileID
+	// GrantEpoch tells a wait from those that ended with a grant.
+	GrantEpoch  object.Epoch
 	DomainCount int
 	Deficits    []Deficit
 }
@@ -44,6 +46,7 @@ func (s Shortage) SelectDeficits(canCover func(Deficit) bool) (selected []Defici
 // explainShortage returns the refusal for a writer whose layout cannot be formed.
 func (f *File) explainShortage() error {
 	shortage := f.measureShortage()
+	shortage.GrantEpoch = f.GrantEpoch
 	isLackOfSpace := shortage.DomainCount > 0 && shortage.SelectDeficits(func(Deficit) bool { return true }) != nil
 	if isLackOfSpace && !f.environment.RequestSpace(shortage) {
 		return ErrNoSpace

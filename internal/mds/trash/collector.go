@@ -6,14 +6,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -45,10 +43,9 @@ type Collector struct {
 	Config
 
 	// shortages holds the requests of waiting writers.
-	shortages chan recovery.Shortage
+	shortages chan request
 	census    atomic.Pointer[census]
-	// refusalTimes maps the object.FileID of each request that a later census could not cover to the time.Time of that census.
-	refusalTimes sync.Map
+	waits     waitTable
 	// isGraceSpaceReported is set reportDelay after the end of grace.
 	isGraceSpaceReported atomic.Bool
 
@@ -61,7 +58,7 @@ type Collector struct {
 
 // NewCollector returns a Collector that makes writers wait instead of fail while the trash holds the space that they lack.
 func NewCollector(config Config) *Collector {
-	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, shortages: make(chan recovery.Shortage, maxShortageCount)}
+	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, shortages: make(chan request, maxShortageCount)}
 	c.census.Store(&census{})
 	config.Registry.SetSpaceSource(c.requestSpace)
 	return c

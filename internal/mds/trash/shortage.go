@@ -19,8 +19,6 @@ import (
 const (
 	// censusLifetime bounds the error of a census from repairs, which move mirrors, and from open files, which grow.
 	censusLifetime = time.Minute
-	// refusalLifetime is above the longest interval at which a client repeats a delayed request.
-	refusalLifetime = 20 * time.Second
 	// maxShortageCount limits the requests of one check. Every waiting writer repeats its own.
 	maxShortageCount = 64
 )
@@ -35,8 +33,10 @@ type census struct {
 
 // requestSpace is called instead of returning ENOSPC. It reports whether the writer should wait.
 func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
+	wait := c.waits.joinWait(shortage)
 	// Steady deletions on other servers keep the upper bound below from ever refusing.
-	if _, isRefused := c.refusalTimes.LoadAndDelete(shortage.File); isRefused {
+	if wait.isRefused.Load() {
+		c.waits.endWait(shortage.File)
 		return false
 	}
 	latest := c.census.Load()
@@ -47,10 +47,11 @@ func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
 	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool {
 		return deficit.Bytes <= min(latest.bytesByStore[deficit.Store]+uncountedBytes, c.Registry.GetView(deficit.Store).Health.LiveBytes)
 	}) == nil {
+		c.waits.endWait(shortage.File)
 		return false
 	}
 	select {
-	case c.shortages <- shortage:
+	case c.shortages <- request{shortage, wait}:
 	default:
 	}
 	return true
@@ -72,7 +73,7 @@ func (c *Collector) awaitGraceSpace(ctx context.Context) {
 	}
 }
 
-func (c *Collector) takeShortages() (shortages []recovery.Shortage) {
+func (c *Collector) takeShortages() (shortages []request) {
 	for range len(c.shortages) {
 		shortages = append(shortages, <-c.shortages)
 	}
@@ -84,12 +85,7 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 	// An entry appears shortly after its bytes are counted, so a census accounts only for those of the previous check.
 	addedBytes := c.previousAddedBytes
 	c.previousAddedBytes = c.Namespace.GetAddedTrashBytes()
-	c.refusalTimes.Range(func(file, refusalTime any) bool {
-		if time.Since(refusalTime.(time.Time)) > refusalLifetime {
-			c.refusalTimes.Delete(file)
-		}
-		return true
-	})
+	c.waits.removeAbandonedWaits()
 	shortages := c.takeShortages()
 	if len(shortages) == 0 {
 		return nil, nil
@@ -103,7 +99,7 @@ func (c *Collector) findWriterDeficits(ctx context.Context) (map[object.StoreID]
 	for _, shortage := range shortages {
 		selected := shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes <= bytesByStore[deficit.Store] })
 		if selected == nil && c.getBytesKeptForGrace() == 0 {
-			c.refusalTimes.Store(shortage.File, time.Now())
+			shortage.wait.isRefused.Store(true)
 		}
 		for _, deficit := range selected {
 			if deficit.Bytes > 0 {
