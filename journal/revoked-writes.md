@@ -66,7 +66,7 @@ Independent faults did not reveal the old behavior in 100,000 schedules. `TestRe
 combines a paused writer, a cut store and a later loss. Without the check, 10 of its first 100,000 schedules violate the
 invariant. With it, none does.
 
-## Still open: the overwritten bytes are lost
+## The overwritten bytes were lost ([fixed later](revoked-overwrite-loses-saved-data.md))
 
 The review of known limits lists this as a broken promise: a saved write must survive the loss of one server. No fix was built. These were examined:
 
@@ -78,4 +78,4 @@ The review of known limits lists this as a broken promise: a saved write must su
 
 B overwrites in place, so after A's loss the saved bytes exist nowhere. A fix must keep each overwritten block on the data server until the MDS has
 recorded a later commit. That needs a second version of a block in the store's index and cleaner, its space accounting, and a commit position
-from Linux, which sends none. The test above is the expected failure.
+from Linux, which sends none.

@@ -1,7 +1,7 @@
 /*
  * The sequence witnesses of one data server (DS), for writes without receipts.
  *
- * The DS acknowledges a durable write once two of its three witnesses have its sequence
+ * The DS acknowledges a durable write once a majority of its witnesses has its sequence
  * number, or at once if it has none. The metadata server (MDS) changes the witnesses
  * meanwhile. In every state the power may fail and the disk of the DS return old by any
  * amount. Whichever witnesses answer, the MDS must confirm no disk without an acknowledged write.
@@ -14,12 +14,12 @@
 #ifdef WITHOUT_WRITE_QUORUM
 #define WRITE_QUORUM 1
 #else
-#define WRITE_QUORUM 2
+#define WRITE_QUORUM (count_holders(assigned_set, 0) / 2 + 1)
 #endif
 #ifdef WITHOUT_READ_QUORUM
 #define READ_QUORUM 1
 #else
-#define READ_QUORUM 2
+#define READ_QUORUM ((count_holders(recorded_set, 0) + 1) / 2)
 #endif
 
 byte disk_sequence;
@@ -46,6 +46,8 @@ active proctype change_witnesses() {
 	for (change_count : 1 .. MAX_CHANGE_COUNT) {
 		if
 		:: next_set = 0
+		:: next_set = 1
+		:: next_set = 3
 		:: next_set = 7
 		:: next_set = 14
 		fi;
@@ -65,5 +67,5 @@ active proctype change_witnesses() {
 
 /* The disk that is hardest to detect lacks only the last acknowledged write. */
 active proctype check_old_disk() {
-	assert(recorded_set == 0 || recorded_sequence >= acknowledged_sequence || 3 - count_holders(recorded_set, acknowledged_sequence) < READ_QUORUM)
+	assert(recorded_set == 0 || recorded_sequence >= acknowledged_sequence || count_holders(recorded_set, 0) - count_holders(recorded_set, acknowledged_sequence) < READ_QUORUM)
 }

@@ -134,7 +134,9 @@ func newAcceptUnsavedCommand(global *globalFlags) *cobra.Command {
 		Short: "Repair a file from a mirror that has unsaved writes of a revoked client",
 		Long: `Repair a file from a mirror that a client wrote to while it lost its right to write, because the file's
 other mirrors are lost. mirrorfs status lists such files. The client's unsaved writes become part of the file,
-and can replace older data. They replace nothing that was written after the revocation.`,
+and can replace older data. They replace nothing that was written after the revocation.
+
+If status says instead that a data server may have an old disk, the file is repaired from that server.`,
 		Example: "  mirrorfs accept-unsaved --cluster demo /results/sample.bam",
 		Args:    cobra.ExactArgs(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {

@@ -41,6 +41,7 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 		return control.ProbeReply{}, err
 	}
 	s.lastProbeTime.Store(new(time.Now()))
+	s.leases.applyRenewal(request.Lease)
 	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
 	s.store.RaiseWatermark(request.Watermark)
 	history := s.state.getDurableState().history
@@ -65,6 +66,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 		s.truncates.RecordFence(fence)
 		fences[index] = objectstore.Fence{
 			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
+			Baseline: fence.Baseline,
 		}
 	}
 	infos, err := s.store.Fence(fences)

@@ -100,7 +100,7 @@ func (c *nfsConnection) serveRead(ctx context.Context, request *rpc.Request) {
 			request.Drop()
 			return
 		}
-		if result, err = c.readObject(getAccount(request), handle, args.Offset, buffer); c.mayBeIndirect(request, err) {
+		if result, err = c.readObject(ctx, getAccount(request), handle, args.Offset, buffer); c.mayBeIndirect(request, err) {
 			result, err = c.passRead(ctx, request, handle, err, args.Offset, buffer)
 		}
 	}
@@ -109,7 +109,7 @@ func (c *nfsConnection) serveRead(ctx context.Context, request *rpc.Request) {
 	request.SendReply()
 }
 
-func (c *nfsConnection) readObject(account usage.Account, handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
+func (c *nfsConnection) readObject(ctx context.Context, account usage.Account, handle filehandle.Handle, offset uint64, buffer []byte) (result nfs3.ReadResult, err error) {
 	operation := usage.Operation{Account: account}
 	defer c.endClientIO(&c.latencies.read, c.throttle.BeginClientIO(), &operation)
 	count, length, err := c.store.Read(handle.Object, convertToAccess(handle), offset, buffer)
@@ -122,7 +122,7 @@ func (c *nfsConnection) readObject(account usage.Account, handle filehandle.Hand
 		// are neither a hole nor damage, and those that were written in their range may be uncommitted.
 		err = fencing.ErrStale
 	}
-	if err := cmp.Or(err, infoErr); err != nil {
+	if err := cmp.Or(err, infoErr, c.checkLease(ctx, handle, info.Status.WriteTime)); err != nil {
 		return result, err
 	}
 	c.bytesRead.Add(uint64(count))
@@ -309,7 +309,7 @@ func (s *server) verifyHandle(request *rpc.Request, encoded nfs3.FileHandle, ref
 	switch {
 	case errors.Is(err, filehandle.ErrMalformed):
 		return handle, nfs3.ErrBadHandle
-	case err != nil || handle.Boot != s.boot || !s.admission.isAdmitted():
+	case err != nil || !filehandle.MatchesRun(handle.Boot, s.boot, s.store.GetSequence()) || !s.admission.isAdmitted():
 		// The filehandle of a wiped disk's former store has a wrong signature too.
 		return handle, nfs3.ErrStale
 	case handle.Access == refusedAccess:

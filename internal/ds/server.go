@@ -51,6 +51,7 @@ type server struct {
 	writes    *writeFilter
 	flushes   flushTable
 	truncates fencing.TruncateTable
+	leases    leaseTable
 	throttle  *throttle.Throttle
 	copies    *mirrorcopy.Service
 	events    *eventRecorder

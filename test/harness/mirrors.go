@@ -24,6 +24,12 @@ func (c *Cluster) WriteMirrors(mirrors []Mirror, offset uint64, data []byte) {
 	require.NoError(c.t, c.pool.WriteStable(NewContext(c.t), mirrors, offset, data))
 }
 
+// TryReadMirror reads the first byte of one mirror. A refusal matches an nfs3.Status.
+func (c *Cluster) TryReadMirror(mirror Mirror) error {
+	_, err := c.pool.ReadMirror(NewContext(c.t), mirror, 0, make([]byte, 1))
+	return err
+}
+
 // ReadMirror returns the whole object behind one filehandle.
 func (c *Cluster) ReadMirror(mirror Mirror) []byte {
 	c.t.Helper()

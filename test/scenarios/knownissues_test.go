@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -74,19 +73,10 @@ func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	files := contentByPath{"file": []byte("saved")}
-	writer := c.NewScriptedLinuxClient("writer").CreateFile("file", []byte("first"))
-	for _, mirror := range writer.Mirrors {
-		c.WriteAsLinux(mirror, 0, files["file"])
-		c.CommitAsLinux(mirror)
-	}
-	c.setServerState("ds0", admin.ServerMaintenance)
-	c.applyToNodes(c.KillNode, "ds0", "ds1")
-	writer.ReturnLayoutWithStatistics(5, 5)
-	writer.Close()
-	c.startNodes("ds1")
+	stoppedServer := c.restartOnlyOneMirrorOfLinuxWriter()
 	c.requireUnavailable(files)
 
-	c.startNodes("ds0")
+	c.startNodes(stoppedServer)
 	c.requireReadable(files)
 	t.Skip("known issue: the only running mirror has all saved data, but is not read until the other returns")
 }

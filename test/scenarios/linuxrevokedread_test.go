@@ -1,15 +1,17 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// This test is expected to fail; see journal/linux-kernel-limits.md. Linux confirms no read with the MDS.
+// Linux confirms no read with the MDS.
 func TestLinuxReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
@@ -27,6 +29,28 @@ func TestLinuxReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
 	harness.WaitUntil(t, "the writer is revoked", func() bool { return c.ExplainFile("file").IntentHolder == "" })
 	c.WriteMirrors(writer.Mirrors[:1], 0, []byte("later"))
-	require.Equal(t, "later", string(c.ReadMirror(reader.Mirrors[0])), "the known issue no longer shows, so require the saved content instead")
-	t.Skip("known issue: a Linux host that is cut off from the MDS reads a revoked writer's data from an unfenced mirror")
+	require.ErrorIs(t, c.TryReadMirror(reader.Mirrors[0]), nfs3.ErrStale)
+	reader.ReturnLayout()
+	reader.GetReadLayout()
+	require.Equal(t, "saved", string(c.ReadMirror(reader.Mirrors[0])))
+}
+
+func TestOnlyReadsOfNewWritesNeedTheMetadataServer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	writer := c.NewScriptedClient("writer")
+	written := writer.CreateFile("written", []byte("first"))
+	writer.CreateFile("idle", []byte("saved"))
+	reader := c.NewScriptedLinuxClient("reader")
+	writtenReader, idleReader := reader.OpenFile("written"), reader.OpenFile("idle")
+	writtenReader.GetReadLayout()
+	idleReader.GetReadLayout()
+
+	c.applyToNodes(c.KillNode, "mds0")
+	harness.WaitUntil(t, "the lease has ended", func() bool {
+		c.WriteMirrors(written.Mirrors, 0, []byte("later"))
+		return errors.Is(c.TryReadMirror(writtenReader.Mirrors[0]), nfs3.ErrStale)
+	})
+	require.Equal(t, "later", string(c.ReadMirror(written.Mirrors[0])))
+	require.Equal(t, "saved", string(c.ReadMirror(idleReader.Mirrors[0])))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
@@ -15,15 +16,24 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// loseFencedMirror saves content as "file". Its writer overwrites the start with unsaved, before or after
-// its revocation, on a mirror that the MDS cannot fence. The other mirror is then lost.
-func (c *cluster) loseFencedMirror(content, unsaved []byte, isWriteEarly bool) {
+// loseFencedMirror saves content as "file". Its writer overwrites the start with unsaved in writeCount
+// writes, before or after its revocation, on a mirror that the MDS cannot fence. The other mirror is then lost.
+func (c *cluster) loseFencedMirror(content, unsaved []byte, writeCount int, isWriteEarly bool) {
 	t := c.t
 	listener := c.runPartitionableServer("ds0")
 	file := c.NewScriptedClient("writer").CreateFile("file", content)
 	unfencedIndex := slices.IndexFunc(c.ExplainFile("file").Mirrors, func(mirror admin.Mirror) bool { return mirror.ServerName == "ds0" })
 	require.ErrorIs(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"), admin.ErrBadRequest)
-	writeUnsaved := func() { c.WriteMirrors(file.Mirrors[unfencedIndex:unfencedIndex+1], 0, unsaved) }
+	writeUnsaved := func() {
+		writers, ctx := errgroup.WithContext(c.newContext())
+		for index := range writeCount {
+			length := len(unsaved) / writeCount
+			writers.Go(func() error {
+				return c.TryWriteMirror(ctx, file.Mirrors[unfencedIndex], uint64(index*length), unsaved[index*length:][:length])
+			})
+		}
+		require.NoError(t, writers.Wait())
+	}
 
 	if isWriteEarly {
 		writeUnsaved()
@@ -48,24 +58,43 @@ func (c *cluster) isBlockedByRevokedWrites() bool {
 	})
 }
 
-// Expected failure: see journal/revoked-writes.md. The early write shows that no lease of the data server can be the fix.
 func TestSavedDataSurvivesOverwriteOnUnfencedMirror(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	c.loseFencedMirror(generateData(1, mebibyte), generateData(2, 8*kibibyte), true)
-	harness.WaitUntil(t, "the repair has ended or is blocked", func() bool {
+	for name, isWriteEarly := range map[string]bool{"before the revocation": true, "after the revocation": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{DataServerCount: 2})
+			files := contentByPath{"file": generateData(1, mebibyte)}
+			c.loseFencedMirror(files["file"], generateData(2, 8*kibibyte), 1, isWriteEarly)
+			c.requireIntact(files)
+		})
+	}
+}
+
+// loseFencedMirrorBeyondUndoLog is loseFencedMirror with more writes than a data server can undo.
+func (c *cluster) loseFencedMirrorBeyondUndoLog(content []byte) (unsaved []byte) {
+	const writeCount = 1025
+	unsaved = generateData(2, 8*writeCount)
+	c.loseFencedMirror(content, unsaved, writeCount, false)
+	harness.WaitUntil(c.t, "the repair has ended or is blocked", func() bool {
 		return c.isBlockedByRevokedWrites() || c.ExplainFile("file").State == "clean"
 	})
-	require.True(t, c.isBlockedByRevokedWrites(), "the known failure has changed; update the known issues")
-	t.Skip("known failure: the saved bytes exist on no mirror, and the file waits for accept-unsaved")
+	require.True(c.t, c.isBlockedByRevokedWrites(), changedIssueMessage)
+	return unsaved
+}
+
+// Expected failure: see journal/revoked-overwrite-loses-saved-data.md.
+func TestSavedDataSurvivesManyOverwritesOnUnfencedMirror(t *testing.T) {
+	t.Parallel()
+	startCluster(t, clustertest.Options{DataServerCount: 2}).loseFencedMirrorBeyondUndoLog(generateData(1, mebibyte))
+	t.Skip("known issue: the saved bytes exist on no mirror, and the file waits for accept-unsaved")
 }
 
 func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	files, unsaved := contentByPath{"file": generateData(1, mebibyte)}, generateData(2, 8*kibibyte)
-	c.loseFencedMirror(files["file"], unsaved, false)
-	harness.WaitUntil(t, "status names the command", c.isBlockedByRevokedWrites)
+	files := contentByPath{"file": generateData(1, mebibyte)}
+	unsaved := c.loseFencedMirrorBeyondUndoLog(files["file"])
 	c.requireUnavailable(files)
 	require.NoError(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"))
 	copy(files["file"], unsaved)

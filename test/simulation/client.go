@@ -52,6 +52,8 @@ type clientState struct {
 	// grant has no mirrors unless the client holds a read-write layout.
 	grant      recovery.Grant
 	readLayout []recovery.Location
+	// readLeaseEpoch is the result of getReadEpoch at the grant of readLayout.
+	readLeaseEpoch object.Epoch
 	// uncommittedEnd is the end of the writes that await a layout commit, or zero.
 	uncommittedEnd uint64
 	hasFailed      bool

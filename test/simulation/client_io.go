@@ -6,6 +6,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // callStores runs serve on the store of each location, and then onResult with one
@@ -144,7 +145,7 @@ func (c *client) readBlock() {
 		c.getReadLayout()
 		return
 	}
-	read := observedRead{block: c.random.Uint64N(randomBlockCount)}
+	read, leaseEpoch := observedRead{block: c.random.Uint64N(randomBlockCount)}, c.readLeaseEpoch
 	c.call(func(m *metadataServer, respond func(error)) {
 		read.floor, read.change = c.getFloor(read.block), m.state.change
 		respond(m.checkAttributeAccess(c.index))
@@ -160,12 +161,14 @@ func (c *client) readBlock() {
 		}
 		c.callStores([]recovery.Location{location}, func(s *store, location recovery.Location) error {
 			stored, err := s.admitHandle(location, mode, epoch)
+			if err == nil && mode == fencing.Read {
+				err = s.checkLease(stored, leaseEpoch)
+			}
 			if err != nil {
 				return err
 			}
 			id, err := s.readBlock(stored, read.block)
 			if err == nil {
-				read.isUnconfirmable = !c.isLinux && mode == fencing.Read && c.log.durable.clientKeys[c.index] != c.key
 				c.checkRead(read, location, id)
 			}
 			return err
@@ -178,12 +181,16 @@ func (c *client) readBlock() {
 
 func (c *client) getReadLayout() {
 	var locations []recovery.Location
-	c.call(func(m *metadataServer, respond func(error)) { m.getReadLayout(c.index, c.key, &locations, respond) }, func(err error) {
+	var leaseEpoch object.Epoch
+	c.call(func(m *metadataServer, respond func(error)) {
+		leaseEpoch = m.getReadEpoch()
+		m.getReadLayout(c.index, c.key, &locations, respond)
+	}, func(err error) {
 		if err != nil {
 			c.continueWork()
 			return
 		}
-		c.readLayout = locations
+		c.readLayout, c.readLeaseEpoch = locations, leaseEpoch
 		c.readBlock()
 	})
 }

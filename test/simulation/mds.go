@@ -32,6 +32,7 @@ type metadataServer struct {
 
 	servers         [maxStoreCount]serverView
 	registryVersion uint64
+	startTime       time.Duration
 }
 
 func (w *world) startMetadataServer() {
@@ -39,7 +40,7 @@ func (w *world) startMetadataServer() {
 		return
 	}
 	w.term++
-	m := &metadataServer{world: w, state: w.log.durable, registryVersion: 1}
+	m := &metadataServer{world: w, state: w.log.durable, registryVersion: 1, startTime: w.now}
 	w.mds = m
 	w.trace("mds: starts term %d with %v", w.term, describeRecord(m.state.record))
 	recorded := slices.DeleteFunc(slices.Clone(m.state.clientKeys[:]), func(key clientstate.Key) bool { return key == 0 })

@@ -37,9 +37,6 @@ type observedRead struct {
 	floor         version
 	// hasEnded means that the client has a reply or a timeout, and discards any further reply.
 	hasEnded bool
-	// isUnconfirmable means that a Go client's read layout has ended with its lease. A late write
-	// makes that client ask the metadata server (confirmRead), so it discards the reply.
-	isUnconfirmable bool
 }
 
 // cachedBlock is the newest write that a reader has seen under one change attribute.
@@ -137,7 +134,7 @@ func (w *world) checkRead(read observedRead, location recovery.Location, id writ
 		w.fail(invariant, "block %d on store %d has version %v, expected at least %v", read.block, location.Store, actual, read.floor)
 	}
 	// A delayed request can follow a late write to a mirror that the metadata server cannot reach.
-	if !read.hasEnded && !read.isUnconfirmable {
+	if !read.hasEnded {
 		w.checkNotLate(id)
 	}
 	cached := &w.oracle.cached[read.block]

@@ -73,6 +73,9 @@ func (d *driver) runPlan() {
 	if action.Blocker.Cause == recovery.BlockedByRevokedWrites && d.loss.store != nil {
 		d.schedule(time.Second, d.acceptRevokedWrites)
 	}
+	if action.Blocker.Cause == recovery.BlockedByUnconfirmedMirrors {
+		d.schedule(time.Second, d.acceptUnconfirmedMirrors)
+	}
 	d.flushEffects()
 	switch action.Kind {
 	case recovery.ActionNone:
@@ -104,6 +107,11 @@ func (m *metadataServer) acceptRevokedWrites() {
 			m.oracle.hasAcceptedLateWrites = true
 		}
 	})
+}
+
+// acceptUnconfirmedMirrors stands for the operator too. It accepts no revoked write, and exempts nothing from the oracle.
+func (m *metadataServer) acceptUnconfirmedMirrors() {
+	m.updateFile(func(file *recovery.File) { file.AcceptUnconfirmedMirrors() })
 }
 
 func (d *driver) runFences(action recovery.Action) {
@@ -144,4 +152,6 @@ var blockerNames = [...]string{
 
 	recovery.BlockedByRevokedWrites: "blocked by revoked writes",
 	recovery.BlockedByFailedCopy:    "blocked by a failed copy",
+
+	recovery.BlockedByUnconfirmedMirrors: "blocked by unconfirmed mirrors",
 }

@@ -19,6 +19,8 @@ type serverView struct {
 	state          recovery.ServerState
 	isFull, isSlow bool
 	clockSample    *recovery.ClockSample
+	leaseEpoch     object.Epoch
+	renewalTime    time.Duration
 }
 
 // Now implements recovery.Environment.
@@ -123,7 +125,11 @@ func (m *metadataServer) probeStore(s *store) {
 		default:
 			s.admittedTerm = m.term
 			m.checkPreviousRun(s, view, record)
-			*view = serverView{state: recovery.ServerUp, isFull: s.isFull, isSlow: s.isSlow}
+			if view.state != recovery.ServerUp {
+				view.leaseEpoch = m.getReadEpoch()
+			}
+			view.state, view.isFull, view.isSlow = recovery.ServerUp, s.isFull, s.isSlow
+			s.renewLease()
 			record.sequence = max(record.sequence, s.getDurableDisk().sequence)
 			m.reportDamagedObjects(s)
 		}

@@ -46,6 +46,7 @@ type storedObject struct {
 	writeEpoch       object.Epoch
 	writeCount       uint64
 	writeTime        int64
+	undoLog          *undoEntry
 }
 
 func (o *storedObject) getStatus() object.Status {
@@ -118,6 +119,7 @@ type store struct {
 	// appliedWrites stands for the server's filter of retransmitted writes.
 	appliedWrites map[writeID]bool
 	truncates     fencing.TruncateTable
+	leases        fencing.Leases
 
 	isRunning, isDestroyed  bool
 	isFull, isSlow          bool
@@ -146,7 +148,7 @@ func (s *store) start() {
 	}
 	s.isRunning, s.boot, s.admittedTerm = true, object.BootID(s.allocateID()), 0
 	s.current = s.getDurableDisk().clone()
-	s.truncates = fencing.NewTruncateTable(1)
+	s.truncates, s.leases = fencing.NewTruncateTable(1), nil
 	s.bootSequence = s.current.sequence
 	s.trace("store %d: starts with boot %d, sequence %d", s.id, s.boot, s.bootSequence)
 	s.scheduleProbe()
@@ -226,6 +228,8 @@ func (s *store) writeBlock(location recovery.Location, id writeID) error {
 		return errNoSpace
 	}
 	s.appliedWrites[id] = true
+	s.renewLease()
+	stored.undoLog = &undoEntry{written.block, stored.blocks[written.block], stored.undoLog}
 	stored.State = stored.ApplyWrite(written.epoch, written.block+1)
 	stored.setBlock(written.block, id)
 	if location.IsPartial {
@@ -282,6 +286,12 @@ func (s *store) checkHeader(header control.Header) error {
 
 func (s *store) applyFence(fence object.Fence) object.Status {
 	stored := s.current.getObject(fence.Object.Serial)
+	if fence.Epoch > stored.MinimumEpoch {
+		if fence.Baseline != nil {
+			s.restoreBaseline(stored, *fence.Baseline)
+		}
+		stored.undoLog = nil
+	}
 	if fence.Purpose == object.FenceToDelete {
 		stored.setState(stored.ApplyDelete(fence.Epoch))
 	} else {

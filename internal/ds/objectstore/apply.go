@@ -42,6 +42,9 @@ func (s *Store) applyRecord(previous objectEntry, r *record, dataStart location)
 		s.serviceState.Store(&state)
 		return previous, nil
 	}
+	if err := s.updateUndoLog(previous.header, r, dataStart); err != nil {
+		return previous, err
+	}
 	entry := objectEntry{header: r.header, summary: previous.summary}
 	if err := s.applyBlockChanges(r, dataStart, &entry.summary); err != nil {
 		return previous, err

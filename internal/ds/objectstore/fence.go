@@ -20,6 +20,8 @@ type Fence struct {
 	TruncateLength uint64
 	// IsDelete replaces the object by a tombstone. Its space is returned in the background.
 	IsDelete bool
+	// Baseline is that of object.Fence.
+	Baseline *object.Status
 }
 
 // Fence applies the fences in order, makes them and all earlier changes
@@ -45,6 +47,11 @@ func (s *Store) Fence(fences []Fence) ([]Info, error) {
 }
 
 func (o *lockedObject) applyFence(fence Fence) error {
+	if fence.Baseline != nil && fence.Epoch > o.entry.header.MinimumEpoch {
+		if err := o.restoreBaseline(*fence.Baseline); err != nil && !errors.Is(err, errBaselineUnreachable) {
+			return err
+		}
+	}
 	previous := o.entry.header
 	header := previous
 	if !fence.IsDelete {

@@ -17,7 +17,8 @@ import (
 
 // getBackupValue returns what the backup stores for value, or nil.
 func getBackupValue(value indexValue) indexValue {
-	if _, isPageList := value.(pageList); isPageList {
+	switch value.(type) {
+	case pageList, undoEntry:
 		return nil
 	}
 	if p, isPage := value.(*page); isPage && !slices.ContainsFunc(p.pointers, func(b blockPointer) bool { return !b.isStored() }) {

@@ -116,7 +116,7 @@ func (s *Store) loadCheckpoint(segments []segmentID) (checkpoint checkpointState
 			s.space.loadSegment(segmentID(key.fields[0]), usage)
 			return true
 		})
-	return checkpoint, errors.Join(err, s.loadHoleCounts(s.index))
+	return checkpoint, errors.Join(err, s.loadHoleCounts(s.index), s.loadUndoLog())
 }
 
 // openIndexes opens the index and its backup, and replaces each that is unusable.

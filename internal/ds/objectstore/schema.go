@@ -35,6 +35,8 @@ const (
 	tombstoneTable table = 't'
 	// usageTable: segment -> segmentUsage.
 	usageTable table = 'u'
+	// undoTable: object, location of a write -> undoEntry.
+	undoTable table = 'v'
 	// writtenTable: object, end offset -> rangeStart. Ranges neither overlap nor touch.
 	writtenTable table = 'w'
 )

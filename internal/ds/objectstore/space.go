@@ -57,7 +57,8 @@ type spaceMap struct {
 	// changed holds the segments that the next checkpoint must store or free.
 	changed map[segmentID]struct{}
 	// plannedHoles holds what the next checkpoint must punch.
-	plannedHoles map[segmentID]holeList
+	plannedHoles  map[segmentID]holeList
+	undoBySegment map[segmentID]undoReferences
 	// blockCount excludes holes.
 	blockCount, liveCount int64
 	freedSegmentCount     uint64
@@ -81,6 +82,7 @@ func newSpaceMap(capacityBytes uint64, disk vfs.DiskUsage) *spaceMap {
 		capacityBytes: capacityBytes, segmentBlocks: frameCount * maxFrameBlocks, disk: disk,
 		usageBySegment: map[segmentID]segmentUsage{}, changed: map[segmentID]struct{}{},
 		headerCountBySegment: map[segmentID]uint32{}, plannedHoles: map[segmentID]holeList{},
+		undoBySegment: map[segmentID]undoReferences{},
 	}
 }
 
@@ -148,15 +150,15 @@ func (m *spaceMap) takeChanges(head segmentID) (usageBySegment map[segmentID]seg
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	usageBySegment = map[segmentID]segmentUsage{}
+	dead = m.listFreeableSegments(head)
+	for _, segment := range dead {
+		delete(m.changed, segment)
+	}
 	for segment := range m.changed {
 		usage := m.usageBySegment[segment]
-		if segment < head {
+		usageBySegment[segment] = usage
+		if segment < head && usage.liveCount > 0 {
 			delete(m.changed, segment)
-		}
-		if segment < head && usage.liveCount == 0 {
-			dead = append(dead, segment)
-		} else {
-			usageBySegment[segment] = usage
 		}
 	}
 	return usageBySegment, dead
@@ -166,12 +168,7 @@ func (m *spaceMap) takeChanges(head segmentID) (usageBySegment map[segmentID]seg
 func (m *spaceMap) hasFreeableSpace(head segmentID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for segment := range m.changed {
-		if segment < head && m.usageBySegment[segment].liveCount == 0 {
-			return true
-		}
-	}
-	return len(m.plannedHoles) > 0
+	return len(m.listFreeableSegments(head)) > 0 || len(m.plannedHoles) > 0
 }
 
 func (m *spaceMap) removeSegment(segment segmentID) {
@@ -287,6 +284,11 @@ func (t spaceTotals) getSurplus() float64 {
 func (m *spaceMap) getTotals() spaceTotals {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.computeTotals()
+}
+
+// computeTotals requires m.mutex.
+func (m *spaceMap) computeTotals() spaceTotals {
 	totals := spaceTotals{
 		capacityBytes:     m.capacityBytes,
 		usedBytes:         uint64(m.blockCount)*blockSize + m.indexBytes,

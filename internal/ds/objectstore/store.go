@@ -92,6 +92,7 @@ type Store struct {
 	log       *writeLog
 	index     *index
 	pageLists openPageLists
+	undo      undoLog
 	// backup receives each checkpoint of index, and is read only by a rebuild.
 	backup *index
 	// isRolledBack is true while the file rollbackMarkerName exists.

@@ -61,7 +61,8 @@ type witnessSet struct {
 func (s *witnessSet) getQuorumSequence() uint64 {
 	sorted := s.recordedSequences
 	slices.Sort(sorted[:])
-	return sorted[len(sorted)-control.SequenceWitnessQuorum]
+	writeQuorum, _ := control.GetSequenceQuorums(len(s.witnesses))
+	return sorted[len(sorted)-writeQuorum]
 }
 
 func (s *witnessSet) isLagging() bool { return s.getQuorumSequence() < s.requiredSequence }

@@ -274,8 +274,13 @@ func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch,
 	if location.IsPartial && access == filehandle.AccessReadWrite {
 		access = filehandle.AccessPartial
 	}
+	boot := location.Boot
+	// A repeated write grant must keep its handles, by which Linux identifies the statistics of a mirror.
+	if access == filehandle.AccessRead {
+		boot = filehandle.RequireSequence(boot, m.Registry.GetSequence(location.Store, boot))
+	}
 	return m.Signer.Sign(location.Store, filehandle.Handle{
-		Object: location.Object, Epoch: epoch, Boot: location.Boot, MinimumLength: location.MinimumLength,
+		Object: location.Object, Epoch: epoch, Boot: boot, MinimumLength: location.MinimumLength,
 		FileSize: fileSize, Access: access,
 	})
 }

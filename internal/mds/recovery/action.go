@@ -100,6 +100,9 @@ const (
 	BlockedByRevokedWrites
 	// BlockedByFailedCopy means that the copies to Blocker.Store keep failing, and no other server can take its mirror.
 	BlockedByFailedCopy
+	// BlockedByUnconfirmedMirrors means that restarted mirrors differ, and either may be an old disk. The
+	// one on Blocker.Store has more writes, and becomes the source after AcceptRevokedWrites.
+	BlockedByUnconfirmedMirrors
 )
 
 // Blocker names what a repair or a verification waits for.

@@ -24,14 +24,14 @@ const maxDriftDivisor = 1000
 // MeasureStoppedDuration sets StoppedDuration from the previous sample of the same run.
 func (s *ClockSample) MeasureStoppedDuration(previous *ClockSample) {
 	s.StoppedDuration = previous.StoppedDuration
-	lostDuration := time.Duration(previous.estimateServerTime(s.SendTime) - s.ServerTime)
+	lostDuration := time.Duration(previous.EstimateServerTime(s.SendTime) - s.ServerTime)
 	if lostDuration > s.SendTime.Sub(previous.ReceiveTime)/maxDriftDivisor {
 		s.StoppedDuration += lostDuration
 	}
 }
 
-// estimateServerTime returns a lower bound of the data server's clock at now.
-func (s *ClockSample) estimateServerTime(now time.Time) int64 {
+// EstimateServerTime returns a lower bound of the data server's clock at now.
+func (s *ClockSample) EstimateServerTime(now time.Time) int64 {
 	return s.ServerTime + now.Sub(s.ReceiveTime).Nanoseconds()
 }
 

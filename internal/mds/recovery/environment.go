@@ -72,6 +72,8 @@ type Environment interface {
 	GetServer(object.StoreID) Server
 	// GetClockSample returns nil only if the server has not been up in this term.
 	GetClockSample(object.StoreID) *ClockSample
+	// GetLeaseEnd returns the end of every object.Lease that covers a read handle for the server. It advances only while the server is up.
+	GetLeaseEnd(object.StoreID) time.Time
 	// ChooseServer returns a writable server that is not draining, if there is one.
 	ChooseServer(Placement) (object.StoreID, bool)
 	ListStores() []object.StoreID

@@ -39,6 +39,7 @@ type fixture struct {
 	earlierSample   *ClockSample
 	isClockUnknown  bool
 	clockLag        time.Duration
+	leaseEnd        time.Time
 	sentFences      []Fence
 	shortages       []Shortage
 }
@@ -257,6 +258,8 @@ func listStores(locations []Location) (stores []object.StoreID) {
 	}
 	return stores
 }
+
+func (f *fixture) GetLeaseEnd(object.StoreID) time.Time { return f.leaseEnd }
 
 func (f *fixture) GetClockSample(store object.StoreID) *ClockSample {
 	if f.isClockUnknown && f.GetServer(store).State != ServerUp {

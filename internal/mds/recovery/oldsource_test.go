@@ -32,11 +32,14 @@ func TestConfirmedMirrorOutranksHigherWriteCount(t *testing.T) {
 	f.requireCopy(object.CopyDifferences, storeB, storeA)
 }
 
-// Expected failure: see journal/old-disk-wins-by-write-count.md.
 func TestOldDiskIsNoSourceWithoutSequenceWitnesses(t *testing.T) {
-	action := newFileWithOldDiskAhead(t).planPastFences()
-	require.Equal(t, []any{ActionCopy, storeA}, []any{action.Kind, action.Copy.Source.Store}, "the known failure has changed; update the known issues")
-	t.Skip("known failure: the old disk overwrites the saved write")
+	f := newFileWithOldDiskAhead(t)
+	require.Equal(t, Blocker{Cause: BlockedByUnconfirmedMirrors, Store: storeA}, f.planPastFences().Blocker)
+	_, err := f.GrantRead()
+	require.ErrorIs(t, err, ErrMustWait)
+	f.restartMetadataServer()
+	require.True(t, f.AcceptRevokedWrites())
+	f.requireCopy(object.CopyDifferences, storeA, storeB)
 }
 
 func TestMoveReadsTheMirrorThatStays(t *testing.T) {

@@ -148,7 +148,10 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 			f.round.epoch = f.environment.AllocateEpoch()
 		}
 		fences = append(fences, Fence{
-			Fence: object.Fence{Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose, TruncateLength: mirror.TruncateLength},
+			Fence: object.Fence{
+				Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose,
+				TruncateLength: mirror.TruncateLength, Baseline: mirror.UnfencedState.getBaseline(),
+			},
 			Store: mirror.Store, Boot: mirror.Boot,
 		})
 	}

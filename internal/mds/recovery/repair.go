@@ -32,6 +32,9 @@ func (f *File) planRepair() Action {
 	if fences := f.listRepairFences(); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
+	if action, isNeeded := f.planLeaseExpiry(); isNeeded {
+		return action
+	}
 	if f.HasIntent() && !f.releaseRevokedIntent() {
 		return Action{Blocker: Blocker{Cause: BlockedByNoSource}}
 	}

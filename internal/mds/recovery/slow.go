@@ -11,9 +11,10 @@ import (
 // A fence waits for a sync, and the file's writer waits for the fence. A mirror that leaves a slow
 // disk is therefore treated like an unreachable one, for as long as the file can do without it.
 // The other fences can reveal that it cannot, and the next call then includes the slow mirror.
+// A revocation always includes it, because the lease of a reachable server does not end.
 func (f *File) listRepairFences() []Fence {
 	isLeavingSlowDisk := func(mirror *Mirror) bool { return mirror.IsLeaving && f.getServer(mirror).IsSlow }
-	if f.findMirror(isLeavingSlowDisk) == nil || !f.canRepairOnFastDisks() {
+	if f.HasIntent() || f.findMirror(isLeavingSlowDisk) == nil || !f.canRepairOnFastDisks() {
 		return f.listMissingFences(object.FenceToRepair)
 	}
 	return f.listFences(object.FenceToRepair, f.selectMirrors(func(mirror *Mirror) bool { return !isLeavingSlowDisk(mirror) }))

@@ -32,8 +32,8 @@ func (f *File) establishSource() Action {
 			source = slices.MaxFunc(intact, f.compareSources)
 		}
 	}
-	if awaited := f.findUnconfirmedRival(source, candidates); awaited != nil {
-		return blockOnServer(awaited)
+	if action, isNeeded := f.planConfirmation(source, candidates); isNeeded {
+		return action
 	}
 	if source.IsSuspect {
 		if action, isNeeded := f.planRollbackCheck(source, f.hasComparableMirror(source)); isNeeded {

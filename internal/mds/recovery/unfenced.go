@@ -12,8 +12,8 @@ const unknownRevokeTime = math.MinInt64
 // UnfencedState records that a mirror was not fenced when its writer was revoked. That
 // writer may have gone on writing to it, although it could save nothing more.
 //
-// Invariant: the next fence of the mirror clears this state, unless it finds such
-// writes. A mirror that has it after a fence therefore supplies no data. It
+// Invariant: the next fence of the mirror undoes such writes and clears this state, unless
+// some remain. A mirror that has it after a fence therefore supplies no data. It
 // remains a copy target. See journal/revoked-writes.md.
 type UnfencedState struct {
 	// RevokeTime is by the clock of the mirror's server, in Unix nanoseconds.
@@ -23,6 +23,14 @@ type UnfencedState struct {
 	// the length, the digest and the write epoch and count of the first source.
 	HasBaseline bool
 	Baseline    object.Status
+}
+
+// getBaseline returns the value of object.Fence.Baseline.
+func (e *UnfencedState) getBaseline() *object.Status {
+	if !e.HasBaseline {
+		return nil
+	}
+	return new(e.Baseline)
 }
 
 // hasRevokedWrites reports whether a mirror with status has a write that the
@@ -43,6 +51,17 @@ func (m *Mirror) canSupplyData() bool { return m.isFenced() && !m.hasUnfencedSta
 
 func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.hasUnfencedState() }
 
+// planLeaseExpiry delays the release of a revoked intent while a reader could still get its writes from an unfenced mirror.
+func (f *File) planLeaseExpiry() (action Action, isNeeded bool) {
+	leased := f.findMirror(func(mirror *Mirror) bool {
+		return f.HasIntent() && mirror.ReceivesWrites() && !mirror.isFenced() && f.environment.Now().Before(f.environment.GetLeaseEnd(mirror.Store))
+	})
+	if leased == nil {
+		return Action{}, false
+	}
+	return Action{Kind: ActionWait, Until: f.environment.GetLeaseEnd(leased.Store)}, true
+}
+
 // markUnfencedMirrors marks the mirrors that the revoked writer can still reach.
 func (f *File) markUnfencedMirrors() {
 	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
@@ -53,7 +72,7 @@ func (f *File) markUnfencedMirrors() {
 			mirror.HasUnwitnessedWrites = true
 			mirror.UnfencedState = UnfencedState{RevokeTime: unknownRevokeTime}
 			if sample := f.environment.GetClockSample(mirror.Store); sample != nil {
-				mirror.UnfencedState.RevokeTime = sample.estimateServerTime(f.environment.Now())
+				mirror.UnfencedState.RevokeTime = sample.EstimateServerTime(f.environment.Now())
 			}
 		}
 	}
@@ -77,7 +96,7 @@ func (f *File) checkUnfencedState(mirror *Mirror) {
 	status := mirror.round.status
 	// RevokeTime is extrapolated, so it is too high by the time for which the server's clock had stopped.
 	status.WriteTime += f.environment.GetClockSample(mirror.Store).StoppedDuration.Nanoseconds()
-	if !mirror.UnfencedState.hasRevokedWrites(status) {
+	if mirror.round.status.WriteTime == object.BaselineWriteTime || !mirror.UnfencedState.hasRevokedWrites(status) {
 		mirror.UnfencedState = UnfencedState{}
 		f.markChanged()
 	}
@@ -95,8 +114,8 @@ func (f *File) explainQuarantine(action Action) Action {
 	return Action{Blocker: Blocker{Cause: BlockedByRevokedWrites, Store: quarantined.Store}}
 }
 
-// AcceptRevokedWrites lets the mirrors with an UnfencedState supply data, at the operator's
-// request. It returns false if there are none.
+// AcceptRevokedWrites lets the mirrors with an UnfencedState, or else the unconfirmed ones,
+// supply data, at the operator's request. It returns false if there are none.
 func (f *File) AcceptRevokedWrites() bool {
 	unfenced := f.selectMirrors((*Mirror).hasUnfencedState)
 	for _, mirror := range unfenced {
@@ -104,5 +123,5 @@ func (f *File) AcceptRevokedWrites() bool {
 		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
 		f.resetRound()
 	}
-	return len(unfenced) > 0
+	return len(unfenced) > 0 || f.AcceptUnconfirmedMirrors()
 }

@@ -106,3 +106,14 @@ func TestRevokedWritesAreOverwrittenFromRestartedSource(t *testing.T) {
 	require.True(t, f.IsVerified())
 	require.False(t, f.AcceptRevokedWrites())
 }
+
+func TestRevocationWaitsForTheLeaseOfAnUnfencedMirror(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	f.requireGrant(writer)
+	f.leaseEnd = f.now.Add(time.Second)
+	f.setState(storeB, ServerDown)
+	f.LoseClient(writer)
+	f.planPastFences()
+	require.Equal(t, f.leaseEnd, f.now)
+	require.False(t, f.HasIntent())
+}

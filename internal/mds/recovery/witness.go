@@ -1,6 +1,10 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
 
 // A data server that restarts may have an old disk. Its admission detects that if the
 // disk's sequence number is below the recorded one. A write is witnessed if the recorded
@@ -13,19 +17,55 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
 // mayHideRollback reports whether only another mirror can show that m holds all saved writes.
 func (m *Mirror) mayHideRollback() bool {
-	return m.IsSuspect && (m.HasUnwitnessedWrites || m.LinuxWriteBoot != 0 && m.LinuxWriteBoot != m.Boot)
+	return m.IsSuspect && (m.HasUnwitnessedWrites || m.hasUnconfirmedLinuxWrites())
 }
 
-// findUnconfirmedRival returns a candidate that differs from source, and whose pending confirmation would make it the better source.
-func (f *File) findUnconfirmedRival(source *Mirror, candidates []*Mirror) *Mirror {
-	for _, mirror := range candidates {
+func (m *Mirror) hasUnconfirmedLinuxWrites() bool {
+	return m.LinuxWriteBoot != 0 && m.LinuxWriteBoot != m.Boot
+}
+
+// planConfirmation withholds a best source that may be an old disk, if another candidate differs. A higher write count does
+// not show that source has that one's saved writes, and Linux repeats none. So their witnesses decide, or else the operator.
+func (f *File) planConfirmation(source *Mirror, candidates []*Mirror) (action Action, isNeeded bool) {
+	isPending := func(mirror *Mirror) bool {
 		server := f.getServer(mirror)
-		isPending := server.IsConfirmationPending && mirror.LinuxWriteBoot == server.PreviousBoot && !mirror.HasUnwitnessedWrites
-		if isPending && mirror != source && source.mayHideRollback() && !mirror.round.status.HasSameContent(source.round.status) {
-			return mirror
-		}
+		return server.IsConfirmationPending && mirror.LinuxWriteBoot == server.PreviousBoot
 	}
-	return nil
+	mayLackSavedWrite := false
+	for _, rival := range candidates {
+		if rival == source || !source.mayHideRollback() || rival.round.status.HasSameContent(source.round.status) {
+			continue
+		}
+		if isPending(rival) && !rival.HasUnwitnessedWrites {
+			return blockOnServer(rival), true
+		}
+		// Damage explains the difference, and is the one loss that a file must survive.
+		mayLackSavedWrite = mayLackSavedWrite || rival.round.status.Length > 0 && !rival.isDamaged() && !source.isDamaged()
+	}
+	switch awaited := f.findAwaitedMirror(); {
+	case !mayLackSavedWrite || !source.hasUnconfirmedLinuxWrites():
+		return Action{}, false
+	case isPending(source):
+		return blockOnServer(source), true
+	case awaited != nil:
+		return blockOnServer(awaited), true
+	}
+	return Action{Blocker: Blocker{Cause: BlockedByUnconfirmedMirrors, Store: source.Store}}, true
+}
+
+// AcceptUnconfirmedMirrors lets the write count decide between restarted mirrors. It returns false if no such choice can be due.
+func (f *File) AcceptUnconfirmedMirrors() bool {
+	reachable := f.selectMirrors(func(mirror *Mirror) bool { return mirror.IsComplete() && f.getServer(mirror).State == ServerUp })
+	if len(reachable) < 2 || slices.ContainsFunc(reachable, func(mirror *Mirror) bool { return !mirror.mayHideRollback() }) {
+		return false
+	}
+	unconfirmed := slices.DeleteFunc(reachable, func(mirror *Mirror) bool { return !mirror.hasUnconfirmedLinuxWrites() })
+	for _, mirror := range unconfirmed {
+		mirror.HasUnwitnessedWrites, mirror.LinuxWriteBoot = true, mirror.Boot
+		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
+		f.resetRound()
+	}
+	return len(unconfirmed) > 0
 }
 
 // clearUnwitnessedWrites follows a fence that found all saved writes on m. Its sequence number covers them.

@@ -165,7 +165,8 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 	defer func() { probeClient.Close() }()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
-	var slowUntil time.Time
+	var slowUntil, leaseEnd time.Time
+	leaseEpoch := s.registry.AllocateEpoch()
 	for outlierCount, isPublished := 0, false; ; isPublished = true {
 		var health control.ProbeReply
 		expected, _ := s.getRecord()
@@ -181,7 +182,13 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			if err := s.refreshClockSample(ctx, probeClient, admitted.header.Boot, isPublished); err != nil {
 				return err
 			}
-			health, err = probeClient.Probe(ctx, s.registry.makeProbe(admitted.header))
+			probe := s.registry.makeProbe(admitted.header)
+			probe.Lease, leaseEnd = s.makeLease(leaseEpoch)
+			// The lease of a server that stays down covers no handle.
+			if s.view.Load().connection != nil {
+				s.leaseEnd.Store(new(leaseEnd))
+			}
+			health, err = probeClient.Probe(ctx, probe)
 			return err
 		})
 		if err != nil {
@@ -200,6 +207,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 		} else if outlierCount >= slowProbeCount {
 			slowUntil = time.Now().Add(slowPeriod)
 		}
+		s.leaseEnd.Store(new(leaseEnd))
 		s.update(func() {
 			isSlow := time.Now().Before(slowUntil)
 			if isSlow && !s.isSlow {

@@ -32,6 +32,16 @@ func (r *Registry) RecordReceipt(store object.StoreID, boot object.BootID, seque
 	return true
 }
 
+// GetSequence returns a sequence number that the run boot of store is known to have reached.
+func (r *Registry) GetSequence(store object.StoreID, boot object.BootID) uint64 {
+	if s := r.findServer(store); s != nil {
+		if record, _ := s.getRecord(); record.Boot == boot {
+			return record.Sequence
+		}
+	}
+	return 0
+}
+
 // maxEarlierRunCount bounds the restarts of a server between a write and the reply to its commit that cause no error.
 const maxEarlierRunCount = 16
 

@@ -59,6 +59,8 @@ type Registry struct {
 	witnessQueue witnessQueue
 	// heldReplyCount is the number of replies in witnessQueue.
 	heldReplyCount atomic.Int64
+	// termConfirmationTime is the latest time at which no later term is known to have existed, or nil.
+	termConfirmationTime atomic.Pointer[time.Time]
 
 	// servers is replaced, never modified, under mutex.
 	servers atomic.Pointer[serverSet]
@@ -106,6 +108,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 	r.confirmation.mutex.Unlock()
 	r.tasks.Go(r.runConfirmation)
 	r.tasks.Go(r.updateStatistics)
+	r.tasks.Go(r.runTermConfirmations)
 	r.tasks.Go(r.reportPositions)
 	r.tasks.Go(r.savePositions)
 	r.tasks.Go(r.maintainLogWitnesses)

@@ -16,12 +16,16 @@ import (
 const (
 	// assignmentInterval separates the calls that repeat a server's assignment and reveal a stall.
 	assignmentInterval = 500 * time.Millisecond
-	// stallBackoff is how long a server has no witnesses after a stall, so that its writers seldom wait for another.
+	// stallBackoff is how long a server does without the witnesses of a stall, so that its writers seldom wait for another.
 	stallBackoff = 10 * time.Second
 )
 
-// witnessStores is zero if there are no witnesses.
+// witnessStores ends with zeros if there are fewer witnesses.
 type witnessStores [control.SequenceWitnessCount]object.StoreID
+
+func (w witnessStores) listStores() []object.StoreID {
+	return slices.DeleteFunc(w[:], func(store object.StoreID) bool { return store == 0 })
+}
 
 // sequenceWitnesses is the part of a serverRecord for package sequencewitness of the data server.
 //
@@ -51,7 +55,9 @@ type witnessKeeper struct {
 	// selected is the result of selectSequenceWitnesses at the registry version selectedVersion.
 	selected        witnessStores
 	selectedVersion uint64
-	stallTime       time.Time
+	// stalled are the witnesses that the server could not reach at stallTime.
+	stalled   witnessStores
+	stallTime time.Time
 }
 
 // maintainSequenceWitnesses runs until the term ends. Each interval repeats a step that has failed.
@@ -79,7 +85,9 @@ func (k *witnessKeeper) checkPreviousRun(ctx context.Context, checked serverReco
 	confirmingCount := 0
 	pendingCount := 0
 	isOld := false
-	for _, store := range checked.Witnesses.Stores {
+	stores := checked.Witnesses.Stores.listStores()
+	_, readQuorum := control.GetSequenceQuorums(len(stores))
+	for _, store := range stores {
 		witness := k.registry.GetView(store)
 		switch sequence, err := witness.readWitnessedSequence(ctx, checked.Store); {
 		case err == nil && sequence > checked.BootSequence:
@@ -92,12 +100,12 @@ func (k *witnessKeeper) checkPreviousRun(ctx context.Context, checked serverReco
 	}
 	if isOld {
 		k.registry.config.Logger.Error("data server has an old disk; files that Linux hosts were writing need another mirror", "server", checked.Name)
-	} else if confirmingCount < control.SequenceWitnessQuorum && confirmingCount+pendingCount >= control.SequenceWitnessQuorum {
+	} else if confirmingCount < readQuorum && confirmingCount+pendingCount >= readQuorum {
 		return
 	}
 	k.updateRecord(func(record *serverRecord) {
 		if record.Boot == checked.Boot {
-			record.IsPreviousBootConfirmed = !isOld && confirmingCount >= control.SequenceWitnessQuorum
+			record.IsPreviousBootConfirmed = !isOld && confirmingCount >= readQuorum
 			record.Sequence = max(record.Sequence, record.BootSequence)
 			record.Witnesses = sequenceWitnesses{}
 		}
@@ -125,10 +133,8 @@ func (k *witnessKeeper) updateAssignment(ctx context.Context, recorded sequenceW
 		}
 	}
 	assignment := control.WitnessAssignment{Header: current.header, Epoch: r.AllocateEpoch()}
-	if next.Boot != 0 {
-		for _, store := range next.Stores {
-			assignment.Witnesses = append(assignment.Witnesses, control.SequenceWitness{Store: store, Address: r.GetView(store).ControlAddress})
-		}
+	for _, store := range next.Stores.listStores() {
+		assignment.Witnesses = append(assignment.Witnesses, control.SequenceWitness{Store: store, Address: r.GetView(store).ControlAddress})
 	}
 	switch reply, err := current.AssignWitnesses(ctx, assignment); {
 	case err != nil: // The monitor logs an unreachable server.
@@ -141,7 +147,7 @@ func (k *witnessKeeper) updateAssignment(ctx context.Context, recorded sequenceW
 		})
 	case reply.IsStalled:
 		r.config.Logger.Warn("data server cannot reach its sequence witnesses", "server", k.view.Load().Name)
-		k.stallTime = time.Now()
+		k.stalled, k.stallTime = recorded.Stores, time.Now()
 		k.updateAssignment(ctx, recorded, current)
 	}
 }
@@ -158,28 +164,30 @@ func (k *witnessKeeper) chooseWitnesses(recorded sequenceWitnesses, boot object.
 		k.selected = selectSequenceWitnesses(r.ListViews(), k.view.Load().Store)
 		k.selectedVersion = version
 	}
+	hasStalled := func(stores witnessStores) bool { return stores == k.stalled && time.Since(k.stallTime) < stallBackoff }
 	switch {
-	case time.Since(k.stallTime) < stallBackoff:
-	case recorded.Boot == boot && slices.ContainsFunc(recorded.Stores[:], isAbsent):
+	case recorded.Boot == boot && !hasStalled(recorded.Stores) && slices.ContainsFunc(recorded.Stores.listStores(), isAbsent):
 		return recorded
-	case k.selected != witnessStores{}:
+	case k.selected != witnessStores{} && !hasStalled(k.selected):
 		return sequenceWitnesses{Boot: boot, Stores: k.selected}
 	}
 	return sequenceWitnesses{}
 }
 
 // selectSequenceWitnesses takes the reachable servers that follow subject in the ring of views, which
-// spreads the load. Servers in distinct failure domains come first. A quorum does not wait for one slow disk.
+// spreads the load. Servers in distinct failure domains come first. No write quorum waits for one slow disk.
 func selectSequenceWitnesses(views []*View, subject object.StoreID) (selected witnessStores) {
 	subjectIndex := slices.IndexFunc(views, func(view *View) bool { return view.Store == subject })
 	ring := slices.DeleteFunc(slices.Concat(views[subjectIndex:], views[:subjectIndex]), func(view *View) bool {
 		return view.Store != subject && view.State != recovery.ServerUp
 	})
 	sortAcrossDomains(ring)
-	if others := ring[1:]; len(others) >= len(selected) {
-		for index := range selected {
-			selected[index] = others[index].Store
-		}
+	others := ring[1:]
+	if len(others) < len(selected) {
+		others = slices.DeleteFunc(others, func(view *View) bool { return view.IsSlow })
+	}
+	for index := range min(len(others), len(selected)) {
+		selected[index] = others[index].Store
 	}
 	return selected
 }

@@ -20,5 +20,5 @@ func TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains(t *testing.T) 
 	views[2].State = recovery.ServerDown
 	views[4].State = recovery.ServerDead
 	require.Equal(t, witnessStores{4, 6, 7}, selectSequenceWitnesses(views, 1))
-	require.Zero(t, selectSequenceWitnesses(views[:4], 1))
+	require.Equal(t, witnessStores{4, 2}, selectSequenceWitnesses(views[:4], 1))
 }

@@ -151,6 +151,8 @@ type server struct {
 	view        atomic.Pointer[View]
 	contact     atomic.Pointer[contact]
 	clockSample atomic.Pointer[recovery.ClockSample]
+	// leaseEnd is nil until the server has been up; see lease.go.
+	leaseEnd atomic.Pointer[time.Time]
 	// recentPlacementCount decays; it stands for the load of new files.
 	recentPlacementCount atomic.Int64
 	// overdueTime is the latest time at which a call of the monitor was late, or nil.

@@ -97,6 +97,10 @@ func (v *ProbeRequest) CodeXDR(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
 	v.History.CodeXDR(c)
 	xdr.Uint64(c, &v.Watermark)
+	if c.HasMoreFields() {
+		xdr.Uint64(c, &v.Lease.Epoch)
+		xdr.Int64(c, &v.Lease.End)
+	}
 }
 
 // CodeXDR implements xdr.Value.
@@ -135,6 +139,22 @@ func codeFence(c *xdr.Codec, v *object.Fence) {
 func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
 	xdr.SliceFunc(c, &v.Fences, MaxFenceCount, codeFence)
+	if c.HasMoreFields() {
+		for index := range v.Fences {
+			codeBaseline(c, &v.Fences[index])
+		}
+	}
+}
+
+func codeBaseline(c *xdr.Codec, v *object.Fence) {
+	hasBaseline := v.Baseline != nil
+	if xdr.Bool(c, &hasBaseline); !hasBaseline {
+		return
+	}
+	if c.IsDecoding() {
+		v.Baseline = new(object.Status)
+	}
+	codeStatus(c, v.Baseline)
 }
 
 // CodeXDR implements xdr.Value.

@@ -25,6 +25,9 @@ func newMessages() []xdr.Value {
 // fillFields sets every field to a valid non-zero value, so a field that a codec omits fails the round trip.
 func fillFields(value reflect.Value, random *rand.Rand) {
 	switch value.Kind() {
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillFields(value.Elem(), random)
 	case reflect.Struct:
 		for index := range value.NumField() {
 			fillFields(value.Field(index), random)

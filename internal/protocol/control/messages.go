@@ -72,6 +72,8 @@ type ProbeRequest struct {
 	// Watermark expires older read handles, and older handles of absent
 	// objects, so that the DS may drop tombstones below it.
 	Watermark object.Epoch
+	// Lease starts or renews a lease, unless it is zero.
+	Lease object.Lease
 }
 
 // ProbeReply is the health of a DS. Counters start at zero in each run.

@@ -7,12 +7,14 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// A DS has SequenceWitnessCount sequence witnesses or none. It writes to a quorum of them
-// and the MDS reads from a quorum, so the two intersect and each tolerates one absent server.
-const (
-	SequenceWitnessCount  = 3
-	SequenceWitnessQuorum = 2
-)
+// SequenceWitnessCount is the most sequence witnesses that a DS has. Both quorums of that many tolerate one absent server.
+const SequenceWitnessCount = 3
+
+// GetSequenceQuorums returns to how many of witnessCount witnesses a DS writes, and from how many the MDS reads. The two intersect.
+func GetSequenceQuorums(witnessCount int) (writeQuorum, readQuorum int) {
+	writeQuorum = witnessCount/2 + 1
+	return writeQuorum, witnessCount - writeQuorum + 1
+}
 
 // SequenceWitness is a DS that records the sequence number of another one.
 type SequenceWitness struct {
@@ -38,9 +40,6 @@ func (v *WitnessAssignment) CodeXDR(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
 	xdr.Uint64(c, &v.Epoch)
 	xdr.Slice(c, &v.Witnesses, SequenceWitnessCount)
-	if count := len(v.Witnesses); count != 0 && count != SequenceWitnessCount {
-		c.FailInvalid("sequence witness count", uint32(count))
-	}
 }
 
 // AssignmentReply is the reply to a WitnessAssignment.

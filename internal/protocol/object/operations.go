@@ -26,7 +26,14 @@ type Fence struct {
 	// It applies only if Epoch exceeds the object's minimum epoch, so a
 	// replayed fence never truncates newer data.
 	TruncateLength uint64
+	// Baseline, unless it is nil, is the content with which the file continued while a revoked writer could reach
+	// the object. Before any truncate, the DS undoes client writes if that gives exactly this length and digest.
+	Baseline *Status
 }
+
+// BaselineWriteTime is the Status.WriteTime of an object that a fence has brought to its
+// Baseline, or found there. It lasts until the next client write.
+const BaselineWriteTime = -1
 
 // CopyMode selects the bytes that a copy transfers.
 type CopyMode uint32
