@@ -162,7 +162,9 @@ A name without a package is a test or subtest in `test/kernel`.
 **A guest panicked in its first mount,** once in several hundred boots on loaded machines. The instruction pointer was one byte into a
 two-byte no-op in `secure_tcp_seq_and_ts_off`, where the first TCP connection patches a static key. We infer that multithreaded emulation
 kept a translation of the temporary `int3`. A guest now makes two connections to itself before it reports to the test, so that this panic
-repeats the boot. The panic is too rare to confirm the effect. `-accel tcg,thread=single` should also cover other keys, but was not tried.
+repeats the boot. The panic is too rare to confirm the effect.
+A loop that toggles tracepoints later confirmed the cause: 3 of 3 guests panicked at an `int3` within 12 s, and 0 of 3 in 40 s with `-accel tcg,thread=single`.
+That option is not used, because the tests of races need CPUs that run in parallel. The guests of the scripts now make the same two connections.
 
 **`TestMountReconnectsFromPrivilegedPort` found no socket** in 4 of 20 runs at a load average of 60. In the three with logs, the emulated
 followers kept losing the leader for up to 0.4 s, which closes the forwarded connection. The test now sends requests until it sees a socket.

@@ -19,6 +19,7 @@ No request of Linux fails, so no flush is interrupted and no mark is needed.
 | The MDS restarts, and Linux discards the layout. | An indirect layout is stored as a mark that only the next term loads. |
 | A DS of the layout fails. | A recall and a mark, as for a direct layout. Each change by another client first asks the layout's servers, so that it cannot overtake the report. |
 | The host's own truncate | It still recalls the layout, because only the return shows whether that call's flush succeeded. |
+| A process exits while its host rebinds a lost connection, and skips its flush. | The recall's mark used to cover that by chance. A rebinding now delays other hosts' changes of that host's open files for 80 s, as a reclaim does. |
 | The contention ends. | After 2 minutes, a host that still uses the layout is recalled between two flushes, and gets a mark and a direct layout. One `chmod -R` would otherwise send a whole run through the MDS. |
 
 A recall remains for a flush that lasts over 30 s, a file under repair or at its quota, a set-ID file, and a layout that was granted twice,
@@ -49,4 +50,4 @@ None gave a mark or a repair.
 
 ## Tests
 
-`test/scenarios/linuxindirect_test.go`, and the scripts `linux/set-id-chmod-waits-for-linux-writer` and `linux/unmarked-flush-undoes-saved-write`.
+`test/scenarios/linuxindirect_test.go`, and the scripts `linux/handovers-survive-faults`, `linux/set-id-chmod-waits-for-linux-writer` and `linux/unmarked-flush-undoes-saved-write`.

@@ -7,13 +7,16 @@ Each has a script in `test/reproducers/scripts/linux` that is expected to fail, 
 | `open-beside-writer-shows-old-pages` | The OPEN has the new change attribute, but Linux [defers the invalidation](linux-page-cache.md#what-no-server-can-do). In `nfs_update_inode`, neither that nor a new size discards pages while the file has writers. Only `NFS4ERR_STALE` or another filehandle would: the first breaks the open descriptor, and the second hides the host's own writes from it. |
 | `unlocked-append-overwrites-other-host` | A WRITE has [no append flag](linux-close.md#what-no-server-can-do). Without `O_APPEND`, the script sends the same requests, and must then overwrite. |
 | `direct-write-returns-zero-on-linux-6-1` | On 6.1, `nfs_direct_write_reschedule_io` does not queue the failed requests again. The upstream fix, b11243f720ee, was reverted in that series. A dead DS cannot avoid the error, and a LAYOUTGET does not tell `O_DIRECT`. |
-| `close-without-sync-loses-data` | The pages were [never sent](linux-sync-option.md). |
+| `close-without-sync-loses-data` | The pages were [never sent](linux-sync-option.md). The mirror is dead, and `close` [waits for no reply of the MDS](linux-close.md#the-kernel-path), so no running server can delay or fail it. |
 
-Two more need to know whether a host has dirty pages, which only CB_GETATTR under a write delegation tells. That was not built.
+Four more need to know whether a host has dirty pages, which only CB_GETATTR under a write delegation tells.
+[That attempt failed](linux-mark-outlasted.md#failed-attempt-a-write-delegation).
 
 | Script | Alternatives |
 |---|---|
-| `late-write-back-outlasts-mark` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. |
+| `exit-during-reclaim-skips-flush` | `pnfs_update_layout` fails in its wait for the state manager, before any request. The host then sends exactly what it would send if the job were still running. Delaying every `open` and `stat` of all reclaimed files for 80 s would hide it, but a restart must delay only the files with evidence. |
+| `second-marked-host-undoes-saved-write` | One of the two hosts must write first, and a write-back is the same WRITE whether or not a program has changed its page since. If the first job had written those bytes itself, the requests would be equal, and the second host's data would have to stay. |
+| `late-write-back-follows-later-write` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. |
 | `truncate-waits-after-data-server-pause` | The requests of a successful `fsync` and a truncate equal those of a truncate whose own flush was interrupted and partly continued. The rule that [ends a mark at a later truncate](linux-unmarked-recall.md#fix) therefore excludes marks with a visible interruption. |
 
 ## A revoked writer's data

@@ -24,6 +24,27 @@ The record of a mark has one more field. Older records load without it.
 The MDS sees that the host writes, but not that it has no dirty page left. The timer still decides after a write to another page,
 and for a mark without such evidence.
 
+## Failed attempt: a write delegation
+
+CB_GETATTR reports a higher change attribute while a host has unsaved pages, but only under a write delegation. A prototype answered the truncate of a marked
+host with `NFS4ERR_BAD_STATEID`, granted the delegation in the OPEN of that recovery, sent CB_GETATTR, and recalled the delegation at once.
+`linux/truncate-waits-after-data-server-pause` then passed, with a truncate of 0.1 s.
+
+It caused worse bugs. On 6.12, in one run each, a program truncated one file and polled for its lock, which another host held, while 400 jobs wrote other files and exited:
+
+| Server | Truncates | Locks granted against the other host's | Files that were empty after their job's exit, without a mark |
+|---|---|---|---|
+| A probe at each truncate | 159 | 91 | 37 |
+| No probe | 196 | 0 | 0 |
+
+Linux takes locks locally under a delegation, which the MDS could allow for. The empty files have no remedy. Both the OPEN and the recall run the host's state manager,
+during which every exiting process skips its flush. So each probe of one file can leave dirty pages in all others, and probing those does so again.
+
+## The grace of a dead host
+
+Each MDS restart gives a host that has not reclaimed a new grace period, which prolongs its marks. A dead host and one whose reconnects have missed
+the short runs of the MDS look the same, and the second would lose its unsaved pages. The wait therefore stays. It ends after one full grace period, or an eviction.
+
 ## Tests
 
 `TestMarkWithDirtyPagesLastsUntilTheHostWrites`, and `linux/late-write-back-outlasts-mark`. That script called `sync` on the Linux host only after the other

@@ -63,6 +63,13 @@ func (c *ScriptedClient) ReconnectLostSession() {
 	c.conn = conn
 }
 
+// BindConnection sends the BIND_CONN_TO_SESSION with which Linux restores its backchannel after a reconnect.
+func (c *ScriptedClient) BindConnection() {
+	c.cluster.t.Helper()
+	args := &nfs4.BindConnToSessionArgs{SessionID: c.sessionID, Direction: nfs4.ChannelBoth}
+	require.NoError(c.cluster.t, sendCompound(NewContext(c.cluster.t), c.conn, newOperation(args, new(nfs4.BindConnToSessionResult))))
+}
+
 // CommitThroughMDS sends the COMMIT that ends a flush by TryWriteThroughMDS.
 func (f *ScriptedFile) CommitThroughMDS() {
 	f.cluster.t.Helper()

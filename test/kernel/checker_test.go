@@ -18,6 +18,16 @@ var (
 	checkerDuration = flag.Duration("checker-duration", 20*time.Second, "duration of the checker's faults")
 )
 
+// alternatingSyncFile uses fdatasync, which sends no LAYOUTCOMMIT, for odd descriptors.
+type alternatingSyncFile struct{ guestFile }
+
+func (f alternatingSyncFile) Sync() error {
+	if f.descriptor%2 == 1 {
+		return f.SyncData()
+	}
+	return f.guestFile.Sync()
+}
+
 // The checker runs on the host with all its faults. Two guests and a Go client share its files.
 func TestCheckerPassesThroughMounts(t *testing.T) {
 	requireKernelTests(t)
@@ -30,7 +40,7 @@ func TestCheckerPassesThroughMounts(t *testing.T) {
 		directory := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[index], defaultMountOptions).directory
 		mounts = append(mounts, load.Mount{Directory: directory, IsNFS: true, OpenFile: func(path string, flag int) (load.Descriptor, error) {
 			reply, err := g.call("Open", Request{Path: path, Flags: flag})
-			return guestFile{guest: g, descriptor: reply.Descriptor}, err
+			return alternatingSyncFile{guestFile{guest: g, descriptor: reply.Descriptor}}, err
 		}})
 	}
 	report, err := checker.Run(t.Context(), checker.Config{

@@ -9,6 +9,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
@@ -85,4 +86,17 @@ func TestWriteDoesNotOvertakeReportOfIndirectLayout(t *testing.T) {
 	require.NoError(t, c.KillNode(c.ExplainFile("/output").Mirrors[0].ServerName))
 	require.ErrorIs(t, other.TryGetLayout(), nfs4.ErrLayoutTryLater)
 	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
+}
+
+func TestReconnectOfLinuxWriterDelaysChanges(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	linuxHost := c.NewScriptedLinuxClient("writer")
+	writer, other := openBesideLinuxWriter(c, linuxHost, c.NewScriptedClient("other"), "output")
+	finishLinuxFlush(c, writer)
+	linuxHost.BindConnection()
+	require.ErrorIs(t, other.TrySetSize(1), nfs4.ErrDelay)
+	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
+	writer.Close()
+	require.NoError(t, other.TrySetSize(1))
 }

@@ -62,8 +62,8 @@ type Barrier struct {
 	Marks map[clientstate.Key]*Mark
 	// IndirectGrants has the grant of each host with an indirect layout.
 	IndirectGrants map[clientstate.Key]*IndirectGrant
-	// reclaimers is the set of hosts whose reclaim still delays changes.
-	reclaimers         map[clientstate.Key]bool
+	// reclaimers holds the time of each host's latest reclaim that still delays changes.
+	reclaimers         map[clientstate.Key]time.Time
 	changeRefusalTimes map[clientstate.Key]time.Time
 }
 

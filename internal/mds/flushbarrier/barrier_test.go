@@ -144,3 +144,11 @@ func TestMarkedHostsWriteInTheOrderOfTheirMarks(t *testing.T) {
 	barrier.RemoveMark(other)
 	require.False(t, barrier.IsBlockingChanges(writer, 0))
 }
+
+func TestSecondReclaimRestartsTheDelay(t *testing.T) {
+	var barrier Barrier
+	barrier.RecordReclaimedOpen(startTime, writer)
+	barrier.RecordReclaimedOpen(getTimeAt(70), writer)
+	require.False(t, barrier.HasReclaimDelayElapsed(getTimeAt(80), writer))
+	require.True(t, barrier.HasReclaimDelayElapsed(getTimeAt(150), writer))
+}

@@ -53,16 +53,21 @@ func (b *Barrier) IsFlushedByChange(now time.Time, client clientstate.Key) bool 
 }
 
 // RecordReclaimedOpen records that client has reclaimed an open for writing.
-func (b *Barrier) RecordReclaimedOpen(client clientstate.Key) {
+func (b *Barrier) RecordReclaimedOpen(now time.Time, client clientstate.Key) {
 	if b.reclaimers == nil {
-		b.reclaimers = map[clientstate.Key]bool{}
+		b.reclaimers = map[clientstate.Key]time.Time{}
 	}
-	b.reclaimers[client] = true
+	b.reclaimers[client] = now
+}
+
+// HasReclaimDelayElapsed reports whether the latest reclaim of client is at least ReclaimDelay old.
+func (b *Barrier) HasReclaimDelayElapsed(now time.Time, client clientstate.Key) bool {
+	return now.Sub(b.reclaimers[client]) >= ReclaimDelay
 }
 
 // EndReclaimDelay undoes RecordReclaimedOpen, and reports whether there was anything to undo.
 func (b *Barrier) EndReclaimDelay(client clientstate.Key) bool {
-	wasDelaying := b.reclaimers[client]
+	_, wasDelaying := b.reclaimers[client]
 	delete(b.reclaimers, client)
 	return wasDelaying
 }
@@ -73,8 +78,8 @@ func (b *Barrier) IsBlockingChanges(client, holder clientstate.Key) bool {
 	switch {
 	case len(b.Marks) > 0:
 		return b.hasEarlierMark(client)
-	case b.reclaimers[client]:
-		return holder != client && b.reclaimers[holder]
+	case !b.reclaimers[client].IsZero():
+		return holder != client && !b.reclaimers[holder].IsZero()
 	}
 	return len(b.reclaimers) > 0
 }

@@ -94,11 +94,12 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 	if err == nil && waiter != recovery.ServerWriter {
 		m.updateTail(entry, func() { entry.HiddenTail = flushbarrier.HiddenTail{} }) // It does not follow this change of the size.
 	}
-	if err != nil && isWrite {
+	switch {
+	case err != nil && isWrite:
 		entry.Barrier.PostponeMark(time.Now(), client)
-	} else if isWrite {
+	case isWrite:
 		m.recordWriteBack(entry, client)
-	} else if errors.Is(err, recovery.ErrMustWait) && m.Sessions.IsLinuxClient(client) {
+	case errors.Is(err, recovery.ErrMustWait) && m.Sessions.IsLinuxClient(client):
 		entry.Barrier.RecordRefusedChange(time.Now(), client)
 	}
 	return err

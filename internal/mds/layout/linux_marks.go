@@ -82,8 +82,12 @@ func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.
 // delayChangesAfterReclaim follows the reclaim of an open for writing.
 func (m *Manager) delayChangesAfterReclaim(entry *filestate.Entry, client clientstate.Key) {
 	if m.Sessions.IsLinuxClient(client) {
-		entry.Barrier.RecordReclaimedOpen(client)
-		m.scheduleTask(entry, flushbarrier.ReclaimDelay, func() { endReclaimDelay(entry, client) })
+		entry.Barrier.RecordReclaimedOpen(time.Now(), client)
+		m.scheduleTask(entry, flushbarrier.ReclaimDelay, func() {
+			if entry.Barrier.HasReclaimDelayElapsed(time.Now(), client) {
+				endReclaimDelay(entry, client)
+			}
+		})
 	}
 }
 

@@ -12,6 +12,15 @@ func (s *Server) HasOtherWriteOpen(client clientstate.Key, file object.FileID) b
 	return len(s.opens.ListOtherWriters(client, file)) > 0
 }
 
+// recordStateRecovery follows any event that runs the state manager of a Linux host, during which an exiting process skips its flush.
+func (c *compound) recordStateRecovery(client clientstate.Key) {
+	if c.sessions.IsLinuxClient(client) {
+		for _, file := range c.opens.ListWriteOpens(client) {
+			c.layouts.RecordStateRecovery(client, file)
+		}
+	}
+}
+
 // recordLostFlush reports whether a compound that is rejected with NFS4ERR_BADSESSION is one that
 // a Linux host's flush needs, and passes that on. An exiting process gives up its flush then.
 func (c *compound) recordLostFlush() bool {

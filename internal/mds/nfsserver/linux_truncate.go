@@ -18,8 +18,6 @@ func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) err
 	if err := c.layouts.CheckAttributeAccess(c.client, file); err != nil {
 		return err
 	}
-	for _, written := range c.opens.ListWriteOpens(c.client) {
-		c.layouts.RecordStateRecovery(c.client, written)
-	}
+	c.recordStateRecovery(c.client)
 	return c.opens.RequestReopen(c.client, file, stateID)
 }

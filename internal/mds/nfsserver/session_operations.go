@@ -38,6 +38,7 @@ func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindC
 	result, err := c.sessions.BindConnection(c.connection, args)
 	if err == nil {
 		c.connection.conn.MarkAuthenticated()
+		c.recordStateRecovery(session.GetSessionOwner(args.SessionID))
 	}
 	return result, err
 }
