@@ -101,7 +101,7 @@ func (m *Manager) revealTail(entry *filestate.Entry, update func()) error {
 	if !hadHoles || entry.IsDeleted() {
 		return nil
 	}
-	return m.recordUncommittedWrites(entry, 0)
+	return m.recordUncommittedWrites(entry, 0, 0)
 }
 
 // scheduleTailExpiry also keeps entry in memory while its tail is active.

@@ -123,7 +123,7 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 		length = writes.length
 	}
 	if length > writes.recordedSize {
-		err = m.recordUncommittedWrites(entry, length)
+		err = m.recordUncommittedWrites(entry, length, writes.writeTime)
 	}
 	return true, err
 }

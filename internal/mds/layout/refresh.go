@@ -19,7 +19,7 @@ var errStatusOutdated = errors.New("the file has changed during the status query
 // RefreshAttributes precedes every reply with the size or the change attribute of file. Linux can return from
 // close, fdatasync and an unlock without a LAYOUTCOMMIT, so this function takes both from the mirrors. Afterwards
 // they cover every write that Linux has synced, and the size covers no flush that is still in progress.
-// The mtime waits for the commit, and the writer is not disturbed.
+// For other clients the times cover those writes too. The writer is not disturbed.
 //
 // The writer itself must get at least minimumSize, which covers its flush in progress too. Once its
 // pages are clean it accepts a smaller size from any reply, and its next append would overwrite saved data.
@@ -69,7 +69,8 @@ func (m *Manager) QuerySyncedSize(ctx context.Context, file object.FileID) uint6
 		inode, _ := m.Namespace.GetInode(file)
 		return inode.Size
 	}
-	if writes.syncedLength > writes.recordedSize && m.recordUncommittedWrites(entry, writes.syncedLength) != nil {
+	needsIncrement := len(writes.statuses) > 0 && entry.ChangeCoverage.RevealStatuses(writes.statuses)
+	if (needsIncrement || writes.syncedLength > writes.recordedSize) && m.recordUncommittedWrites(entry, writes.syncedLength, writes.writeTime) != nil {
 		return 0
 	}
 	return writes.syncedLength
@@ -91,10 +92,11 @@ func (m *Manager) refreshInode(ctx context.Context, entry *filestate.Entry, clie
 		if entry.File.Succession.LastWriter == client {
 			minimumSize = writes.length
 		}
-		// A new change attribute without a new size would only discard the sole writer's cache.
-		needsIncrement := !entry.ChangeCoverage.IsSoleWriter(client) && entry.ChangeCoverage.RevealStatuses(writes.statuses)
+		// A layout commit has covered the writes of a sole writer that has finished. Until then its host may ask through another mount.
+		hasFinished := !entry.File.HasIntent() || entry.File.Intent.IsClosed
+		needsIncrement := (!hasFinished || !entry.ChangeCoverage.IsSoleWriter(client)) && entry.ChangeCoverage.RevealStatuses(writes.statuses)
 		if needsIncrement || writes.syncedLength > writes.recordedSize {
-			err = m.recordUncommittedWrites(entry, writes.syncedLength)
+			err = m.recordUncommittedWrites(entry, writes.syncedLength, writes.writeTime)
 		}
 		return minimumSize, err
 	}
@@ -119,6 +121,8 @@ type uncommittedWrites struct {
 	syncedLength uint64
 	// recordedSize is the size in the inode.
 	recordedSize uint64
+	// writeTime is the time of the current grant's last write in Unix nanoseconds, or zero.
+	writeTime int64
 }
 
 // queryUncommittedWrites unlocks entry meanwhile.
@@ -151,6 +155,9 @@ func (m *Manager) queryUncommittedWrites(ctx context.Context, entry *filestate.E
 	if entry.IsDeleted() || !file.MayHaveUncommittedWrites() || entry.InvalidationCount != invalidationCount {
 		return writes, errStatusOutdated
 	}
+	for index, status := range writes.statuses {
+		writes.writeTime = max(writes.writeTime, file.FindWriteTime(queries[index].Store, status))
+	}
 	return writes, nil
 }
 
@@ -178,12 +185,16 @@ func (m *Manager) queryStatuses(ctx context.Context, queries []recovery.Fence) (
 	return writes, nil
 }
 
-// recordUncommittedWrites increments the change attribute, and raises the size to length.
-func (m *Manager) recordUncommittedWrites(entry *filestate.Entry, length uint64) error {
+// recordUncommittedWrites increments the change attribute, raises the size to length, and the times to writeTime unless that is zero.
+func (m *Manager) recordUncommittedWrites(entry *filestate.Entry, length uint64, writeTime int64) error {
 	hasGrown := false
 	_, err := m.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
 		hasGrown = length > inode.Size
 		inode.Size = max(inode.Size, length)
+		// An mtime in the future was set explicitly, which precedes the grant.
+		if writeTime != 0 && (writeTime > inode.ModifyTime || inode.ModifyTime > m.Namespace.Now()) {
+			inode.ModifyTime, inode.ChangeTime = writeTime, max(inode.ChangeTime, writeTime)
+		}
 		return nil
 	})
 	if hasGrown {

@@ -46,11 +46,23 @@ func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name
 	return change, nil
 }
 
+// TypedID identifies a file and its type. It is zero for no file.
+type TypedID struct {
+	ID   object.FileID
+	Type FileType
+}
+
+func (r *resolution) getTypedID() TypedID {
+	if r.file == nil {
+		return TypedID{}
+	}
+	return TypedID{r.fileID, r.file.Type}
+}
+
 // RemoveResult is the outcome of Remove.
 type RemoveResult struct {
-	// Type is that of the removed file.
-	Type   FileType
-	Change ChangeInfo
+	Removed TypedID
+	Change  ChangeInfo
 	// Orphan is the regular file that lost its last link, or 0. It exists until Destroy.
 	Orphan object.FileID
 }
@@ -90,7 +102,7 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 		return RemoveResult{}, err
 	}
 	t.removeEntry(&target)
-	result := RemoveResult{Type: target.file.Type, Change: t.writeDirectory(&target, now), Orphan: orphan}
+	result := RemoveResult{Removed: target.getTypedID(), Change: t.writeDirectory(&target, now), Orphan: orphan}
 	t.commit(hook, target.fileID)
 	return result, nil
 }

@@ -10,8 +10,8 @@ import (
 
 // RenameResult is the outcome of Rename.
 type RenameResult struct {
-	// Type is that of the moved file.
-	Type FileType
+	// Moved and Replaced are the files that have lost the source and the target name.
+	Moved, Replaced TypedID
 	// Source and Target describe the two directories.
 	Source, Target ChangeInfo
 	// Orphan is the replaced regular file if it lost its last link, or 0. It exists until Destroy.
@@ -87,7 +87,6 @@ func (n *Namespace) tryRename(
 	if source.fileID == target.fileID {
 		t.commit(hook, source.fileID)
 		return RenameResult{
-			Type:   source.file.Type,
 			Source: ChangeInfo{Before: source.directory.Change, After: source.directory.Change},
 			Target: ChangeInfo{Before: target.directory.Change, After: target.directory.Change},
 		}, nil
@@ -115,7 +114,7 @@ func (n *Namespace) tryRename(
 		return RenameResult{}, err
 	}
 	result.Source, result.Target = t.writeDirectory(&source, now), t.writeDirectory(&target, now)
-	result.Type = source.file.Type
+	result.Moved, result.Replaced = source.getTypedID(), target.getTypedID()
 	// A walk that sees the result finds this record afterwards.
 	n.renames.addRename(RenamedFile{ID: source.fileID, Type: source.file.Type, directory: target.Directory})
 	t.commit(hook, source.fileID)

@@ -54,6 +54,8 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 		c.setCurrentNamedFile(c.describeRemovedFile(file, namespace.FileType(args.Type)))
 		return &nfs4.CreateResult{ChangeInfo: c.getReplayedChangeInfo(directory), AttributesSet: args.Attributes.Mask}, nil
 	}
+	location := namespace.Location{Directory: directory, Name: args.Name}
+	defer c.excludeSillyRenames(location)()
 	inode, change, err := c.namespace.Create(c.credentials, directory, args.Name, namespace.CreateRequest{
 		Type:          namespace.FileType(args.Type),
 		Attributes:    decoded.changes,
@@ -63,7 +65,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
-	c.recordResolution(namespace.Location{Directory: directory, Name: args.Name})
+	c.recordObservation(location)
 	c.setCurrentNamedFile(&inode)
 	return &nfs4.CreateResult{ChangeInfo: toChangeInfo(change), AttributesSet: args.Attributes.Mask}, nil
 }
@@ -78,11 +80,13 @@ func (c *compound) createRegularFile(
 		return inode, change, attributesSet, err
 	}
 	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Verifier: verifier}
+	location := namespace.Location{Directory: directory, Name: name}
+	defer c.excludeSillyRenames(location)()
 	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, c.addReplayRecord)
 	if err != nil {
 		return inode, change, attributesSet, err
 	}
-	c.recordResolution(namespace.Location{Directory: directory, Name: name})
+	c.recordObservation(location)
 	return inode, toChangeInfo(directoryChange), attributes.Mask, nil
 }
 
@@ -111,6 +115,7 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 		c.saved.file, c.saved.named = linked, c.describeRemovedFile(linked, namespace.TypeRegular)
 		return &nfs4.LinkResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
+	defer c.excludeSillyRenames(namespace.Location{Directory: directory, Name: args.Name})()
 	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.addReplayRecord)
 	if err != nil {
 		return nil, err
@@ -130,22 +135,27 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 		return &nfs4.RemoveResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
 	location := namespace.Location{Directory: directory, Name: args.Name}
-	expectedType, err := c.getExpectedType(location)
-	if err != nil {
-		return nil, toUnlinkError(err)
-	}
-	result, err := c.namespace.RemoveOfType(c.credentials, location, expectedType, c.addReplayRecord)
+	result, err := c.removeName(location)
 	if errors.Is(err, namespace.ErrTypeMismatch) {
 		return nil, nfs4.ErrDelay // The comparison in the repeated compound decides.
 	} else if err != nil {
 		return nil, toUnlinkError(err)
 	}
-	c.formerNames.recordRemoval(c.client, location, result.Type)
+	c.recordRemoval(location, result.Removed)
 	if result.Orphan != 0 {
 		c.opens.RecordUnlink(c.client, result.Orphan)
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}
 	return &nfs4.RemoveResult{ChangeInfo: toChangeInfo(result.Change)}, nil
+}
+
+func (c *compound) removeName(location namespace.Location) (namespace.RemoveResult, error) {
+	defer c.excludeSillyRenames(location)()
+	expectedType, err := c.getExpectedType(location)
+	if err != nil {
+		return namespace.RemoveResult{}, err
+	}
+	return c.namespace.RemoveOfType(c.credentials, location, expectedType, c.addReplayRecord)
 }
 
 func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, error) {
@@ -178,7 +188,8 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	} else if err != nil {
 		return nil, toUnlinkError(err)
 	}
-	c.formerNames.recordRemoval(c.client, source, result.Type)
+	c.recordRemoval(source, result.Moved)
+	c.recordRemoval(target, result.Replaced)
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}

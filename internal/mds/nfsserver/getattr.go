@@ -148,7 +148,9 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	} else if result.Attributes.Mask.Has(nfs4.AttrSize) && c.isCachedByLinux(&inode) {
 		c.opens.RecordRevealedSize(c.client, inode.ID, inode.Change)
 	}
-	if mask.Has(nfs4.AttrChange) {
+	if mask.Has(nfs4.AttrChange) && inode.Type == namespace.TypeDirectory {
+		c.recordObservation(namespace.Location{Directory: inode.ID})
+	} else if mask.Has(nfs4.AttrChange) {
 		if err := c.recordRevealedChange(&inode); err != nil {
 			return nil, err
 		}

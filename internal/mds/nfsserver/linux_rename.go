@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -21,18 +22,20 @@ const (
 	sillyRenamePrefix = ".nfs"
 	// sillyRenameTimeout bounds the time between the two RENAMEs.
 	sillyRenameTimeout = time.Minute
-	// replacementTimeout is how long after the first RENAME a lookup waits for the second one.
+	// replacementTimeout is how long after the first RENAME a request waits for the second one.
 	replacementTimeout = 3 * time.Second
 )
 
 // sillyRename is the first of the two RENAMEs.
 type sillyRename struct {
 	client        clientstate.Key
+	original      namespace.Location
 	temporaryName string
-	startTime     time.Time
 	// pending ends with the second RENAME.
 	pending    context.Context
 	endPending context.CancelFunc
+	// awaited is pending, limited to replacementTimeout.
+	awaited context.Context
 }
 
 func (s *Server) findSillyRename(original namespace.Location) *sillyRename {
@@ -41,11 +44,48 @@ func (s *Server) findSillyRename(original namespace.Location) *sillyRename {
 	return rename
 }
 
+// addPendingReplacement waits for the operations that excludeSillyRenames has admitted.
+func (s *Server) addPendingReplacement(rename *sillyRename) {
+	s.replacementMutex.Lock()
+	defer s.replacementMutex.Unlock()
+	var cancel context.CancelFunc
+	rename.awaited, cancel = context.WithTimeout(rename.pending, replacementTimeout)
+	s.pendingReplacements = append(s.pendingReplacements, rename)
+	context.AfterFunc(rename.awaited, func() {
+		cancel()
+		s.replacementMutex.Lock()
+		defer s.replacementMutex.Unlock()
+		s.pendingReplacements = slices.DeleteFunc(s.pendingReplacements, func(other *sillyRename) bool { return other == rename })
+	})
+}
+
+// excludeSillyRenames waits for the replacement of each of locations that another host has moved aside, and delays
+// further such moves until the call of release. A location without a name stands for its whole directory.
+func (c *compound) excludeSillyRenames(locations ...namespace.Location) (release func()) {
+	isBlocking := func(rename *sillyRename) bool {
+		return rename.client != c.client && rename.awaited.Err() == nil &&
+			(slices.Contains(locations, rename.original) || slices.Contains(locations, namespace.Location{Directory: rename.original.Directory}))
+	}
+	for deadline := time.Now().Add(replacementTimeout); ; {
+		c.replacementMutex.RLock()
+		index := slices.IndexFunc(c.pendingReplacements, isBlocking)
+		if index < 0 || time.Now().After(deadline) {
+			return c.replacementMutex.RUnlock
+		}
+		awaited := c.pendingReplacements[index].awaited
+		c.replacementMutex.RUnlock()
+		<-awaited.Done()
+	}
+}
+
 // trackSillyRename precedes each RENAME. The function that it returns takes the result.
 func (c *compound) trackSillyRename(source, target namespace.Location) (finish func(error)) {
+	release := c.excludeSillyRenames(source, target)
 	if source.Directory == target.Directory && strings.HasPrefix(target.Name, sillyRenamePrefix) && c.sessions.IsLinuxClient(c.client) {
-		rename, renames := &sillyRename{client: c.client, temporaryName: target.Name, startTime: time.Now()}, &c.sillyRenames
+		release()
+		rename, renames := &sillyRename{client: c.client, original: source, temporaryName: target.Name}, &c.sillyRenames
 		rename.pending, rename.endPending = context.WithCancel(context.Background())
+		c.addPendingReplacement(rename)
 		renames.Store(source, rename)
 		time.AfterFunc(sillyRenameTimeout, func() { renames.CompareAndDelete(source, rename) })
 		return func(err error) {
@@ -56,6 +96,7 @@ func (c *compound) trackSillyRename(source, target namespace.Location) (finish f
 	}
 	rename := c.findSillyRename(target)
 	return func(err error) {
+		defer release()
 		if rename == nil || rename.client != c.client || rename.pending.Err() != nil || nfs4.ToStatus(err) == nfs4.ErrDelay {
 			return
 		}
@@ -73,9 +114,12 @@ func (c *compound) trackSillyRename(source, target namespace.Location) (finish f
 // lookUpName is Lookup in the compound's view, but waits for the replacement of a name that another Linux host has moved aside.
 func (c *compound) lookUpName(directory object.FileID, name string) (namespace.Inode, error) {
 	location := namespace.Location{Directory: directory, Name: name}
-	c.recordResolution(location)
+	c.recordObservation(location)
 	for awaited := (*sillyRename)(nil); ; {
 		inode, err := c.view.Lookup(c.credentials, directory, name)
+		if err == nil && c.isCachedByLinux(&inode) {
+			c.nameHistory.recordObservation(c.startTime, c.client, namespace.Location{Directory: inode.ID})
+		}
 		if !errors.Is(err, syscall.ENOENT) {
 			return inode, err
 		}
@@ -83,9 +127,7 @@ func (c *compound) lookUpName(directory object.FileID, name string) (namespace.I
 		if rename == nil || rename == awaited || rename.client == c.client {
 			return inode, err
 		}
-		ctx, cancel := context.WithDeadline(rename.pending, rename.startTime.Add(replacementTimeout))
-		<-ctx.Done()
-		cancel()
+		<-rename.awaited.Done()
 		awaited = rename
 	}
 }

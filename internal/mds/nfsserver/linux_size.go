@@ -29,7 +29,7 @@ func (c *compound) selectEntryAttributes(mask nfs4.Bitmap, inode *namespace.Inod
 // maxEntryRefreshCount limits the concurrent calls of refreshEntries.
 const maxEntryRefreshCount = 64
 
-// refreshEntries makes the sizes in a listing for a client other than Linux cover the writes that Linux hosts have synced.
+// refreshEntries makes the sizes and times in a listing for a client other than Linux cover the writes that Linux hosts have synced.
 // One file must not delay the others' names, so it keeps its recorded size while no mirror can tell.
 func (c *compound) refreshEntries(entries []namespace.EntryWithInode) {
 	if c.sessions.IsLinuxClient(c.client) {
@@ -41,6 +41,9 @@ func (c *compound) refreshEntries(entries []namespace.EntryWithInode) {
 		if inode := &entries[index].Inode; inode.Type == namespace.TypeRegular && c.layouts.HasUnfinishedWrites(inode.ID) {
 			refreshes.Go(func() error {
 				inode.Size = max(inode.Size, c.layouts.QuerySyncedSize(c.ctx, inode.ID))
+				if refreshed, err := c.namespace.GetInode(inode.ID); err == nil {
+					inode.ModifyTime, inode.ChangeTime = refreshed.ModifyTime, refreshed.ChangeTime
+				}
 				return nil
 			})
 		}

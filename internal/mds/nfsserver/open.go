@@ -129,17 +129,6 @@ func (o *opening) openByHandle(file object.FileID) error {
 	return err
 }
 
-// isCachedNameStale reports whether a Linux host opens a file whose name it has cached, and which only another open,
-// the trash or the grace period keeps. After NFS4ERR_STALE it looks the name up. A host that has the file open
-// with that access may be opening it through /proc instead, which looks the same. One that has removed the name itself is.
-func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
-	if inode.LinkCount > 0 || !o.sessions.IsLinuxClient(o.client) || o.opens.HasUnlinked(o.client, inode.ID) {
-		return false
-	}
-	heldAccess := o.opens.GetAccess(o.client, inode.ID)
-	return heldAccess == 0 || o.request.Access&^heldAccess&openstate.ShareWrite != 0
-}
-
 // getVerifier returns the verifier to store for an exclusive create. That of Linux holds only
 // its uptime and a process ID, which can be equal on two hosts, so it is combined with the host's identity.
 func (o *opening) getVerifier() *[8]byte {
@@ -153,6 +142,9 @@ func (o *opening) getVerifier() *[8]byte {
 func (o *opening) openByName(directory object.FileID) error {
 	if err := checkName(o.args.Name); err != nil {
 		return err
+	}
+	if !o.resumesCreate() && o.isCachedPathStale(directory, refusalByName) {
+		return nfs4.ErrStale
 	}
 	attempt := o.openExisting
 	if o.args.Create {

@@ -63,7 +63,10 @@ type Server struct {
 	groups             usergroups.Resolver
 	// sillyRenames maps the original namespace.Location of a file to its recent *sillyRename.
 	sillyRenames sync.Map
-	formerNames  *formerNames
+	// replacementMutex guards pendingReplacements, the entries of sillyRenames for which requests wait.
+	replacementMutex    sync.RWMutex
+	pendingReplacements []*sillyRename
+	nameHistory         *nameHistory
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -74,7 +77,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		interruptedCreates: interrupted,
-		formerNames:        newFormerNames(),
+		nameHistory:        newNameHistory(),
 		leader:             config.Leader,
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,

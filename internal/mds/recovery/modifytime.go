@@ -49,3 +49,11 @@ func (f *File) findLastWrite() (last LastWrite) {
 	}
 	return last
 }
+
+// FindWriteTime returns a lower bound of the time of the last write under the current grant, in Unix nanoseconds, or zero.
+func (f *File) FindWriteTime(store object.StoreID, status object.Status) int64 {
+	if !f.HasIntent() || status.WriteEpoch != f.GrantEpoch {
+		return 0
+	}
+	return f.environment.GetClockSample(store).convertServerTime(status.WriteTime, f.environment.Now())
+}

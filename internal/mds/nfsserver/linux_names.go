@@ -1,0 +1,92 @@
+package nfsserver
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Linux opens a cached name by its filehandle, and checks the type for rmdir and unlink in its cache.
+// A request that may rest on a removed name therefore gets NFS4ERR_STALE, after which Linux resolves the name again.
+
+const (
+	lookupPollInterval = 5 * time.Millisecond
+	// maxPathDepth is the highest number of components within PATH_MAX.
+	maxPathDepth = 2048
+)
+
+// recordObservation precedes an operation that makes an observation.
+func (c *compound) recordObservation(location namespace.Location) {
+	if c.sessions.IsLinuxClient(c.client) {
+		c.nameHistory.recordObservation(time.Now(), c.client, location)
+	}
+}
+
+func (c *compound) recordRemoval(location namespace.Location, file namespace.TypedID) {
+	if file.ID != 0 {
+		c.nameHistory.recordRemoval(nameRemoval{c.client, location, time.Now()}, file)
+	}
+}
+
+// getExpectedType returns the type of the file that a REMOVE may remove from location.
+func (c *compound) getExpectedType(location namespace.Location) (namespace.FileType, error) {
+	if c.typeVerified.location == location {
+		return c.typeVerified.named.Type, nil
+	}
+	if !c.sessions.IsLinuxClient(c.client) {
+		return namespace.AnyType, nil
+	}
+	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
+	if err == nil && c.nameHistory.mayExpectOtherType(c.client, location, inode.Type) {
+		err = nfs4.ErrStale
+	}
+	return inode.Type, err
+}
+
+// isCachedNameStale reports whether a Linux host may be opening inode through a name that it has lost. A host that
+// has the file open may be using /proc instead, which looks the same. One that has removed the last name itself is.
+func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
+	isUnlinked := inode.LinkCount == 0
+	if !o.sessions.IsLinuxClient(o.client) || isUnlinked && o.opens.HasUnlinked(o.client, inode.ID) {
+		return false
+	}
+	heldAccess := o.opens.GetAccess(o.client, inode.ID)
+	if isUnlinked && heldAccess == 0 {
+		return true
+	}
+	attempt := openAttempt{
+		client: o.client, file: inode.ID, arrivalTime: o.startTime,
+		isWrite: o.request.Access&openstate.ShareWrite != 0, isUnlinked: isUnlinked,
+	}
+	verdict := o.awaitVerdict(attempt)
+	if verdict == verdictUnknown && isUnlinked {
+		return attempt.isWrite && heldAccess&openstate.ShareWrite == 0
+	}
+	return verdict == verdictRefuse || o.isCachedPathStale(inode.Parent, refusalByHandle)
+}
+
+// isCachedPathStale reports whether a Linux host may be opening a file for writing through a former name of directory or an ancestor.
+func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (isStale bool) {
+	if o.request.Access&openstate.ShareWrite == 0 || !o.sessions.IsLinuxClient(o.client) {
+		return false
+	}
+	for depth := 0; directory != 0 && directory != namespace.RootID && depth < maxPathDepth; depth++ {
+		attempt := openAttempt{client: o.client, file: directory, isWrite: true, arrivalTime: o.startTime}
+		isStale = o.nameHistory.refusePath(attempt, step) || isStale
+		inode, _ := o.namespace.GetInode(directory) // A removed directory has no parent.
+		directory = inode.Parent
+	}
+	return isStale
+}
+
+func (s *Server) awaitVerdict(attempt openAttempt) openVerdict {
+	for {
+		if verdict := s.nameHistory.judgeOpen(time.Now(), attempt); verdict != verdictWait {
+			return verdict
+		}
+		time.Sleep(lookupPollInterval)
+	}
+}
