@@ -5,8 +5,9 @@
 - **Fix:** the [earlier verdict](reads-and-clocks.md#a-size-from-before-a-truncate) that no server can refresh that size missed state recovery. A truncate ends all layouts, so the host
   must ask the MDS before it reads. If it has not got the size since, the answer is `NFS4ERR_BAD_STATEID`, and so is that of the TEST_STATEID that follows. Linux then opens
   the file again, with a GETATTR, and repeats its request. The open never ends on the server, so it keeps its locks and needs no permission or name.
-- **Cost:** three more round trips, for which the whole mount waits. An exiting process gives up its flush during any state recovery. As after a reclaim, other hosts'
-  writes to the files that this host has open for writing therefore wait for 80 s or their close.
+- **Cost:** three more round trips, for which the whole mount waits. An exiting process gives up its flush during any state recovery. Each file that the
+  host has open for writing therefore gets a mark, and other hosts wait for 80 s or its close.
+- **A failed attempt:** the first version delayed only other hosts' writes to those files. With a similar recovery forced six times a second, 37 of 400 exiting jobs' files then showed size 0.
 - **Tests:** `TestLinuxReaderOpensAFileAgainAfterATruncate`, `linux/read-beyond-truncate-gives-zeros`, `linux/writer-reads-zeros-beyond-truncate` and `linux/reader-of-truncated-file-keeps-its-state`.
 - **What has no fix:** `nfs_update_inode` accepts a smaller size only while `nfs_have_writebacks` is false, and no callback writes a dirty page.
   `linux/dirty-page-hides-truncate` is an expected failure. It needs a mount without `sync`.

@@ -8,5 +8,5 @@ import (
 
 // RecordStateRecovery implements nfsserver.Layouts. As during a reclaim, an exiting process gives up its flush then.
 func (m *Manager) RecordStateRecovery(client clientstate.Key, file object.FileID) {
-	m.notifyFile(file, func(entry *filestate.Entry) { m.delayChangesAfterReclaim(entry, client) })
+	m.notifyFile(file, func(entry *filestate.Entry) { m.markPossibleInterruption(entry, client) })
 }
