@@ -42,8 +42,8 @@ var raceMutations = []mutation{
 	newRaceMutation(9, "drop the report of a refused return", scenariosPackage, "TestReportInRefusedRequestSurvivesRestart", "refused report",
 		patch{layoutDirectory + "report.go", "m.recordReport(entry, client, deviceErrors)", "if isInGrace == isAnonymous { m.recordReport(entry, client, deviceErrors) }"}),
 	newRaceMutation(10, "delay a commit during a repair", scenariosPackage, "TestPendingRepairBlocksGrantsButNoCommitOrReturn", "commit while a repair waits",
-		patch{layoutDirectory + "commit.go", "hasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, lastWrite)",
-			"if entry.File.Evidence != 0 { return nil, nfs4.ErrDelay }\nhasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, lastWrite)"}),
+		patch{layoutDirectory + "commit.go", "hasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, body)",
+			"if entry.File.Evidence != 0 { return nil, nfs4.ErrDelay }\nhasGrown, err := m.recordWrite(entry.File, end, args.Length, writeTime, body)"}),
 	newRaceMutation(11, "keep the change attribute", scenariosPackage, "TestChangeOfDesignatedMirrorInvalidatesReaderAndKeepsModifyTime", "change attribute after",
 		patch{"internal/mds/filestate/storage.go", " || effects.IsContentChanged", ""}),
 }
