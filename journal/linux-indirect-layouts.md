@@ -51,3 +51,4 @@ None gave a mark or a repair.
 ## Tests
 
 `test/scenarios/linuxindirect_test.go`, and the scripts `linux/handovers-survive-faults`, `linux/set-id-chmod-waits-for-linux-writer` and `linux/unmarked-flush-undoes-saved-write`.
+The `chmod` took 81 s before the fix. Afterwards the three scripts passed 3, 4 and 4 runs, on 6.12 and 6.1, and failed none.

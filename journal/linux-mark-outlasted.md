@@ -50,3 +50,4 @@ the short runs of the MDS look the same, and the second would lose its unsaved p
 `TestMarkWithDirtyPagesLastsUntilTheHostWrites`, and `linux/late-write-back-outlasts-mark`. That script called `sync` on the Linux host only after the other
 host's write had returned, which a correct server never allows. It now calls it after that write or after 100 s.
 `linux/late-write-back-follows-later-write` shows what remains.
+The first script failed in its only run before the fix, and passed 4 of 4 with it, one of them on 6.1.
