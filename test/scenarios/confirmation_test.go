@@ -68,3 +68,17 @@ func TestOneFailureDomainServesReadsAndDelaysChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackByOneChangeStopsTheMDS(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	require.NoError(t, c.client.Mkdir(c.newContext(), "/first", 0o755))
+	image := c.copyDisk("mds0")
+	require.NoError(t, c.client.Mkdir(c.newContext(), "/second", 0o755))
+	c.applyToNodes(c.KillNode, "mds0", "ds0", "ds1")
+	c.client.Abort()
+	c.restoreDisk("mds0", image)
+	c.applyToNodes(c.StartNode, "mds0", "ds1")
+	harness.WaitUntil(t, "the MDS stops", func() bool { return c.isStopped("mds0") })
+	require.Contains(t, c.getNode("mds0").ReadLogTail(5), "older than the data servers")
+}

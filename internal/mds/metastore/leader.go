@@ -24,6 +24,7 @@ const (
 type Leader struct {
 	term           uint64
 	joinIndex      uint64
+	firstIndex     uint64
 	database       *database
 	queue          *commitQueue
 	committedIndex atomic.Uint64
@@ -38,6 +39,9 @@ func (l *Leader) Term() uint64 { return l.term }
 // GetJoinIndex returns the highest log index that this member or a peer had when it
 // joined. Its running process has received every later entry, so no old disk hides one.
 func (l *Leader) GetJoinIndex() uint64 { return l.joinIndex }
+
+// GetFirstIndex returns the index of the first log entry of the term.
+func (l *Leader) GetFirstIndex() uint64 { return l.firstIndex }
 
 // AllocateID returns term<<40 | counter, which is higher than every ID allocated before.
 func (l *Leader) AllocateID() uint64 {

@@ -19,7 +19,7 @@ const (
 
 // leadership is the node's state for one term in which raft is the leader.
 type leadership struct {
-	term uint64
+	term, firstIndex uint64
 	// gate, gateTicks and witnesses are nil with one member. isRecording is set during a write of the gate's exclusion.
 	gate        *commitGate
 	gateTicks   <-chan time.Time
@@ -57,7 +57,7 @@ func (n *node) updateLeadership(readStates []raft.ReadState) {
 		return
 	}
 	if n.leadership == nil {
-		n.leadership = &leadership{term: n.state.Term, proposedIndex: n.lastID.Index, finishedIndex: n.lastID.Index}
+		n.leadership = &leadership{term: n.state.Term, firstIndex: n.lastID.Index, proposedIndex: n.lastID.Index, finishedIndex: n.lastID.Index}
 		if n.config.isReplicated() {
 			n.leadership.gate = newCommitGate(n.config.getMemberIDs(), n.lastID, n.state.Commit)
 			n.leadership.gateTicks = time.Tick(gateTickInterval)
@@ -173,7 +173,7 @@ func (n *node) publishLeader() {
 		return
 	}
 	queue := newCommitQueue(n.config.isReplicated(), n.wakeup, n.applier.latencies)
-	current.leader = &Leader{term: current.term, joinIndex: n.joinIndex, database: applied.database, queue: queue}
+	current.leader = &Leader{term: current.term, joinIndex: n.joinIndex, firstIndex: current.firstIndex, database: applied.database, queue: queue}
 	current.leader.witnesses = current.witnesses
 	current.leader.committedIndex.Store(n.state.Commit)
 	n.leader.setValue(current.leader)

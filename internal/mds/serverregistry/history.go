@@ -33,7 +33,7 @@ func (r *clusterRecord) CodeXDR(c *xdr.Codec) { xdr.Uint64(c, &r.ClusterID) }
 // termRecord describes the start of one leadership term.
 type termRecord struct {
 	Term, Nonce uint64
-	// StartIndex is at least the index of the last entry of every earlier term.
+	// StartIndex is the index of the last entry before the term. Earlier programs stored a higher one.
 	StartIndex uint64
 }
 
@@ -81,7 +81,7 @@ func beginHistory(ctx context.Context, leader *metastore.Leader) (*history, erro
 	if err != nil {
 		return nil, err
 	}
-	current := termRecord{Term: leader.Term(), Nonce: rand.Uint64(), StartIndex: leader.GetCommittedIndex()}
+	current := termRecord{Term: leader.Term(), Nonce: rand.Uint64(), StartIndex: leader.GetFirstIndex() - 1}
 	h.terms = append(h.terms, current)
 	records.SetValue(&batch, records.MakeKey(records.PrefixTerm, current.Term), &current)
 	leader.Submit(&batch)
