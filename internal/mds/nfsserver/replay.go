@@ -119,7 +119,7 @@ func (c *compound) readReplayRecord() (*replayRecord, error) {
 }
 
 // recordInterruptedOpen notes what the OPEN of a compound on a lost session has done.
-func (c *compound) recordInterruptedOpen() (isCreateRecorded bool, err error) {
+func (c *compound) recordInterruptedOpen() (isOpenRecorded bool, err error) {
 	hash, isCreate := c.computeCreateHash()
 	if !isCreate && !c.isOpenWithGrant() {
 		return false, nil
@@ -130,9 +130,10 @@ func (c *compound) recordInterruptedOpen() (isCreateRecorded bool, err error) {
 	}
 	if c.isOpenWithGrant() && c.sessions.IsInGrace(record.client) {
 		c.undeliveredGrants.addFile(record.client, record.file)
+		isOpenRecorded = true
 	}
 	if !isCreate || record.identityHash == 0 {
-		return false, nil
+		return isOpenRecorded, nil
 	}
 	c.interruptedCreates.addFile(createKey{record.identityHash, hash}, record.file)
 	return true, nil
@@ -142,7 +143,7 @@ func (c *compound) recordInterruptedOpen() (isCreateRecorded bool, err error) {
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
 	var record *replayRecord
-	isCreateRecorded, err := c.recordInterruptedOpen()
+	isOpenRecorded, err := c.recordInterruptedOpen()
 	if err == nil && c.isReplayable() {
 		record, err = c.readReplayRecord()
 	}
@@ -150,7 +151,7 @@ func (c *compound) handleLostSession() {
 		if err == nil {
 			err = nfs4.ErrBadSession
 		}
-		if hasReports := c.recordLostReports() || c.recordLostFlush(); !hasReports && !isCreateRecorded {
+		if hasReports := c.recordLostReports() || c.recordLostFlush(); !hasReports && !isOpenRecorded {
 			c.skipCommitWait()
 		}
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)

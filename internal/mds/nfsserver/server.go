@@ -22,6 +22,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // maxIOSize limits one READ or WRITE through the metadata server, in bytes.
@@ -90,6 +91,9 @@ func New(config Config) (*Server, error) {
 		scope:              config.ServerScope,
 		logger:             cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
+	if err := s.undeliveredGrants.loadRecords(config.Leader, config.Sessions.IsInGrace); err != nil {
+		return nil, err
+	}
 	s.opens, err = openstate.New(config.Leader, config.Sessions, config.Namespace, openObserver{config.Layouts, s})
 	if err != nil {
 		return nil, err
@@ -150,7 +154,7 @@ func (k stateKeeper) ReleaseClient(client clientstate.Key) {
 	if k.server.awaitFiles() != nil {
 		return
 	}
-	k.server.undeliveredGrants.takeFiles(client)
+	k.server.undeliveredGrants.takeFiles(client, func(object.FileID) {})
 	k.server.layouts.ReleaseClient(client)
 	k.server.logFailure("release open state", k.server.opens.ReleaseClient(client))
 }

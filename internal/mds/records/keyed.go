@@ -31,6 +31,7 @@ const (
 	PrefixExtras            Prefix = 'a' // file: index of the files with extra mirrors
 	PrefixSizeLimit         Prefix = 'Q' // file: index of the files that have a quota reservation but no intent
 	PrefixInterruptedFlush  Prefix = 'F' // file, client: a Linux host must repeat a flush
+	PrefixUndeliveredGrant  Prefix = 'U' // client, file: the client never received the layout of its intent
 	PrefixLostFlush         Prefix = 'G' // file: a Linux host could not repeat a flush
 	PrefixHiddenTail        Prefix = 'H' // file: a Linux host's flush through the metadata server has left holes
 )
