@@ -13,6 +13,6 @@ earlier repair, so they went on while the writer still had a valid grant. A repl
 **Fix.** They wait for a fence on each mirror above the epoch of its filehandle, and list only the latest grant's mirrors.
 No assertion or timeout changed. 15 of 16 runs with such stops then passed, and 10 of 10 without.
 
-**What remains.** If all data servers are stopped just while the lease expires, and the spare one returns last, the repair finds no
+**[Since fixed](move-is-dropped-without-target.md).** If all data servers are stopped just while the lease expires, and the spare one returns last, the repair finds no
 target and cancels the move (`keepLeavingMirror`). The file is clean on its old servers, and the first test waits in vain for a copy.
 That happened in the sixteenth run, and in 3 of 8 runs that aimed at it.

@@ -83,7 +83,7 @@ func (f *File) planRepair() Action {
 	case len(identical) >= count:
 		f.completeRepair(identical[:count])
 		return Action{}
-	case f.countDomains(peers) < count && (f.addTarget(peers) || f.keepLeavingMirror()):
+	case f.countDomains(peers) < count && (f.addTarget(peers) || f.keepLeavingMirror(source, peers)):
 		return f.planRepair()
 	case len(targets) == 0:
 		placement := f.makePlacement(peers, nil)
@@ -122,16 +122,6 @@ func (f *File) explainMissingTarget() Blocker {
 		return blockOnFailedCopy(suspended)
 	}
 	return Blocker{Cause: BlockedByNoTarget}
-}
-
-// keepLeavingMirror cancels one replacement, for which no server is left.
-func (f *File) keepLeavingMirror() bool {
-	mirror := f.findMirror(func(mirror *Mirror) bool { return mirror.IsLeaving && mirror.isFenced() })
-	if mirror != nil {
-		mirror.IsLeaving = false
-		f.markChanged()
-	}
-	return mirror != nil
 }
 
 // stall ends the pause of a repair that can do no more until a server changes.

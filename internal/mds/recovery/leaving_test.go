@@ -1,0 +1,25 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMoveWaitsForItsOnlyTargetUntilThatIsDead(t *testing.T) {
+	for _, finalState := range []ServerState{ServerUp, ServerDead} {
+		f := newVerifiedFile(t, 2)
+		f.setState(storeD, ServerDead)
+		require.True(t, f.Relocate(storeB))
+		f.setState(storeC, ServerDown)
+		require.Equal(t, BlockedByNoTarget, f.planPastFences().Blocker.Cause)
+
+		require.Len(t, f.resumeWriter().Mirrors, 2)
+		f.appendTo(storeA, storeB)
+		f.ReturnIntent(writer)
+		f.setState(storeC, finalState)
+		f.runToEnd(true)
+		require.True(t, f.IsVerified())
+		require.Equal(t, finalState == ServerUp, f.findMirrorOnStore(storeB) == nil)
+	}
+}
