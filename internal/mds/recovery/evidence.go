@@ -192,7 +192,7 @@ func (f *File) ObserveServers() {
 			f.addEvidence(EvidenceServerFailure, mirror.Store)
 		case server.IsDraining && f.Evidence == 0:
 			f.addEvidence(EvidenceRelocation, mirror.Store)
-		case server.IsSlow && isGranted:
+		case server.IsSlow && isGranted && f.hasFasterTarget(mirror):
 			f.markLeaving(mirror, nil)
 		}
 	}

@@ -154,7 +154,7 @@ func (f *File) replaceUnusableMirrors() error {
 			if f.Evidence == 0 {
 				f.addEvidence(EvidenceServerFailure, mirror.Store)
 			}
-		case f.isDegraded(mirror):
+		case server.IsFull || slices.Contains(f.avoided, mirror.Store) || server.IsSlow && f.hasFasterTarget(mirror):
 			if !f.markLeaving(mirror, f.avoided) && server.IsFull && len(f.avoided) > 0 {
 				f.markLeaving(mirror, nil)
 			}

@@ -32,3 +32,9 @@ func (f *File) hasOfflineTarget(peers []*Mirror) bool {
 			!slices.ContainsFunc(peers, func(peer *Mirror) bool { return server.SharesDomain(f.getServer(peer)) })
 	})
 }
+
+// hasFasterTarget reports whether a server that is not slow can replace mirror.
+func (f *File) hasFasterTarget(mirror *Mirror) bool {
+	store, found := f.chooseServer(slices.DeleteFunc(f.selectPeers(), func(peer *Mirror) bool { return peer == mirror }), nil)
+	return found && !f.environment.GetServer(store).IsSlow
+}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 func TestMoveWaitsForItsOnlyTargetUntilThatIsDead(t *testing.T) {
@@ -22,4 +24,14 @@ func TestMoveWaitsForItsOnlyTargetUntilThatIsDead(t *testing.T) {
 		require.True(t, f.IsVerified())
 		require.Equal(t, finalState == ServerUp, f.findMirrorOnStore(storeB) == nil)
 	}
+}
+
+func TestMirrorStaysOnSlowDiskIfEveryTargetIsSlow(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	for _, store := range []object.StoreID{storeA, storeC, storeD} {
+		f.servers[store].IsSlow = true
+	}
+	f.requireGrant(writer)
+	f.ObserveServers()
+	require.Zero(t, f.Evidence)
 }
