@@ -13,3 +13,5 @@
 - **Tests:** `TestBadSectorInLogTailCostsOneBlock`, `TestDamagedSuperblockIsReplacedFromItsCopy`, and
   `TestRecoveryTellsTornTailFromDamage`, which expected the refusal and now expects the exact prefix and the old disk. The script
   `ds/bad-sector-prevents-start` failed 1 of 1 runs before, and passed 1 of 1 after. So did `ds/log-header-bit-flip`.
+
+A review of that fix noticed that a missing superblock still stopped the store. The copy now replaces it too: `TestMissingSuperblockIsReplacedFromItsCopy`.

@@ -8,5 +8,5 @@
 - **Fix:** the removal is synced. An empty file `SEGMENT.damaged` exists until that segment is checked. Where `O_DIRECT` is
   refused, a direct open first drops the file's clean pages.
 - **Cost:** on such a file system, the scrub and the cleaner evict cached data.
-- **Tests:** `TestRecoveryTellsTornTailFromDamage` covers the marker, and `TestCheckOfDamagedSegmentSurvivesRestart` the list. The
-  eviction has no test: it needs a file system that refuses `O_DIRECT` and a device that fails one sync.
+- **Tests:** `TestRecoveryTellsTornTailFromDamage` covers the marker, and `TestCheckOfDamagedSegmentSurvivesRestart` the list.
+  `TestDirectOpenDropsCachedPagesIfDirectIOIsRefused` fails without the eviction. No test combines that with a failed sync.

@@ -185,6 +185,16 @@ func TestDamagedSuperblockIsReplacedFromItsCopy(t *testing.T) {
 	requireContent(t, reopened, objectA, 0, data)
 }
 
+func TestMissingSuperblockIsReplacedFromItsCopy(t *testing.T) {
+	store, fileSystem, data := openWithThreeWrites(t)
+	require.NoError(t, store.writeCheckpoint())
+	crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, crashed.Remove(path.Join(testDirectory, superblockName)))
+	reopened := openStore(t, makeConfig(crashed))
+	require.Equal(t, store.GetID(), reopened.GetID())
+	requireContent(t, reopened, objectA, 0, data)
+}
+
 func TestSuperblockOfFirstFormatIsRead(t *testing.T) {
 	expected := newSuperblock()
 	decoded, err := decodeSuperblock(expected.encodeVersion(firstFormatVersion))

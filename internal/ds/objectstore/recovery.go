@@ -150,7 +150,10 @@ func (s *Store) loadSuperblock(segments []segmentID) (err error) {
 		return err
 	}
 	if _, err := s.config.FileSystem.Stat(s.getPath(indexName)); err == nil || len(segments) > 0 {
-		return fmt.Errorf("superblock is missing, but an index or segments exist: %w", ErrCorrupt)
+		if s.superblock, err = readSuperblockFile(s.config.FileSystem, s.getPath(superblockCopyName)); err != nil {
+			return fmt.Errorf("superblock is missing, but an index or segments exist: %w; its copy: %w", ErrCorrupt, err)
+		}
+		return writeSuperblock(s.config.FileSystem, s.config.Directory, s.superblock)
 	}
 	s.superblock = newSuperblock()
 	return writeSuperblock(s.config.FileSystem, s.config.Directory, s.superblock)
