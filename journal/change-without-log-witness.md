@@ -37,7 +37,8 @@ and changes with one domain, one must go. Writes already need two domains, so ch
 ## What remains
 
 Three members hold no reply for a data server, so a rollback of all three by about a second can pass. A server that the operator has declared
-dead and then starts can confirm an image from before that. Another client can read a change in the instant before it is acknowledged.
+dead and then starts can confirm an image from before that. Another client can read a change before it is acknowledged.
+The independent test then showed that [held replies blocked reads](log-witness-blocks-reads.md), and its fixes leave a window of a second with two domains.
 
 ## Tests
 
@@ -52,3 +53,6 @@ Five Go tests made a change with at most one domain, and timed out: `TestTruncat
 `TestHoleIsReadableWithoutDataServers` creates its file first. `TestMountCanBeKilledWhileItInvalidatesLockedPage` and `client/open-unkillable-behind-read` have two servers that stay running. The first version opened `log-position` for each save, which created it again
 during the deletion in `TestServerWhoseDirectoryIsDeletedStops`.
 It also ignored a failed sync of that file, which `TestFailedSyncIsNotTrusted` found.
+
+A term's start index included its own first entry, which hid a rollback by one entry, and so also damage to the last frame of the log.
+That was found by reading; `TestRollbackByOneChangeStopsTheMDS` covers it.

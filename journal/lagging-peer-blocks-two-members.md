@@ -12,12 +12,13 @@ reaches both that bound and its peer's log certifies itself. It reads its own wi
 The absent leader may hold an acknowledgment that the member has lost. So the member first writes a higher term to the witnesses, and a leader
 that sees one in the reply to its bound steps down. A barrier entry after each bound would do the same, but would itself need a bound.
 
-A bound makes every commit depend on the witnesses. The leader therefore drops it when the next failure of a witness would end the quorum.
+A bound makes every commit depend on the witnesses. The leader therefore drops it when the loss of one failure domain would end the quorum.
+The first version counted single servers, and its independent test stopped all commits with one host (`mds/lost-host-stops-bounded-commits`).
 
 **Cost:** while a member is excluded, each commit takes one more round trip and sync, on 1 to 4 data servers. If most witnesses then fail
 at the same moment, commits stop until one of them or the member returns.
 
-**What remains:** after commits without a bound, the two members wait as before. That needs a failed witness as well.
+**What remains:** after commits without a bound, the two members wait as before. That needs a failed witness, or a domain with most of them.
 
 ## Tests
 

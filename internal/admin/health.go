@@ -51,7 +51,7 @@ func (s Status) AssessHealth() Health {
 	}
 	switch {
 	case s.LacksLogWitnesses:
-		return Health{"Cannot write", SeverityCritical, slices.Insert(problems, 0, "changes wait for the data servers that failed last")}
+		return Health{"Cannot write", SeverityCritical, slices.Insert(problems, 0, "changes wait for the data servers that failed last; start them or declare them dead")}
 	case s.Repair.AtRiskFileCount > 0 || s.LostFlushCount > 0:
 		return Health{"At risk", SeverityCritical, problems}
 	case len(problems) > 0:

@@ -69,6 +69,9 @@ func checkVerified(status Status) error {
 	if status.IsUnconfirmed {
 		return fmt.Errorf("no client is served: %s", status.Health.FormatProblems())
 	}
+	if status.LacksLogWitnesses && status.IsVerified() {
+		return fmt.Errorf("all changes wait: %s", status.Health.FormatProblems())
+	}
 	for _, server := range status.DataServers {
 		if status.IsFromFirstRelease() && !server.IsOnline && server.State != ServerDead && !server.IsEmpty {
 			return fmt.Errorf("data server %s is offline", server.Name)

@@ -23,6 +23,8 @@ const witnessSetKey = minimumKey + "witnesses"
 type Witness struct {
 	ID      uint64 `json:"id"`
 	Address string `json:"address"`
+	// FailureDomain is empty for a witness that fails alone.
+	FailureDomain string `json:"failure_domain,omitempty"`
 }
 
 // WitnessCall merges update into the record of target, and returns the result once it is durable.
@@ -131,15 +133,20 @@ func newWitnessWriter(call WitnessCall, sets []witnessSet, lineageID uint64) *wi
 	return w
 }
 
-// hasSpareWitness reports whether a write is expected to succeed after the failure of one more witness.
+// hasSpareWitness reports whether a write is expected to succeed after the loss of any one failure domain.
 func (w *witnessWriter) hasSpareWitness() bool {
-	set, workingCount := *w.latestSet.Load(), 0
+	set, workingCount, largestCount := *w.latestSet.Load(), 0, 1
+	countByDomain := map[string]int{}
 	for _, target := range set {
-		if _, hasFailed := w.failedIDs.Load(target.ID); !hasFailed {
-			workingCount++
+		if _, hasFailed := w.failedIDs.Load(target.ID); hasFailed {
+			continue
+		}
+		if workingCount++; target.FailureDomain != "" {
+			countByDomain[target.FailureDomain]++
+			largestCount = max(largestCount, countByDomain[target.FailureDomain])
 		}
 	}
-	return workingCount > set.getWriteQuorum()
+	return workingCount-largestCount >= set.getWriteQuorum()
 }
 
 // writeRecord returns the highest ElectionTerm of the witnesses that formed its quorums.

@@ -64,8 +64,8 @@ type compound struct {
 	replayed *replayRecord
 	// hasReplayRecord means that this execution has submitted such a record.
 	hasReplayRecord bool
-	// acknowledgesChange means that the reply must wait for the log witnesses.
-	acknowledgesChange bool
+	// isReplyHeld means that the reply must wait for the log witnesses.
+	isReplyHeld bool
 
 	view            namespace.View
 	current, saved  fileCursor
@@ -132,6 +132,15 @@ func (c *compound) finishRequest(durabilityErr error) {
 		// The request has stayed in progress until now, so a slow disk expires no lease.
 		c.sessions.EndRequest(&c.request, c.reply.Bytes())
 	}
+	// This wait lasts while no data server is up, so it keeps no lease alive.
+	if c.isReplyHeld && c.logWitnesses != nil {
+		c.logWitnesses.RunWhenAcknowledgeable(durabilityErr, c.sendReply)
+	} else {
+		c.sendReply(durabilityErr)
+	}
+}
+
+func (c *compound) sendReply(durabilityErr error) {
 	c.recordLatency()
 	if durabilityErr == nil {
 		c.rpcRequest.SendReply()
@@ -223,6 +232,7 @@ func (c *compound) executeSequence() {
 		c.selectView()
 		c.executeFrom(1)
 	} else if len(c.operations) > 1 {
+		c.holdReplyOfRetry()
 		// A cached reply, if there is one, replaces this reply.
 		c.reply.AppendResult(c.operations[1].opcode, nfs4.ErrRetryUncachedRep, nil)
 	}
@@ -256,7 +266,9 @@ func (c *compound) executeFrom(firstIndex int) {
 			result, err = c.executeOperation(op.args)
 			status = c.explainStaleName(op.opcode, c.toStatus(op.opcode, err))
 			c.extendScope(op, status)
-			c.acknowledgesChange = c.acknowledgesChange || status == nfs4.OK && isAcknowledgedChange(op.args)
+			if status == nfs4.OK {
+				c.holdReplyOfChange(op.args)
+			}
 		}
 		c.reply.AppendResult(op.opcode, status, result)
 		if c.getReplySpace() < 0 {

@@ -4,34 +4,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
-// LogWitnesses are the servers that reveal a rollback of the metadata. See serverregistry.Registry.
-type LogWitnesses interface {
-	AcceptsChanges() bool
-	RunWhenAcknowledgeable(commitErr error, run func(error))
-}
-
-// isAcknowledgedChange reports whether the success of an operation must survive a rollback, or make the server
-// stop. That excludes the state of sessions, opens and locks, so files stay readable with one data server.
-func isAcknowledgedChange(arguments nfs4.Args) bool {
-	if args, isOpen := arguments.(*nfs4.OpenArgs); isOpen {
-		return args.Create
-	}
-	return needsWritableExport(arguments)
-}
-
-// checkLogWitnesses refuses a change whose reply would occupy its slot until a data server
-// returns. Operations on file content have their own waits, and a replayed change was made earlier.
-func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
-	switch arguments.(type) {
-	case *nfs4.LayoutGetArgs, *nfs4.LayoutCommitArgs, *nfs4.WriteArgs:
-		return nil
-	}
-	if c.logWitnesses != nil && c.replayed == nil && isAcknowledgedChange(arguments) && !c.logWitnesses.AcceptsChanges() && !c.resumesCreate() {
-		return nfs4.ErrDelay
-	}
-	return nil
-}
-
 // isViewOperation reports whether opcode changes nothing, and either reads all its metadata through
 // compound.view or calls IncludePendingChanges.
 func isViewOperation(opcode nfs4.Opcode) bool {
@@ -75,9 +47,6 @@ func (c *compound) skipCommitWait() {
 // known to have been the leader after the request arrived, and no client caches older values.
 func (c *compound) scheduleReply() {
 	finish := c.beginCacheWaits()
-	if reply := finish; c.acknowledgesChange && c.logWitnesses != nil {
-		finish = func(commitErr error) { c.logWitnesses.RunWhenAcknowledgeable(commitErr, reply) }
-	}
 	if c.view.IsDurable() {
 		c.leader.RunAfterConfirmed(finish)
 	} else {

@@ -90,7 +90,9 @@ func (b *Backend) SetServerState(ctx context.Context, serverName string, state a
 	if err := state.Validate(); err != nil {
 		return err
 	}
-	return b.finishCall(ctx, b.Registry.SetPolicy(serverName, policyByState[state]))
+	err := b.Registry.SetPolicy(serverName, policyByState[state])
+	b.Registry.AwaitLogWitnesses(ctx)
+	return b.finishCall(ctx, err)
 }
 
 // AcceptUnsavedWrites implements admin.Backend.

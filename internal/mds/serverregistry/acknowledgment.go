@@ -17,7 +17,7 @@ const (
 	waitersPerGoroutine = 16
 )
 
-// witnessWaiter waits until a quorum of log witnesses has synced index.
+// witnessWaiter waits until log witnesses have synced index.
 type witnessWaiter struct {
 	index uint64
 	run   func(error)
@@ -25,7 +25,6 @@ type witnessWaiter struct {
 
 // witnessQueue holds the waiters in the order of their indexes.
 type witnessQueue struct {
-	wake    chan struct{}
 	mutex   sync.Mutex
 	waiters []witnessWaiter
 }
@@ -59,16 +58,21 @@ func runWaiters(waiters []witnessWaiter, err error) {
 	}
 }
 
-// runAfterWitnessed calls run once a quorum of log witnesses has synced the committed position, or with commitErr.
-func (r *Registry) runAfterWitnessed(commitErr error, run func(error)) {
-	q := &r.witnessQueue
+func (q *witnessQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.waiters) == 0
+}
+
+// runAfterWitnessed calls run once the log witnesses that q needs have synced the committed position, or with commitErr.
+func (r *Registry) runAfterWitnessed(q *witnessQueue, commitErr error, run func(error)) {
 	q.mutex.Lock()
 	if commitErr == nil {
 		commitErr = context.Cause(r.ctx)
 	}
 	if commitErr == nil {
 		if q.waiters = append(q.waiters, witnessWaiter{r.config.Leader.GetCommittedIndex(), run}); len(q.waiters) == 1 {
-			signal(q.wake)
+			signal(r.waiterAdded)
 		}
 	}
 	q.mutex.Unlock()
@@ -77,38 +81,44 @@ func (r *Registry) runAfterWitnessed(commitErr error, run func(error)) {
 	}
 }
 
-// RunWhenAcknowledgeable follows the commit of a change, whose result is commitErr. It calls run once a rollback
-// of the change would be detected, or with the error that prevents that. run must not wait for another such call.
+// RunWhenAcknowledgeable follows the commit of a change, whose result is commitErr. It calls run once a quorum of log
+// witnesses has the change, or with the error that prevents that. run must not wait for another such call.
+//
+// After the loss of the quorum, the remaining domain suffices for the changes that have run. A client
+// recovers from a restart only when all its requests are answered, so it could otherwise not even read.
 func (r *Registry) RunWhenAcknowledgeable(commitErr error, run func(error)) {
 	if r.config.IsReplicated {
 		run(commitErr)
-		return
+	} else {
+		r.runAfterWitnessed(&r.heldReplies, commitErr, run)
 	}
-	r.heldReplyCount.Add(1)
-	r.runAfterWitnessed(commitErr, func(err error) {
-		r.heldReplyCount.Add(-1)
-		run(err)
-	})
 }
 
-// AwaitAcknowledgeable returns nil once all submitted changes are durable and may be acknowledged.
+// AwaitAcknowledgeable returns nil once all submitted changes are durable, and their rollback would be detected.
 func (r *Registry) AwaitAcknowledgeable(ctx context.Context) error {
+	if r.config.IsReplicated {
+		return r.config.Leader.WaitDurable(ctx)
+	}
+	return r.awaitWitnesses(ctx, &r.quorumWaiters)
+}
+
+// AwaitHeldReplies returns once neither the log nor its witnesses hold back an earlier reply.
+func (r *Registry) AwaitHeldReplies(ctx context.Context) error {
+	if r.heldReplies.isEmpty() {
+		return r.config.Leader.WaitDurable(ctx)
+	}
+	return r.awaitWitnesses(ctx, &r.heldReplies)
+}
+
+func (r *Registry) awaitWitnesses(ctx context.Context, q *witnessQueue) error {
 	result := make(chan error, 1)
-	r.RunWhenAcknowledgeable(r.config.Leader.WaitDurable(ctx), func(err error) { result <- err })
+	r.runAfterWitnessed(q, r.config.Leader.WaitDurable(ctx), func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// AwaitHeldReplies returns once neither the log nor its witnesses hold back an earlier reply.
-func (r *Registry) AwaitHeldReplies(ctx context.Context) error {
-	if r.heldReplyCount.Load() == 0 {
-		return r.config.Leader.WaitDurable(ctx)
-	}
-	return r.AwaitAcknowledgeable(ctx)
 }
 
 // positionSave is a call that syncs a log index on one server.
@@ -141,10 +151,13 @@ func (r *Registry) savePositions() {
 	p := positionSaver{Registry: r, stateByStore: map[object.StoreID]saveState{}, results: make(chan positionSave, MaxServerCount)}
 	var hedge <-chan time.Time
 	for r.ctx.Err() == nil {
-		finished, nextIndex := r.witnessQueue.takeWaiters(func(index uint64) bool {
-			return r.hasQuorum(func(view *View) bool { return p.stateByStore[view.Store].savedIndex >= index })
+		finished, quorumIndex := r.quorumWaiters.takeWaiters(func(index uint64) bool { return r.hasQuorum(p.matchSaved(index)) })
+		replies, replyIndex := r.heldReplies.takeWaiters(func(index uint64) bool {
+			return r.hasQuorum(p.matchSaved(index)) || !r.AcceptsChanges() && r.countWitnessDomains(1, p.matchSaved(index)) > 0
 		})
-		if runWaiters(finished, nil); len(finished) > 0 {
+		nextIndex := max(quorumIndex, replyIndex)
+		runWaiters(replies, nil)
+		if runWaiters(finished, nil); len(finished)+len(replies) > 0 {
 			hedge = nil
 		}
 		if nextIndex != 0 {
@@ -153,7 +166,7 @@ func (r *Registry) savePositions() {
 			}
 		}
 		select {
-		case <-r.witnessQueue.wake:
+		case <-r.waiterAdded:
 		case result := <-p.results:
 			p.recordResult(result)
 		case <-hedge:
@@ -162,8 +175,14 @@ func (r *Registry) savePositions() {
 		case <-r.ctx.Done():
 		}
 	}
-	remaining, _ := r.witnessQueue.takeWaiters(func(uint64) bool { return true })
-	runWaiters(remaining, context.Cause(r.ctx))
+	for _, q := range []*witnessQueue{&r.quorumWaiters, &r.heldReplies} {
+		remaining, _ := q.takeWaiters(func(uint64) bool { return true })
+		runWaiters(remaining, context.Cause(r.ctx))
+	}
+}
+
+func (p *positionSaver) matchSaved(index uint64) func(*View) bool {
+	return func(view *View) bool { return p.stateByStore[view.Store].savedIndex >= index }
 }
 
 // startSaves calls the fastest idle witnesses, until a quorum has index or is expected to have it soon.
@@ -176,14 +195,14 @@ func (p *positionSaver) startSaves(index uint64) {
 		var expected, fastest *View
 		servers := p.servers.Load().list
 		for _, s := range servers {
-			if view := s.view.Load(); view.witnessRole == roleWitness && isExpected(view) {
+			if view := s.view.Load(); view.witnessRole.isInQuorums() && isExpected(view) {
 				expected = view
 			}
 		}
 		for _, s := range servers {
 			view := s.view.Load()
 			state := p.stateByStore[view.Store]
-			isIdle := view.witnessRole == roleWitness && view.connection != nil && state.pendingIndex == 0 && now.After(state.retryTime)
+			isIdle := view.witnessRole.isInQuorums() && view.connection != nil && state.pendingIndex == 0 && now.After(state.retryTime)
 			isUseful := expected == nil || view.FailureDomain != expected.FailureDomain
 			if isIdle && isUseful && (fastest == nil || state.latency < p.stateByStore[fastest.Store].latency) {
 				fastest = view

@@ -61,3 +61,22 @@ func TestHungWitnessIsReplacedByAnother(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows(t *testing.T) {
+	registry, _ := startFakeDataServer(t)
+	leaving := announceFakeDataServer(t, registry, 2, "b")
+	waitForRole(t, registry, 2, roleWitness)
+	leaving.isDiskFailing.Store(true)
+	require.NoError(t, registry.SetPolicy("ds2", PolicyMaintenance))
+	waitForRole(t, registry, 2, roleLeaving)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded)
+
+	leaving.isDiskFailing.Store(false)
+	waitForRole(t, registry, 2, roleExcluded)
+	leaving.isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+
+	require.NoError(t, registry.SetPolicy("ds1", PolicyMaintenance))
+	waitForRole(t, registry, 2, roleWitness)
+	require.Equal(t, roleWitness, registry.GetView(1).witnessRole)
+}

@@ -4,7 +4,10 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 
 // setFailureDomain precedes the record of a new run.
 func (r *serverRecord) setFailureDomain(domain string) {
-	r.NeedsDomainScan = r.NeedsDomainScan || r.Boot != 0 && r.FailureDomain != domain
+	if r.Boot != 0 && r.FailureDomain != domain {
+		// An old prefix of the log counts the server in its former domain, so it must join again.
+		r.NeedsDomainScan, r.WitnessRole = true, roleExcluded
+	}
 	r.FailureDomain = domain
 }
 

@@ -17,7 +17,7 @@ import (
 // Invariant: for each prefix of the log that lacks an acknowledged change, a quorum of the witnesses that the
 // prefix names has a durable position beyond it. Hence the prefix is current if all witnesses outside one domain
 // confirm it. A removal keeps the invariant at once. An addition takes effect after the earlier witnesses have its
-// position, unless no quorum can avoid them. See journal/change-without-log-witness.md.
+// position, unless no quorum can avoid them. RunWhenAcknowledgeable has the one exception. See journal/change-without-log-witness.md.
 
 type witnessRole uint32
 
@@ -26,6 +26,8 @@ const (
 	roleExcluded
 	// roleJoining must confirm the metadata, but is in no quorum.
 	roleJoining
+	// roleLeaving is still in quorums, but its confirmation no longer replaces that of another domain.
+	roleLeaving
 	// roleUnknown is that of a record from before the roles, until it is loaded.
 	roleUnknown
 )
@@ -33,9 +35,11 @@ const (
 const (
 	quorumDomainCount = recovery.MinimumMirrorCount
 	// exclusionDelay keeps servers that fail together as witnesses, so that any of them can return first.
-	exclusionDelay = time.Second
-	joinTimeout    = time.Second
+	exclusionDelay    = time.Second
+	roleChangeTimeout = 2 * time.Second
 )
+
+func (r witnessRole) isInQuorums() bool { return r == roleWitness || r == roleLeaving }
 
 // getWitnessRole excludes a store that is not expected to return.
 func (r *serverRecord) getWitnessRole() witnessRole {
@@ -61,7 +65,7 @@ func (r *serverRecord) resolveWitnessRole(leader *metastore.Leader) error {
 func (r *Registry) countWitnessDomains(limit int, isMatch func(*View) bool) int {
 	domains := make([]string, 0, quorumDomainCount+1)
 	for _, s := range r.servers.Load().list {
-		if view := s.view.Load(); view.witnessRole == roleWitness && !slices.Contains(domains, view.FailureDomain) && isMatch(view) {
+		if view := s.view.Load(); view.witnessRole.isInQuorums() && !slices.Contains(domains, view.FailureDomain) && isMatch(view) {
 			if domains = append(domains, view.FailureDomain); len(domains) == limit {
 				break
 			}
@@ -83,16 +87,16 @@ func (r *Registry) AcceptsChanges() bool {
 	})
 }
 
-// AwaitLogWitnesses briefly waits until the servers that are up are witnesses. Whoever
-// has then seen a new server online can stop an old one.
+// AwaitLogWitnesses briefly waits until the servers that are up have their final roles. Whoever
+// has then seen a new server online, or has set one to maintenance, can stop a server.
 func (r *Registry) AwaitLogWitnesses(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	ctx, cancel := context.WithTimeout(ctx, roleChangeTimeout)
 	defer cancel()
-	isJoining := func(s *server) bool {
+	isChanging := func(s *server) bool {
 		view := s.view.Load()
-		return view.State == recovery.ServerUp && view.Policy != PolicyDead && view.witnessRole != roleWitness
+		return view.State == recovery.ServerUp && view.witnessRole != r.getFinalRole(view)
 	}
-	for slices.ContainsFunc(r.servers.Load().list, isJoining) && r.AcceptsChanges() {
+	for slices.ContainsFunc(r.servers.Load().list, isChanging) && r.AcceptsChanges() {
 		if !contexttime.Sleep(ctx, hedgeDelay) {
 			return
 		}
@@ -124,16 +128,47 @@ func (s *server) updateWitnessRole() {
 	if isChanged {
 		s.update(func() { s.record.WitnessRole = s.selectWitnessRole() })
 	}
-	if s.view.Load().witnessRole == roleJoining && !s.isJoinPending.Swap(true) {
-		r.config.Leader.RunAfterDurable(func(err error) {
-			r.runAfterWitnessed(err, func(err error) {
-				if err == nil {
-					s.updateRecord(func(record *serverRecord) { record.WitnessRole = roleWitness })
-					s.isJoinPending.Store(false)
-				}
-			})
-		})
+	pendingRole := s.view.Load().witnessRole
+	if pendingRole != roleJoining && pendingRole != roleLeaving || s.isRolePending.Swap(true) {
+		return
 	}
+	r.config.Leader.RunAfterDurable(func(err error) {
+		r.runAfterWitnessed(&r.quorumWaiters, err, func(err error) {
+			if err == nil {
+				s.finishRoleChange(pendingRole)
+			}
+		})
+	})
+}
+
+// finishRoleChange follows the sync of pendingRole's entry on a quorum.
+func (s *server) finishRoleChange(pendingRole witnessRole) {
+	s.updateRecord(func(record *serverRecord) {
+		switch {
+		case record.WitnessRole != pendingRole:
+		case pendingRole == roleJoining:
+			record.WitnessRole = roleWitness
+		default:
+			record.WitnessRole = roleExcluded
+		}
+	})
+	s.isRolePending.Store(false)
+}
+
+// getFinalRole returns the role of a server that is up. If it is in maintenance and only one other domain has
+// witnesses, it leaves while it can still learn that. Changes then continue when it stops.
+func (r *Registry) getFinalRole(view *View) witnessRole {
+	isInOtherDomain := func(other *View) bool { return other.FailureDomain != view.FailureDomain }
+	isStaying := func(other *View) bool {
+		return other.witnessRole == roleWitness && other.State != recovery.ServerDown && other.State != recovery.ServerDead && other.Policy != PolicyMaintenance
+	}
+	isLeaving := view.Policy == PolicyMaintenance && r.countWitnessDomains(quorumDomainCount, isInOtherDomain) == 1 &&
+		r.countWitnessDomains(quorumDomainCount, isStaying) == 1 &&
+		r.countWitnessDomains(1, func(other *View) bool { return isStaying(other) && isInOtherDomain(other) }) == 1
+	if isLeaving || view.Policy == PolicyDead {
+		return roleExcluded
+	}
+	return roleWitness
 }
 
 // selectWitnessRole needs s.mutex.
@@ -142,8 +177,10 @@ func (s *server) selectWitnessRole() witnessRole {
 	switch role := s.record.WitnessRole; {
 	case role == roleWitness && (view.witnessRole == roleExcluded || s.isDispensableWitness()):
 		return roleExcluded
-	case role != roleExcluded || view.State != recovery.ServerUp || view.Policy == PolicyDead:
+	case role == roleJoining, role == roleLeaving, s.isRolePending.Load(), view.State != recovery.ServerUp, role == r.getFinalRole(view):
 		return role
+	case role == roleWitness:
+		return roleLeaving
 	case r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&
 		r.countWitnessDomains(1, func(other *View) bool { return other.FailureDomain == view.FailureDomain }) == 0:
 		return roleWitness
@@ -152,14 +189,14 @@ func (s *server) selectWitnessRole() witnessRole {
 }
 
 // isDispensableWitness reports whether the server is down, and its removal leaves a quorum that survives the
-// loss of any domain that it survives now. One that has exceeded Config.DeadTimeout needs no such spare. It needs s.mutex.
+// loss of any domain that it survives now. One that is dead or draining needs no such spare. It needs s.mutex.
 func (s *server) isDispensableWitness() bool {
 	r, view := s.registry, s.view.Load()
 	isUp := func(other *View) bool { return other.State == recovery.ServerUp }
 	if s.downTime.IsZero() || time.Since(s.downTime) <= exclusionDelay || !r.hasQuorum(isUp) {
 		return false
 	}
-	return view.State == recovery.ServerDead ||
+	return view.IsEvacuated() ||
 		r.countWitnessDomains(quorumDomainCount+1, func(other *View) bool { return other.Store != view.Store }) > quorumDomainCount ||
 		r.countWitnessDomains(1, func(other *View) bool { return isUp(other) && other.FailureDomain == view.FailureDomain }) > 0
 }

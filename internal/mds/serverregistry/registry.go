@@ -56,9 +56,10 @@ type Registry struct {
 	history *history
 
 	confirmation confirmation
-	witnessQueue witnessQueue
-	// heldReplyCount is the number of replies in witnessQueue.
-	heldReplyCount atomic.Int64
+	// quorumWaiters need a quorum of log witnesses. heldReplies need one only while AcceptsChanges is true.
+	quorumWaiters, heldReplies witnessQueue
+	// waiterAdded receives a signal when either stops being empty.
+	waiterAdded chan struct{}
 	// termConfirmationTime is the latest time at which no later term is known to have existed, or nil.
 	termConfirmationTime atomic.Pointer[time.Time]
 
@@ -92,7 +93,7 @@ func Start(ctx context.Context, config Config) (*Registry, error) {
 		return nil, err
 	}
 	excludeSkippedServers(records, history.restoreTerm)
-	r := &Registry{config: config, ctx: ctx, history: history, witnessQueue: witnessQueue{wake: make(chan struct{}, 1)}}
+	r := &Registry{config: config, ctx: ctx, history: history, waiterAdded: make(chan struct{}, 1)}
 	r.confirmation = confirmation{startTime: time.Now(), done: make(chan struct{}), foreignNames: map[uint64]map[string]bool{}}
 	r.servers.Store(&serverSet{byStore: map[object.StoreID]*server{}})
 	r.changed.Store(new(make(chan struct{})))
@@ -221,6 +222,7 @@ func (r *Registry) SetPolicy(name string, policy Policy) error {
 			err = nil
 		}
 	}
+	r.notifyChange() // Maintenance changes no recovery.Server, but can change the log witnesses.
 	return err
 }
 

@@ -161,8 +161,8 @@ type server struct {
 	probeClient atomic.Pointer[control.Client]
 	// isReportPending is set while a call of startPositionReport awaits its reply.
 	isReportPending atomic.Bool
-	// isJoinPending is set while roleJoining waits for the log witnesses.
-	isJoinPending atomic.Bool
+	// isRolePending is set while roleJoining or roleLeaving waits for the log witnesses.
+	isRolePending atomic.Bool
 	announcements chan struct{}
 	fences        chan *pendingFence
 	deletions     deletionQueue

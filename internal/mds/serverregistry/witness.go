@@ -63,7 +63,7 @@ func selectWitnesses(views []*View) []metastore.Witness {
 	count := min(max(len(up), minWitnessCount), len(up)+len(down), maxWitnessCount)
 	var witnesses []metastore.Witness
 	for _, view := range slices.Concat(up, down)[:count] {
-		witnesses = append(witnesses, metastore.Witness{ID: uint64(view.Store), Address: view.ControlAddress})
+		witnesses = append(witnesses, metastore.Witness{ID: uint64(view.Store), Address: view.ControlAddress, FailureDomain: view.FailureDomain})
 	}
 	slices.SortFunc(witnesses, func(a, b metastore.Witness) int { return cmp.Compare(a.ID, b.ID) })
 	return witnesses

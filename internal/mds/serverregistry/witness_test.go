@@ -20,14 +20,14 @@ func TestWitnessesAreReachableAndInDifferentFailureDomains(t *testing.T) {
 	addServers(1, "a", recovery.ServerDead)
 	addServers(1, "a", recovery.ServerDown)
 	addServers(2, "a", recovery.ServerUp)
-	require.Equal(t, []metastore.Witness{{ID: 2}, {ID: 3}, {ID: 4}}, selectWitnesses(views))
+	require.Equal(t, []metastore.Witness{{ID: 2, FailureDomain: "a"}, {ID: 3, FailureDomain: "a"}, {ID: 4, FailureDomain: "a"}}, selectWitnesses(views))
 
 	addServers(maxWitnessCount, "a", recovery.ServerUp)
 	addServers(1, "b", recovery.ServerUp)
 	selected := selectWitnesses(views)
 	require.Len(t, selected, maxWitnessCount)
-	require.NotContains(t, selected, metastore.Witness{ID: 2})
-	require.Contains(t, selected, metastore.Witness{ID: uint64(len(views))})
+	require.NotContains(t, selected, metastore.Witness{ID: 2, FailureDomain: "a"})
+	require.Contains(t, selected, metastore.Witness{ID: uint64(len(views)), FailureDomain: "b"})
 
 	addServers(1, "c", recovery.ServerConnecting)
 	require.Empty(t, selectWitnesses(views))
