@@ -10,4 +10,4 @@
 - **Tests:** `TestExtraIsTheSourceWhenNoRegularMirrorIsLeft`, `TestTruncateKeepsTheOnlyReachableCopy`, and the simulation.
 
 Not changed: when every complete mirror is lost, the blocks that a repair had already copied to a partial mirror give `EIO`. The
-object does not record which of its blocks are current, so serving them could return stale bytes. No fix was attempted.
+object does not record which of its blocks are current, so serving them could return stale bytes. That was [fixed later](salvage-omits-copied-blocks.md).

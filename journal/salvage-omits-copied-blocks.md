@@ -1,10 +1,11 @@
-# Blocks that a repair had copied are lost with its source (open)
+# Blocks that a repair had copied were lost with its source
 
-The review of the journal listed it. One mirror is lost, and the other while a repair copies it. Every read gives `EIO`,
-also of the blocks that the target already has.
-
-The target can be a reused old object, and [does not record](damage-loss-and-health.md#files-without-a-source) which blocks are
-current. Serving them could return old bytes, or zeros for blocks that were not copied. A fix needs the copy's progress as
-durable state of the target, and was not built.
-
-Expected failure: `TestCopiedBlocksSurviveLossOfCompleteMirror`.
+- **Found by** the review of the journal.
+- **Symptom:** one mirror was lost, and the other while a repair copied it. Every read gave `EIO`, also of the blocks that the target had.
+- **Cause:** a target can be a reused old object, and [nothing recorded](damage-loss-and-health.md#files-without-a-source) which blocks are current.
+- **Fix:** the file's record marks a target that was new, has been in every grant since, and was copied only from complete mirrors. All its copied
+  blocks are current. A copy writes whole blocks, so a block was copied if it has a byte other than zero where no client has written. The MDS serves
+  those blocks once the file is lost. The copy itself stores no progress.
+- **What remains:** holes and blocks of zeros cannot be told from blocks that were not copied, and give `EIO`. So do the blocks of a reused object.
+- **Tests:** `TestCopiedBlocksSurviveLossOfCompleteMirror` was an expected failure, and passed 3 of 3 runs. `TestOnlyCurrentBlocksOfAnUnfinishedCopyAreSalvaged`
+  has the rules of the mark.

@@ -1,10 +1,7 @@
 package scenarios
 
 import (
-	"bytes"
 	"os"
-	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -79,34 +76,4 @@ func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
 	c.startNodes(stoppedServer)
 	c.requireReadable(files)
 	t.Skip("known issue: the only running mirror has all saved data, but is not read until the other returns")
-}
-
-// See journal/salvage-omits-copied-blocks.md.
-func TestCopiedBlocksSurviveLossOfCompleteMirror(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	content := generateData(1, 128*mebibyte)
-	c.saveFiles(contentByPath{"log": content})
-	c.WaitUntilVerified()
-	disk := c.attachFaultyDisk(c.addDataServer())
-	disk.limitWriteRate(slowCopyBytesPerSecond)
-	c.destroyDataServer("ds0")
-	harness.WaitUntil(t, "the target has the first block", func() bool {
-		paths, err := filepath.Glob(filepath.Join(disk.backingDirectory, "segments", "*"))
-		require.NoError(t, err)
-		return slices.ContainsFunc(paths, func(path string) bool {
-			segment, _ := os.ReadFile(path) // A segment that has been renamed is found in the next poll.
-			return bytes.Contains(segment, content[:kibibyte])
-		})
-	})
-	c.destroyDataServer("ds1")
-	disk.removeLimits()
-
-	_, err := c.client.ReadFile(c.newContext(), "log")
-	require.ErrorIs(t, err, syscall.EIO, "the copy has ended before the loss of its source")
-	reader, err := c.client.Open(c.newContext(), "log")
-	require.NoError(t, err)
-	_, err = reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
-	require.ErrorIs(t, err, syscall.EIO, changedIssueMessage)
-	t.Skip("known issue: blocks that a repair had copied give EIO after the loss of its source")
 }

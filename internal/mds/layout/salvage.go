@@ -2,6 +2,7 @@ package layout
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -45,13 +46,51 @@ func (m *Manager) overlayPartialMirrors(ctx context.Context, salvage recovery.Sa
 		} else if !location.IsPartial {
 			isWritten = slices.Repeat([]bool{true}, len(content)) // The reply omits only holes.
 		}
-		for _, extent := range reply.Extents {
-			start := extent.Offset - offset
-			reply.Data = reply.Data[copy(content[start:start+extent.Length], reply.Data):]
-			for index := range extent.Length {
-				isWritten[start+index] = true
-			}
+		applyExtents(reply, offset, content, isWritten)
+	}
+	for _, target := range salvage.Targets {
+		if err := m.overlayCopiedBlocks(ctx, target, salvage.Epoch, offset, content, isWritten); err != nil {
+			return nil, nil, err
 		}
 	}
 	return content, isWritten, nil
+}
+
+// applyExtents writes the data of reply into content, which starts at offset, and marks it in isWritten.
+func applyExtents(reply control.CompareReply, offset uint64, content []byte, isWritten []bool) {
+	for _, extent := range reply.Extents {
+		start := extent.Offset - offset
+		reply.Data = reply.Data[copy(content[start:start+extent.Length], reply.Data):]
+		for index := range extent.Length {
+			isWritten[start+index] = true
+		}
+	}
+}
+
+// overlayCopiedBlocks adds the blocks that a copy has written to target. A copy writes whole
+// blocks, and only a copy can have left a byte other than zero where no client has written.
+func (m *Manager) overlayCopiedBlocks(ctx context.Context, target recovery.Location, epoch object.Epoch, offset uint64, content []byte, isValid []bool) error {
+	stored, isClientByte := make([]byte, len(content)), make([]bool, len(content))
+	readBytes := func(isPartial bool, isWritten []bool) error {
+		target.IsPartial = isPartial
+		reply, err := m.Registry.ReadSurvivingRanges(ctx, target, epoch, offset, len(content)/object.BlockSize)
+		applyExtents(reply, offset, stored, isWritten)
+		if isPartial && reply.DamagedBlockCount > 0 {
+			// The reply omits written ranges, whose blocks the next read may return.
+			copy(isWritten, slices.Repeat([]bool{true}, len(isWritten)))
+		}
+		return err
+	}
+	if err := errors.Join(readBytes(true, isClientByte), readBytes(false, make([]bool, len(content)))); err != nil {
+		return err
+	}
+	for index := 0; index < len(stored); index++ {
+		if stored[index] != 0 && !isClientByte[index] {
+			start := index - index%object.BlockSize
+			copy(content[start:], stored[start:][:object.BlockSize])
+			copy(isValid[start:], slices.Repeat([]bool{true}, object.BlockSize))
+			index = start + object.BlockSize - 1
+		}
+	}
+	return nil
 }

@@ -14,6 +14,9 @@ const removedTailVersion = 5
 // restoredTrashVersion is the first one whose records have OutlivesDeletion.
 const restoredTrashVersion = 6
 
+// currentBlocksVersion is the first one whose mirrors have HasCurrentBlocks.
+const currentBlocksVersion = 7
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -77,6 +80,11 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	}
 	if c.FormatVersion == 0 || c.FormatVersion >= restoredTrashVersion {
 		xdr.Bool(c, &r.OutlivesDeletion)
+	}
+	if c.FormatVersion == 0 || c.FormatVersion >= currentBlocksVersion {
+		for index := range r.Mirrors {
+			xdr.Bool(c, &r.Mirrors[index].HasCurrentBlocks)
+		}
 	}
 }
 

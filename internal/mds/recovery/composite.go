@@ -82,6 +82,10 @@ func (f *File) planCopyOfBase(parts composite, isUsable func(*Mirror) bool) Acti
 		}
 		return Action{Blocker: f.explainMissingTarget()}
 	}
+	if target.HasCurrentBlocks {
+		target.HasCurrentBlocks = false
+		f.markChanged()
+	}
 	if !target.round.status.HasSameContent(base.round.status) {
 		action := f.planCopy(object.CopyDifferences, base, target)
 		action.Copy.IsUrgent = true

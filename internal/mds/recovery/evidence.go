@@ -207,6 +207,7 @@ func (f *File) markLost(mirror *Mirror) {
 	if mirror.Coverage != CoverageEmpty {
 		mirror.Coverage = CoverageLost
 	}
+	mirror.HasCurrentBlocks = false
 	f.invalidateReaders()
 	f.addEvidence(EvidenceDataLoss, mirror.Store)
 }

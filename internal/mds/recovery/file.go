@@ -359,7 +359,9 @@ func (f *File) addMirror(coverage Coverage, peers []*Mirror) bool {
 		return false
 	}
 	f.dropExtras(func(extra *Mirror) bool { return extra.Store == store })
-	f.Mirrors = append(f.Mirrors, f.makeMirror(store, coverage))
+	mirror := f.makeMirror(store, coverage)
+	mirror.HasCurrentBlocks = coverage == CoverageEmpty
+	f.Mirrors = append(f.Mirrors, mirror)
 	return true
 }
 

@@ -226,6 +226,7 @@ func (f *File) prepareDegradedGrant() error {
 	for index := range f.Mirrors {
 		mirror := &f.Mirrors[index]
 		isSelected := slices.Contains(serials, mirror.Serial)
+		mirror.HasCurrentBlocks = mirror.HasCurrentBlocks && isSelected
 		switch {
 		case isSelected && mirror.Coverage == CoverageEmpty:
 			mirror.Coverage, mirror.From, mirror.IsSuspect = CoveragePartial, f.GrantEpoch, false
@@ -270,6 +271,7 @@ func (f *File) recycleReplacedMirrors() {
 		peers = append(peers, mirror)
 		if mirror.From == 0 {
 			mirror.Coverage, mirror.Until, mirror.UnfencedState = CoverageEmpty, 0, UnfencedState{}
+			mirror.HasCurrentBlocks = false
 			f.invalidateReaders()
 		} else {
 			outdated = append(outdated, mirror.Serial)

@@ -54,6 +54,9 @@ type Mirror struct {
 	HasError bool
 	// IsLeaving means that the repair should replace the mirror.
 	IsLeaving bool
+	// HasCurrentBlocks means that each block that a copy has written to an empty or partial mirror has all saved
+	// writes: the object was new, has been in every grant since, and was copied only from complete mirrors.
+	HasCurrentBlocks bool
 
 	// wasUnreachable is the server's condition at the latest ObserveServers.
 	wasUnreachable bool

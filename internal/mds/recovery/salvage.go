@@ -23,6 +23,8 @@ type Salvage struct {
 	// since the oldest joined, so the first to which a byte was written has its latest value.
 	// The last may instead be a replaced mirror, which has all other bytes.
 	Mirrors []Location
+	// Targets are unfinished copies. Each block that a copy has written to one is current.
+	Targets []Location
 	// MissingError is the result of a read of any other byte: ErrMustWait or ErrDataLost.
 	MissingError error
 }
@@ -32,6 +34,9 @@ func (f *File) PlanSalvage() Salvage {
 	salvage := Salvage{Epoch: f.round.epoch, MissingError: ErrMustWait}
 	if f.isDataLost() {
 		salvage.MissingError = ErrDataLost
+		for _, target := range f.selectMirrors((*Mirror).hasSalvageableBlocks) {
+			salvage.Targets = append(salvage.Targets, f.Locate(target))
+		}
 	}
 	if parts := f.findReadableComposite(); parts != nil {
 		for _, part := range slices.Backward(parts) {
@@ -55,10 +60,15 @@ func (f *File) PlanSalvage() Salvage {
 	return salvage
 }
 
+func (m *Mirror) hasSalvageableBlocks() bool {
+	isTarget := m.Coverage == CoverageEmpty || m.Coverage == CoveragePartial
+	return isTarget && m.HasCurrentBlocks && m.canSupplyData() && m.round.status.DataBlockCount > 0
+}
+
 // explainUnreadable returns the refusal for a reader of a file without a readable mirror.
 func (f *File) explainUnreadable() error {
 	salvage := f.PlanSalvage()
-	if len(salvage.Mirrors) > 0 {
+	if len(salvage.Mirrors)+len(salvage.Targets) > 0 {
 		return ErrOnlyRangesSurvive
 	}
 	return salvage.MissingError

@@ -1,0 +1,69 @@
+package scenarios
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+func TestCopiedBlocksSurviveLossOfCompleteMirror(t *testing.T) {
+	t.Parallel()
+	t.Run("idle", func(t *testing.T) { checkCopiedBlocks(t, nil) })
+	t.Run("overwritten", func(t *testing.T) { checkCopiedBlocks(t, []byte("new\x00bytes")) })
+}
+
+func checkCopiedBlocks(t *testing.T, overwrite []byte) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	content := generateData(1, 128*mebibyte)
+	c.saveFiles(contentByPath{"log": content})
+	c.WaitUntilVerified()
+	disk := c.attachFaultyDisk(c.addDataServer())
+	disk.limitWriteRate(slowCopyBytesPerSecond)
+	c.destroyDataServer("ds0")
+	harness.WaitUntil(t, "the target has the first block", func() bool {
+		paths, err := filepath.Glob(filepath.Join(disk.backingDirectory, "segments", "*"))
+		require.NoError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			segment, _ := os.ReadFile(path) // A segment that has been renamed is found in the next poll.
+			return bytes.Contains(segment, content[:kibibyte])
+		})
+	})
+	if overwrite != nil {
+		file, err := c.client.OpenFile(c.newContext(), "log", os.O_WRONLY, 0)
+		require.NoError(t, err)
+		// The second write is in a block that has not been copied.
+		for _, offset := range []int{10, len(content) - mebibyte + 10} {
+			copy(content[offset:], overwrite)
+			_, err = file.WriteAt(overwrite, int64(offset))
+			require.NoError(t, err)
+		}
+		require.NoError(t, file.Close())
+	}
+	c.destroyDataServer("ds1")
+	disk.removeLimits()
+
+	_, err := c.client.ReadFile(c.newContext(), "log")
+	require.ErrorIs(t, err, syscall.EIO, "the copy has ended before the loss of its source")
+	reader, err := c.client.Open(c.newContext(), "log")
+	require.NoError(t, err)
+	readableCount, block := 0, make([]byte, 4*kibibyte)
+	for offset := 0; offset < len(content); offset += mebibyte / 2 {
+		if _, err = reader.ReadAtContext(c.newContext(), block, int64(offset)); err != nil {
+			require.ErrorIs(t, err, syscall.EIO)
+			require.NotZero(t, offset, "offset of a lost block")
+			continue
+		}
+		readableCount++
+		require.Equal(t, content[offset:][:len(block)], block, "offset %d", offset)
+	}
+	t.Logf("%d blocks were readable", readableCount)
+}
