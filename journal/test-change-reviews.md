@@ -212,3 +212,6 @@ Each was read by a reviewer who wrote neither the change nor the fix.
 | `TestGroupsAfterTheSixteenthGrantAndDenyAccess` | Only for a Linux client | **Narrower.** No test has the opposite answer that other clients now get. |
 | `TestWaitDurableWithoutBatchesWritesNoEntry` | Failed once under load with one more entry, probably that of an exclusion | A retry was judged looser. It now allows one entry for each exclusion, as that review proposed. |
 | `linux/unmarked-flush-undoes-saved-write` | Reports the [hang of a close](linux-fallback-hang.md) as a known issue | As strict for lost and stale data. The exception needs that hang's stack and no pending call. |
+
+The final form of `TestWaitDurableWithoutBatchesWritesNoEntry` was reviewed by reading. The old test was wrong, because an exclusion proposes a barrier entry.
+Without an exclusion the new one is as strict. Its bound also counts returns and exclusions from before the loop, so it is about twice the exact one, and far below the 100 entries of a regression.
