@@ -54,8 +54,6 @@ type metadataCache struct {
 	// Until nextRenewalTime, the renewal is left to the requests of the applications.
 	nextRenewalTime time.Time
 	idleOpensByFile *lru.Map[object.FileID, []*idleOpen]
-	// observer may be nil.
-	observer CacheObserver
 }
 
 // cachedAttributes is the record of an attributes subject.
@@ -117,6 +115,13 @@ func newMetadataCache(client *Client) *metadataCache {
 	m := &metadataCache{client: client, idleOpensByFile: lru.NewMap[object.FileID, []*idleOpen](maxIdleOpenCount)}
 	m.records = leasecache.New[any](maxCacheBytes, m.handleRemoval)
 	return m
+}
+
+// handleRemoval ends all that depends on a record. It requires the mutex.
+func (m *metadataCache) handleRemoval(subject coherence.Subject, record any) {
+	if _, isAttributes := record.(*cachedAttributes); isAttributes {
+		m.closeIdleOpens(subject.File)
+	}
 }
 
 func (h Handle) getFileID() object.FileID { return coherence.DecodeFileID([]byte(h)) }

@@ -1,5 +1,7 @@
 # Letting the kernel cache names exactly
 
+This design was [removed](kernel-timeouts-outlast-lease.md), because it was not exact.
+
 ## Problem
 
 The [client's cache](client-cache.md) left two FUSE requests for each path component: a LOOKUP, and a GETATTR for the

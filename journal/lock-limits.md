@@ -2,7 +2,7 @@
 
 The review of the manual's limits listed both. Each script failed in its first run and passed its control.
 
-**A lock on a directory excludes one host only.** The kernel handles it locally and sends a FUSE server no request, so the mount
+**A lock on a directory excludes one host only.** `fuse_dir_operations` has neither `flock` nor `lock`, so the kernel handles it locally and sends no request. The mount
 can neither forward nor refuse it. Expected failure: `client/directory-lock-excludes-one-host`.
 
 **Overlapping readers starve a waiting write lock**, as on a local disk. If new readers yielded to the writer, a holder that waits

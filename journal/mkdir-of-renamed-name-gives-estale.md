@@ -1,4 +1,4 @@
-# `mkdir` of a name that was just renamed can give `ESTALE` (open)
+# `mkdir` of a name that was just renamed gave `ESTALE`
 
 **Found by** the independent test of the [fix for renames](rename-succeeds-on-two-hosts.md), which causes it.
 
@@ -9,8 +9,7 @@ right to trace the caller.
 **Attempt.** The old name now counts only if the kernel could have used it since the caller's previous request, which is within 100 ms
 of its last use on this host. The script stays inside that time, and still failed 2 runs of 2.
 
-**Untried.** Such a mount could let the kernel cache nothing. The missing permission check then identifies every rename's target.
+**Fix.** The kernel [caches nothing](kernel-timeouts-outlast-lease.md), so the missing permission check identifies a rename's target without tracing.
+A caller outside the PID namespace gets a placeholder node, for which `mkdir` gives `EEXIST`.
 
-The fix for renames stays, because a job that runs twice is worse than this error.
-
-**Test.** `history/mkdir-of-renamed-name-gives-estale` is an expected failure.
+**Test.** `history/mkdir-of-renamed-name-gives-estale` gave the error in 10 of 10 calls before the fix, and passes with it.

@@ -1,9 +1,13 @@
-# `..` is the old parent after another host moves the working directory (open)
+# `..` was the old parent after another host moved the working directory
 
 **Found by** the independent test of users' tools.
 
 **Cause.** The kernel resolves `..` from its own dentry, without a request. The mount moves that dentry only after a LOOKUP of either name.
 
-**No fix was tried.** The permission check before `..` sends a GETATTR, at which the mount could compare the directory's parent and move the dentry.
+If that directory became the parent of its old parent, paths below it gave `ELOOP` for good.
 
-**Test.** `user/parent-path-stale-after-move` is an expected failure.
+**Fix.** The permission check before `..` sends a GETATTR. The mount then checks the directory's entry in its cache, and if the parent has changed, lets a child walk the new path first.
+
+**Cost.** One cached lookup for each such GETATTR. After a rename within one parent, one request to the MDS, until the host uses the new name.
+
+**Tests.** `user/parent-path-stale-after-move` and `user/former-parent-gives-eloop` failed in their one run before the fix, and pass with it.

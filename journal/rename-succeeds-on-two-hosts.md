@@ -21,11 +21,13 @@ and suspends that caching, and the kernel repeats the call.
 3. No refusal if the source's name still had the file, as with hard links. The independent test of this fix used a rename as a mutex,
    whose holder moves the file back, and 2 to 3% of the renames still did nothing (`history/rename-of-returned-name-does-nothing`).
 
-**What remains.** A repeated call is assumed to use no cached source until it sends its RENAME, fails, or 1 s has passed. Callers
-outside the mount's PID namespace share one thread ID, so concurrent ones can hide each other's lookups.
+**Second version.** Since the kernel [caches nothing](kernel-timeouts-outlast-lease.md), the missing permission check suffices, and no LOOKUP gets `ESTALE`.
+Callers outside the mount's PID namespace share one thread ID, and could hide each other's lookups. For them, an old name counts as a rename's source
+until a request under its directory's lock has arrived, and the new name gets a placeholder node meanwhile. `history/rename-succeeds-twice-in-pid-namespace`
+failed 2 of 2 runs before that, both with `ESTALE`; a false success was not reproduced. `NOTIFY_INVAL_ENTRY` would probe the lock without a child process, but SIGKILL would not end its wait.
 
-**Cost.** Each LOOKUP and GETATTR updates a table under a mutex. A rename of a name that another host has just moved can be
-repeated, and its directory's attributes are not cached for 1 s.
+**Cost.** Each LOOKUP and GETATTR updates a table under a mutex. For a caller outside the PID namespace, the first use of a name that another host has
+moved costs a child process, and 500 ms if the call changes that directory.
 
 **Tests.** All six cases of `TestRenameOfOneNameSucceedsOnOneHost` fail at 573aadc. `TestHostsRotateOneLogInTurn` checks that no false
 error appears. `history/rename-succeeds-on-two-hosts` passed 3 runs of 3.

@@ -6,6 +6,11 @@
 thread already waited for the inode's lock in its next call, it looked busy, and the `lseek` that held the lock waited for 5 to 10 s.
 
 **Fix.** The GETATTR of an `lseek` proves that the reply is consumed, because both calls hold that lock. It costs a read of `/proc`
-while such a reply is outstanding. A mount that may not trace its caller still stalls.
+while such a reply is outstanding. Without tracing, two more proofs apply. A direct descriptor sends a GETATTR only for `lseek`.
+And a caller whose reply changes no size does not sleep before it has applied it.
+
+**Still open: a cached descriptor, outside the mount's PID namespace.** The mount's child was built to confirm the reply through the inode's lock, but the `lseek`
+holds that lock, and its request equals a read's. `client/cached-seek-after-chmod-stalls-in-pid-namespace` still stalled for 5 s, and is the expected failure.
 
 **Test.** `client/seek-after-chmod-stalls` failed in its finder's runs, and passed 2 of 2 with the fix.
+`client/seek-after-chmod-stalls-on-restricted-mounts` stalled in 4 of 40 calls before the further proofs.

@@ -11,8 +11,6 @@ import (
 type host struct {
 	*simulation
 	key clientstate.Key
-	// mount is nil unless startMount has run.
-	mount *mount
 	// cache is nil on a host with the Linux NFS client.
 	cache                  *leasecache.Cache[*versions]
 	clockRate              float64
@@ -44,19 +42,8 @@ func newHost(s *simulation, index int) *host {
 
 func (h *host) readClock() time.Time { return toTime(time.Duration(float64(h.elapsed) * h.clockRate)) }
 
-func (h *host) isCacheLocked() bool { return h.mount != nil && h.mount.isInvalidating }
-
-// runWithCache runs step once the cache is not locked.
-func (h *host) runWithCache(step func()) {
-	if h.isCacheLocked() {
-		h.scheduleEvent(time.Millisecond, func() { h.runWithCache(step) })
-	} else {
-		step()
-	}
-}
-
 func (h *host) startCall() {
-	if h.elapsed < h.pauseEnd || h.isCacheLocked() {
+	if h.elapsed < h.pauseEnd {
 		return
 	}
 	r := &request{host: h, key: h.key, readIndex: h.random.IntN(subjectCount)}

@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first run")
-	seedCount = flag.Uint64("seed-count", 250, "number of runs, of which the test with a kernel makes half")
+	seedCount = flag.Uint64("seed-count", 250, "number of runs")
 )
 
 const (
@@ -50,7 +50,7 @@ type event struct {
 
 // coverage counts the cases that the runs must reach.
 type coverage struct {
-	hitCount, acknowledgedWaitCount, expiredWaitCount, overtakenValueCount, kernelEntryHitCount int
+	hitCount, acknowledgedWaitCount, expiredWaitCount, overtakenValueCount int
 }
 
 type simulation struct {
@@ -108,7 +108,7 @@ func (s *simulation) sendMessage(h *host, receive func()) {
 	if s.drawChance(12) {
 		delay = s.drawDuration(3 * coherence.LeaseDuration)
 	}
-	s.scheduleEvent(delay+max(h.pauseEnd-s.elapsed, 0), func() { h.runWithCache(receive) })
+	s.scheduleEvent(delay+max(h.pauseEnd-s.elapsed, 0), receive)
 }
 
 func (s *simulation) injectFault() {
@@ -130,7 +130,7 @@ func (s *simulation) injectFault() {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64, hasMount bool, reached *coverage) {
+func runSeed(t *testing.T, seed uint64, reached *coverage) {
 	s := &simulation{
 		coverage: reached, t: t, seed: seed,
 		random:        rand.New(rand.NewPCG(seed, 0)),
@@ -145,9 +145,6 @@ func runSeed(t *testing.T, seed uint64, hasMount bool, reached *coverage) {
 		s.hosts = append(s.hosts, h)
 		s.repeatEvent(10*time.Millisecond, h.startCall)
 	}
-	if hasMount {
-		startMount(s.hosts[1])
-	}
 	// Frequent faults give short terms, whose streams have similar sequence numbers.
 	s.repeatEvent(time.Duration(1+s.random.IntN(5))*coherence.LeaseDuration, s.injectFault)
 	s.repeatEvent(100*time.Millisecond, func() { s.leader.removeExpired() })
@@ -159,17 +156,8 @@ func runSeed(t *testing.T, seed uint64, hasMount bool, reached *coverage) {
 func TestCacheIsExactUnderFaults(t *testing.T) {
 	var reached coverage
 	for offset := range *seedCount {
-		runSeed(t, *firstSeed+offset, false, &reached)
+		runSeed(t, *firstSeed+offset, &reached)
 	}
 	t.Logf("%+v", reached)
 	require.Positive(t, min(reached.hitCount, reached.acknowledgedWaitCount, reached.expiredWaitCount, reached.overtakenValueCount))
-}
-
-func TestKernelCacheIsExactUnderFaults(t *testing.T) {
-	var reached coverage
-	for offset := range (*seedCount + 1) / 2 {
-		runSeed(t, *firstSeed+offset, true, &reached)
-	}
-	t.Logf("%+v", reached)
-	require.Positive(t, reached.kernelEntryHitCount)
 }

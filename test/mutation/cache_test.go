@@ -1,14 +1,12 @@
 package mutation
 
 const (
-	leaseTablePath    = "internal/mds/cachelease/table.go"
-	barrierPath       = "internal/mds/cachelease/barrier.go"
-	leaseHolderPath   = "internal/mds/cachelease/holder.go"
-	leaseCachePath    = "internal/clientcore/leasecache/cache.go"
-	cacheWaitPath     = "internal/mds/nfsserver/cache_wait.go"
-	cacheWatchPath    = "internal/mds/nfsserver/cache_watch.go"
-	kernelTrackerPath = "internal/fuse/kernelcache/tracker.go"
-	kernelEntryPath   = "internal/fuse/kernelcache/entry.go"
+	leaseTablePath  = "internal/mds/cachelease/table.go"
+	barrierPath     = "internal/mds/cachelease/barrier.go"
+	leaseHolderPath = "internal/mds/cachelease/holder.go"
+	leaseCachePath  = "internal/clientcore/leasecache/cache.go"
+	cacheWaitPath   = "internal/mds/nfsserver/cache_wait.go"
+	cacheWatchPath  = "internal/mds/nfsserver/cache_watch.go"
 
 	staleValueMessage = "stale cached value"
 	cachedLookupTest  = "TestCachedLookupsEqualUncachedOnesAfterEachChange"
@@ -16,13 +14,6 @@ const (
 
 func newCacheProtocolMutation(name, expectedMessage string, patches ...patch) mutation {
 	return mutation{name: name, patches: patches, testPackage: "./test/cachesimulation", testName: "TestCacheIsExactUnderFaults", expectedMessage: expectedMessage}
-}
-
-func newKernelCacheMutation(name string, patches ...patch) mutation {
-	return mutation{
-		name: name, patches: patches, testPackage: "./test/cachesimulation",
-		testName: "TestKernelCacheIsExactUnderFaults", expectedMessage: "stale value in the kernel",
-	}
 }
 
 func newCacheClusterMutation(name, testName, expectedMessage string, patches ...patch) mutation {
@@ -59,17 +50,6 @@ var cacheMutations = []mutation{
 		patch{leaseCachePath, "c.restartAt(answer.End)", "c.applied = answer.End"}),
 	newCacheProtocolMutation("cache: return to an earlier stream", staleValueMessage,
 		patch{leaseCachePath, "renewal.Applied.StreamID != c.applied.StreamID", "false"}),
-	newKernelCacheMutation("kernel cache: start both timeouts at once",
-		patch{kernelEntryPath, "!directory.attributes.isLive(moment.LeaseEnd) ||", "true ||"},
-		patch{kernelTrackerPath, "n.allEntries.isLive(moment.LeaseEnd) || ", ""}),
-	newKernelCacheMutation("kernel cache: withdraw an entry without a revocation",
-		patch{kernelEntryPath, "t.revokeGrants(now, e.directory)", ""}),
-	newKernelCacheMutation("kernel cache: answer GETATTR before a stale entry expires",
-		patch{kernelEntryPath, "directory.mayUseStaleEntry(moment.Now) || ", ""}),
-	newKernelCacheMutation("kernel cache: answer GETATTR without a lease",
-		patch{kernelEntryPath, "moment.hasLease() || !hasEntries", "true"}),
-	newKernelCacheMutation("kernel cache: skip an inode that does not exist yet",
-		patch{kernelTrackerPath, "isPending() && !hasInode", "isPending() && !hasInode && false"}),
 
 	newCacheClusterMutation("cache: change a subject without an invalidation", cachedLookupTest, "cached lookup differs",
 		patch{"internal/mds/namespace/transaction.go", "t.invalidateSubjects()", ""}),

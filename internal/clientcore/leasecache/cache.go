@@ -52,12 +52,7 @@ func (c *Cache[V]) getLeaseAge(now time.Time) time.Duration {
 }
 
 // HasLease reports whether the values may answer a call that began before now.
-func (c *Cache[V]) HasLease(now time.Time) bool { return c.GetRemainingLease(now) > 0 }
-
-// GetRemainingLease returns the time for which HasLease stays true without a renewal.
-func (c *Cache[V]) GetRemainingLease(now time.Time) time.Duration {
-	return max(usableLeaseDuration-c.getLeaseAge(now), 0)
-}
+func (c *Cache[V]) HasLease(now time.Time) bool { return c.getLeaseAge(now) < usableLeaseDuration }
 
 // IsRenewalDue reports whether a client that uses the cache should renew its lease in advance.
 // That is early, because the kernel takes a record only while a third of the lease remains.

@@ -24,6 +24,9 @@ const requestOverhead = 4096
 // CapabilitySyncFS is FUSE_HAS_SYNCFS of protocol 7.47. Without it, syncfs(2) sends no request.
 const CapabilitySyncFS = 1 << 44
 
+// FirstStaleNodeID starts the node IDs whose requests get ESTALE. Only FORGET and GETATTR reach the file system.
+const FirstStaleNodeID = 1 << 63
+
 // Syncer is a file system that serves SYNCFS, which go-fuse lacks.
 type Syncer interface {
 	SyncFS(header *fuse.InHeader) fuse.Status
@@ -40,11 +43,9 @@ type Connection struct {
 	raw      syscall.RawConn
 	reader   deviceReader
 	protocol *fuse.ProtocolServer
-	// refresher, syncer and observer may be nil.
+	// refresher and syncer may be nil.
 	refresher CredentialRefresher
 	syncer    Syncer
-	observer  ThreadObserver
-	deadlines deadlineTimer
 	logger    *log.Logger
 	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
 	readBuffers sync.Pool
@@ -131,7 +132,7 @@ func (c *Connection) Serve() error {
 }
 
 func (c *Connection) closeFiles() error {
-	return errors.Join(c.reader.poller.Close(), c.device.Close(), c.deadlines.close())
+	return errors.Join(c.reader.poller.Close(), c.device.Close())
 }
 
 // PrepareToWait lets other requests be read while the one with this ID waits.

@@ -36,7 +36,6 @@ const (
 	opNotifyReply = 41
 	opBatchForget = 42
 	opFallocate   = 43
-	opReadDirPlus = 44
 	opRename2     = 45
 	opSyncFS      = 50
 )
@@ -68,7 +67,7 @@ func (r request) getThreadID() uint32 { return r.getUint32(unsafe.Offsetof(fuse.
 // getMaxReplySize excludes the header.
 func (r request) getMaxReplySize() int {
 	switch r.getOpcode() {
-	case opRead, opReadDir, opReadDirPlus:
+	case opRead, opReadDir:
 		return max(int(r.getUint32(unsafe.Offsetof(fuse.ReadIn{}.Size))), maxPlainReplySize)
 	case opGetXattr, opListXattr, opIoctl:
 		return maxXattrReplySize
@@ -92,46 +91,19 @@ func (r request) isChange() bool {
 	}
 }
 
-// isObserved selects the requests of a ThreadObserver. The kernel sends a READ, a WRITE or a RELEASE in the background too.
-func (r request) isObserved() bool {
-	switch r.getOpcode() {
-	case opOpen, opOpenDir, opReadDir, opGetXattr:
-		return true
-	case opWrite:
-		return false
-	default:
-		return r.mayGetTimeouts() || r.isChange()
+func (r request) hasStaleNode() bool {
+	nodeID := binary.NativeEndian.Uint64(r[unsafe.Offsetof(fuse.InHeader{}.NodeId):])
+	if opcode := r.getOpcode(); opcode == opLink || opcode == opRename || opcode == opRename2 {
+		// Their arguments begin with a second node.
+		nodeID = max(nodeID, binary.NativeEndian.Uint64(r[unsafe.Sizeof(fuse.InHeader{}):]))
 	}
-}
-
-func (r request) mayGetTimeouts() bool {
-	opcode := r.getOpcode()
-	return opcode == opLookup || opcode == opGetAttr || opcode == opReadDirPlus
-}
-
-// clearTimeouts changes the body of a successful reply to r.
-func (r request) clearTimeouts(body []byte) {
-	// struct fuse_direntplus is an EntryOut and a struct fuse_dirent, whose name is padded to 8 bytes.
-	const nameLengthOffset, nameOffset = unsafe.Sizeof(fuse.EntryOut{}) + 16, unsafe.Sizeof(fuse.EntryOut{}) + 24
-	if r.getOpcode() == opGetAttr {
-		(*fuse.AttrOut)(unsafe.Pointer(&body[0])).SetTimeout(0)
-		return
-	}
-	for len(body) > 0 {
-		entry := (*fuse.EntryOut)(unsafe.Pointer(&body[0]))
-		entry.SetEntryTimeout(0)
-		entry.SetAttrTimeout(0)
-		if r.getOpcode() == opLookup {
-			return
-		}
-		body = body[(nameOffset+uintptr(binary.NativeEndian.Uint32(body[nameLengthOffset:]))+7)&^7:]
-	}
+	return nodeID >= FirstStaleNodeID && r.getOpcode() != opForget && r.getOpcode() != opGetAttr
 }
 
 // startsInline reports whether the request usually needs no wait; see Connection.
 func (r request) startsInline() bool {
 	switch r.getOpcode() {
-	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opReadDirPlus, opGetXattr, opIoctl:
+	case opLookup, opForget, opBatchForget, opFlush, opRelease, opOpenDir, opReleaseDir, opGetAttr, opReadDir, opGetXattr, opIoctl:
 		return true
 	case opOpen:
 		return r.getUint32(unsafe.Offsetof(fuse.OpenIn{}.Flags))&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY

@@ -3,7 +3,6 @@ package fusedevice
 import (
 	"encoding/binary"
 	"syscall"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -127,10 +126,6 @@ func (w *worker) releaseReadBuffer() {
 func (w *worker) serveRequest(current request) {
 	defer w.releaseReadBuffer()
 	defer w.markReplySent(current)
-	if w.observer != nil && current.isObserved() {
-		w.observer.ObserveRequest(current.getThreadID())
-		defer w.observer.ObserveReply(current.getThreadID(), current.getID())
-	}
 	maxSize := current.getMaxReplySize()
 	body := bufferpool.Allocate(maxSize)[:maxSize]
 	defer bufferpool.Release(body)
@@ -143,28 +138,20 @@ func (w *worker) serveRequest(current request) {
 	}
 	var errno syscall.Errno
 	// Control fails, like a write with ENOENT, if nobody waits for the reply any more.
-	_ = w.raw.Control(func(descriptor uintptr) { errno = w.sendReply(descriptor, current, body[:size-replyHeaderSize]) })
+	_ = w.raw.Control(func(descriptor uintptr) {
+		errno = writeReply(descriptor, w.replyHeader[:], body[:size-replyHeaderSize])
+	})
 	if errno != 0 && errno != syscall.ENOENT {
 		w.logger.Printf("the kernel refused the reply to opcode %d: %v", current.getOpcode(), errno)
 	}
 }
 
-func (w *worker) sendReply(descriptor uintptr, current request, body []byte) syscall.Errno {
-	const errorStart, errorEnd = unsafe.Offsetof(fuse.OutHeader{}.Status), unsafe.Offsetof(fuse.OutHeader{}.Unique)
-	// A reply with an error has no body.
-	if errorField := w.deadlines.takeErrorField(current); errorField != nil && len(body) > 0 {
-		if errno := writeReply(descriptor, w.replyHeader[:errorStart], errorField, w.replyHeader[errorEnd:], body); errno != syscall.EINVAL {
-			return errno
-		}
-		current.clearTimeouts(body)
-	}
-	return writeReply(descriptor, w.replyHeader[:], body)
-}
-
 // buildReply fills replyHeader and body. It returns their total size, or 0 if the request has no reply.
 func (w *worker) buildReply(current request, body []byte) (size int) {
 	var status fuse.Status
-	if current.getOpcode() == opSyncFS && w.syncer != nil {
+	if current.hasStaleNode() {
+		status = fuse.Status(syscall.ESTALE)
+	} else if current.getOpcode() == opSyncFS && w.syncer != nil {
 		var header fuse.InHeader
 		_, _ = binary.Decode(current, binary.NativeEndian, &header) // Every request has a header.
 		status = w.syncer.SyncFS(&header)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
 
 const (
@@ -18,10 +19,8 @@ const (
 	statFSBlockSize    = 4096
 )
 
-// fillAttributes prepares a reply. Only a grantDecision may give it a timeout.
-func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
-	n.recordReportedSize(attributes.Size)
-	*out = fuse.Attr{
+func encodeAttributes(attributes *client.Attributes) fuse.Attr {
+	encoded := fuse.Attr{
 		Ino:     attributes.FileID,
 		Size:    attributes.Size,
 		Blocks:  (attributes.SpaceUsed + statBlockSize - 1) / statBlockSize,
@@ -31,7 +30,14 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 		Rdev:    uint32(unix.Mkdev(attributes.DeviceMajor, attributes.DeviceMinor)),
 		Blksize: preferredBlockSize,
 	}
-	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+	encoded.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+	return encoded
+}
+
+// fillAttributes prepares a reply. No reply has a timeout, because the kernel could outlast the client's lease with it.
+func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
+	n.recordReportedSize(attributes.Size)
+	*out = encodeAttributes(attributes)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.attributes = *out
@@ -45,26 +51,37 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, 
 }
 
 func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.NodeId >= fusedevice.FirstStaleNodeID {
+		return fs.refusePlaceholder(in.Pid)
+	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	fs.continueWalk(&in.InHeader, entryName{})
 	n := fs.nodes.get(in.NodeId)
+	if n.isOpen() && fs.pathCalls.IsChild(in.Pid) {
+		return fs.answerSizeRequest(ctx, &in.InHeader, n, false, out)
+	}
 	isJustCreated := n.takeCreatorThread(in.Pid)
+	// Only SEEK_END and a cached read name their open. They use the kernel's size, not that of this reply.
+	var open *openFile
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-		n.pages.confirmForcedSizeAtSeek(in.Pid)
+		open = getOpen[openFile](fs, in.Fh())
+		open.confirmForcedSizeAtSeek(in.Pid)
+	} else {
+		fs.recordPermissionCheck(ctx, in.Pid)
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
-	if err == nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-		// SEEK_END and a cached read use the kernel's size, not that of this reply.
-		err = fs.lowerKernelSize(ctx, n, in.Pid)
-	}
 	if err == nil {
-		err = errors.Join(fs.prepareAttributes(ctx, &attributes), fs.setGetAttrTimeout(ctx, &in.InHeader, &attributes, out))
+		if open != nil {
+			fs.lowerSizeForDescriptor(ctx, open, in.Pid)
+		} else if attributes.IsDir() {
+			fs.checkParent(ctx, in.Pid, n)
+		}
+		err = fs.prepareReply(ctx, in.Pid, &attributes)
 	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || known.IsFifo() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {
 		// The server keeps no removed directory or FIFO, but a process can still have it open.
 		out.Attr = known
 		out.Nlink = 0
-		return fs.toStatus(fs.setGetAttrTimeout(ctx, &in.InHeader, new(client.Attributes), out))
+		return fuse.OK
 	}
 	return fs.replyAttributes(&in.InHeader, out, n, &attributes, err)
 }
@@ -73,6 +90,9 @@ func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, o
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	n, update := fs.nodes.get(in.NodeId), decodeAttributeUpdate(in)
+	if update == (client.AttributeUpdate{}) && fs.pathCalls.IsChild(in.Pid) {
+		return fs.answerSizeRequest(ctx, &in.InHeader, n, true, out)
+	}
 	var attributes client.Attributes
 	var err error
 	if update.ModifyTime != nil && update.Size == nil {

@@ -45,28 +45,6 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.openByID.Delete(in.Fh)
 func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 func (fs *fileSystem) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	_, status := fs.listEntries(interrupted, in, out.AddDirEntry)
-	return status
-}
-
-// ReadDirPlus also answers the lookups that usually follow. The kernel stops asking for it in a directory where none does.
-func (fs *fileSystem) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	var lookups []*fuse.EntryOut
-	listed, status := fs.listEntries(interrupted, in, func(entry fuse.DirEntry) bool {
-		lookup := out.AddDirLookupEntry(entry)
-		if lookup != nil && entry.Off > dotDotOffset {
-			lookups = append(lookups, lookup)
-		}
-		return lookup != nil
-	})
-	if len(listed) > 0 {
-		fs.grantListedEntries(&in.InHeader, listed, lookups)
-	}
-	return status
-}
-
-// listEntries returns the entries, other than "." and "..", that addEntry has accepted.
-func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, addEntry func(fuse.DirEntry) bool) ([]client.DirectoryEntry, fuse.Status) {
 	directory, header := getOpen[openDirectory](fs, in.Fh), in.InHeader
 	if directory.opener.Uid != header.Uid {
 		header.Owner = directory.opener.Owner
@@ -76,21 +54,21 @@ func (fs *fileSystem) listEntries(interrupted <-chan struct{}, in *fuse.ReadIn, 
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
 	if err := directory.seek(ctx, fs.client, in.Offset); errors.Is(err, syscall.ESTALE) {
-		return nil, fuse.ENOENT // The result of getdents for a removed directory.
+		return fuse.ENOENT // The result of getdents for a removed directory.
 	} else if err != nil {
-		return nil, fs.toStatus(err)
+		return fs.toStatus(err)
 	}
 	// The kernel's buffer is at least a page, so these always fit.
 	for _, entry := range directory.listDotEntries(in.Offset) {
-		addEntry(entry)
+		out.AddDirEntry(entry)
 	}
 	for index := range directory.page {
 		entry := &directory.page[index]
-		if !addEntry(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}) {
-			return directory.page[:index], fuse.OK
+		if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name, Mode: entry.Attributes.Mode, Ino: entry.Attributes.FileID, Off: entry.Cookie}) {
+			break
 		}
 	}
-	return directory.page, fuse.OK
+	return fuse.OK
 }
 
 func (d *openDirectory) listDotEntries(offset uint64) []fuse.DirEntry {

@@ -29,6 +29,8 @@ type openFile struct {
 	// isFlushExpected means that a descriptor is known to be open, whose close will save the file.
 	isFlushExpected atomic.Bool
 	hasWritten      atomic.Bool
+	// isAppender means that it was opened with O_APPEND, or has appended.
+	isAppender atomic.Bool
 	// writeBackErr is the first failure of a write-back of the node during this open.
 	writeBackErr atomic.Pointer[error]
 	sizePoll     sizePoll
@@ -36,7 +38,7 @@ type openFile struct {
 
 func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, openerThreadID uint32) *openFile {
 	access := flags & syscall.O_ACCMODE
-	return &openFile{
+	open := &openFile{
 		node:           n,
 		file:           file,
 		openerThreadID: openerThreadID,
@@ -44,6 +46,8 @@ func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, open
 		isWritable:     access != syscall.O_RDONLY,
 		isDirect:       fs.bypassesCache(file, flags, openerThreadID),
 	}
+	open.isAppender.Store(open.isWritable && flags&syscall.O_APPEND != 0)
+	return open
 }
 
 // bypassesCache is true for a writer, whose data the kernel would put into its pages before the client has accepted them,
@@ -134,7 +138,14 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	if walk := fs.findRepeatedWalk(in.Pid); walk != nil && in.Pid != 0 {
 		walk.end()
 	}
-	return fs.toStatus(fs.finishOpen(ctx, fs.newOpenFile(n, file, in.Flags, in.Pid), out))
+	open := fs.newOpenFile(n, file, in.Flags, in.Pid)
+	// Without an appender, nothing keeps the first READ from lowering the size.
+	if open.isReadable && n.hasAppender() {
+		if err := fs.lowerKernelSize(ctx, n, in.Pid); err != nil {
+			return fs.toStatus(errors.Join(err, file.CloseContext(ctx)))
+		}
+	}
+	return fs.toStatus(fs.finishOpen(ctx, open, out))
 }
 
 // openNode opens again after the close queue of another host has emptied, if bypassing the
@@ -205,8 +216,6 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	// The counts come first, so that a concurrent write drops its pages if the revalidation does not.
 	open.addToNode()
 	defer fs.updateMappableCount(open.node)
-	// No further grant follows; see node.acceptsGrant.
-	fs.kernelCache.revokeAttributes(open.node.id)
 	if err := fs.revalidate(ctx, open.node); err != nil {
 		open.removeFromNode()
 		return errors.Join(err, open.file.CloseContext(ctx))
@@ -246,6 +255,10 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	if filledCount = count; count < int(in.Size) {
 		// Few writers follow their file, so they start the poll only at its end.
 		fs.startSizePoll(open)
+		if isFill {
+			// The kernel can ignore the end of a short read, and would return its padding.
+			fs.tryLowerKernelSize(ctx, open.node, in.Pid)
+		}
 	}
 	if !isFill {
 		if err := fs.storeInMappedBuffers(ctx, in, open.node, buffer[:count]); err != nil {

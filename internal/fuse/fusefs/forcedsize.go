@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -10,13 +11,19 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
+// confirmationPollInterval is the period of a wait for another thread to consume its reply.
+const confirmationPollInterval = 200 * time.Microsecond
+
 // forcedSize is a reply to SETATTR or LINK. No notification voids its size, so its caller would undo a later raise.
 // That caller holds the inode's lock until it has applied the reply, so a file has at most one.
 type forcedSize struct {
-	size     uint64
-	threadID uint32
-	// sent is closed once the reply has woken the thread.
-	sent <-chan struct{}
+	size uint64
+	*watchedReply
+	isOfChild bool
+	// mayChangeSize means that the thread can sleep before it has dropped the pages beyond size.
+	mayChangeSize bool
+	// isLowering means that the kernel may still have a larger size.
+	isLowering atomic.Bool
 }
 
 // prepareForcedAttributes is prepareAttributes for a reply to SETATTR or LINK. During a truncate no page can be dropped.
@@ -30,7 +37,7 @@ func (fs *fileSystem) prepareForcedAttributes(ctx context.Context, header *fuse.
 			return err
 		}
 	}
-	forced := &forcedSize{size: attributes.Size, threadID: header.Pid, sent: fs.connection.WatchReply(header.Unique)}
+	forced := &forcedSize{size: attributes.Size, watchedReply: fs.watchReply(header), isOfChild: fs.pathCalls.IsChild(header.Pid)}
 	n.opensMutex.Lock()
 	defer n.opensMutex.Unlock()
 	observation, isOpen := n.observeSizeLocked()
@@ -40,6 +47,8 @@ func (fs *fileSystem) prepareForcedAttributes(ctx context.Context, header *fuse.
 	if isOpen {
 		forced.size = min(p.sizes.observed, max(forced.size, p.sizes.announced, p.sizes.min))
 	}
+	forced.mayChangeSize = p.sizes.min != forced.size || p.sizes.max != forced.size
+	forced.isLowering.Store(isOpen && p.sizes.max > forced.size)
 	if isTruncate {
 		p.recordTruncate(observation, forced.size)
 	}
@@ -56,36 +65,60 @@ func (p *pageContents) confirmForcedSize() {
 
 // confirmForcedSizeAtSeek belongs to a GETATTR. Only that of lseek is sent under the inode's lock,
 // for which the thread of the forcedSize may already be waiting in its next call.
-func (p *pageContents) confirmForcedSizeAtSeek(threadID uint32) {
-	p.mutex.Lock()
-	isForced := p.forced != nil
-	p.mutex.Unlock()
-	if isForced && readSystemCall(threadID).number == syscall.SYS_LSEEK {
-		p.confirmForcedSize()
+func (f *openFile) confirmForcedSizeAtSeek(threadID uint32) {
+	forced := f.node.pages.getForcedSize()
+	if forced != nil && (f.isSeeking(threadID) || isClosed(forced.sent) && forced.isApplied(forced.readProgress())) {
+		f.node.pages.releaseForcedSize(forced, true)
 	}
 }
 
+// isSeeking reports whether the GETATTR of f is known to belong to lseek. A direct read sends none.
+func (f *openFile) isSeeking(threadID uint32) bool {
+	return f.isDirect || readSystemCall(threadID).number == syscall.SYS_LSEEK
+}
+
+func (p *pageContents) getForcedSize() *forcedSize {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.forced
+}
+
+func (f *forcedSize) isApplied(progress threadProgress) bool {
+	return progress.hasConsumedReply(f.getFirstProgress()) || progress.state == "D" && !f.mayChangeSize
+}
+
+// isLoweringPending reports whether the kernel has yet to take a smaller size from a forcedSize.
+func (p *pageContents) isLoweringPending() bool {
+	forced := p.getForcedSize()
+	if forced == nil || !forced.isLowering.Load() {
+		return false
+	}
+	// Without /proc, only the exit of a child shows anything.
+	if forced.hasSleptOrFinished() || !forced.isOfChild && forced.readProgress().state == "" {
+		forced.isLowering.Store(false)
+	}
+	return forced.isLowering.Load()
+}
+
 // announceSize precedes a raise to observation.observed. It returns once no reply can undo that raise.
-func (p *pageContents) announceSize(observation sizeBounds) {
+func (fs *fileSystem) announceSize(n *node, observation sizeBounds) {
+	p := &n.pages
 	p.mutex.Lock()
 	if p.sizes.shrinkCount == observation.shrinkCount {
 		p.sizes.announced = max(p.sizes.announced, observation.observed)
 	}
 	p.mutex.Unlock()
-	p.awaitForcedSize(func(size uint64) bool { return size < observation.observed })
-}
-
-// awaitForcedSize returns once the kernel has applied the latest forcedSize, if that is outdated.
-func (p *pageContents) awaitForcedSize(isOutdated func(size uint64) bool) {
-	p.mutex.Lock()
-	forced := p.forced
-	p.mutex.Unlock()
-	if forced == nil || !isOutdated(forced.size) {
+	forced := p.getForcedSize()
+	if forced == nil || forced.size >= observation.observed {
 		return
 	}
 	<-forced.sent
-	first := readThreadProgress(forced.threadID)
-	for progress := first; !p.releaseForcedSize(forced, progress.hasConsumedReply(first)); progress = readThreadProgress(forced.threadID) {
+	progress := forced.readProgress()
+	if progress.state == "" {
+		// That request needs the inode's lock, and so confirms the reply without /proc.
+		fs.startSizeRequest(n)
+	}
+	for ; !p.releaseForcedSize(forced, forced.isApplied(progress)); progress = forced.readProgress() {
 		time.Sleep(confirmationPollInterval)
 	}
 }

@@ -10,6 +10,17 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
+// prepareReply is prepareAttributes for a LOOKUP or GETATTR, whose reply a notification can void.
+func (fs *fileSystem) prepareReply(ctx context.Context, threadID uint32, attributes *client.Attributes) error {
+	if err := fs.prepareAttributes(ctx, attributes); err != nil {
+		return err
+	}
+	if n := fs.nodes.get(attributes.FileID); n != nil && n.isUnlinkPending(threadID) {
+		return fs.voidReplies(n)
+	}
+	return nil
+}
+
 // prepareAttributes precedes each reply with the attributes of a file that may be open. The kernel would
 // raise its size before it drops the old last page, and it can ignore the reply. So the mount raises the
 // size first, and the reply changes nothing. Only a reply can lower it, which no notification may void.
@@ -100,7 +111,7 @@ func (fs *fileSystem) publishSize(n *node) error {
 	if err := errors.Join(fs.voidReplies(n), dropPadding()); err != nil {
 		return err
 	}
-	n.pages.announceSize(sizes)
+	fs.announceSize(n, sizes)
 	if err := translateNotificationError(n, fs.connection.RaiseSize(n.id, sizes.observed)); err != nil {
 		return err
 	}

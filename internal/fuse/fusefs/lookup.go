@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -83,27 +84,21 @@ func (fs *fileSystem) toNodeStatus(header *fuse.InHeader, err error) fuse.Status
 }
 
 func (fs *fileSystem) Lookup(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if suffix, isPrivate := strings.CutPrefix(name, fs.privatePrefix); isPrivate && fs.pathCalls.IsChild(header.Pid) {
+		return fs.lookUpPrivateName(header, suffix, out)
+	}
 	entry := entryName{header.NodeId, name}
 	knownID := fs.findDirectoryID(entry)
-	walk := fs.continueWalk(header, entry)
-	status := walk.refusal
-	if status.Ok() {
-		status = fs.lookupEntry(interrupted, header, walk, name, out)
-	}
+	status := fs.lookupEntry(interrupted, header, name, out)
 	fs.keepDirectoryAttached(header, entry, knownID, out.NodeId)
 	return status
 }
 
-func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, walk threadWalk, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) lookupEntry(interrupted <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
 	for attempt := 1; ; attempt++ {
-		err := fs.lookupAndPin(ctx, header, walk, name, out)
-		if refusal, isRefused := errors.AsType[refusedLookupError](err); isRefused {
-			return fuse.Status(refusal)
-		} else if err != nil {
-			fs.endWalk(header)
-		}
+		err := fs.lookupAndPin(ctx, header, name, out)
 		if !isReplacedError(err) || attempt == maxLookupAttemptCount {
 			return fs.toStatus(err)
 		}
@@ -120,7 +115,7 @@ func isReplacedError(err error) bool {
 
 // lookupAndPin looks name up. In a repeated walk it also keeps a regular file open
 // until the walk ends, and reads the target of a symbolic link.
-func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, earlier threadWalk, name string, out *fuse.EntryOut) error {
+func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, name string, out *fuse.EntryOut) error {
 	parent := fs.getHandle(header.NodeId)
 	// The kernel holds the directory's lock, so the wait for a Linux host's flush is left to GETATTR and OPEN.
 	attributes, err := fs.client.Lookup(client.WithProvisionalSize(ctx), parent, name)
@@ -143,16 +138,18 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, e
 		}
 		walk.lastNodeID.Store(attributes.FileID)
 	}
-	if err := fs.checkMovedEntry(ctx, header, earlier, entryName{header.NodeId, name}, &attributes); err != nil {
+	if err := fs.checkMovedEntry(ctx, header, name, &attributes); errors.Is(err, errNeedsPlaceholder) {
+		fs.fillPlaceholder(out, &attributes)
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if err := fs.prepareAttributes(ctx, &attributes); err != nil {
+	if err := fs.prepareReply(ctx, header.Pid, &attributes); err != nil {
 		return err
 	}
-	if err := fs.setLookupTimeouts(ctx, header, name, &attributes, out); err != nil {
-		return err
-	}
-	if n := fs.fillEntry(out, header, name, &attributes); target != "" {
+	n := fs.fillEntry(out, header, name, &attributes)
+	fs.recordGivenEntry(header, name, n)
+	if target != "" {
 		n.symlinkTarget.Store(new(target))
 	}
 	return nil

@@ -2,66 +2,136 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
-// maxLoweringAttemptCount bounds the calls of stat whose reply the kernel ignores.
-const maxLoweringAttemptCount = 20
+// After another host's truncate, the kernel's size is too large, and a cached read returns zeros up to it. Only a reply
+// lowers it. The kernel can ignore that of a GETATTR, and an append that began earlier undoes it. Neither happens to
+// the reply to a SETATTR, which is sent under the inode's lock. So a child of the mount sends one.
 
-// lowerKernelSize follows another host's truncate. It precedes the reply to a lock, or to the GETATTR of a descriptor.
-//
-// Only a reply lowers the kernel's size, and the kernel can ignore it. So the mount calls stat on the descriptor
-// of the waiting thread until it reads the right size back. Without access to that thread, the next reply must do.
+const (
+	// inodeLockTimeout bounds the wait for that child if the request's own caller may keep it from the lock.
+	inodeLockTimeout     = 2 * time.Second
+	sizeReadBackInterval = time.Millisecond
+)
+
+func (n *node) hasAppender() bool {
+	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.isAppender.Load() })
+}
+
+func (n *node) mayHaveExcessSize() bool {
+	sizes, _ := n.observeSize()
+	return sizes.max > sizes.observed
+}
+
+// lowerKernelSize returns once the kernel's size is at most the file's. The thread must not hold the inode's lock.
 func (fs *fileSystem) lowerKernelSize(ctx context.Context, n *node, threadID uint32) error {
-	if sizes, _ := n.observeSize(); sizes.max <= sizes.observed {
-		return nil
-	}
-	return runUntilDone(ctx, func() error {
-		path, found := fs.findDescriptorPath(threadID, n)
-		for attempt := 0; found && attempt < maxLoweringAttemptCount; attempt++ {
-			sizes, _ := n.observeSize()
-			// After these two calls, no older reply can restore the larger size.
-			n.pages.awaitForcedSize(func(size uint64) bool { return size > sizes.observed })
-			if err := fs.voidReplies(n); err != nil {
-				return err
-			}
-			size, isNode := fs.readKernelSize(path, n)
-			if !isNode {
-				return nil
-			}
-			if size <= sizes.observed {
-				n.pages.lowerMaxSize(sizes)
-				return nil
-			}
-			// A thread that waits for its own mount would keep the process from exiting after SIGKILL.
-			if err := exec.CommandContext(ctx, "test", "-e", path).Run(); err != nil && ctx.Err() == nil {
-				fs.logger.Warn("SEEK_END can give the size before a truncate", "file", n.id, "error", err)
-				return nil
-			} else if err != nil {
-				return ctx.Err()
-			}
+	var requestEnd <-chan singleflight.Result
+	for n.mayHaveExcessSize() || n.pages.isLoweringPending() {
+		if n.mayHaveExcessSize() && (n.hasAppender() || !fs.readBackKernelSize(n, threadID)) && requestEnd == nil {
+			requestEnd = fs.startSizeRequest(n)
 		}
-		return nil
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case result := <-requestEnd:
+			if result.Err != nil {
+				return nil //nolint:nilerr // The next reply must do.
+			}
+			requestEnd = nil
+		case <-time.After(sizeReadBackInterval):
+		}
+	}
+	return nil
+}
+
+// tryLowerKernelSize is lowerKernelSize for a thread that may hold the inode's lock, or a page lock for which its holder waits.
+func (fs *fileSystem) tryLowerKernelSize(ctx context.Context, n *node, threadID uint32) (isLowered bool) {
+	if !n.mayHaveExcessSize() && !n.pages.isLoweringPending() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
+	defer cancel()
+	return fs.lowerKernelSize(ctx, n, threadID) == nil
+}
+
+// lowerSizeForDescriptor precedes the reply to the GETATTR of a cached read or of SEEK_END. The latter
+// holds the inode's lock. That excludes appends too, so there the reply to another GETATTR will do.
+func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile, threadID uint32) {
+	n := open.node
+	if !n.mayHaveExcessSize() {
+		return
+	}
+	isSeek := open.isSeeking(threadID)
+	if !isSeek && fs.tryLowerKernelSize(ctx, n, threadID) || isSeek && fs.readBackKernelSize(n, threadID) {
+		return
+	}
+	sizes, _ := n.observeSize()
+	if err := errors.Join(fs.voidReplies(n), fs.runCallOnNode(ctx, pathcall.RefreshSize, n)); err != nil {
+		fs.logger.Warn("SEEK_END can give the size before a truncate", "file", n.id, "error", err)
+	} else if isSeek {
+		n.pages.lowerMaxSize(sizes)
+	}
+}
+
+// startSizeRequest makes a child send a SETATTR, unless one is doing so.
+func (fs *fileSystem) startSizeRequest(n *node) <-chan singleflight.Result {
+	return n.sizeRequest.DoChan("", func() (any, error) {
+		sizes, _ := n.observeSize()
+		err := fs.runCallOnNode(context.Background(), pathcall.SetNoAttribute, n)
+		if err != nil && n.isOpen() {
+			// After a lazy unmount, no path leads to the file.
+			fs.logger.Warn("the kernel's size of a file cannot be confirmed", "file", n.id, "error", err)
+			n.pages.lowerMaxSize(sizes)
+		}
+		return nil, err
 	})
 }
 
-// findDescriptorPath returns the link in /proc of a descriptor that the thread has open for n.
-func (fs *fileSystem) findDescriptorPath(threadID uint32, n *node) (path string, found bool) {
-	directory := fmt.Sprintf("/proc/%d/fd", threadID)
-	// After an error, the list is incomplete or empty.
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		path = filepath.Join(directory, entry.Name())
-		if _, found = fs.readKernelSize(path, n); found {
-			return path, true
-		}
+// answerSizeRequest answers the SETATTR or GETATTR of a child. It waits for no page.
+func (fs *fileSystem) answerSizeRequest(ctx context.Context, header *fuse.InHeader, n *node, isSetAttr bool, out *fuse.AttrOut) fuse.Status {
+	attributes, err := fs.client.GetAttributes(ctx, n.handle)
+	// A larger size would expose padding.
+	if sizes, isOpen := n.observeSize(); isOpen {
+		attributes.Size = min(sizes.observed, sizes.max)
 	}
-	return "", false
+	if err == nil && isSetAttr {
+		err = fs.prepareForcedAttributes(ctx, header, n, &attributes, true)
+	}
+	return fs.replyAttributes(header, out, n, &attributes, err)
+}
+
+// readBackKernelSize reports whether a descriptor of the thread shows that a reply has lowered the size. No append may be in progress.
+func (fs *fileSystem) readBackKernelSize(n *node, threadID uint32) (isLowered bool) {
+	sizes, _ := n.observeSize()
+	if forced := n.pages.getForcedSize(); forced != nil && forced.size > sizes.observed {
+		return false
+	}
+	directory := fmt.Sprintf("/proc/%d/fd", threadID)
+	showsLowerSize := func(descriptor os.DirEntry) bool {
+		size, isNode := fs.readKernelSize(filepath.Join(directory, descriptor.Name()), n)
+		return isNode && size <= sizes.observed
+	}
+	// After an error, the list is incomplete or empty.
+	descriptors, _ := os.ReadDir(directory)
+	// Until it is voided, an older reply can restore the larger size.
+	index := slices.IndexFunc(descriptors, showsLowerSize)
+	if index < 0 || fs.voidReplies(n) != nil || !showsLowerSize(descriptors[index]) {
+		return false
+	}
+	n.pages.lowerMaxSize(sizes)
+	return true
 }
 
 // readKernelSize sends no request to any file system. isNode is false unless path leads to n.

@@ -8,6 +8,7 @@ package fusefs
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
 const (
@@ -53,16 +55,14 @@ type Options struct {
 // to the rest, which the kernel emulates or reports as unsupported.
 type fileSystem struct {
 	fuse.RawFileSystem
-	client          *client.Client
-	connection      *fusedevice.Connection
-	kernelCache     *kernelCache
-	hasSeveralUsers bool
-	mountPoint      string
-	device          uint64
-	logger          *slog.Logger
-	nodes           nodeTable
-	releasedFiles   closeQueue
-	credentials     credentialCache
+	client        *client.Client
+	connection    *fusedevice.Connection
+	mountPoint    string
+	device        uint64
+	logger        *slog.Logger
+	nodes         nodeTable
+	releasedFiles closeQueue
+	credentials   credentialCache
 	// openByID holds an *openFile or an *openDirectory for each FUSE file handle.
 	openByID   sync.Map
 	lastOpenID atomic.Uint64
@@ -73,6 +73,10 @@ type fileSystem struct {
 	// detachedIDByLookup holds the directory that the first LOOKUP of a threadLookup has detached.
 	detachedIDByLookup sync.Map
 	threadWalks        threadWalks
+	placeholderCount   atomic.Uint64
+	pathCalls          pathcall.Runner
+	// privatePrefix starts the names that only the children of pathCalls can look up.
+	privatePrefix string
 }
 
 var _ fusedevice.Syncer = (*fileSystem)(nil)
@@ -92,7 +96,7 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	}
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), client: files, mountPoint: mountPoint,
-		logger: options.Logger, hasSeveralUsers: options.AllowOther,
+		logger: options.Logger, privatePrefix: ".mirrorfs-" + rand.Text(),
 	}
 	fs.credentials.client = files
 	fs.nodes.acquire(&client.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: files.Root()})
@@ -107,9 +111,6 @@ func Serve(ctx context.Context, files *client.Client, mountPoint string, options
 	}
 	if err != nil {
 		return errors.Join(err, mountpoint.Detach(mountPoint))
-	}
-	if fs.kernelCache, err = newKernelCache(files, fs.connection); err != nil {
-		fs.logger.Warn("path lookups are slow, because the kernel cannot cache names", "error", err)
 	}
 	if err := raiseKernelReadAhead(fs.device); err != nil {
 		fs.logger.Debug("keeping the kernel's read-ahead size", "error", err)
@@ -165,11 +166,10 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP |
-			fuse.CAP_READDIRPLUS_AUTO | fusedevice.CapabilitySyncFS,
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fusedevice.CapabilitySyncFS,
 		// With AUTO_INVAL_DATA, a read after a write costs a GETATTR and the whole page cache.
 		// With ASYNC_DIO, the parts of one append are concurrent requests, and outlast the inode's lock.
-		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PASSTHROUGH,
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PASSTHROUGH | fuse.CAP_READDIRPLUS,
 		Debug:                o.LogRequests,
 		Logger:               slog.NewLogLogger(o.Logger.Handler(), slog.LevelInfo),
 	}

@@ -15,8 +15,6 @@ const permissionMask = 0o7777
 // fillEntry gives the kernel one reference to the node with these attributes.
 func (fs *fileSystem) fillEntry(out *fuse.EntryOut, header *fuse.InHeader, name string, attributes *client.Attributes) *node {
 	n := fs.nodes.acquire(attributes)
-	// All callers outside the mount's PID namespace have the thread ID 0.
-	n.recordEntry(entryName{header.NodeId, name}, out.EntryTimeout() > 0 || header.Pid == 0)
 	if attributes.IsDir() {
 		fs.recordDirectoryName(n, entryName{header.NodeId, name}, header.Caller)
 	}
@@ -81,17 +79,12 @@ func (fs *fileSystem) Link(interrupted <-chan struct{}, in *fuse.LinkIn, name st
 	return fs.replyEntry(out, &in.InHeader, name, &attributes, err)
 }
 
-func (fs *fileSystem) replyRemoval(header *fuse.InHeader, name string, err error) fuse.Status {
-	if err == nil {
-		fs.kernelCache.recordRemoval(header, name)
-	}
-	return fs.toDirectoryStatus(header, err)
-}
-
 func (fs *fileSystem) Unlink(interrupted <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, header)
 	defer end()
-	return fs.replyRemoval(header, name, fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
+	fs.recordDirectoryLock(header.NodeId)
+	fs.recordUnlink(ctx, header, entryName{header.NodeId, name})
+	return fs.toDirectoryStatus(header, fs.client.UnlinkAt(ctx, fs.getHandle(header.NodeId), name))
 }
 
 // Rmdir does not rely on the kernel's check of the type: another host may have replaced the name since.
@@ -104,7 +97,7 @@ func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, header *fuse.InHeader, 
 	if errors.Is(err, errDirectoryMoved) {
 		return fuse.ENOENT // The name was absent after the move.
 	}
-	return fs.replyRemoval(header, name, err)
+	return fs.toDirectoryStatus(header, err)
 }
 
 func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
@@ -116,19 +109,20 @@ func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, old
 	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
-	fs.endWalk(&in.InHeader)
+	defer fs.recordDirectoryLock(in.NodeId)
+	fs.recordUnlink(ctx, &in.InHeader, entryName{in.Newdir, newName})
 	err := fs.removeKnownDirectory(ctx, &in.InHeader, entryName{in.Newdir, newName}, func(ctx context.Context) error {
 		return rename(ctx, fs.getHandle(in.NodeId), oldName, fs.getHandle(in.Newdir), newName)
+	})
+	fs.threadWalks.updateWalk(in.Pid, func(walk *threadWalk) {
+		if walk.refusedTarget = (entryName{}); errors.Is(err, errDirectoryMoved) {
+			walk.refusedTarget = entryName{in.Newdir, newName}
+		}
 	})
 	if errors.Is(err, errDirectoryMoved) {
 		return fuse.Status(unix.ESTALE)
 	}
-	if err == nil {
-		fs.kernelCache.recordRename(in, oldName, newName)
-	}
 	if directory := fs.nodes.get(fs.findDirectoryID(entryName{in.NodeId, oldName})); directory != nil && err == nil {
-		// The dentry keeps its timeout.
-		directory.recordEntry(entryName{in.Newdir, newName}, true)
 		fs.recordDirectoryName(directory, entryName{in.Newdir, newName}, in.Caller)
 	}
 	return fs.toDirectoryStatus(&in.InHeader, err)

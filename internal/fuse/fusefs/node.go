@@ -4,13 +4,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/fuse/kernelcache"
 )
 
 const nodeShardCount = 64
@@ -33,15 +32,21 @@ type node struct {
 
 	// isMovePending means that the kernel may still have a directory's dentry under an earlier parent.
 	isMovePending atomic.Bool
+	// unreachableParentID is a parent to which no path walk of the mount has led.
+	unreachableParentID atomic.Uint64
+	// moveMutex lets one of several callers move that dentry.
+	moveMutex sync.Mutex
+	// lockCount counts the calls of recordDirectoryLock.
+	lockCount atomic.Uint64
+	// pendingUnlink is set by recordUnlink.
+	pendingUnlink atomic.Pointer[watchedReply]
+	sizeRequest   singleflight.Group
 
-	// mutex guards attributes and entry, which the kernel was last given, names and permissionBackoffEnd.
-	mutex                sync.Mutex
-	attributes           fuse.Attr
-	entry                givenEntry
-	names                directoryNames
-	permissionBackoffEnd kernelcache.Time
-	// uncachedSince, unless it is zero, is a time since which the kernel has had no valid attributes. mutex guards it.
-	uncachedSince time.Time
+	// mutex guards attributes, which the kernel was last given, and the fields up to opensMutex.
+	mutex           sync.Mutex
+	attributes      fuse.Attr
+	names           directoryNames
+	possibleSources []*possibleSource
 
 	// opensMutex guards opens. It may be held when calling the client.
 	opensMutex sync.Mutex

@@ -3,8 +3,8 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -12,6 +12,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
 // If the LOOKUP that revalidates a name fails or finds another node, the kernel detaches
@@ -25,6 +27,11 @@ const (
 	// directory lock that the other lookup needs, as mkdir does.
 	reattachReplyTimeout = 500 * time.Millisecond
 	reattachTimeout      = time.Minute
+)
+
+var (
+	errPathWalkFailed = errors.New("the kernel's path walk failed")
+	errMountDetached  = errors.New("the mount point no longer leads to this mount")
 )
 
 // directoryNames is the place of a directory in the kernel's tree.
@@ -97,7 +104,7 @@ func (fs *fileSystem) keepDirectoryAttached(header *fuse.InHeader, entry entryNa
 	if detachedID, isSecond := fs.detachedIDByLookup.LoadAndDelete(key); isSecond {
 		fs.removeDirectoryName(detachedID.(uint64), entry)
 		fs.connection.PrepareToWait(header.Unique)
-		runWithTimeout(reattachReplyTimeout, func() { fs.reattachDirectory(detachedID.(uint64)) })
+		runWithTimeout(context.Background(), reattachReplyTimeout, func() { fs.reattachDirectory(detachedID.(uint64)) })
 	} else if knownID != 0 && knownID != foundID {
 		fs.detachedIDByLookup.Store(key, knownID)
 		time.AfterFunc(reattachTimeout, func() { fs.detachedIDByLookup.CompareAndDelete(key, knownID) })
@@ -109,29 +116,33 @@ func (fs *fileSystem) reattachDirectory(id uint64) {
 	if directory == nil {
 		return
 	}
-	err := fs.lookUpDirectory(directory)
+	err := fs.lookUpDirectory(directory, "")
 	// ESTALE means that the directory is really deleted.
 	if err != nil && !errors.Is(err, syscall.ESTALE) {
 		fs.logger.Warn("getcwd fails in a directory until its present path is used", "directory", id, "error", err)
 	}
 }
 
-// lookUpDirectory acts for the user who last found the directory, because the server may
+// lookUpDirectory walks to the directory, or to its entry childName. It acts for the user who last found it, because the server may
 // treat root as nobody. If that user cannot reach the new name, it acts for the mount.
-func (fs *fileSystem) lookUpDirectory(directory *node) error {
-	_, user := directory.getDirectoryName()
-	err := fs.lookUpPresentPath(directory, user)
-	// A user in a container may be unable to reach the mount point itself.
-	if _, hasPathFailed := errors.AsType[*exec.ExitError](err); hasPathFailed || errors.Is(err, syscall.EACCES) {
-		err = fs.lookUpPresentPath(directory, fs.credentials.getContext(fuse.Caller{Owner: *fuse.CurrentOwner(), Pid: uint32(os.Getpid())}))
+func (fs *fileSystem) lookUpDirectory(directory *node, childName string) error {
+	if device, err := mountpoint.ReadDevice(fs.mountPoint); err != nil || device != fs.device {
+		return errMountDetached
 	}
-	return err
+	// The root has no such user.
+	if _, user := directory.getDirectoryName(); user != nil {
+		// A user in a container may be unable to reach the mount point itself.
+		if err := fs.lookUpPresentPath(directory, childName, user); !errors.Is(err, syscall.EACCES) {
+			return err
+		}
+	}
+	return fs.lookUpPresentPath(directory, childName, fs.credentials.getContext(fuse.Caller{Owner: *fuse.CurrentOwner(), Pid: uint32(os.Getpid())}))
 }
 
-func (fs *fileSystem) lookUpPresentPath(directory *node, user *callerContext) error {
+func (fs *fileSystem) lookUpPresentPath(directory *node, childName string, user *callerContext) error {
 	ctx, cancel := context.WithTimeout(user, reattachTimeout)
 	defer cancel()
-	var path string
+	path := childName
 	for current := (client.Attributes{FileID: directory.id, Handle: directory.handle}); current.FileID != fuse.FUSE_ROOT_ID; {
 		parent, err := fs.client.Lookup(ctx, current.Handle, "..")
 		// By now the kernel has forgotten a detached directory that no process uses.
@@ -145,12 +156,14 @@ func (fs *fileSystem) lookUpPresentPath(directory *node, user *callerContext) er
 		path = filepath.Join(name, path)
 		current = parent
 	}
-	// A thread that waits for its own mount would keep the process from exiting after SIGKILL.
-	command := exec.CommandContext(ctx, "test", "-d", filepath.Join(fs.mountPoint, path))
-	if os.Geteuid() == 0 {
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user.UID, Gid: user.GID, Groups: user.Groups}}
+	var credential *syscall.Credential
+	if os.Geteuid() == 0 && user.UID != 0 {
+		credential = &syscall.Credential{Uid: user.UID, Gid: user.GID, Groups: user.Groups}
 	}
-	return command.Run()
+	if err := fs.pathCalls.RunCall(ctx, pathcall.LookUp, filepath.Join(fs.mountPoint, path), credential); err != nil {
+		return fmt.Errorf("%w: %w", errPathWalkFailed, err)
+	}
+	return nil
 }
 
 // findEntryName returns the name of a subdirectory. It lists parent only if the name has changed.

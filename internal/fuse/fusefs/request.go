@@ -84,13 +84,13 @@ func (r *requestContext) end() {
 
 // runWithTimeout returns when work has ended, or leaves it running after timeout. It
 // is for work that may need a kernel lock that is held until the caller replies.
-func runWithTimeout(timeout time.Duration, work func()) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	go func() {
-		defer cancel()
+func runWithTimeout(ctx context.Context, timeout time.Duration, work func()) (hasEnded bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return runUntilDone(ctx, func() error {
 		work()
-	}()
-	<-ctx.Done()
+		return nil
+	}) == nil
 }
 
 // runUntilDone returns the result of work, or leaves it running if ctx ends first.

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -59,6 +60,14 @@ func readSystemCall(threadID uint32) systemCall {
 // isOpen is false for a 32-bit program, whose calls have other numbers.
 func (c systemCall) isOpen() bool {
 	return slices.Contains([]int{unix.SYS_OPENAT, unix.SYS_OPENAT2, legacyOpenNumber}, c.number)
+}
+
+// changesEntry reports whether the call adds, moves or removes a name, and does not use the node that has that name.
+func (c systemCall) changesEntry() bool {
+	// rename, mkdir, rmdir, unlink, symlink and mknod exist only on x86-64.
+	legacyNumbers := []int{82, 83, 84, 87, 88, 133}
+	return runtime.GOARCH == "amd64" && slices.Contains(legacyNumbers, c.number) ||
+		slices.Contains([]int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT}, c.number)
 }
 
 // transfer is a read or a write, as its caller has requested it.

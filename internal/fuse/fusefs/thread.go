@@ -48,7 +48,7 @@ func splitThreadStat(stat string) []string {
 // readThreadFile returns "" for a kernel request, and for a thread that has
 // exited or is outside this PID namespace.
 func readThreadFile(threadID uint32, name string) string {
-	if checkProcNamespace() != nil {
+	if !hasOwnProc() {
 		return ""
 	}
 	content, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(threadID), 10) + "/" + name)

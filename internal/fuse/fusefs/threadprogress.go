@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 const (
@@ -56,17 +58,42 @@ func (p threadProgress) hasConsumedReply(first threadProgress) bool {
 		(p.state != "R" && p.readAt.Sub(first.readAt) > maxUninterruptibleDuration)
 }
 
-// checkProcNamespace returns nil if /proc uses the thread IDs that FUSE requests have.
-var checkProcNamespace = sync.OnceValue(func() error {
-	ownID, err := os.Readlink("/proc/self")
-	if err == nil && ownID != strconv.Itoa(os.Getpid()) {
-		return fmt.Errorf("/proc belongs to another PID namespace: /proc/self is %s, expected %d", ownID, os.Getpid())
-	}
-	return err
-})
-
-// checkThreadsVisible returns nil if /proc shows all threads of the mount's PID namespace.
-func checkThreadsVisible() error {
-	_, err := os.ReadFile("/proc/1/stat")
-	return errors.Join(checkProcNamespace(), err)
+// watchedReply is a reply that its caller applies at some time after it has woken.
+type watchedReply struct {
+	threadID uint32
+	// sent is closed once the reply has woken the thread. getFirstProgress requires that.
+	sent             <-chan struct{}
+	getFirstProgress func() threadProgress
 }
+
+func (fs *fileSystem) watchReply(header *fuse.InHeader) *watchedReply {
+	reply := &watchedReply{threadID: header.Pid, sent: fs.connection.WatchReply(header.Unique)}
+	reply.getFirstProgress = sync.OnceValue(reply.readProgress)
+	return reply
+}
+
+func (r *watchedReply) readProgress() threadProgress { return readThreadProgress(r.threadID) }
+
+// hasSleptOrFinished reports whether the thread has updated the inode's size and link count, which it does without sleeping.
+func (r *watchedReply) hasSleptOrFinished() bool {
+	if !isClosed(r.sent) {
+		return false
+	}
+	progress := r.readProgress()
+	return progress.state == "D" || progress.hasConsumedReply(r.getFirstProgress())
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// hasOwnProc reports whether /proc belongs to the mount's PID namespace, whose thread IDs FUSE requests have.
+var hasOwnProc = sync.OnceValue(func() bool {
+	ownID, err := os.Readlink("/proc/self")
+	return err == nil && ownID == strconv.Itoa(os.Getpid())
+})

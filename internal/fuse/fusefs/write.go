@@ -26,6 +26,9 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	n.pages.confirmForcedSize()
 	written, outdated, err := fs.acceptWrite(ctx, open, in, data)
 	count := int(written.end - written.start)
+	if in.Flags&syscall.O_APPEND != 0 || count > 0 && written.start != in.Offset {
+		open.isAppender.Store(true)
+	}
 	if count > 0 {
 		defer n.pages.recordWriteEnd(in.Offset + uint64(count))
 	}

@@ -1,0 +1,103 @@
+// Package pathcall makes a system call on the process's own FUSE mount. It uses a child process, because
+// a thread that waits for its own mount would keep the process from exiting after SIGKILL.
+//
+// The child is the running program, so it needs no other file. It exits during its initialization.
+package pathcall
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Call selects what the child does with its path.
+type Call string
+
+// The calls.
+const (
+	// LookUp walks the path.
+	LookUp Call = "look-up"
+	// RefreshSize requests the attributes until the kernel has taken a size that is not too large.
+	RefreshSize Call = "refresh-size"
+	// SetNoAttribute sends an empty SETATTR, under the inode's lock.
+	SetNoAttribute Call = "set-no-attribute"
+)
+
+const (
+	childName = "mirrorfs-path-call"
+	// maxRefreshCount bounds the replies that the kernel ignores.
+	maxRefreshCount = 100
+)
+
+// During init, the thread ID is the process ID.
+func init() {
+	if len(os.Args) == 3 && os.Args[0] == childName {
+		errno, _ := errors.AsType[syscall.Errno](makeCall(Call(os.Args[1]), os.Args[2]))
+		syscall.Exit(int(errno))
+	}
+}
+
+func makeCall(call Call, path string) error {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+	switch {
+	case err != nil || call == LookUp:
+		return err
+	case call == SetNoAttribute:
+		return unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH)
+	}
+	for range maxRefreshCount {
+		var replied, cached unix.Statx_t
+		err := errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_SIZE, &replied),
+			unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+		if err != nil || cached.Size <= replied.Size {
+			return err
+		}
+	}
+	return syscall.EAGAIN
+}
+
+// Runner starts the children, and recognizes their requests. The zero value is ready for use.
+type Runner struct {
+	// startMutex is held until a new child is in childIDs.
+	startMutex sync.RWMutex
+	childIDs   sync.Map
+}
+
+// RunCall returns the syscall.Errno of a failed call. A nil user is that of the process.
+func (r *Runner) RunCall(ctx context.Context, call Call, path string, user *syscall.Credential) error {
+	child := exec.CommandContext(ctx, "/proc/self/exe", string(call), path)
+	child.Args[0], child.SysProcAttr = childName, &syscall.SysProcAttr{Credential: user}
+	// The environment can hold secrets that user may not read.
+	child.Env = []string{"GOMAXPROCS=1"}
+	r.startMutex.Lock()
+	err := child.Start()
+	if err == nil {
+		r.childIDs.Store(uint32(child.Process.Pid), child)
+		defer r.childIDs.CompareAndDelete(uint32(child.Process.Pid), child)
+	}
+	r.startMutex.Unlock()
+	if err == nil {
+		err = child.Wait()
+	}
+	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited && failure.ExitCode() > 0 {
+		err = syscall.Errno(failure.ExitCode())
+	}
+	if err != nil {
+		return fmt.Errorf("child process for %s %s: %w", call, path, err)
+	}
+	return nil
+}
+
+// IsChild reports whether a FUSE request comes from RunCall.
+func (r *Runner) IsChild(threadID uint32) bool {
+	r.startMutex.RLock()
+	defer r.startMutex.RUnlock()
+	_, found := r.childIDs.Load(threadID)
+	return found
+}

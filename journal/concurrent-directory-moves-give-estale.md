@@ -1,0 +1,15 @@
+# Concurrent moves of directories give `ESTALE` (reduced, still open)
+
+**Found by** the independent test of users' work. While two hosts created, renamed and removed three directories, 17 of 12,499 calls gave `ESTALE`.
+
+**Cause.** `__d_unalias` cannot move a dentry while a rename holds the mount's mutex. The kernel repeats `rename` only once, and `mkdir` not at all.
+
+**Changes.** A traced call that needs only the name gets a placeholder node, which needs no move. A RENAME protects the directory that its own thread
+has found, and its repetition protects none.
+
+**Result.** Four calls of `rename` in 188,889 still gave `ESTALE`, in four runs. Their cause was not traced.
+
+**Failed attempt.** The mount's own lookup can succeed on another directory that has taken the path. Repeating it until it finds the right one
+gave 12 errors in 146,405 calls, and was withdrawn.
+
+**Test.** `history/concurrent-directory-moves-give-estale` is an expected failure.

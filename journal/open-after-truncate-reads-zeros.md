@@ -1,0 +1,20 @@
+# A reader got zeros after another host's truncate
+
+**Found by** the independent check of recorded requests. Another host emptied a log, and `cat` on the appender's host printed megabytes of zeros.
+
+**Cause.** The kernel fills pages with zeros up to its own size. Each append made it ignore the replies that would lower that size, and
+raised it again to the end that the append had chosen earlier. The mount gave up after 20 calls of `stat`.
+
+**Fix.** A child of the mount sends an empty SETATTR, which holds the inode's lock, and whose size the kernel always takes. An open beside an appender, a lock,
+a cached read and a short READ wait for it. The child finds the file by a private name, so it needs no `/proc`. It is the mount's own program;
+the earlier one was `test`, which had to be on `PATH`.
+
+**Wrong guess.** A short READ first waited for that SETATTR alone. An `lseek` that held the lock waited for the READ's page, and
+`client/seek-after-truncate-gives-old-size` took 143 s instead of 8. Without an appender, reading the size back now ends the wait too, and it takes 15 s.
+
+**What remains.** A request whose caller may block the child waits for only 2 s. A read on a descriptor that was open at the truncate can therefore still
+get zeros if one append takes longer than that. No test shows this.
+
+**Cost.** One child process for each such truncate.
+
+**Test.** `history/open-after-truncate-reads-zeros` failed 27 of its 30 rounds before, and passed 3 of 3 runs after.
