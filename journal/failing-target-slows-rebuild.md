@@ -7,4 +7,4 @@
   All their files thus leave the target together. A copy that a client waits for is always tried.
 - **Cost:** after two such timeouts from overload, files can change their target without need.
 - **Tests:** `TestRouteWithRepeatedTimeoutsRunsOneCopyUntilThatSucceeds`. `mds/failing-target-slows-rebuild` failed 1 of 1 runs before,
-  and took 25 s in its one run after. Its limit was then raised from 40 to 80 s, for a busy machine; 200 files would take 375 s without the fix.
+  and took 25 s in its one run after.

@@ -43,9 +43,9 @@ func fillDataServer(ctx context.Context, s *sequence) error {
 			return s.runWhileKilled(newSleep(ctx, 0), node)
 		}
 	}
-	s.Load.ExpectTrashPurges()
+	defer s.Load.ExpectTrashPurges()()
 	return runInOrder(restartWithCapacity(fullCapacityBytes), newSleep(ctx, 2*time.Second+s.drawOutage()),
-		restartWithCapacity(s.Cluster.Config().DataServerCapacityBytes))
+		restartWithCapacity(s.Cluster.Config().DataServerCapacityBytes), func() error { return s.waitUntilOnline(ctx) })
 }
 
 // resetConnections resets connections to each server's ports before and after they are accepted, and within their first message.

@@ -66,10 +66,11 @@ type Load struct {
 	// stepGate is held shared by each step of an actor.
 	stepGate sync.RWMutex
 	// drainCount is positive while something waits for all steps to end.
-	drainCount         atomic.Int32
-	evictions          sync.WaitGroup
-	hasClientFaults    atomic.Bool
-	expectsTrashPurges atomic.Bool
+	drainCount      atomic.Int32
+	evictions       sync.WaitGroup
+	hasClientFaults atomic.Bool
+	// lowSpaceGeneration is odd while a fault keeps the space of a data server low.
+	lowSpaceGeneration atomic.Uint64
 	reclaims           reclaimWatcher
 }
 

@@ -21,6 +21,8 @@ type testCase struct {
 	files []*trackedFile
 	// deletedFiles are in the trash.
 	deletedFiles []*trackedFile
+	// lowSpaceGeneration is that of the Load before their deletion.
+	lowSpaceGeneration uint64
 	// expectedQuotaBytes is the usage of the directory's quota, or 0 if that is unknown.
 	expectedQuotaBytes int64
 

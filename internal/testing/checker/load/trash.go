@@ -24,6 +24,7 @@ const (
 func runTrashTestCase(ctx context.Context, e *testCase) {
 	runPrivateTestCase(ctx, e)
 	e.auditState(ctx)
+	e.lowSpaceGeneration = e.load.lowSpaceGeneration.Load()
 	replacement := &trackedFile{name: "replacement"}
 	if !e.createFile(ctx, e.actors[0], replacement, writeFirstByte) || !e.setRetention(ctx, trashRetention) {
 		return
@@ -109,7 +110,7 @@ func (e *testCase) checkTrashEntries(ctx context.Context, name string, expectedC
 		if entries, err = operator.ListTrash(ctx, admin.TrashPosition{Path: []byte(path.Join(e.path, name))}); err != nil {
 			return err
 		}
-		mayBePurged := len(entries) == 0 && (e.load.expectsTrashPurges.Load() || slices.ContainsFunc(status.DataServers, hasLowSpace))
+		mayBePurged := len(entries) == 0 && (e.hasSpannedLowSpace() || slices.ContainsFunc(status.DataServers, hasLowSpace))
 		if isExpected = len(entries) == expectedCount; !isExpected && !mayBePurged {
 			e.addViolations(name, model.NewViolation(model.CheckTrash, "%d entries in the trash at %v, expected %d", len(entries), model.Now(), expectedCount))
 		}
@@ -118,8 +119,15 @@ func (e *testCase) checkTrashEntries(ctx context.Context, name string, expectedC
 	return entries, isExpected
 }
 
-// ExpectTrashPurges precedes a fault that makes a data server's space low for a while.
-func (l *Load) ExpectTrashPurges() { l.expectsTrashPurges.Store(true) }
+// ExpectTrashPurges permits the purge of the files that are in the trash until end is called.
+func (l *Load) ExpectTrashPurges() (end func()) {
+	l.lowSpaceGeneration.Add(1)
+	return func() { l.lowSpaceGeneration.Add(1) }
+}
+
+func (e *testCase) hasSpannedLowSpace() bool {
+	return e.lowSpaceGeneration%2 == 1 || e.lowSpaceGeneration != e.load.lowSpaceGeneration.Load()
+}
 
 func hasLowSpace(server admin.DataServer) bool {
 	return float64(server.FreeBytes) < minimumFreeShare*float64(server.CapacityBytes)
