@@ -18,3 +18,6 @@ backup that is older than the list. `operator/restore-loses-repaired-mirror-afte
 
 **Tests.** `operator/restore-loses-truncated-repaired-mirror` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
 `TestRepairedMirrorIsTruncatedOnlyIfItsDiskContinuesTheBackup` has the rule.
+
+The independent test of the second fix showed that a disk stayed old for good, even after its repair. An object with a write under a grant
+after the backup now counts as repaired: `operator/restore-rejects-healed-disk`.

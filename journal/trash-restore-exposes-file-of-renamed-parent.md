@@ -13,8 +13,10 @@ missing sticky bit now counts as an additional right. Entries of earlier release
 
 **Rejected.** Refusing every deleted parent would refuse each restore of a tree, whose directories get new IDs.
 
-**Cost.** 20 bytes for each ancestor of an entry, in namespace format 6. If a directory's mode was widened between the file's deletion and its
-own, the restore refuses the file until `chmod` or `--to`.
+**Cost.** 20 bytes for each ancestor of an entry, in namespace format 6.
+
+The first version took a restored directory for a substitute, and refused files if its mode had been widened after their deletion. The
+independent test of the fix showed that with `access/trash-restore-refuses-own-directory`. A restored directory now records its former ID.
 
 **Tests.** `access/trash-restore-exposes-file-of-renamed-parent` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
 `TestRestoreChecksAncestorsThatHaveLeftTheTrash` has the rule.

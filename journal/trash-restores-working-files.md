@@ -31,3 +31,6 @@ too. The two cases send the same requests, so both are now held back and listed.
 
 The independent test of this fix paused the data servers for 4 s in a commit, which put the journal's removal outside the window of
 3 s. A file that is named after another now has a window of 10 minutes: `access/trash-restore-undoes-slow-commit`.
+
+The independent test of the rule for deleted neighbors showed that an older log could hide the data file from it. The search now
+covers every file that was written in those 3 s: `access/trash-restores-journal-beside-deleted-log`.

@@ -43,6 +43,8 @@ type TrashKey struct {
 type TrashPosition struct {
 	Path  []byte   `json:"path"`
 	After TrashKey `json:"after"`
+	// Target is only for TrashEntry.IsSuperseded.
+	Target []byte `json:"target,omitempty"`
 }
 
 // TrashEntry is a deleted file or directory.
@@ -58,8 +60,8 @@ type TrashEntry struct {
 	ModifyTime int64  `json:"modify_time"`
 	// HasSpecialLinks marks a symbolic link or a special file that had another name at the deletion.
 	HasSpecialLinks bool `json:"special_links,omitempty"`
-	// IsTreeDeleted means that the directory which contained the entry at TrashPosition.Path has been deleted since.
-	IsTreeDeleted bool `json:"tree_deleted,omitempty"`
+	// IsSuperseded marks an entry of TrashPosition.Path if a later one has been restored at TrashPosition.Target.
+	IsSuperseded bool `json:"superseded,omitempty"`
 	// ParentModifyTime is the mtime that the entry's directory had before the deletion.
 	ParentModifyTime int64 `json:"parent_modify_time"`
 }

@@ -34,11 +34,7 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 		return &outputFile{Location: target.Location, targetPath: target.Path, file: file, mode: writeStream}, err
 	case c.options.IsUpdate:
 		// An interrupted overwrite would leave a partial file that the next update skips as newer.
-		var err error
-		if target.Location, err = resolveFinalLinks(ctx, target.Location); err != nil {
-			return nil, err
-		}
-		return createTemporary(ctx, source, target)
+		return c.createUpdate(ctx, source, target)
 	case c.isReplaceable(ctx, source, target):
 		// A writable file can be in a directory that is not writable, or at its file limit.
 		if output, err := createReplacement(ctx, source, target); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EDQUOT) {
@@ -46,6 +42,26 @@ func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputF
 		}
 	}
 	return openInPlace(ctx, target)
+}
+
+// createUpdate is createTemporary for the regular file to which target leads.
+func (c *copier) createUpdate(ctx context.Context, source, target entry) (*outputFile, error) {
+	resolved, err := resolveFinalLinks(ctx, target.Location)
+	if err != nil {
+		return nil, err
+	}
+	if resolved != target.Location {
+		// The user has not named this file, so its write protection holds.
+		file, err := openEntry(ctx, target, os.O_WRONLY)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(file.Close(), c.listTemporaries(ctx, resolved.getParent()).removeFiles(ctx, resolved)); err != nil {
+			return nil, err
+		}
+		target.Location = resolved
+	}
+	return createTemporary(ctx, source, target)
 }
 
 // resolveFinalLinks returns the name of the existing file to which location leads.

@@ -1,7 +1,6 @@
 package undelete
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,9 +23,9 @@ type series struct {
 
 // findLatestSeries returns the series that deleted treePath, or else the latest one below it.
 // Other deletions were separate decisions.
-func findLatestSeries(ctx context.Context, trash admin.Trash, treePath string) (series, error) {
+func findLatestSeries(ctx context.Context, trash admin.Trash, treePath, targetPath string) (series, error) {
 	lastTimeBySecond := map[int64]int64{}
-	var ownTime, latestTime int64
+	var latestTime int64
 	for entry, err := range admin.ScanTrash(ctx, trash, treePath) {
 		if err != nil {
 			return series{}, err
@@ -34,15 +33,19 @@ func findLatestSeries(ctx context.Context, trash admin.Trash, treePath string) (
 		second := entry.DeletionTime / int64(time.Second)
 		lastTimeBySecond[second] = max(lastTimeBySecond[second], entry.DeletionTime)
 		latestTime = max(latestTime, entry.DeletionTime)
-		// An earlier restore may have taken the entry of treePath, and left others of its series.
-		if string(entry.Path) == treePath || entry.IsTreeDeleted {
-			ownTime = max(ownTime, entry.DeletionTime)
-		}
 	}
 	if len(lastTimeBySecond) == 0 {
 		return series{}, fmt.Errorf("%w: the trash has nothing at or below %q", admin.ErrNotFound, treePath)
 	}
-	result := series{end: cmp.Or(ownTime, latestTime)}
+	result := series{end: latestTime}
+	// An earlier restore may have taken the newest entry of treePath, and left others of its series.
+	page, err := trash.ListTrash(ctx, admin.TrashPosition{Path: []byte(treePath), Target: []byte(targetPath)})
+	if err != nil {
+		return series{}, err
+	}
+	if index := slices.IndexFunc(page, func(entry admin.TrashEntry) bool { return string(entry.Path) == treePath }); index >= 0 && !page[index].IsSuperseded {
+		result.end = page[index].DeletionTime
+	}
 	startSecond := result.end / int64(time.Second)
 	for _, second := range slices.Backward(slices.Sorted(maps.Keys(lastTimeBySecond))) {
 		if gapSeconds := startSecond - second; gapSeconds > 0 && gapSeconds <= maxGapSeconds {
@@ -59,7 +62,7 @@ func findLatestSeries(ctx context.Context, trash admin.Trash, treePath string) (
 
 // selectDeletions applies Options.Since.
 func (r *restorer) selectDeletions(ctx context.Context) (err error) {
-	if r.selection, err = findLatestSeries(ctx, r.trash, r.Path); !r.Since.IsZero() {
+	if r.selection, err = findLatestSeries(ctx, r.trash, r.Path, r.Target); !r.Since.IsZero() {
 		r.selection = series{start: r.Since.UnixNano(), end: math.MaxInt64}
 	}
 	return err

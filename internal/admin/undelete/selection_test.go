@@ -33,7 +33,7 @@ func TestSeriesOfDeletionsEndsAtAPause(t *testing.T) {
 		for path, second := range secondByPath {
 			trash.entries = append(trash.entries, admin.TrashEntry{TrashKey: admin.TrashKey{Path: []byte(path), DeletionTime: second * int64(time.Second)}})
 		}
-		selection, err := findLatestSeries(t.Context(), trash, "/tree")
+		selection, err := findLatestSeries(t.Context(), trash, "/tree", "/tree")
 		require.NoError(t, err)
 		require.Equal(t, expectedSecond, selection.start/int64(time.Second))
 	}

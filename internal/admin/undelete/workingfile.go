@@ -33,7 +33,8 @@ type workingFileDetector struct {
 	// startTime is the start of the selection.
 	startTime int64
 	// recentFilesByDirectory holds the selected files that were written since just before startTime.
-	recentFilesByDirectory map[string][]writtenFile
+	// sortRecentFiles orders them by mtime, and puts their selectOldestFiles into oldestFilesByDirectory.
+	recentFilesByDirectory, oldestFilesByDirectory map[string][]writtenFile
 	// latestWriteTime is the latest mtime of the selected files.
 	latestWriteTime int64
 	// prefixFiles holds the visited files whose paths are prefixes of the current one.
@@ -67,12 +68,16 @@ func selectOldestFiles(files []writtenFile) (selected []writtenFile) {
 	return selected
 }
 
-// selectDependents returns those of oldestFiles that are older than entry, and were written just before its removal or since.
+// selectWrittenSince takes files in the order of their mtimes.
+func selectWrittenSince(files []writtenFile, startTime int64) []writtenFile {
+	return files[sort.Search(len(files), func(index int) bool { return files[index].modifyTime >= startTime }):]
+}
+
+// selectDependents returns those of oldestFiles that are older than entry, and were written since startTime.
 // Only a file's latest write is known, and that may have followed the one in question.
-func selectDependents(oldestFiles []writtenFile, entry admin.TrashEntry) []writtenFile {
-	start := sort.Search(len(oldestFiles), func(index int) bool { return oldestFiles[index].modifyTime >= getActivityStart(entry) })
-	end := sort.Search(len(oldestFiles), func(index int) bool { return oldestFiles[index].id >= entry.FileID })
-	return oldestFiles[min(start, end):end]
+func selectDependents(oldestFiles []writtenFile, entry admin.TrashEntry, startTime int64) []writtenFile {
+	files := selectWrittenSince(oldestFiles, startTime)
+	return files[:sort.Search(len(files), func(index int) bool { return files[index].id >= entry.FileID })]
 }
 
 func (f writtenFile) describeDependence() string {
@@ -91,8 +96,10 @@ func (d *workingFileDetector) recordEntry(entry admin.TrashEntry) {
 
 // sortRecentFiles precedes findReason.
 func (d *workingFileDetector) sortRecentFiles() {
+	d.oldestFilesByDirectory = map[string][]writtenFile{}
 	for directory, files := range d.recentFilesByDirectory {
-		d.recentFilesByDirectory[directory] = selectOldestFiles(files)
+		d.oldestFilesByDirectory[directory] = selectOldestFiles(files)
+		slices.SortFunc(files, func(first, second writtenFile) int { return cmp.Compare(first.modifyTime, second.modifyTime) })
 	}
 }
 
@@ -123,8 +130,14 @@ func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 		}
 	}
 	// A file that was deleted at once may have been in the middle of its update, and then needs entry.
-	for _, other := range selectDependents(d.recentFilesByDirectory[directory], entry) {
-		if other.modifyTime > entry.DeletionTime || other.deletionTime > entry.DeletionTime+activityWindow {
+	if dependents := selectDependents(d.oldestFilesByDirectory[directory], entry, entry.DeletionTime); len(dependents) > 0 {
+		return dependents[0].describeDependence()
+	}
+	for _, other := range selectWrittenSince(d.recentFilesByDirectory[directory], getActivityStart(entry)) {
+		if other.modifyTime > entry.DeletionTime {
+			break
+		}
+		if other.id < entry.FileID && other.deletionTime > entry.DeletionTime+activityWindow {
 			return other.describeDependence()
 		}
 	}
@@ -145,7 +158,7 @@ func (e existingDirectory) findReason(entry admin.TrashEntry) string {
 			return fmt.Sprintf("it is named after %q, which exists and may depend on its absence", stem)
 		}
 	}
-	if dependents := selectDependents(e.regularFiles, entry); len(dependents) > 0 {
+	if dependents := selectDependents(e.regularFiles, entry, getActivityStart(entry)); len(dependents) > 0 {
 		return dependents[0].describeDependence()
 	}
 	return ""

@@ -28,6 +28,7 @@ const (
 	trashKeyPrefix       = "nT" // path, 0, complement of the deletion time -> trashRecord
 	trashAgeKeyPrefix    = "nA" // deletion time -> path
 	trashExpiryKeyPrefix = "nX" // expiry time, deletion time -> path
+	trashOriginKeyPrefix = "nO" // directory ID -> TrashOrigin
 
 	// fileKeyLength is the length of a table byte and a file ID.
 	fileKeyLength = 9

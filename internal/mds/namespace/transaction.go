@@ -167,6 +167,9 @@ func (t *transaction) deleteInode(inode *Inode) error {
 	if inode.Type == TypeSymlink {
 		t.batch.Delete(makeFileKey(symlinkTable, inode.ID))
 	}
+	if inode.Type == TypeDirectory {
+		t.batch.Delete(makeTrashOriginKey(inode.ID))
+	}
 	if inode.xattrCount == 0 {
 		return nil
 	}

@@ -38,8 +38,6 @@ type TrashEntry struct {
 	ParentUID        uint32
 	// Ancestors has the directories of Path at the deletion, from the parent upwards. It is empty in an entry of an earlier release.
 	Ancestors []TrashAncestor
-	// TreeID is set by ListTrash, in place of Ancestors: the ancestor at the listed path, or 0.
-	TreeID object.FileID
 
 	symlinkTarget string
 	xattrs        []retainedXattr

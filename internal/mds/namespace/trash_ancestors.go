@@ -26,14 +26,6 @@ func codeTrashAncestor(c *xdr.Codec, ancestor *TrashAncestor) {
 	xdr.Uint32(c, &ancestor.GID)
 }
 
-// getAncestorID returns the ancestor whose path has depth names, or 0.
-func (e *TrashEntry) getAncestorID(depth int) object.FileID {
-	if depth == 0 || depth > len(e.Ancestors) {
-		return 0
-	}
-	return e.Ancestors[len(e.Ancestors)-depth].ID
-}
-
 // listTrashAncestors returns the directory id and those above it, without the root. With an error, it returns those that it has read.
 func (n *Namespace) listTrashAncestors(id object.FileID) (ancestors []TrashAncestor, err error) {
 	for id != 0 && id != RootID {
@@ -62,7 +54,11 @@ func (n *Namespace) checkAncestors(entry *TrashEntry, id object.FileID) error {
 			if originals[index].ID == substitutes[index].ID {
 				break
 			}
-			if err := checkSubstitute(substitutes[index], originals[index]); err != nil {
+			origin, err := n.GetTrashOrigin(substitutes[index].ID)
+			if err == nil && origin.FormerID != originals[index].ID {
+				err = checkSubstitute(substitutes[index], originals[index])
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -27,7 +27,6 @@ func (n *Namespace) ListTrash(treePath string, after TrashKey, limit int) (entri
 				Path: string(key[len(trashKeyPrefix) : timeOffset-1]), DeletionTime: int64(^binary.BigEndian.Uint64(key[timeOffset:])),
 			}}
 			err = decodeRecord(key, value, (*trashRecord)(&entry))
-			entry.TreeID = entry.getAncestorID(strings.Count(strings.TrimSuffix(treePath, "/"), "/"))
 			entry.xattrs, entry.Ancestors = nil, nil // They can take 1 MiB, and a restore reads the entry again.
 			entries = append(entries, entry)
 			return err == nil && len(entries) < limit

@@ -35,6 +35,9 @@ func (n *Namespace) MergeTrashEntry(entry *TrashEntry, id object.FileID) error {
 	if err := n.amendInode(id, func(inode *Inode) { inode.MirrorCount = max(inode.MirrorCount, entry.Inode.MirrorCount) }); err != nil {
 		return err
 	}
+	if err := n.raiseTrashOrigin(id, entry); err != nil {
+		return err
+	}
 	_, err = n.PurgeTrashEntry(entry)
 	return err
 }

@@ -116,6 +116,8 @@ func (t *transaction) recreateInode(entry *TrashEntry, id object.FileID, directo
 	inode.quota = quotaCharge{id: directory.quota.id}
 	if inode.Type != TypeDirectory {
 		inode.LinkCount = 1
+	} else {
+		t.setTrashOrigin(id, entry)
 	}
 	if inode.Type == TypeSymlink {
 		t.batch.Set(makeFileKey(symlinkTable, id), []byte(entry.symlinkTarget))

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,14 +48,20 @@ func toTrashKey(key admin.TrashKey) namespace.TrashKey {
 
 // ListTrash implements admin.Backend.
 func (b *Backend) ListTrash(ctx context.Context, position admin.TrashPosition) (page []admin.TrashEntry, err error) {
+	var origin namespace.TrashOrigin
+	if target, resolveErr := b.Namespace.ResolvePath(string(position.Target)); resolveErr == nil {
+		if origin, err = b.Namespace.GetTrashOrigin(target.ID); err != nil {
+			return nil, b.finishCall(ctx, err)
+		}
+	}
 	entries, err := b.Namespace.ListTrash(string(position.Path), toTrashKey(position.After), trashPageLength)
 	for _, entry := range entries {
-		_, treeErr := b.Namespace.GetInode(cmp.Or(entry.TreeID, namespace.RootID))
 		page = append(page, admin.TrashEntry{
 			TrashKey:   admin.TrashKey{Path: []byte(entry.Path), DeletionTime: entry.DeletionTime},
 			ExpiryTime: entry.ExpiryTime, IsDirectory: entry.Inode.Type == namespace.TypeDirectory,
 			Size: entry.Inode.Size, UID: entry.Inode.UID, DeleterUID: entry.DeleterUID, ParentModifyTime: entry.ParentModifyTime,
-			FileID: uint64(entry.Inode.ID), ModifyTime: entry.Inode.ModifyTime, IsTreeDeleted: errors.Is(treeErr, syscall.ESTALE),
+			FileID: uint64(entry.Inode.ID), ModifyTime: entry.Inode.ModifyTime,
+			IsSuperseded:    entry.Path == string(position.Path) && entry.DeletionTime < origin.DeletionTime,
 			HasSpecialLinks: entry.Inode.LinkCount > 1 && entry.Inode.Type != namespace.TypeRegular && entry.Inode.Type != namespace.TypeDirectory,
 		})
 	}
