@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -199,11 +198,10 @@ func (m *metadataCache) renewLease(ctx context.Context) error {
 
 // openStream learns the ID of the client's stream, so that the first lookup is cached already.
 func (m *metadataCache) openStream(ctx context.Context) error {
-	err := m.renewLease(ctx)
-	if errors.Is(err, nfs4.ErrOpIllegal) {
-		return fmt.Errorf("the metadata server is older than this client; upgrade the servers first: %w", err)
+	if m.client.session.IsServerOlder() {
+		return errors.New("the metadata server is older than this client; upgrade the servers first")
 	}
-	return err
+	return m.renewLease(ctx)
 }
 
 // applyInvalidations answers CB_INVALIDATE_CACHE.

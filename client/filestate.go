@@ -39,8 +39,8 @@ type fileState struct {
 	dataGeneration uint64
 	// truncateCount increases whenever a version reports a size below version.size.
 	truncateCount uint64
-	// reopenTime is when an open was last replaced after the expiry of the lease, in Unix nanoseconds.
-	reopenTime int64
+	// grantTime is when the latest read-write layout arrived, in Unix nanoseconds.
+	grantTime int64
 
 	writes  writeState
 	layouts layoutState

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -186,7 +185,6 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 		// A GETATTR could wait for another client's writes, and the whole session waits for this task.
 		s.invalidate()
 		s.recordPossibleChange()
-		s.reopenTime = time.Now().UnixNano()
 	}
 	return true
 }

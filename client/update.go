@@ -156,7 +156,7 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
 		u.commitBody.Receipts = append(u.commitBody.Receipts[:0], u.receipts...)
 		u.commitBody.LastWrite, u.commitBody.SendTime = u.committed.LastWrite, 0
-		if u.committed.WriteTime < s.reopenTime {
+		if u.committed.WriteTime < s.grantTime && !s.client.session.IsServerOlder() {
 			u.commitBody.SendTime = time.Now().UnixNano()
 		}
 		u.commitArgs = nfs4.LayoutCommitArgs{

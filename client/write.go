@@ -219,7 +219,7 @@ func (s *fileState) beginGrant(epochs object.GrantEpochs) {
 	if s.writes.log.GetRecordCount() > 0 {
 		s.dataGeneration++ // They may move.
 	}
-	s.writes.isInDoubt = false
+	s.writes.isInDoubt, s.grantTime = false, time.Now().UnixNano()
 	switch s.writes.log.BeginGrant(epochs, s.version.size) {
 	case writeback.Kept:
 	case writeback.DataLost:

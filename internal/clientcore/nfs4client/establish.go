@@ -87,6 +87,7 @@ func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *sl
 		return nil, false, fmt.Errorf("server belongs to cluster %q, expected %q", client.ServerScope, expected)
 	}
 	s.identity.serverScope = client.ServerScope
+	s.isServerOlder.Store(client.Implementation == nil)
 
 	select {
 	case <-s.needsBinding: // CREATE_SESSION binds the connection.
@@ -107,6 +108,9 @@ func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *sl
 	isSameLease := client.Flags&nfs4.ExchangeConfirmed != 0 && client.ClientID == s.identity.reclaimedClientID
 	return newSlotTable(ctx, client.ClientID, &created), !isSameLease, nil
 }
+
+// IsServerOlder reports whether the server is of an earlier release, which states no implementation ID.
+func (s *Session) IsServerOlder() bool { return s.isServerOlder.Load() }
 
 func (s *Session) restoreState(ctx context.Context, table *slotTable, needsReclaim bool) error {
 	recovery := &Recovery{session: s, table: table}

@@ -69,6 +69,8 @@ type Session struct {
 	deferralCount atomic.Int32
 	// identity belongs to the goroutine that runs maintain.
 	identity identity
+	// isServerOlder is the result of IsServerOlder.
+	isServerOlder atomic.Bool
 	// needsBinding requests BIND_CONN_TO_SESSION, for the backchannel.
 	needsBinding chan struct{}
 	// abortStart ends the wait in Start. It has no effect afterwards.

@@ -13,6 +13,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
+// maxChangeTimeAge limits how long a ctime precedes the save of its write, so that an incremental backup can rely on it.
+const maxChangeTimeAge = 50 * time.Second
+
 // CommitLayout records a writer's size and mtime. It is honored for as long as
 // the intent lasts, with a stateid from before a restart too. After that the
 // size has been, or will be, recovered from the mirrors.
@@ -106,9 +109,16 @@ func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeT
 			inode.CommittedWrite = body.LastWrite
 		}
 		now := m.Namespace.Now()
+		if body.SendTime != 0 {
+			// An mtime after the ctime is only the time at which a mirror received the repeated writes.
+			inode.ModifyTime = min(inode.ModifyTime, inode.ChangeTime)
+		}
 		inode.ModifyTime = file.ChooseModifyTime(writeTime, body.SendTime, inode.ModifyTime, now)
 		// The writer has already shown this ctime to its programs.
 		inode.ChangeTime = max(min(inode.ChangeTime, now), inode.ModifyTime)
+		if now-inode.ChangeTime > maxChangeTimeAge.Nanoseconds() {
+			inode.ChangeTime = now
+		}
 		return nil
 	})
 	return hasGrown, err

@@ -11,8 +11,8 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 // A current mtime in the future was set explicitly, and is no bound.
 // A commit whose reply was lost is repeated under a later grant, with the time that it has already set.
 //
-// A client whose lease has expired repeats its writes under a later grant too. Its sendTime, which is otherwise
-// zero, then shows whether its clock is right. current may be the slightly later time at which a mirror received them.
+// An interrupted client repeats its writes under a later grant too. Its sendTime, which is otherwise
+// zero, then shows whether its clock is right. They still follow another client's write at current.
 func (f *File) ChooseModifyTime(writeTime, sendTime, current, now int64) int64 {
 	isRepeated := writeTime != 0 && writeTime == current
 	if !isRepeated && f.earliestWriteTime < sendTime && max(writeTime, sendTime, current) < now {

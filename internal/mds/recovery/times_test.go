@@ -63,6 +63,6 @@ func TestModifyTimeComesFromTheClientUnlessItsClockIsWrong(t *testing.T) {
 		require.Equal(t, test.expected, f.ChooseModifyTime(test.writeTime, 0, test.current, now), name)
 	}
 	require.Equal(t, grant-5, f.ChooseModifyTime(grant-5, grant+50, grant-9, now), "repeated write")
-	require.Equal(t, grant-3, f.ChooseModifyTime(grant-5, grant+50, grant-4, now), "repeated write that had reached a mirror")
+	require.Equal(t, grant-3, f.ChooseModifyTime(grant-5, grant+50, grant-4, now), "repeated write after another one")
 	require.Equal(t, now, f.ChooseModifyTime(grant-5, grant-1, grant-9, now), "repeated write with a slow clock")
 }

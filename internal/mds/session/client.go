@@ -104,6 +104,8 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 		return nil, err
 	}
 	result := &nfs4.ExchangeIDResult{ClientID: c.id, SequenceID: c.lastCreation.SequenceID + 1, Flags: nfs4.ExchangeUsePNFSMDS}
+	// A mount refuses a server without it.
+	result.Implementation = &nfs4.ImplementationID{Name: "mirrorfs"}
 	if c.key != 0 {
 		result.Flags |= nfs4.ExchangeConfirmed
 	}

@@ -22,7 +22,7 @@ type CommitBody struct {
 	Receipts Receipts
 	// LastWrite is the position of the last committed write on the mirrors.
 	LastWrite object.WritePosition
-	// SendTime is the client's clock in Unix nanoseconds if the writes precede its lease, and otherwise zero.
+	// SendTime is the client's clock in Unix nanoseconds if the writes precede its grant, and otherwise zero.
 	SendTime int64
 }
 
