@@ -13,9 +13,9 @@ No request of Linux fails, so no flush is interrupted and no mark is needed.
 
 | Question | Choice |
 |---|---|
-| Who knows that a layout is indirect? | Only the MDS. A DS keeps no state, and its refusal stands if the MDS is down. |
+| Who knows that a layout is indirect? | The MDS decides. A DS needs no durable state. |
 | A flush begins between the fences of two mirrors. | The last query announces the fence, and the DS holds new WRITEs for up to 0.5 s. Without that the result is a repair, not a loss. |
-| Both mirrors pass the same WRITE. | Both run. Linux waits for both, so neither can follow its next write. A retransmission gets the first result. |
+| Both mirrors pass the same WRITE. | It [runs once](indirect-write-runs-twice.md). A retransmission gets the first result. |
 | The MDS restarts, and Linux discards the layout. | An indirect layout is stored as a mark that only the next term loads. |
 | A DS of the layout fails. | A recall and a mark, as for a direct layout. Each change by another client first asks the layout's servers, so that it cannot overtake the report. |
 | The host's own truncate | It still recalls the layout, because only the return shows whether that call's flush succeeded. |
@@ -45,7 +45,7 @@ None gave a mark or a repair.
 ## Cost
 
 - An indirect write passes through a DS and the MDS once for each mirror. At a quota it fails with `EIO` before it fails with `EDQUOT`.
-- It clears set-ID bits for root too, and it stops during an MDS outage.
+- It clears set-ID bits for root too, and it waits during an MDS outage.
 - An MDS restart, or the return to direct writes, marks the file for 80 s.
 
 ## Tests

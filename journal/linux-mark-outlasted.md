@@ -15,7 +15,7 @@ A mark now records that its host is known to have dirty pages. Its timer cannot 
 Requested bytes that were never completed are not enough. A page that is written again before its COMMIT gives the same statistics,
 and such a mark would never end. If the first write is overdue, the mark lasts as long again, because a pass on 6.1 can omit pages.
 
-The record of a mark has one more field. Older records load without it.
+The record of a mark has new fields. Older records load without them.
 
 **Cost:** other hosts wait for as long as the Linux host postpones its write-back. `sync` on that host, or its eviction, ends the wait.
 

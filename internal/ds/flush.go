@@ -64,6 +64,8 @@ type flush struct {
 	replyTime     time.Time
 	// fenceDeadline ends the wait of WRITEs for an announced fence.
 	fenceDeadline time.Time
+	// indirectSlots has an element for each call that is at the MDS. It is nil before the first one.
+	indirectSlots chan struct{}
 	// content has the holes beyond state.SyncedLength.
 	content coverage.Tracker
 	// calls belongs to the connection of the latest WRITE.

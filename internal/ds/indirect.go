@@ -17,21 +17,45 @@ import (
 // reads and writes for those calls need the rest of maxRequestBytes.
 const maxIndirectBytes = maxRequestBytes / 2
 
+// indirectSlotCount limits the calls of one layout at the MDS, which executes one write of a file at a time.
+const indirectSlotCount = 4
+
 const (
 	// announcedFenceTimeout limits the wait for a fence, which the MDS omits if another mirror was in a flush.
 	announcedFenceTimeout = 500 * time.Millisecond
 	fencePollInterval     = 5 * time.Millisecond
+	// The sum of indirectQueueTimeout and mdsOutageTimeout is below the timeout of Linux for a call to a data server.
+	indirectQueueTimeout = 10 * time.Second
+	mdsOutageTimeout     = 35 * time.Second
+	mdsRetryDelay        = 200 * time.Millisecond
 )
 
 // awaitAnnouncedFence precedes a Linux host's WRITE; see control.FlushQuery.AnnouncesFence.
 func (s *server) awaitAnnouncedFence(ctx context.Context, handle filehandle.Handle) {
-	var deadline time.Time
-	s.flushes.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) { deadline = f.fenceDeadline })
-	for time.Now().Before(deadline) {
+	for deadline := s.getFenceDeadline(handle); time.Now().Before(deadline); {
 		if _, err := s.store.CheckAccess(handle.Object, convertToAccess(handle)); err != nil || !contexttime.Sleep(ctx, fencePollInterval) {
 			return
 		}
 	}
+}
+
+func (s *server) getFenceDeadline(handle filehandle.Handle) (deadline time.Time) {
+	s.flushes.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) { deadline = f.fenceDeadline })
+	return deadline
+}
+
+func (s *server) getIndirectSlots(handle filehandle.Handle) (slots chan struct{}) {
+	s.flushes.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+		if f.indirectSlots == nil {
+			f.indirectSlots = make(chan struct{}, indirectSlotCount)
+		}
+		slots = f.indirectSlots
+	})
+	return slots
+}
+
+func (s *server) isAnnouncedAsIndirect(handle filehandle.Handle) bool {
+	return handle.Access == filehandle.AccessIndirect || !s.getFenceDeadline(handle).IsZero()
 }
 
 // mayBeIndirect reports whether err, the local result of request, refuses the epoch of a Linux host's write layout.
@@ -47,12 +71,28 @@ func (s *server) passToMDS(ctx context.Context, request *rpc.Request, handle fil
 	if s.flushes.indirectBytes.Add(byteCount) > maxIndirectBytes {
 		return object.IndirectResult{}, nfs3.ErrJukebox
 	}
+	slots := s.getIndirectSlots(handle)
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-time.After(indirectQueueTimeout):
+		return object.IndirectResult{}, nfs3.ErrJukebox
+	case <-ctx.Done():
+		return object.IndirectResult{}, errConnectionAbandoned
+	}
 	call.File = handle.Object.File
 	call.Epoch = handle.Epoch
 	call.ID.Store = s.store.GetID()
 	call.ID.XID = request.XID
 	call.Account = uint32(getAccount(request))
 	result, err := s.config.ExecuteIndirectCall(ctx, call)
+	// A reclaim cancels a call that waits for its retry, but not one that is in progress.
+	for deadline := time.Now().Add(mdsOutageTimeout); err != nil && s.isAnnouncedAsIndirect(handle) && contexttime.Sleep(ctx, mdsRetryDelay); {
+		if time.Now().After(deadline) {
+			return result, nfs3.ErrJukebox
+		}
+		result, err = s.config.ExecuteIndirectCall(ctx, call)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return result, errConnectionAbandoned

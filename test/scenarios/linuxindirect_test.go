@@ -45,6 +45,7 @@ func TestDisplacedLinuxWriterKeepsUsingItsLayout(t *testing.T) {
 	harness.WaitUntil(t, "the file is truncated", func() bool { return other.TrySetSize(3) == nil })
 	flushAsLinux(t, c, writer, 3, "linux")
 	requireSize(t, 8, other)
+	requireSize(t, 8, writer)
 	for _, mirror := range writer.Mirrors {
 		require.Equal(t, "othlinux", string(c.ReadAsLinux(mirror, 0, flushBytes).Data))
 	}
@@ -78,6 +79,9 @@ func TestRestartMarksFileWithIndirectLayout(t *testing.T) {
 	c, writer, _ := displaceLinuxWriter(t)
 	c.RestartMDS()
 	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
+	flushAsLinux(t, c, writer, 0, "before the reclaim")
+	_, err := c.RunCommand("evict", "Linux NFSv4.2 writer")
+	require.NoError(t, err)
 	require.Equal(t, nfs3.ErrAccess, c.WriteAsLinux(writer.Mirrors[0], 0, []byte("late")).Status)
 }
 

@@ -28,6 +28,8 @@ type Mark struct {
 	Suspect *Grant
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
+	// inheritedGrant is the indirect grant of an earlier term, which the host uses until its reclaim.
+	inheritedGrant *IndirectGrant
 	// startTime orders the marks of a file.
 	startTime time.Time
 	// recallTime is the time of the latest recall of an unconfirmed mark, and otherwise zero.
@@ -119,6 +121,9 @@ func (b *Barrier) createMark(client clientstate.Key, startTime time.Time) *Mark 
 
 // RemoveMark records that client has no flush to repeat.
 func (b *Barrier) RemoveMark(client clientstate.Key) {
+	if mark := b.Marks[client]; mark != nil && mark.inheritedGrant != nil {
+		mark.inheritedGrant.cancel()
+	}
 	delete(b.Marks, client)
 }
 

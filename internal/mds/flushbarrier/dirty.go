@@ -29,8 +29,10 @@ func (m *Mark) RecordWriteBack(now time.Time) {
 // ShowsDirtyPages reports whether a LAYOUTRETURN has bytes that only some mirrors have saved. Linux makes those dirty again.
 // Bytes that no mirror has saved prove nothing, because a later write may have replaced them before their COMMIT.
 func ShowsDirtyPages(report *nfs4.FlexFilesReturn) bool {
-	return slices.ContainsFunc(report.IOStatistics, func(mirror nfs4.IOStatistics) bool {
-		return mirror.Update.Write.BytesCompleted != report.IOStatistics[0].Update.Write.BytesCompleted
+	// The report also lists the mirrors of a read layout.
+	written := slices.DeleteFunc(slices.Clone(report.IOStatistics), func(mirror nfs4.IOStatistics) bool { return mirror.Update.Write.BytesRequested == 0 })
+	return slices.ContainsFunc(written, func(mirror nfs4.IOStatistics) bool {
+		return mirror.Update.Write.BytesCompleted != written[0].Update.Write.BytesCompleted
 	})
 }
 

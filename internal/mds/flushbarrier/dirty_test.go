@@ -31,9 +31,9 @@ func TestEvidenceFromBeforeAWriteDoesNotProlongAMark(t *testing.T) {
 }
 
 func TestCheckpointOfEarlierReleaseDecodes(t *testing.T) {
-	const booleanBytes = 4
+	const newFieldBytes = 12
 	encoded := xdr.Marshal(&InitialCheckpoint)
 	var decoded Checkpoint
-	require.NoError(t, xdr.Unmarshal(encoded[:len(encoded)-booleanBytes], &decoded))
+	require.NoError(t, xdr.Unmarshal(encoded[:len(encoded)-newFieldBytes], &decoded))
 	require.Equal(t, InitialCheckpoint, decoded)
 }

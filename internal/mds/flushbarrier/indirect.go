@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -23,23 +25,58 @@ type IndirectGrant struct {
 	ContentionTime time.Time
 	// CallTime is the start of the latest call.
 	CallTime time.Time
-	writes   map[object.IndirectCallID]func() error
-	// writeIDs holds the keys of writes, oldest first.
-	writeIDs []object.IndirectCallID
+	calls    boundedMap[object.IndirectCallID, func() error]
+	writes   boundedMap[writeContent, *mirroredWrite]
 }
 
-// DeduplicateWrite returns a function that calls write, or waits for the result of an earlier write with
-// id. A copy that ran after the host had its answer could overwrite the host's next write.
-func (g *IndirectGrant) DeduplicateWrite(id object.IndirectCallID, write func() error) func() error {
-	if g.writes[id] == nil {
-		g.writes[id] = sync.OnceValue(write)
-		g.writeIDs = append(g.writeIDs, id)
+// writeContent is equal for the copies of one WRITE that Linux sends to each mirror.
+type writeContent struct {
+	offset uint64
+	digest xxh3.Uint128
+}
+
+// mirroredWrite counts the WRITEs with one content. A copy is new if its mirror has
+// passed more of them than have run, which holds for at least one copy of every WRITE.
+type mirroredWrite struct {
+	copyCounts  map[object.StoreID]int
+	runCount    int
+	awaitLatest func() error
+}
+
+// DeduplicateWrite returns a function that calls write, or waits for the result of an earlier transmission
+// of call or of its copy from another mirror. A second run could undo a change that has followed the first.
+func (g *IndirectGrant) DeduplicateWrite(call object.IndirectCall, write func() error) func() error {
+	return g.calls.loadOrCreate(call.ID, func() func() error {
+		mirrored := g.writes.loadOrCreate(writeContent{call.ID.Offset, xxh3.Hash128(call.Data)}, func() *mirroredWrite {
+			return &mirroredWrite{copyCounts: map[object.StoreID]int{}}
+		})
+		if mirrored.copyCounts[call.ID.Store]++; mirrored.copyCounts[call.ID.Store] > mirrored.runCount {
+			mirrored.runCount++
+			mirrored.awaitLatest = sync.OnceValue(write)
+		}
+		return mirrored.awaitLatest
+	})
+}
+
+// boundedMap retains the rememberedWriteCount keys that were added last. Its zero value is empty.
+type boundedMap[K comparable, V any] struct {
+	values map[K]V
+	keys   []K
+}
+
+func (m *boundedMap[K, V]) loadOrCreate(key K, create func() V) V {
+	if m.values == nil {
+		m.values = map[K]V{}
 	}
-	if len(g.writeIDs) > rememberedWriteCount {
-		delete(g.writes, g.writeIDs[0])
-		g.writeIDs = g.writeIDs[1:]
+	if _, found := m.values[key]; !found {
+		m.values[key] = create()
+		m.keys = append(m.keys, key)
 	}
-	return g.writes[id]
+	if len(m.keys) > rememberedWriteCount {
+		delete(m.values, m.keys[0])
+		m.keys = m.keys[1:]
+	}
+	return m.values[key]
 }
 
 // AddIndirectGrant records grant as the indirect grant of client. Its context also ends with ctx.
@@ -47,10 +84,19 @@ func (b *Barrier) AddIndirectGrant(ctx context.Context, client clientstate.Key, 
 	if b.IndirectGrants == nil {
 		b.IndirectGrants = map[clientstate.Key]*IndirectGrant{}
 	}
-	indirect := &IndirectGrant{Grant: grant, ContentionTime: grant.Time, writes: map[object.IndirectCallID]func() error{}}
+	b.IndirectGrants[client] = newIndirectGrant(ctx, grant)
+	return b.IndirectGrants[client]
+}
+
+func newIndirectGrant(ctx context.Context, grant Grant) *IndirectGrant {
+	indirect := &IndirectGrant{Grant: grant, ContentionTime: grant.Time}
 	indirect.Context, indirect.cancel = context.WithCancel(ctx)
-	b.IndirectGrants[client] = indirect
 	return indirect
+}
+
+// InheritIndirectGrant keeps the indirect grant of an earlier term with epoch valid until the mark or ctx ends.
+func (m *Mark) InheritIndirectGrant(ctx context.Context, epoch object.Epoch) {
+	m.inheritedGrant = newIndirectGrant(ctx, Grant{Epoch: epoch})
 }
 
 // RemoveIndirectGrant undoes AddIndirectGrant, and reports whether there was anything to undo.
@@ -67,6 +113,11 @@ func (b *Barrier) RemoveIndirectGrant(client clientstate.Key) bool {
 func (b *Barrier) FindIndirectGrant(epoch object.Epoch) (clientstate.Key, *IndirectGrant) {
 	for client, grant := range b.IndirectGrants {
 		if grant.Epoch == epoch {
+			return client, grant
+		}
+	}
+	for client, mark := range b.Marks {
+		if grant := mark.inheritedGrant; grant != nil && grant.Epoch == epoch {
 			return client, grant
 		}
 	}

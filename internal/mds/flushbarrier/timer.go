@@ -58,6 +58,8 @@ type Checkpoint struct {
 	DiscardedEpoch object.Epoch
 	// HasDirtyPages means that Mark.RecordDirtyPages applies.
 	HasDirtyPages bool
+	// IndirectEpoch is that of the host's latest indirect grant, or zero if that has ended before a restart.
+	IndirectEpoch object.Epoch
 }
 
 // InitialCheckpoint is the Checkpoint of a new mark.
@@ -71,6 +73,7 @@ func (v *Checkpoint) CodeXDR(c *xdr.Codec) {
 	// The records of earlier releases end here.
 	if !c.IsDecoding() || len(c.Remaining()) > 0 {
 		xdr.Bool(c, &v.HasDirtyPages)
+		xdr.Uint64(c, &v.IndirectEpoch)
 	}
 }
 
@@ -122,6 +125,7 @@ func (t *timer) HasExceededPauseLimit() bool { return t.pausedDuration >= maxPau
 // UpdateCheckpoint returns the state to store, and whether it must replace the stored one.
 func (t *timer) UpdateCheckpoint(now time.Time, hasDelayedFlush bool) (checkpoint Checkpoint, isChanged bool) {
 	checkpoint = Checkpoint{Remaining: max(t.deadline.Sub(now), 0), HasDelayedFlush: hasDelayedFlush, DiscardedEpoch: t.discardedEpoch}
+	checkpoint.IndirectEpoch = t.checkpoint.IndirectEpoch
 	checkpoint.HasDirtyPages = !t.dirtyTime.IsZero()
 	progress := t.checkpoint.Remaining - checkpoint.Remaining
 	isChanged = progress < 0 || progress >= checkpointInterval || checkpoint.HasDirtyPages != t.checkpoint.HasDirtyPages ||

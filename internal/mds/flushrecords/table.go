@@ -24,7 +24,7 @@ import (
 type Table struct {
 	leader *metastore.Leader
 	logger *slog.Logger
-	// marks maps a markKey to its flushbarrier.Checkpoint. indirectGrants is a set of markKey, and losses a set of object.FileID.
+	// marks maps a markKey to its flushbarrier.Checkpoint, and indirectGrants to its object.Epoch. losses is a set of object.FileID.
 	marks          sync.Map
 	indirectGrants sync.Map
 	losses         sync.Map
@@ -67,8 +67,8 @@ func (t *Table) DeleteMark(file object.FileID, client clientstate.Key) {
 }
 
 // StoreIndirectGrant makes the next term load a new mark of client on file, because a restart ends an indirect layout.
-func (t *Table) StoreIndirectGrant(file object.FileID, client clientstate.Key) {
-	t.indirectGrants.Store(markKey{file, client}, nil)
+func (t *Table) StoreIndirectGrant(file object.FileID, client clientstate.Key, epoch object.Epoch) {
+	t.indirectGrants.Store(markKey{file, client}, epoch)
 	t.updateRecord(markKey{file, client})
 }
 
@@ -81,7 +81,8 @@ func (t *Table) DeleteIndirectGrant(file object.FileID, client clientstate.Key) 
 func (t *Table) updateRecord(key markKey) {
 	value, hasMark := t.marks.Load(key)
 	checkpoint, _ := value.(flushbarrier.Checkpoint)
-	if _, isIndirect := t.indirectGrants.Load(key); isIndirect {
+	if epoch, isIndirect := t.indirectGrants.Load(key); isIndirect {
+		checkpoint.IndirectEpoch = epoch.(object.Epoch)
 		checkpoint.Remaining = max(checkpoint.Remaining, flushbarrier.InitialCheckpoint.Remaining)
 	} else if !hasMark {
 		records.Delete(t.leader, key.encode())

@@ -29,7 +29,7 @@ const indirectTimeout = 2 * time.Minute
 
 func (m *Manager) addIndirectGrant(entry *filestate.Entry, client clientstate.Key, grant flushbarrier.Grant) *flushbarrier.IndirectGrant {
 	grant.Time = time.Now()
-	m.FlushRecords.StoreIndirectGrant(entry.File.ID, client)
+	m.FlushRecords.StoreIndirectGrant(entry.File.ID, client, grant.Epoch)
 	indirect := entry.Barrier.AddIndirectGrant(m.ctx, client, grant)
 	m.watchIndirectGrant(entry, client, indirect)
 	return indirect

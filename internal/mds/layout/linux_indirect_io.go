@@ -19,7 +19,11 @@ import (
 var indirectWriter = namespace.Credentials{UID: math.MaxUint32, GID: math.MaxUint32}
 
 // ExecuteIndirectCall serves call as if its host had sent it to the metadata server.
-func (m *Manager) ExecuteIndirectCall(call object.IndirectCall) (result object.IndirectResult) {
+func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (result object.IndirectResult) {
+	result.Outcome = object.IndirectDelayed
+	if m.Registry.AwaitConfirmation(ctx); ctx.Err() != nil || !m.awaitOpens() {
+		return result
+	}
 	result.Outcome = object.IndirectRefused
 	entry := m.Files.LockIfActive(call.File)
 	if entry == nil {
@@ -27,26 +31,32 @@ func (m *Manager) ExecuteIndirectCall(call object.IndirectCall) (result object.I
 	}
 	defer m.Files.Unlock(entry)
 	client, grant := entry.Barrier.FindIndirectGrant(call.Epoch)
-	if grant == nil {
+	if grant == nil || !m.Sessions.HasClient(client) {
 		return result
 	}
 	grant.CallTime = time.Now()
-	ctx := usage.WithAccount(grant.Context, usage.Account(call.Account))
+	// A retransmission waits for this call, so the end of its connection must not cancel it.
+	ctx = usage.WithAccount(grant.Context, usage.Account(call.Account))
 	var execute func() error
+	isBeyondTruncate := false
 	switch call.Procedure {
 	case object.IndirectRead:
 		execute = func() (err error) {
 			result.Data, result.EOF, err = m.Read(ctx, client, call.File, min(call.ID.Offset, object.MaxLength), min(call.ReadCount, maxDeviceIO))
+			isBeyondTruncate = len(result.Data) < int(call.ReadCount) && m.opens.HasOutdatedSize(client, call.File)
 			return err
 		}
 	case object.IndirectWrite:
-		execute = grant.DeduplicateWrite(call.ID, func() error { return m.writeIndirectly(ctx, client, call) })
+		execute = grant.DeduplicateWrite(call, func() error { return m.writeIndirectly(ctx, client, call) })
 	case object.IndirectCommit:
 		execute = func() error { return m.CommitWrites(client, call.File) }
 	default:
 		return result
 	}
 	switch err := m.runUnlocked(entry, execute); {
+	case err == nil && isBeyondTruncate && entry.Barrier.IndirectGrants[client] == grant:
+		// Linux would fill the read with zeros. Its request for the next layout makes it fetch the size.
+		m.startRecall(entry, client, entry.Layouts[client])
 	case err == nil:
 		result.Outcome = object.IndirectDone
 	case grant.Context.Err() != nil:

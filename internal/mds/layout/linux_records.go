@@ -43,7 +43,11 @@ func (m *Manager) restoreMark(file object.FileID, client clientstate.Key, checkp
 		const unknownFile object.FileID = 0
 		m.getClient(client).recordFlushDelay(unknownFile, true)
 	}
-	m.watchMark(entry, client, entry.Barrier.RestoreMark(time.Now(), client, checkpoint))
+	mark := entry.Barrier.RestoreMark(time.Now(), client, checkpoint)
+	if epoch := checkpoint.IndirectEpoch; epoch != 0 && !m.Registry.PrecedesExportRules(epoch) {
+		mark.InheritIndirectGrant(m.ctx, epoch)
+	}
+	m.watchMark(entry, client, mark)
 	return nil
 }
 

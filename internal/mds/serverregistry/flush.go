@@ -27,6 +27,11 @@ func (r *Registry) QueryFlush(ctx context.Context, mirror recovery.Location, que
 	return state, err
 }
 
+// PrecedesExportRules reports whether a grant with epoch is from before the latest change of the export rules.
+func (r *Registry) PrecedesExportRules(epoch object.Epoch) bool {
+	return epoch < r.config.InitialWatermark
+}
+
 // HasSpareSpace reports whether enough servers have ample space to replace the full mirrors of a layout.
 func (r *Registry) HasSpareSpace() bool {
 	spareCount := 0
