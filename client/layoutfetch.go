@@ -181,6 +181,7 @@ func (s *fileState) requestLayout(mode nfs4.IOMode) {
 			}
 			if mode == nfs4.IOModeReadWrite {
 				args.Length = s.chooseLayoutLength()
+				args.SetOverwrittenRange(s.writes.log.GetOverwrittenRange())
 			}
 			compound.Add(&s.putFH, nil)
 			compound.Add(&args, &result)

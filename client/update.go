@@ -155,7 +155,10 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		s.wereAttributesRead = false
 		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
 		u.commitBody.Receipts = append(u.commitBody.Receipts[:0], u.receipts...)
-		u.commitBody.LastWrite, u.commitBody.SendTime = u.committed.LastWrite, 0
+		u.commitBody.LastWrite, u.commitBody.SendTime, u.commitBody.StartOffset = u.committed.LastWrite, 0, 0
+		if s.layouts.write.needsStartOffset {
+			u.commitBody.StartOffset = u.committed.Start
+		}
 		if u.committed.WriteTime < s.grantTime && !s.client.session.IsServerOlder() {
 			u.commitBody.SendTime = time.Now().UnixNano()
 		}

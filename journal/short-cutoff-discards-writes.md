@@ -22,11 +22,17 @@ override the operator's setting where it does no harm. Cost: a dead client behin
 `TestWriterBehindSilentFollowerSurvivesShortRecallTimeout` got `ErrDataLost` in 3 of 3 runs before the change.
 Both tests passed 14 of 14 runs afterwards.
 
-## Writes that conflict with nothing (open)
+## Writes that conflict with nothing (fixed between Go and FUSE clients)
 
-After a longer cutoff, another client's write discards the unsaved overwrites, even if the ranges are disjoint. The writer
-gets `ErrDataLost`. Grant epochs cover whole files, so neither the MDS nor the client knows the ranges of the other writer.
+After a longer cutoff, another client's write discarded the unsaved overwrites, even if the ranges were disjoint. Grant epochs cover
+whole files, so neither the MDS nor the client knew the other writer's ranges.
 
-No fix was built. Commits do not list ranges, a revoked writer commits nothing, and Linux overwrites without a commit, so
-the data servers would have to record the ranges of each epoch durably. Waiting for the lease would only move the limit to 90 s,
-and block every other writer for that long. `TestCutOffWriterKeepsOverwriteThatConflictsWithNothing` is an expected failure.
+After a recall timeout, the file's record now keeps up to 16 ranges that later commits cover. The returning client names the range of its
+overwrites in LAYOUTGET, and gets a consecutive grant if none overlaps it. The client's rules are unchanged. Any grant whose commits may
+not cover its writes ends the record: one to Linux or the MDS, or one that is revoked or interrupted.
+
+Cost: 8 bytes in each file's record, and up to 276 more after such a revocation. `TestCutOffWriterKeepsOverwriteThatConflictsWithNothing` was
+the expected failure, and passed 4 of 4 runs, now also with a restart and with conflicts. The simulation resumed 59 writers in 20,000 schedules.
+
+Still open: writes that extend the file, an expired lease, and the grants above. Linux overwrites without a commit, so the data servers
+would have to keep the byte ranges of each epoch. `TestCutOffWriterKeepsOverwriteAfterLinuxWriter` is the expected failure.

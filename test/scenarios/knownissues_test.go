@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -17,19 +17,39 @@ import (
 const changedIssueMessage = "the known issue has changed; update this test and the README"
 
 // See journal/short-cutoff-discards-writes.md.
-func TestCutOffWriterKeepsOverwriteThatConflictsWithNothing(t *testing.T) {
+func TestCutOffWriterKeepsOverwriteAfterLinuxWriter(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
 	writer.saveString("....")
 	writer.Block(c.MDSAddresses()...)
-	c.overwriteLog(c.client, "B", 3)
-	_, err := writer.WriteAt([]byte("A"), 0)
+	other := c.NewScriptedLinuxClient("other").OpenFile("log")
+	other.GetLayout()
+	c.flushAsLinux(other.Mirrors, "B")
+	other.ReturnLayoutWithStatistics(1, 1)
+	other.Close()
+	_, err := writer.WriteAt([]byte("A"), 3)
 	require.NoError(t, err)
 	writer.Restore(c.MDSAddresses()...)
-	require.ErrorIs(t, writer.Close(), client.ErrDataLost, changedIssueMessage)
-	require.Equal(t, "...B", readLogFile(t, c))
-	t.Skip("known issue: an accepted overwrite is discarded after another client has written other bytes")
+	require.ErrorIs(t, writer.Close(), syscall.EIO, changedIssueMessage)
+	require.Equal(t, "B...", readLogFile(t, c))
+	t.Skip("known issue: an accepted overwrite is discarded after a Linux host has written other bytes")
+}
+
+// See journal/move-into-quota-discards-writes.md.
+func TestCutOffWriterKeepsAcceptedWritesInQuota(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("saved")
+	writer.Block(c.MDSAddresses()...)
+	c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len("saved"))})
+	writer.writeString("A")
+	writer.Restore(c.MDSAddresses()...)
+	require.ErrorIs(t, writer.Close(), syscall.EDQUOT, changedIssueMessage)
+	require.Equal(t, "saved", readLogFile(t, c))
+	t.Skip("known issue: an accepted write gets EDQUOT after another client has used its reserved bytes")
 }
 
 // See journal/unsaved-overwrite-is-undone.md.

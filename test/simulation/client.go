@@ -239,7 +239,7 @@ func (c *client) listReports() []object.StoreID {
 
 func (c *client) commitLayout() {
 	c.call(func(m *metadataServer, respond func(error)) {
-		respond(m.commitLayout(c.key, math.MaxUint64, c.uncommittedEnd, nil))
+		respond(m.commitLayout(c.key, math.MaxUint64, 0, c.uncommittedEnd, nil))
 	}, func(err error) {
 		c.uncommittedEnd, c.hasFailed = 0, c.hasFailed || err != nil && c.hasLayout()
 		c.continueWork()

@@ -120,7 +120,7 @@ func (c *client) getWriteLayout() {
 	c.isOpen = true
 	var grant recovery.Grant
 	c.call(func(m *metadataServer, respond func(error)) {
-		m.getWriteLayout(c.index, recovery.Intent{Client: c.key, SavesWithoutCommit: c.isLinux}, c.avoided, &grant, respond)
+		m.getWriteLayout(c.index, recovery.Intent{Client: c.key, SavesWithoutCommit: c.isLinux}, c.avoided, object.Range{}, &grant, respond)
 	}, func(err error) {
 		if err != nil {
 			c.continueWork()

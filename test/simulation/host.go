@@ -119,8 +119,9 @@ func (h *host) releaseAfterRestart() {
 func (h *host) requestWriteLayout() {
 	granted := &writeLayout{}
 	var size uint64
+	unsaved := h.writes.GetOverwrittenRange()
 	h.call(func(m *metadataServer, respond func(error)) {
-		m.getWriteLayout(h.index, recovery.Intent{Client: h.key, UsesWriteBack: true}, h.avoided, &granted.Grant, func(err error) {
+		m.getWriteLayout(h.index, recovery.Intent{Client: h.key, UsesWriteBack: true}, h.avoided, unsaved, &granted.Grant, func(err error) {
 			if err == nil {
 				granted.id = m.layouts[h.index].ID
 				size = m.state.size
@@ -192,7 +193,7 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		}
 		var err error
 		if committed.Count > 0 {
-			err = m.commitLayout(h.key, held.id, committed.End, receipts)
+			err = m.commitLayout(h.key, held.id, committed.Start, committed.End, receipts)
 		}
 		if err == nil && committed.SupersededEpoch != 0 && m.loadFile().MayHaveRemovedWrites(committed.SupersededEpoch) {
 			m.count("commits refused after the removal of a tail")

@@ -115,7 +115,7 @@ func (m *metadataServer) addLayout(index int, key clientstate.Key) *layout {
 	return m.layouts[index]
 }
 
-func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoided []object.StoreID, grant *recovery.Grant, respond func(error)) {
+func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoided []object.StoreID, unsaved object.Range, grant *recovery.Grant, respond func(error)) {
 	key := intent.Client
 	m.holdRequest(&waiter{key: key, needsGrant: true, respond: respond, attempt: func() (err error) {
 		defer func() {
@@ -131,6 +131,10 @@ func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoid
 			intent.LayoutID = held.ID
 		}
 		if *grant, err = m.file.GrantWrite(intent, avoided); err == nil {
+			epochs := grant.GetEpochs()
+			if *grant = m.file.ResumeOverwrites(*grant, unsaved); grant.GetEpochs() != epochs {
+				m.count("overwrites resumed after another writer")
+			}
 			m.checkGrant(key, *grant)
 			if m.clients[index].host == nil && !intent.SavesWithoutCommit {
 				m.file.RecordWritesWithoutReceipts()
@@ -181,7 +185,7 @@ func (m *metadataServer) truncateFile(key clientstate.Key, size uint64, respond 
 	}})
 }
 
-func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64, receipts []receipt) error {
+func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, start, end uint64, receipts []receipt) error {
 	file := m.loadFile()
 	defer m.unlockFile()
 	if !layoutstate.AcceptsCommit(file, key, layoutID) {
@@ -201,6 +205,7 @@ func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, end uint64,
 		return nil
 	}
 	file.RecordCommit(end)
+	file.RecordChangedRange(start, end)
 	m.state.size = max(m.state.size, end)
 	m.state.change++
 	return nil

@@ -123,7 +123,7 @@ func TestContendingHostsKeepInvariants(t *testing.T) { runHostSchedules(t, Workl
 func TestFailingHostsKeepInvariants(t *testing.T) {
 	runHostSchedules(t, WorkloadHostFaults, "discarded writes", "interrupted appends", "moved appends",
 		"moved appends of several records", "processes killed with unsaved writes", "evidence: recall timeout", "lost writers",
-		"reads refused after a truncate")
+		"reads refused after a truncate", "overwrites resumed after another writer")
 }
 
 func TestHostsKeepInvariantsUnderAllFaults(t *testing.T) {

@@ -13,6 +13,7 @@ type Prefix struct {
 	Last      Sequence // sequence of the newest record in the prefix
 	Count     int
 	ByteCount int
+	Start     uint64 // lowest offset of any record
 	End       uint64 // offset after the last byte of any record, or 0 if the size must not change
 	WriteTime int64  // time of the newest write, in Unix nanoseconds
 	// LastWrite is that of the newest record that was sent under the current grant, or zero.
@@ -52,6 +53,9 @@ func (s *State) GetCommittable() Prefix {
 	for index := range count {
 		written := &s.records[index]
 		prefix.ByteCount += len(written.data)
+		if index == 0 || written.offset < prefix.Start {
+			prefix.Start = written.offset
+		}
 		prefix.End = max(prefix.End, written.getEnd())
 		prefix.WriteTime = written.writeTime
 		if written.writeNumber != 0 {

@@ -41,6 +41,19 @@ func (s *State) HasEndedGrant(epoch object.Epoch) bool {
 	return s.phase == phaseNoGrant && epoch == s.epoch
 }
 
+// GetOverwrittenRange returns the smallest range that covers all records, unless one of them extends the file
+// or is superseded. The server makes the next grant consecutive if no other client has changed that range.
+func (s *State) GetOverwrittenRange() object.Range {
+	if s.phase != phaseNoGrant || s.hasSupersededPrefix() || slices.ContainsFunc(s.records, func(r record) bool { return r.growsFile || r.isAppend }) {
+		return object.Range{}
+	}
+	start := s.end
+	for index := range s.records {
+		start = min(start, s.records[index].offset)
+	}
+	return object.Range{Offset: start, Length: s.end - start}
+}
+
 // BeginGrant starts a grant and decides the outcome of the writes from earlier ones.
 // Unless there are none, fileSize must have been fetched after the grant.
 func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {

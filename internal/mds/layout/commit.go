@@ -62,6 +62,10 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return &nfs4.LayoutCommitResult{}, nil
 	}
+	// No crash may keep the commit without its range.
+	if entry.File.RecordChangedRange(body.StartOffset, end) {
+		m.Files.Flush(entry)
+	}
 	if args.ModifyTime != nil {
 		writeTime = time.Unix(args.ModifyTime.Seconds, int64(args.ModifyTime.Nanoseconds)).UnixNano()
 	}

@@ -132,7 +132,10 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if isLinux {
 				linuxGrant = m.beginLinuxGrant(entry, client, grant, isFlushing, &body)
 			} else {
-				attachGrantEpochs(&body, grant.GetEpochs())
+				attachGrantEpochs(&body, entry.File.ResumeOverwrites(grant, args.GetOverwrittenRange()).GetEpochs())
+			}
+			if entry.File.AbsentWriter.Client != 0 {
+				body.Flags |= nfs4.FlexFilesCommitStartOffset
 			}
 			return err
 		})

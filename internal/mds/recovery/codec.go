@@ -1,6 +1,9 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
 
 // maxStoredMirrorCount limits a decoded record. A file has at most one mirror on each server.
 const maxStoredMirrorCount = 4096
@@ -16,6 +19,9 @@ const restoredTrashVersion = 6
 
 // currentBlocksVersion is the first one whose mirrors have HasCurrentBlocks.
 const currentBlocksVersion = 7
+
+// absentWriterVersion is the first one whose records have an AbsentWriter.
+const absentWriterVersion = 7
 
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
@@ -86,6 +92,22 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 			xdr.Bool(c, &r.Mirrors[index].HasCurrentBlocks)
 		}
 	}
+	if c.FormatVersion == 0 || c.FormatVersion >= absentWriterVersion {
+		r.AbsentWriter.CodeXDR(c)
+	}
+}
+
+// CodeXDR implements xdr.Value.
+func (w *AbsentWriter) CodeXDR(c *xdr.Codec) {
+	if xdr.Uint64(c, &w.Client); w.Client == 0 {
+		return
+	}
+	xdr.Uint64(c, &w.OtherWriterEpoch)
+	xdr.Uint64(c, &w.Size)
+	xdr.SliceFunc(c, &w.ChangedRanges, maxChangedRangeCount, func(c *xdr.Codec, changed *object.Range) {
+		xdr.Uint64(c, &changed.Offset)
+		xdr.Uint64(c, &changed.Length)
+	})
 }
 
 // CodeXDR implements xdr.Value.

@@ -29,6 +29,7 @@ type Record struct {
 	// GrantEpoch is the epoch of the latest read-write layout.
 	GrantEpoch    object.Epoch
 	Succession    Succession
+	AbsentWriter  AbsentWriter
 	PendingAppend PendingAppend
 	// sizeLimit outlasts the intent, because the size can yet come to cover its writes; see GetSizeLimit.
 	sizeLimit uint64

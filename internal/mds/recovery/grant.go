@@ -96,6 +96,9 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	}
 	f.MayHaveSavedTail = f.MayHaveSavedTail || !intent.UsesWriteBack
 	f.recordWriter(intent.Client, previousEpoch)
+	if !intent.UsesWriteBack {
+		f.AbsentWriter = AbsentWriter{}
+	}
 	f.IsUnverified, f.extendedHold = true, 0
 	f.consumeReservation(intent)
 	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false

@@ -214,6 +214,7 @@ func (f *File) releaseRevokedIntent() bool {
 		return false
 	}
 	f.markUnfencedMirrors()
+	f.recordAbsentWriter()
 	f.effects.RevokedWriter = f.Intent.Client
 	f.effects.IsContentChanged = true
 	f.effects.LastWrite = f.findLastWrite()

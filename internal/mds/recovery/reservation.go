@@ -66,7 +66,7 @@ func (f *File) ReleaseReservation(client clientstate.Key) {
 // truncate. After one of those it would have to discard its writes.
 func (f *File) reserveNextGrant(client clientstate.Key) {
 	if client != ServerWriter && f.reservation.usedDuration < maxReservedDuration {
-		f.InterruptedWriter = client
+		f.InterruptedWriter, f.AbsentWriter = client, AbsentWriter{}
 		f.markChanged()
 	}
 }

@@ -8,6 +8,8 @@ const (
 	FlexFilesNoIOThroughMDS
 	FlexFilesNoReadIO
 	FlexFilesWriteOneMirror
+	// FlexFilesCommitStartOffset is private. It asks the Go client for CommitBody.StartOffset.
+	FlexFilesCommitStartOffset = 1 << 30
 )
 
 // codeFlexFilesBody codes LayoutTypeFlexFiles followed by an opaque body.

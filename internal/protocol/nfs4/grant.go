@@ -30,6 +30,20 @@ func DecodeGrantEpochs(grant object.Epoch, stateID StateID) object.GrantEpochs {
 	}
 }
 
+// SetOverwrittenRange states that all unsaved writes of the Go client are overwrites within unsaved, unless that is empty.
+// The offset holds the end of the range, so that it differs from the 0 of every other request.
+func (v *LayoutGetArgs) SetOverwrittenRange(unsaved object.Range) {
+	if unsaved.Length > 0 {
+		v.Offset, v.MinimumLength = unsaved.GetEnd(), unsaved.Length
+	}
+}
+
+// GetOverwrittenRange is the inverse of SetOverwrittenRange.
+func (v *LayoutGetArgs) GetOverwrittenRange() object.Range {
+	length := min(v.Offset, v.MinimumLength)
+	return object.Range{Offset: v.Offset - length, Length: length}
+}
+
 // AddUndeliveredWrites states that the client has yet to write byteCount bytes
 // that it accepted under the layout stateID. That asks for the next write grant.
 func (v *FlexFilesReturn) AddUndeliveredWrites(stateID StateID, byteCount uint64) {

@@ -8,7 +8,7 @@ import (
 )
 
 // maxReceiptCount is the most Receipts that fit in the body of a LAYOUTCOMMIT.
-const maxReceiptCount = (MaxTextLength - 20) / 32
+const maxReceiptCount = (MaxTextLength - 36) / 32
 
 // Receipt states that a client's writes to one run of a data server are on its
 // disk if the disk's sequence number is at least Sequence.
@@ -24,6 +24,8 @@ type CommitBody struct {
 	LastWrite object.WritePosition
 	// SendTime is the client's clock in Unix nanoseconds if the writes precede its grant, and otherwise zero.
 	SendTime int64
+	// StartOffset is a lower bound of the offsets of the committed writes.
+	StartOffset uint64
 }
 
 // CodeXDR implements xdr.Value.
@@ -31,8 +33,11 @@ func (v *CommitBody) CodeXDR(c *xdr.Codec) {
 	v.Receipts.CodeXDR(c)
 	xdr.Uint64(c, &v.LastWrite.Epoch)
 	xdr.Uint64(c, &v.LastWrite.Count)
-	if v.SendTime != 0 || c.IsDecoding() && c.HasMoreFields() {
+	if v.SendTime != 0 || v.StartOffset != 0 || c.IsDecoding() && c.HasMoreFields() {
 		xdr.Int64(c, &v.SendTime)
+	}
+	if v.StartOffset != 0 || c.IsDecoding() && c.HasMoreFields() {
+		xdr.Uint64(c, &v.StartOffset)
 	}
 }
 

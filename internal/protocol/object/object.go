@@ -48,6 +48,9 @@ type Range struct {
 	Length uint64
 }
 
+// GetEnd returns the offset after the last byte.
+func (r Range) GetEnd() uint64 { return r.Offset + r.Length }
+
 // Status describes an object. An absent object has the zero Status.
 type Status struct {
 	// Length is the offset after the last byte.
