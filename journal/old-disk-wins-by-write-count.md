@@ -23,19 +23,22 @@ These options were first rejected:
 | One witness, or both of two | While the MDS is down, a paused witness would stop writers that have two healthy mirrors. |
 | Either of two witnesses | Reading needs both, so one absent server would block those files after every power loss. |
 
-The second and the third are now built together, because each cost is a wait and the bug was a loss.
+The second and the last are now built together, because each cost is a wait and the bug was a loss.
 
-- A server has as many witnesses as there are other reachable servers, up to three, and writes to a majority. One of one or two confirms it.
+- A server has as many witnesses as there are other reachable servers, up to three. It writes to half of them, and a majority confirms it.
   After a stall it gets the remaining servers, where it had none for 10 s.
 - An unconfirmed mirror of a Linux writer never replaces a different one. If the witnesses cannot decide, the file waits for `accept-unsaved`.
   That needs both mirrors unconfirmed, as after a second power loss within about a second of the start.
 
-**Cost:** with two or three servers, a Linux flush now takes the second sync too. When one of them fails, flushes on the others wait for up to 1.5 s,
-or until the MDS is back.
+**Cost:** with two or three servers, a Linux flush now takes the second sync too. If the third server stays down after a power loss, a file whose
+mirrors differ waits for it, or for the operator once it is dead.
 
-`TestOldDiskOverwritesNoSyncedWriteWithTwoDataServers` gave wrong bytes in 1 of 1 runs before, on real processes, and passed 6 of 6 after.
+`TestOldDiskOverwritesNoSyncedWriteInSmallCluster` gave wrong bytes in 1 of 1 runs before, on real processes with two servers, and passed 3 of 3 after.
 `TestOldDiskIsNoSourceWithoutSequenceWitnesses` covers the wait.
 
-With three servers, a sole restarted mirror is now served too. `TestOnlyRestartedMirrorOfLinuxWriterIsServedWithThreeDataServers` timed out in 1 of 1
-runs before, and passed 6 of 6 after. With two that has no fix while Linux may save data without the MDS. In one execution both servers crash. In another
-they lose the MDS, save an overwrite and crash, and one returns with its disk from before that. The MDS and the returned server have the same state in both.
+**Failed attempt:** writing to both of two witnesses. One could then confirm, so a sole restarted mirror was served with three servers, in 6 of 6 runs.
+But with the MDS and one server down, no Linux write was acknowledged, and `TestErrorDuringOutageIsRepairedFromTheOtherMirror` timed out on a real kernel.
+`TestLinuxFlushNeedsOnlyOneOfTwoWitnesses` now covers that.
+
+The two goals exclude each other below four servers. In one execution both mirrors crash. In another they lose the MDS and any third server, save an
+overwrite and crash, and one returns with its disk from before that. All running servers have the same state in both.

@@ -1,7 +1,7 @@
 /*
  * The sequence witnesses of one data server (DS), for writes without receipts.
  *
- * The DS acknowledges a durable write once a majority of its witnesses has its sequence
+ * The DS acknowledges a durable write once at least half of its witnesses have its sequence
  * number, or at once if it has none. The metadata server (MDS) changes the witnesses
  * meanwhile. In every state the power may fail and the disk of the DS return old by any
  * amount. Whichever witnesses answer, the MDS must confirm no disk without an acknowledged write.
@@ -14,12 +14,12 @@
 #ifdef WITHOUT_WRITE_QUORUM
 #define WRITE_QUORUM 1
 #else
-#define WRITE_QUORUM (count_holders(assigned_set, 0) / 2 + 1)
+#define WRITE_QUORUM ((count_holders(assigned_set, 0) + 1) / 2)
 #endif
 #ifdef WITHOUT_READ_QUORUM
 #define READ_QUORUM 1
 #else
-#define READ_QUORUM ((count_holders(recorded_set, 0) + 1) / 2)
+#define READ_QUORUM (count_holders(recorded_set, 0) / 2 + 1)
 #endif
 
 byte disk_sequence;

@@ -31,21 +31,26 @@ func (c *cluster) flushAsLinux(mirrors []harness.Mirror, content string) {
 }
 
 // The old disk has more writes than the other, and no probe has seen the one that it lacks.
-func TestOldDiskOverwritesNoSyncedWriteWithTwoDataServers(t *testing.T) {
+func TestOldDiskOverwritesNoSyncedWriteInSmallCluster(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	file, servers := c.createWitnessedLinuxFile()
-	c.applyToNodes(c.KillNode, "mds0")
-	c.flushAsLinux(file.Mirrors[:1], "one")
-	c.flushAsLinux(file.Mirrors[:1], "two")
-	image := c.copyDisk(servers[0])
-	c.flushAsLinux(file.Mirrors, "saved")
+	for name, serverCount := range map[string]int{"two data servers": 2, "three data servers": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{DataServerCount: serverCount})
+			file, servers := c.createWitnessedLinuxFile()
+			c.applyToNodes(c.KillNode, "mds0")
+			c.flushAsLinux(file.Mirrors[:1], "one")
+			c.flushAsLinux(file.Mirrors[:1], "two")
+			image := c.copyDisk(servers[0])
+			c.flushAsLinux(file.Mirrors, "saved")
 
-	c.applyToNodes(c.KillNode, servers...)
-	c.restoreDisk(servers[0], image)
-	c.startNodes("ds0", "ds1", "mds0")
-	require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
-	c.requireIntact(contentByPath{"file": []byte("saved")})
+			c.applyToNodes(c.KillNode, servers...)
+			c.restoreDisk(servers[0], image)
+			c.startNodes(append(servers, "mds0")...)
+			require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
+			c.requireIntact(contentByPath{"file": []byte("saved")})
+		})
+	}
 }
 
 // restartOnlyOneMirrorOfLinuxWriter saves "saved" in "file", and returns the server that stays down.
@@ -60,9 +65,10 @@ func (c *cluster) restartOnlyOneMirrorOfLinuxWriter() (stoppedServer string) {
 	return servers[0]
 }
 
-func TestOnlyRestartedMirrorOfLinuxWriterIsServedWithThreeDataServers(t *testing.T) {
+func TestLinuxFlushNeedsOnlyOneOfTwoWitnesses(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 3})
-	c.restartOnlyOneMirrorOfLinuxWriter()
-	c.requireReadable(contentByPath{"file": []byte("saved")})
+	file, servers := c.createWitnessedLinuxFile()
+	c.applyToNodes(c.KillNode, "mds0", servers[1])
+	c.flushAsLinux(file.Mirrors[:1], "saved")
 }

@@ -164,9 +164,11 @@ func (k *witnessKeeper) chooseWitnesses(recorded sequenceWitnesses, boot object.
 		k.selected = selectSequenceWitnesses(r.ListViews(), k.view.Load().Store)
 		k.selectedVersion = version
 	}
+	// A smaller set confirms nothing while one of its witnesses is down.
+	isReplaceable := slices.Contains(recorded.Stores[:], 0) && k.selected != witnessStores{} && !r.hasServerInState(recovery.ServerConnecting)
 	hasStalled := func(stores witnessStores) bool { return stores == k.stalled && time.Since(k.stallTime) < stallBackoff }
 	switch {
-	case recorded.Boot == boot && !hasStalled(recorded.Stores) && slices.ContainsFunc(recorded.Stores.listStores(), isAbsent):
+	case recorded.Boot == boot && !hasStalled(recorded.Stores) && !isReplaceable && slices.ContainsFunc(recorded.Stores.listStores(), isAbsent):
 		return recorded
 	case k.selected != witnessStores{} && !hasStalled(k.selected):
 		return sequenceWitnesses{Boot: boot, Stores: k.selected}
@@ -183,7 +185,7 @@ func selectSequenceWitnesses(views []*View, subject object.StoreID) (selected wi
 	})
 	sortAcrossDomains(ring)
 	others := ring[1:]
-	if len(others) < len(selected) {
+	if len(others) == 1 {
 		others = slices.DeleteFunc(others, func(view *View) bool { return view.IsSlow })
 	}
 	for index := range min(len(others), len(selected)) {
