@@ -48,8 +48,8 @@ func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
 			ranges = append(ranges, other)
 		}
 	}
-	f.AbsentWriter.ChangedRanges = append(ranges, object.Range{Offset: start, Length: end - start})
-	if len(ranges) == maxChangedRangeCount {
+	ranges = append(ranges, object.Range{Offset: start, Length: end - start})
+	if f.AbsentWriter.ChangedRanges = ranges; len(ranges) > maxChangedRangeCount {
 		f.AbsentWriter = AbsentWriter{}
 	}
 	f.markChanged()
