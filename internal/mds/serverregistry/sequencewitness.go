@@ -18,6 +18,8 @@ const (
 	assignmentInterval = 500 * time.Millisecond
 	// stallBackoff is how long a server does without the witnesses of a stall, so that its writers seldom wait for another.
 	stallBackoff = 10 * time.Second
+	// replacementDelay exceeds the time between the detections of two servers that fail together.
+	replacementDelay = 2 * time.Second
 )
 
 // witnessStores ends with zeros if there are fewer witnesses.
@@ -55,6 +57,8 @@ type witnessKeeper struct {
 	// selected is the result of selectSequenceWitnesses at the registry version selectedVersion.
 	selected        witnessStores
 	selectedVersion uint64
+	// selectedTime is when selected last changed.
+	selectedTime time.Time
 	// stalled are the witnesses that the server could not reach at stallTime.
 	stalled   witnessStores
 	stallTime time.Time
@@ -161,11 +165,13 @@ func (k *witnessKeeper) chooseWitnesses(recorded sequenceWitnesses, boot object.
 		return state == recovery.ServerDown || state == recovery.ServerConnecting
 	}
 	if version := r.GetRegistryVersion(); version != k.selectedVersion {
-		k.selected = selectSequenceWitnesses(r.ListViews(), k.view.Load().Store)
+		if selected := selectSequenceWitnesses(r.ListViews(), k.view.Load().Store); selected != k.selected {
+			k.selected, k.selectedTime = selected, time.Now()
+		}
 		k.selectedVersion = version
 	}
 	// A smaller set confirms nothing while one of its witnesses is down.
-	isReplaceable := slices.Contains(recorded.Stores[:], 0) && k.selected != witnessStores{} && !r.hasServerInState(recovery.ServerConnecting)
+	isReplaceable := slices.Contains(recorded.Stores[:], 0) && k.selected != witnessStores{} && time.Since(k.selectedTime) > replacementDelay
 	hasStalled := func(stores witnessStores) bool { return stores == k.stalled && time.Since(k.stallTime) < stallBackoff }
 	switch {
 	case recorded.Boot == boot && !hasStalled(recorded.Stores) && !isReplaceable && slices.ContainsFunc(recorded.Stores.listStores(), isAbsent):

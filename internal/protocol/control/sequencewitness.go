@@ -13,7 +13,7 @@ const SequenceWitnessCount = 3
 // GetSequenceQuorums returns to how many of witnessCount witnesses a DS writes, and from how many the MDS reads. The two intersect.
 // With two witnesses, only the writes tolerate an absent one.
 func GetSequenceQuorums(witnessCount int) (writeQuorum, readQuorum int) {
-	writeQuorum = (witnessCount + 1) / 2
+	writeQuorum = max(1, (witnessCount+1)/2)
 	return writeQuorum, witnessCount - writeQuorum + 1
 }
 
