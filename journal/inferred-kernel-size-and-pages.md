@@ -39,7 +39,7 @@ The pin precedes the request, and no reply makes the kernel repeat it. 573aadc h
 Caching `O_RDWR` on all kernels, as before 6.6, was tried. It passed 4 runs of `user/follower-reads-misplaced-append` and 2 of the seeded test, but tore 29 of 300 `writev` appends.
 It would also put misplaced and refused bytes into pages for a moment, and cost 250 ms for each partial write to an evicted page. Those affect far more programs, so it was not kept.
 
-**Still open: overwrites without a lock.** An `O_RDONLY` descriptor reads another host's overwrite only after the next open, `stat` or poll.
+**[Fixed later](reader-misses-unlocked-overwrite.md): overwrites without a lock.** An `O_RDONLY` descriptor reads another host's overwrite only after the next open, `stat` or poll.
 `client/reader-misses-unlocked-overwrite` shows it. `AUTO_INVAL_DATA` would cure it, but lets the kernel drop all pages at each new mtime, even after this host's own write-back,
 which widens the previous fault to every `stat`. That was not built. Before 6.6, `client/shared-mapping-gives-enodev` shows the one mapping that is still refused, besides that of `O_RDWR|O_APPEND`.
 

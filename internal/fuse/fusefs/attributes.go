@@ -70,12 +70,13 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 		fs.recordPermissionCheck(ctx, in.Pid)
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
+	if err == nil && open != nil {
+		fs.lowerSizeForDescriptor(ctx, open, in.Pid)
+		err = fs.revalidateForRead(ctx, open)
+	} else if err == nil && attributes.IsDir() {
+		fs.checkParent(ctx, in.Pid, n)
+	}
 	if err == nil {
-		if open != nil {
-			fs.lowerSizeForDescriptor(ctx, open, in.Pid)
-		} else if attributes.IsDir() {
-			fs.checkParent(ctx, in.Pid, n)
-		}
 		err = fs.prepareReply(ctx, in.Pid, &attributes)
 	} else if known := n.getAttributes(); errors.Is(err, unix.ESTALE) && (known.IsDir() || known.IsFifo() || isJustCreated || fs.isJustLookedUp(&in.InHeader)) {
 		// The server keeps no removed directory or FIFO, but a process can still have it open.

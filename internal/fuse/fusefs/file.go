@@ -51,17 +51,18 @@ func (fs *fileSystem) newOpenFile(n *node, file *client.File, flags uint32, open
 }
 
 // bypassesCache is true for a writer, whose data the kernel would put into its pages before the client has accepted them,
-// and for a reader beside another host's updates. Linux before 6.6 could not share the mappings of such a descriptor,
-// so there O_RDWR is cached, unless only the client knows the offsets. The same holds
-// for an opener whose system calls are unknown, because storeInMappedBuffers needs them.
+// and for a reader beside another host's updates. Linux before 6.6 could not share the mappings of such a descriptor, so
+// there both are cached, unless only the client knows the offsets. So is O_RDWR for an opener whose system calls are
+// unknown, because storeInMappedBuffers needs them.
 //
 // Other readers are cached, because a direct read has faults of its own; see docs/page-cache.md.
 func (fs *fileSystem) bypassesCache(file *client.File, flags, openerThreadID uint32) bool {
+	canMap := fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	switch flags & syscall.O_ACCMODE {
 	case syscall.O_RDONLY:
-		return file.IsUpdatedRemotely()
+		return canMap && file.IsUpdatedRemotely()
 	case syscall.O_RDWR:
-		return flags&syscall.O_APPEND != 0 || fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) && readSystemCall(openerThreadID).isOpen()
+		return flags&syscall.O_APPEND != 0 || canMap && readSystemCall(openerThreadID).isOpen()
 	default:
 		return true
 	}
@@ -148,14 +149,13 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	return fs.toStatus(fs.finishOpen(ctx, open, out))
 }
 
-// openNode opens again after the close queue of another host has emptied, if bypassing the
-// page cache would slow many reads or, before Linux 6.6, rule out a shared mapping.
+// openNode opens again after the close queue of another host has emptied, if many reads would lose the page cache.
 func (fs *fileSystem) openNode(ctx context.Context, n *node, flags int) (*client.File, error) {
 	file, err := fs.openAndTruncate(ctx, n, flags)
 	if err != nil || !file.IsUpdatedRemotely() {
 		return file, err
 	}
-	if file.AttributesAtOpen().Size <= maxRequestSize && fs.connection.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+	if file.AttributesAtOpen().Size <= maxRequestSize {
 		return file, nil
 	}
 	defer file.CloseInBackground()

@@ -15,10 +15,36 @@ func (fs *fileSystem) prepareReply(ctx context.Context, threadID uint32, attribu
 	if err := fs.prepareAttributes(ctx, attributes); err != nil {
 		return err
 	}
-	if n := fs.nodes.get(attributes.FileID); n != nil && n.isUnlinkPending(threadID) {
+	if n := fs.nodes.get(attributes.FileID); n != nil && (n.mustKeepPages(attributes) || n.isUnlinkPending(threadID)) {
 		return fs.voidReplies(n)
 	}
 	return nil
+}
+
+// mustKeepPages reports whether the kernel should ignore a reply, because it would drop all pages for the mtime of this
+// host's own write. stat still returns that reply. The kernel itself needs only permissions, new links and a smaller size.
+func (n *node) mustKeepPages(attributes *client.Attributes) bool {
+	hasWriter := n.writerCount.Load() > 0
+	n.mutex.Lock()
+	known := &n.attributes
+	// No reply is certain to be applied, so none of the later ones is voided either.
+	n.needsReplies = hasWriter && (n.needsReplies || attributes.LinkCount > known.Nlink ||
+		attributes.Mode != known.Mode || attributes.UID != known.Uid || attributes.GID != known.Gid)
+	needsReplies := n.needsReplies
+	n.mutex.Unlock()
+	return hasWriter && !needsReplies && n.pages.hasPages() && !n.mayHaveExcessSize()
+}
+
+// revalidateForRead follows a fetch of the attributes for a cached read or SEEK_END.
+func (fs *fileSystem) revalidateForRead(ctx context.Context, open *openFile) error {
+	if open.isDirect {
+		return nil
+	}
+	if open.file.IsUpdatedRemotely() {
+		// An overwrite is visible before it changes any attribute.
+		open.node.isStale.Store(true)
+	}
+	return fs.revalidate(ctx, open.node)
 }
 
 // prepareAttributes precedes each reply with the attributes of a file that may be open. The kernel would

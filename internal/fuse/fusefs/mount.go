@@ -166,10 +166,11 @@ func (o Options) toMountOptions() *fuse.MountOptions {
 		EnableLocks:          true,
 		EnableSymlinkCaching: true,
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each write; see clearSetIDBits.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fusedevice.CapabilitySyncFS,
-		// With AUTO_INVAL_DATA, a read after a write costs a GETATTR and the whole page cache.
+		// AUTO_INVAL_DATA adds a GETATTR before each cached read.
+		ExtraCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP |
+			fusedevice.CapabilitySyncFS,
 		// With ASYNC_DIO, the parts of one append are concurrent requests, and outlast the inode's lock.
-		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO | fuse.CAP_PASSTHROUGH | fuse.CAP_READDIRPLUS,
+		DisabledCapabilities: fuse.CAP_ASYNC_DIO | fuse.CAP_PASSTHROUGH | fuse.CAP_READDIRPLUS,
 		Debug:                o.LogRequests,
 		Logger:               slog.NewLogLogger(o.Logger.Handler(), slog.LevelInfo),
 	}

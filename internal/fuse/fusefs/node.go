@@ -47,6 +47,8 @@ type node struct {
 	attributes      fuse.Attr
 	names           directoryNames
 	possibleSources []*possibleSource
+	// needsReplies is explained in mustKeepPages.
+	needsReplies bool
 
 	// opensMutex guards opens. It may be held when calling the client.
 	opensMutex sync.Mutex
