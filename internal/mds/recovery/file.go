@@ -43,8 +43,8 @@ type Record struct {
 	// IsUnverified is true from a grant or a truncate until the mirrors are found identical.
 	IsUnverified bool
 	Evidence     Evidence
-	// HasUndecidedWrites is true from the revocation of a writer until the choice of a
-	// source. Meanwhile its writes can still change the content and size that readers see.
+	// HasUndecidedWrites is true from the revocation of a writer until the choice of a source, or the
+	// loss of every mirror. Meanwhile its writes can still change the content and size that readers see.
 	HasUndecidedWrites bool
 	// Adopted is zero unless the current repair has chosen a source.
 	Adopted AdoptedContent

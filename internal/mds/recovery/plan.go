@@ -57,6 +57,10 @@ func (f *File) planMirrors() Action {
 	if f.Evidence != 0 {
 		action = f.explainQuarantine(f.planRepair())
 		f.round.hasNoSource = action.Blocker.Cause == BlockedByNoSource
+		if f.HasUndecidedWrites && f.isDataLost() {
+			f.HasUndecidedWrites = false
+			f.markChanged()
+		}
 	}
 	if f.IsVerified() {
 		return f.planMirrors() // A repair may have interrupted the copy to an extra mirror.
