@@ -31,6 +31,7 @@ and changes with one domain, one must go. Writes already need two domains, so ch
 ## Cost
 
 - With a single member, each change waits for one more round trip and sync. Changes share them, and the fastest two servers take them.
+  One of 2,000 serial `mkdir` calls took 5.1, 3.8 and 3.6 ms, against 1.8, 1.7 and 1.3 ms at ae3ff52. The runs alternated on one shared disk, at a load average of 170.
 - With one domain online, changes of names and attributes wait until another returns or is declared dead. That holds for three members too.
 - A single member that starts while servers of two domains have just failed waits for one of them. Before, half of the domains sufficed.
 

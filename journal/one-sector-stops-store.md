@@ -15,3 +15,4 @@
   `ds/bad-sector-prevents-start` failed 1 of 1 runs before, and passed 1 of 1 after. So did `ds/log-header-bit-flip`.
 
 A review of that fix noticed that a missing superblock still stopped the store. The copy now replaces it too: `TestMissingSuperblockIsReplacedFromItsCopy`.
+`TestMissingFileIsRefused` therefore removes both.

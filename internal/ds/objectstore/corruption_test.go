@@ -157,6 +157,9 @@ func TestMissingFileIsRefused(t *testing.T) {
 			require.NoError(t, store.log.startSegment())
 			removed := path.Join(testDirectory, name)
 			require.NoError(t, fileSystem.RemoveAll(removed))
+			if name == superblockName {
+				require.NoError(t, fileSystem.Remove(path.Join(testDirectory, superblockCopyName)))
+			}
 			require.NoError(t, durabledir.Sync(fileSystem, path.Dir(removed)))
 			requireRefusal(t, fileSystem)
 		})
