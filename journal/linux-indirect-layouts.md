@@ -20,7 +20,7 @@ No request of Linux fails, so no flush is interrupted and no mark is needed.
 | A DS of the layout fails. | A recall and a mark, as for a direct layout. Each change by another client first asks the layout's servers, so that it cannot overtake the report. |
 | The host's own truncate | It still recalls the layout, because only the return shows whether that call's flush succeeded. |
 | A process exits while its host rebinds a lost connection, and skips its flush. | The recall's mark used to cover that by chance. A rebinding now delays other hosts' changes of that host's open files for 80 s, as a reclaim does. |
-| The contention ends. | After 2 minutes, a host that still uses the layout is recalled between two flushes, and gets a mark and a direct layout. One `chmod -R` would otherwise send a whole run through the MDS. |
+| The contention ends. | The layout stays indirect until the close or a restart. The first version recalled it after 2 minutes. The independent attempt to break it found that an `O_DIRECT` write on 6.1 then returned 0 without a fault (`linux/direct-write-returns-zero-after-contention`). |
 
 A recall remains for a flush that lasts over 30 s, a file under repair or at its quota, a set-ID file, and a layout that was granted twice,
 because `ff_lseg_merge` cancels the writes under the first reply.
@@ -46,7 +46,8 @@ None gave a mark or a repair.
 
 - An indirect write passes through a DS and the MDS once for each mirror. At a quota it fails with `EIO` before it fails with `EDQUOT`.
 - It clears set-ID bits for root too, and it waits during an MDS outage.
-- An MDS restart, or the return to direct writes, marks the file for 80 s.
+- One write, truncate or set-ID `chmod` by another host makes the rest of that open indirect.
+- An MDS restart marks the file for 80 s.
 
 ## Tests
 

@@ -3,7 +3,6 @@ package flushbarrier
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,12 +20,8 @@ type IndirectGrant struct {
 	// Context ends with the layout.
 	Context context.Context
 	cancel  context.CancelFunc
-	// ContentionTime is the latest time at which another client was known to need the file.
-	ContentionTime time.Time
-	// CallTime is the start of the latest call.
-	CallTime time.Time
-	calls    boundedMap[object.IndirectCallID, func() error]
-	writes   boundedMap[writeContent, *mirroredWrite]
+	calls   boundedMap[object.IndirectCallID, func() error]
+	writes  boundedMap[writeContent, *mirroredWrite]
 }
 
 // writeContent is equal for the copies of one WRITE that Linux sends to each mirror.
@@ -89,7 +84,7 @@ func (b *Barrier) AddIndirectGrant(ctx context.Context, client clientstate.Key, 
 }
 
 func newIndirectGrant(ctx context.Context, grant Grant) *IndirectGrant {
-	indirect := &IndirectGrant{Grant: grant, ContentionTime: grant.Time}
+	indirect := &IndirectGrant{Grant: grant}
 	indirect.Context, indirect.cancel = context.WithCancel(ctx)
 	return indirect
 }

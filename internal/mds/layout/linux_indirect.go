@@ -24,9 +24,6 @@ import (
 // Invariant: a client with an indirect grant has a layout without HasWrite, and a durable record
 // that a restart turns into a mark. See journal/linux-indirect-layouts.md.
 
-// indirectTimeout is how long a host uses an indirect layout after the last contention.
-const indirectTimeout = 2 * time.Minute
-
 func (m *Manager) addIndirectGrant(entry *filestate.Entry, client clientstate.Key, grant flushbarrier.Grant) *flushbarrier.IndirectGrant {
 	grant.Time = time.Now()
 	m.FlushRecords.StoreIndirectGrant(entry.File.ID, client, grant.Epoch)
@@ -105,7 +102,8 @@ func (m *Manager) hasRunEnded(location recovery.Location) bool {
 	return server.State == recovery.ServerDown || server.State == recovery.ServerDead || server.Boot != location.Boot
 }
 
-// watchIndirectGrant recalls the layout once one of its servers fails, or its host should write directly again.
+// watchIndirectGrant recalls the layout once one of its servers fails, or a write does.
+// Only a WRITE to the metadata server can give the program EDQUOT or ENOSPC.
 func (m *Manager) watchIndirectGrant(entry *filestate.Entry, client clientstate.Key, grant *flushbarrier.IndirectGrant) {
 	m.scheduleTask(entry, markPollInterval, func() {
 		isCurrent := func() bool { return entry.Barrier.IndirectGrants[client] == grant }
@@ -113,29 +111,13 @@ func (m *Manager) watchIndirectGrant(entry *filestate.Entry, client clientstate.
 			return
 		}
 		isDue := slices.ContainsFunc(grant.Locations, m.hasRunEnded) ||
-			m.isIndirectGrantObsolete(entry, client, grant) && grant.IsRecallDue(time.Now(), m.queryFlush(entry, &grant.Grant))
+			grant.Policy == object.FailAllWrites && grant.IsRecallDue(time.Now(), m.queryFlush(entry, &grant.Grant))
 		if !isDue {
 			m.watchIndirectGrant(entry, client, grant)
 		} else if isCurrent() {
 			m.startRecall(entry, client, entry.Layouts[client])
 		}
 	})
-}
-
-// isIndirectGrantObsolete reports whether the writes of client fail, or its calls continue without contention. It may unlock entry meanwhile.
-func (m *Manager) isIndirectGrantObsolete(entry *filestate.Entry, client clientstate.Key, grant *flushbarrier.IndirectGrant) bool {
-	if grant.Policy == object.FailAllWrites {
-		return true // Only a WRITE to the metadata server can give the program EDQUOT or ENOSPC.
-	}
-	if grant.CallTime.Sub(grant.ContentionTime) < indirectTimeout {
-		return false
-	}
-	if m.hasOtherWriter(entry, client) {
-		grant.ContentionTime = time.Now()
-		return false
-	}
-	entry.ContentionTime = time.Time{}
-	return true
 }
 
 // checkIndirectWriters precedes a change by client. It recalls, and so marks, each other
@@ -145,7 +127,6 @@ func (m *Manager) checkIndirectWriters(entry *filestate.Entry, client clientstat
 		if writer == client {
 			continue
 		}
-		grant.ContentionTime = time.Now()
 		if m.queryFlush(entry, &grant.Grant).HasFailure() && entry.Barrier.IndirectGrants[writer] == grant {
 			m.startRecall(entry, writer, entry.Layouts[writer])
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"syscall"
-	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -34,7 +33,6 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	if grant == nil || !m.Sessions.HasClient(client) {
 		return result
 	}
-	grant.CallTime = time.Now()
 	// A retransmission waits for this call, so the end of its connection must not cancel it.
 	ctx = usage.WithAccount(grant.Context, usage.Account(call.Account))
 	var execute func() error
