@@ -19,7 +19,7 @@ func TestReopenOfFileWithUnknownSizeBlocksNoOtherCall(t *testing.T) {
 	require.NoError(t, err)
 	c.WriteMirrors(written.Mirrors, 4, []byte("more"))
 	for _, mirror := range c.ExplainFile("file").Mirrors {
-		c.KillNode(mirror.ServerName)
+		require.NoError(t, c.KillNode(mirror.ServerName))
 	}
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "reader"))
 	require.NoError(t, reader.Mkdir(c.newContext(), "directory", 0o755))
