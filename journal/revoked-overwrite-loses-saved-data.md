@@ -27,6 +27,12 @@ A missing or wrong entry can only prevent an undo, so the table needs no new for
 **Cost:** one index entry for each write that changes an existing block, about 25 MB of memory at the limit by calculation, and up to 8 segments
 while space is not low. The speed was not measured.
 
+## A regression
+
+The independent test of this fix restored a backup from such an outage, with that server skipped. The restore kept the old baseline, and the server's
+first fence truncated 4 MiB of data that was saved after the backup. A restore now disables the undo, so the file waits for the operator as before.
+`operator/restored-baseline-undoes-saved-writes` failed 1 of 1 runs before, and passed 3 of 3 after.
+
 ## Still open
 
 The file waits for the operator as before if no undo gives the baseline:

@@ -33,6 +33,14 @@ func (e *UnfencedState) getBaseline() *object.Status {
 	return new(e.Baseline)
 }
 
+// DisableUndo follows a restore, because the mirror may have been repaired and have saved data from after the
+// backup. No object has the length of the resulting baseline, so its later writes are detected but never undone.
+func (e *UnfencedState) DisableUndo() {
+	if e.HasBaseline {
+		e.Baseline.Length = math.MaxUint64
+	}
+}
+
 // hasRevokedWrites reports whether a mirror with status has a write that the
 // baseline lacks. The count misses one if the mirror also lacks a write of the
 // baseline. The time covers that case.

@@ -56,7 +56,7 @@ type backupFile struct {
 
 // reconciliation is the state of a file after the restore.
 //
-// Invariant: record has no intent, no truncate that could cut newer data, and the objects that it lists have
+// Invariant: record has no intent, no truncate or undo that could cut newer data, and the objects that it lists have
 // the same content or are candidates. No repair can therefore overwrite or drop other content.
 type reconciliation struct {
 	record  recovery.Record
@@ -319,6 +319,7 @@ func (f *backupFile) recordMissingData(result *reconciliation) {
 	for _, mirror := range f.record.Mirrors {
 		if wasComplete(&mirror) && !f.isReachable(mirror.Store) {
 			mirror.Coverage, mirror.TruncateLength = recovery.CoverageCandidate, object.NoTruncate
+			mirror.UnfencedState.DisableUndo()
 			if record.Mirrors = append(record.Mirrors, mirror); !f.isRetired(mirror.Store) {
 				result.outcome = OutcomeUnavailable
 			}
