@@ -115,11 +115,13 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 		c.saved.file, c.saved.named = linked, c.describeRemovedFile(linked, namespace.TypeRegular)
 		return &nfs4.LinkResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
-	defer c.excludeSillyRenames(namespace.Location{Directory: directory, Name: args.Name})()
+	location := namespace.Location{Directory: directory, Name: args.Name}
+	defer c.excludeSillyRenames(location)()
 	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.addReplayRecord)
 	if err != nil {
 		return nil, err
 	}
+	c.recordObservation(location)
 	c.saved.named = c.describeRemovedFile(file, namespace.TypeRegular)
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
 }
@@ -190,6 +192,7 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	}
 	c.recordRemoval(source, result.Moved)
 	c.recordRemoval(target, result.Replaced)
+	c.recordObservation(target)
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -146,7 +147,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if c.isSizeTrustedByLinux(&inode) {
 		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrSize))
 	} else if result.Attributes.Mask.Has(nfs4.AttrSize) && c.isCachedByLinux(&inode) {
-		c.opens.RecordRevealedSize(c.client, inode.ID, inode.Change)
+		c.opens.RecordRevealedSize(c.client, inode.ID, openstate.SizeVersion{Size: inode.Size, Change: inode.Change})
 	}
 	if mask.Has(nfs4.AttrChange) && inode.Type == namespace.TypeDirectory {
 		c.recordObservation(namespace.Location{Directory: inode.ID})

@@ -12,9 +12,10 @@ func (s *Server) HasOtherWriteOpen(client clientstate.Key, file object.FileID) b
 	return len(s.opens.ListOtherWriters(client, file)) > 0
 }
 
-// HasOutdatedSize reports whether client may have cached a size of file from before a truncate.
+// HasOutdatedSize reports whether client may have cached a larger size of file from before a truncate.
 func (s *Server) HasOutdatedSize(client clientstate.Key, file object.FileID) bool {
-	return s.opens.HasOutdatedSize(client, file)
+	inode, err := s.namespace.GetInode(file)
+	return err == nil && s.opens.HasOutdatedSize(client, file, inode.Size)
 }
 
 // recordStateRecovery follows any event that runs the state manager of a Linux host, during which an exiting process skips its flush.

@@ -18,7 +18,6 @@ const (
 	maxPathDepth = 2048
 )
 
-// recordObservation precedes an operation that makes an observation.
 func (c *compound) recordObservation(location namespace.Location) {
 	if c.sessions.IsLinuxClient(c.client) {
 		c.nameHistory.recordObservation(time.Now(), c.client, location)

@@ -8,7 +8,7 @@ import (
 // checkCachedSize precedes a read layout or a READ. Linux fills a short read with zeros up to its cached size, and
 // neither reply has attributes. After NFS4ERR_BAD_STATEID it opens the file again, gets the size, and repeats the request.
 func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) error {
-	if !c.sessions.IsLinuxClient(c.client) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.opens.HasOutdatedSize(c.client, file) {
+	if !c.sessions.IsLinuxClient(c.client) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.HasOutdatedSize(c.client, file) {
 		return nil
 	}
 	// The whole mount waits for that OPEN, so this request takes over the waits of its GETATTR.

@@ -20,6 +20,8 @@ const (
 	cachedNameTimeout = time.Minute
 	// pathWalkTimeout exceeds the time between two requests of one open call.
 	pathWalkTimeout = 2 * time.Second
+	// listingName is the name in the observation of a READDIR.
+	listingName = "/"
 )
 
 // nameHistory decides which names a Linux host may still have cached after their removal. It is safe for concurrent use.
@@ -97,6 +99,11 @@ func (h *nameHistory) recordObservation(now time.Time, client clientstate.Key, l
 func (h *nameHistory) getObservationTime(client clientstate.Key, location namespace.Location) time.Time {
 	observationTime, _ := h.observationTimes.Get(observation{client, location})
 	return observationTime
+}
+
+func (h *nameHistory) hasSeenName(client clientstate.Key, location namespace.Location) bool {
+	listing := namespace.Location{Directory: location.Directory, Name: listingName}
+	return !h.getObservationTime(client, location).IsZero() || !h.getObservationTime(client, listing).IsZero()
 }
 
 // mayExpectOtherType reports whether client may take a file of fileType at location for a directory, or the reverse.
@@ -194,8 +201,8 @@ func (h *nameHistory) mayUseName(attempt openAttempt, removal nameRemoval) bool 
 		return false
 	}
 	// Concurrent calls with a valid name can be refused twice, and then fail. Only a possible loss of data justifies that.
-	hasValidName := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file}).After(removal.time)
-	if hasValidName && (!attempt.isWrite || h.getObservationTime(attempt.client, removal.location).IsZero()) {
+	namedTime := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file})
+	if !attempt.isWrite && namedTime.After(removal.time) || !namedTime.IsZero() && !h.hasSeenName(attempt.client, removal.location) {
 		return false
 	}
 	return !slices.ContainsFunc([]namespace.Location{removal.location, {Directory: removal.location.Directory}}, func(location namespace.Location) bool {

@@ -83,6 +83,7 @@ func (c *compound) limitResultSize(maxCount uint32) (int, nfs4.Status) {
 func (c *compound) readEntries(
 	directory object.FileID, cookie uint64, limit int, attributes *nfs4.Attributes,
 ) (entries []namespace.EntryWithInode, isEnd bool, err error) {
+	c.recordObservation(namespace.Location{Directory: directory, Name: listingName})
 	defer c.excludeSillyRenames(namespace.Location{Directory: directory})()
 	if !attributes.Mask.Subtract(entryAttributes).IsEmpty() {
 		entries, isEnd, err = c.readDirectoryInodes(directory, cookie, limit)

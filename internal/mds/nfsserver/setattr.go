@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -135,7 +136,7 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
 		if err == nil && size != nil && *size < inode.Size {
-			c.opens.RecordTruncate(file, inode.Change+1)
+			c.opens.RecordTruncate(file, openstate.SizeVersion{Size: inode.Size, Change: inode.Change})
 		}
 		return err
 	})

@@ -8,27 +8,35 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// RecordTruncate records that a file is shorter from the change attribute change on.
+// SizeVersion is the size that a file has at the change attribute Change.
+type SizeVersion struct{ Size, Change uint64 }
+
+// RecordTruncate records that a file becomes shorter than previous.
 // It takes no lock of a file, so the caller may hold that of an inode.
-func (t *Table) RecordTruncate(id object.FileID, change uint64) {
+func (t *Table) RecordTruncate(id object.FileID, previous SizeVersion) {
 	shard := &t.shards[id%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if f := shard.fileByID[id]; f != nil {
-		f.truncateChange.Store(change)
+		f.beforeTruncate.Store(&previous)
 	}
 }
 
-// RecordRevealedSize records that client receives the size of a file with the change attribute change.
-func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, change uint64) {
-	t.visitHolder(client, id, func(_ *file, h *holder) { h.sizeChange = max(h.sizeChange, change) })
+// RecordRevealedSize records that client receives the size of a file.
+func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version SizeVersion) {
+	t.visitHolder(client, id, func(_ *file, h *holder) {
+		if version.Change >= h.revealed.Change {
+			h.revealed = version
+		}
+	})
 }
 
-// HasOutdatedSize reports whether client has a file open, and has not received its size since a truncate.
+// HasOutdatedSize reports whether client has a file open, and may have cached a size above size from before a truncate.
 // Otherwise the call ends its reopens, because Linux reads again only after them.
-func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID) (isOutdated bool) {
+func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID, size uint64) (isOutdated bool) {
 	t.visitHolder(client, id, func(f *file, h *holder) {
-		isOutdated = f.hasOutdatedSize(h)
+		previous := f.beforeTruncate.Load()
+		isOutdated = previous != nil && h.revealed.Change <= previous.Change && size < max(h.revealed.Size, previous.Size)
 		for _, o := range h.opens {
 			o.isReopening = o.isReopening && (isOutdated || o.isReopenRequested)
 		}
@@ -36,13 +44,11 @@ func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID) (isOut
 	return isOutdated
 }
 
-func (f *file) hasOutdatedSize(h *holder) bool { return h.sizeChange < f.truncateChange.Load() }
-
-// RequestReopen returns NFS4ERR_BAD_STATEID if HasOutdatedSize is true. The open behind stateID then fails
+// RequestReopen returns NFS4ERR_BAD_STATEID if there is an open behind stateID. That open then fails
 // TestStateID until its owner's next Open, which gives it a new stateid. It keeps its access and its locks.
 func (t *Table) RequestReopen(client clientstate.Key, id object.FileID, stateID nfs4.StateID) (err error) {
 	t.visitHolder(client, id, func(f *file, h *holder) {
-		if o, _ := f.resolveOpen(client, nfs4.StateID{Other: stateID.Other}); o != nil && f.hasOutdatedSize(h) {
+		if o, _ := f.resolveOpen(client, nfs4.StateID{Other: stateID.Other}); o != nil {
 			o.isReopenRequested, o.isReopening = true, true
 			err = nfs4.ErrBadStateID
 		}

@@ -97,8 +97,8 @@ type shard struct {
 type file struct {
 	id             object.FileID
 	referenceCount int // guarded by shard.mutex
-	// truncateChange is the change attribute after the latest truncate that shortened the file, or zero.
-	truncateChange atomic.Uint64
+	// beforeTruncate describes the file before the latest truncate that shortened it, or is nil.
+	beforeTruncate atomic.Pointer[SizeVersion]
 
 	mutex          sync.Mutex
 	holderByClient map[clientstate.Key]*holder
@@ -128,8 +128,8 @@ type holder struct {
 	knownChange uint64
 	// hasUnlinked means that the client has removed the file's last name.
 	hasUnlinked bool
-	// sizeChange is a change attribute up to which the client needs to learn of no truncate.
-	sizeChange uint64
+	// revealed is the newest size that the client has received.
+	revealed SizeVersion
 }
 
 // New loads the durable locks and denials. It must precede the first file
