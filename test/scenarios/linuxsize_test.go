@@ -137,3 +137,13 @@ func TestLinuxLayoutCommitOmitsWhatOneMirrorHasNotSynced(t *testing.T) {
 	finishLinuxFlush(c, writer)
 	requireSize(t, flushBytes, other)
 }
+
+func TestLinuxLayoutCommitOmitsWhatOneMirrorHasNotReceived(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	finishLinuxFlush(c, writer)
+	c.WriteAsLinux(writer.Mirrors[0], flushBytes, generateData(2, flushBytes))
+	c.CommitAsLinux(writer.Mirrors[0])
+	require.NoError(t, writer.TryCommitLayout(t.Context(), 2*flushBytes))
+	harness.WaitUntil(t, "no error report is expected", func() bool { return other.TryGetSize() == nil })
+	requireSize(t, flushBytes, other)
+}

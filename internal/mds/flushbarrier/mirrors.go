@@ -71,6 +71,21 @@ func (m Mirrors) LimitToSyncedLength(length uint64) uint64 {
 	return length
 }
 
+// LimitCommittedLength returns the part of a layout commit's length that every mirror has synced.
+// A mirror without an answer counts as complete only if no other one shows a flush in progress.
+func (m Mirrors) LimitCommittedLength(length uint64) uint64 {
+	isFlushing := slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsFlushing })
+	for _, mirror := range m {
+		switch {
+		case mirror.WriteCount > 0:
+			length = min(length, mirror.SyncedLength)
+		case mirror.IsUnreachable && isFlushing, !mirror.IsUnreachable && m.countWrites() > 0:
+			return 0
+		}
+	}
+	return length
+}
+
 // GetIdleDuration returns the time since the end of the last flush. It is unknown unless every mirror has finished one.
 func (m Mirrors) GetIdleDuration() (duration time.Duration, isKnown bool) {
 	if m.countWrites() == 0 || m.HasUnfinishedFlush() {

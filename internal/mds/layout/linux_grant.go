@@ -90,7 +90,7 @@ func (m *Manager) queryCommittedWrites(entry *filestate.Entry, client clientstat
 	if idleDuration, isKnown := mirrors.GetIdleDuration(); isKnown {
 		writeTime = m.Namespace.Now() - int64(idleDuration)
 	}
-	return mirrors.LimitToSyncedLength(end), writeTime
+	return mirrors.LimitCommittedLength(end), writeTime
 }
 
 func (m *Manager) sendFlushQueries(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration, announcesFence bool) flushbarrier.Mirrors {

@@ -43,6 +43,6 @@ type FlushState struct {
 	HasFailedWrite bool
 	// IdleDuration is the time since the latest reply, or zero if there was none.
 	IdleDuration time.Duration
-	// SyncedLength is the object's length without the writes that are not stable yet. It is valid while IsFlushing.
+	// SyncedLength is the object's length without the writes that are not stable yet. It is valid if WriteCount is positive.
 	SyncedLength uint64
 }
