@@ -20,6 +20,10 @@ when it queues the call, and in that order all 325 WRITEs on each mirror were se
 
 **Cost:** a sparse flush waits for 5 s once after Linux has canceled a call. It waits for 1 s if its WRITEs came on several connections, as with `nconnect`.
 
+**A failed attempt:** the first version limited the LAYOUTCOMMIT only by mirrors in mid-flush. The script passed twice on 6.12, but read 3 MiB of zeros on 6.1.
+We infer that one mirror was idle and had received nothing of that range, which `TestLinuxLayoutCommitOmitsWhatOneMirrorHasNotReceived` reproduces.
+With that fixed, the script passed 4 of 4 runs on 6.1, and 2 of 2 on 6.12.
+
 **Tests:** `linux/follower-of-large-copy-gets-zeros`, `TestCommitWaitsOnlyForQueuedWrites` and `TestLinuxLayoutCommitOmitsWhatOneMirrorHasNotSynced`.
 
 ## What has no fix

@@ -36,3 +36,6 @@ a layout was dropped, because a mount can forget a layout without a return.
 `test/scenarios/linuxsize_test.go` has a case for each rule. The scripts are `linux/concurrent-appends-on-one-host-are-lost`,
 `single-appender-loses-record`, `mds-outage-loses-synced-tail`, `second-mount-loses-synced-write` and `read-through-mds-misses-own-write`.
 Each of the first four passed 3 of 3 runs, on 6.12 and 6.1, and the last one its only run.
+
+At 4144fab, `single-appender-loses-record` passed 20 of 20 runs, 10 on each kernel. At ae3ff52, all 44 Linux scripts ran once with 6.1 as the default kernel.
+The 11 that failed were all marked as known failures.

@@ -19,6 +19,9 @@ The MDS remembers which names each file has lost, and which names and directorie
 - Hosts that knew only the new name were refused too. Concurrent calls then got two refusals, and 6 of 40 opens failed.
 - Each refusal waited for its own lookup. One lookup serves several threads, so the last OPEN passed for one through `/proc`, and 4 to 9 of 40 synced lines were lost.
 - For a renamed directory, one refusal was not enough: all 5 files were still overwritten.
+- The independent attempt to break the fix found two faults. A name from a listing did not count as known, so the renamed file was still overwritten. The removal of a
+  hard link that the host had never seen caused a refusal, after which `/proc` showed a running program as deleted. `linux/truncating-open-destroys-listed-file` and
+  `linux/removed-hard-link-marks-other-name-deleted` now pass.
 - Not built: `NFS4ERR_INVAL` makes a mount open every file by name. That would be exact, but break `/proc` for every file without a name.
 
 ## Cost and limits

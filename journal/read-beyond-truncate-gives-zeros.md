@@ -11,3 +11,9 @@
 - **Tests:** `TestLinuxReaderOpensAFileAgainAfterATruncate`, `linux/read-beyond-truncate-gives-zeros`, `linux/writer-reads-zeros-beyond-truncate` and `linux/reader-of-truncated-file-keeps-its-state`.
 - **What has no fix:** `nfs_update_inode` accepts a smaller size only while `nfs_have_writebacks` is false, and no callback writes a dirty page.
   `linux/dirty-page-hides-truncate` is an expected failure. It needs a mount without `sync`.
+
+## The wait that this fix causes (open)
+
+The independent attempt to break it polled a file that another host rewrote every 10 s. Each recovery renewed the marks, so an append to an unrelated log never ended.
+A recovery now needs a size below one that the host may have cached, and `linux/truncate-of-read-file-blocks-other-file` passes. A file that stays shorter still
+causes the wait, so `linux/shortened-file-blocks-other-file` is an expected failure. The alternatives are the zeros, or the old sizes of the failed attempt.
