@@ -7,6 +7,9 @@
 **Changes.** A traced call that needs only the name gets a placeholder node, which needs no move. A RENAME protects the directory that its own thread
 has found, and its repetition protects none.
 
+**New bug.** The first version gave a placeholder to each moved component of the path, so two of them always failed. Its independent test found that
+(`client/two-moved-directories-give-estale`). The mount now reads the path from the caller, and only its last component gets one.
+
 **Result.** Four calls of `rename` in 188,889 still gave `ESTALE`, in four runs. Their cause was not traced.
 
 **Failed attempt.** The mount's own lookup can succeed on another directory that has taken the path. Repeating it until it finds the right one

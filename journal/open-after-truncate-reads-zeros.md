@@ -12,8 +12,15 @@ the earlier one was `test`, which had to be on `PATH`.
 **Wrong guess.** A short READ first waited for that SETATTR alone. An `lseek` that held the lock waited for the READ's page, and
 `client/seek-after-truncate-gives-old-size` took 143 s instead of 8. Without an appender, reading the size back now ends the wait too, and it takes 15 s.
 
-**What remains.** A request whose caller may block the child waits for only 2 s. A read on a descriptor that was open at the truncate can therefore still
-get zeros if one append takes longer than that. No test shows this.
+**New bugs of the first version,** found by its independent test. Each script passes with its correction.
+
+| Script in `client` | Cause | Correction |
+|---|---|---|
+| `read-only-mount-keeps-size-after-truncate` | The SETATTR got `EROFS`. | The child first lowers the size by `stat`, which suffices without writers. |
+| `truncate-stalls-appender-and-followers` | An append held the inode's lock, and waited for the page of a READ that waited for the child. | After 100 ms the READ accepts that `stat`. A traced read's GETATTR waits without a bound. |
+| `seek-beside-rename-deadlocks-mount` | The child of an `lseek` waited for the root's lock, whose holder waited for the `lseek`. | It uses the caller's descriptor in `/proc`, and has 2 s. |
+
+**What remains, by reading.** A read that overlaps the truncate, or an untraced one behind an append that takes over 2 s, can still get zeros if that append raises the size again.
 
 **Cost.** One child process for each such truncate.
 

@@ -8,7 +8,7 @@
 **Fix.** The mount polls the size of each file that is open for reading, and raises the kernel's. The interval grows with the time since the last change, from 1 s to 1 minute.
 
 **Still open.** Until the poll, these calls return the end of the file. An exact size would need a recall from every reader before each commit, or a permanent cache lease,
-and a paused reader would then stall the writers.
+and would still not be exact: while a mount is paused or cut off, its kernel answers these calls alone, the same way whether or not the file has grown. Only blocking every writer until that host returns would prevent it.
 
 **Cost.** One GETATTR for each interval and each open that lasts over a second.
 

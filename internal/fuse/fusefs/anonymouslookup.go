@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 )
 
 // Callers outside the mount's PID namespace share one thread ID, so the order of their requests identifies no rename.
 // But a rename holds the lock of its source's directory from the first LOOKUP on. Any name that such a caller has
-// found therefore counts as a source, until another request is sent under that lock. Meanwhile, the LOOKUP of the
-// node's new name gets a placeholder. That is another inode, so the kernel sends the RENAME.
+// found therefore counts as a source, until it is used or another request is sent under that lock. Meanwhile, the LOOKUP
+// of the node's new name gets a placeholder. That is another inode, so the kernel sends the RENAME.
 
 const (
 	anonymousThreadID = 0
@@ -25,6 +27,8 @@ type possibleSource struct {
 	entryName
 	// lockCount is that of its directory at the time.
 	lockCount uint64
+	// unusedCount counts its lookups that no call of recordUse has followed.
+	unusedCount atomic.Int32
 }
 
 // recordDirectoryLock belongs to a request that is sent under the lock of a directory, other than the LOOKUP of a rename.
@@ -33,15 +37,33 @@ func (fs *fileSystem) recordDirectoryLock(directoryID uint64) {
 }
 
 func (fs *fileSystem) recordPossibleSource(n *node, entry entryName) {
-	added := &possibleSource{entry, fs.nodes.get(entry.parentID).lockCount.Load()}
+	added := &possibleSource{entryName: entry, lockCount: fs.nodes.get(entry.parentID).lockCount.Load()}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	added.unusedCount.Store(1)
+	for _, source := range n.possibleSources {
+		if source.entryName == entry && source.lockCount == added.lockCount {
+			added.unusedCount.Add(source.unusedCount.Load())
+		}
+	}
 	sources := append(slices.DeleteFunc(n.possibleSources, func(source *possibleSource) bool { return source.entryName == entry }), added)
 	n.possibleSources = sources[max(0, len(sources)-maxPossibleSourceCount):]
 }
 
-// checkAnonymousLookup follows a lookup that has found n as entry. followsSource means that it probably belongs to a rename.
-func (fs *fileSystem) checkAnonymousLookup(ctx context.Context, n *node, entry entryName, attributes *client.Attributes, followsSource bool) error {
+// recordUse belongs to a GETATTR, which a rename does not send between its lookups. That of an open file or a directory needs no LOOKUP.
+func (n *node) recordUse(threadID uint32) {
+	if threadID != anonymousThreadID || n.isOpen() || new(n.getAttributes()).IsDir() {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if count := len(n.possibleSources); count > 0 && n.possibleSources[count-1].unusedCount.Load() > 0 {
+		n.possibleSources[count-1].unusedCount.Add(-1)
+	}
+}
+
+// releaseSources reports whether no rename can have found n under another name than entry. It waits for up to timeout.
+func (fs *fileSystem) releaseSources(ctx context.Context, n *node, entry entryName, attributes *client.Attributes, timeout time.Duration) (isReleased bool) {
 	n.mutex.Lock()
 	sources := slices.Clone(n.possibleSources)
 	n.mutex.Unlock()
@@ -53,21 +75,21 @@ func (fs *fileSystem) checkAnonymousLookup(ctx context.Context, n *node, entry e
 			if !attributes.IsDir() && attributes.LinkCount > 1 && fs.isEntryOf(ctx, source.entryName, n.id) {
 				continue
 			}
-			if followsSource || !fs.probeDirectoryLock(ctx, directory, fs.nodes.get(entry.parentID)) {
-				return errNeedsPlaceholder
+			if timeout == 0 || source.unusedCount.Load() > 0 && !fs.probeDirectoryLock(ctx, timeout, directory, fs.nodes.get(entry.parentID)) {
+				return false
 			}
 		}
 		n.mutex.Lock()
 		n.possibleSources = slices.DeleteFunc(n.possibleSources, func(other *possibleSource) bool { return other == source })
 		n.mutex.Unlock()
 	}
-	return nil
+	return true
 }
 
 // probeDirectoryLock is false if the caller may hold the locks of both directories. The first one can have been removed.
-func (fs *fileSystem) probeDirectoryLock(ctx context.Context, sourceDirectory, targetDirectory *node) bool {
-	return runWithTimeout(ctx, reattachReplyTimeout, func() {
-		if !errors.Is(fs.lookUpDirectory(sourceDirectory, fs.privatePrefix), syscall.ENOENT) {
+func (fs *fileSystem) probeDirectoryLock(ctx context.Context, timeout time.Duration, sourceDirectory, targetDirectory *node) bool {
+	return runWithTimeout(ctx, timeout, func() {
+		if !errors.Is(fs.lookUpDirectory(sourceDirectory, fs.privatePrefix), syscall.ENOENT) && targetDirectory != nil {
 			_ = fs.lookUpDirectory(targetDirectory, fs.privatePrefix) // No other probe remains.
 		}
 	})

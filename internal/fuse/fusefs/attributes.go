@@ -51,11 +51,11 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, 
 }
 
 func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.NodeId >= fusedevice.FirstStaleNodeID {
-		return fs.refusePlaceholder(in.Pid)
-	}
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
+	if in.NodeId >= fusedevice.FirstStaleNodeID {
+		return fs.getPlaceholderAttributes(ctx, &in.InHeader, out)
+	}
 	n := fs.nodes.get(in.NodeId)
 	if n.isOpen() && fs.pathCalls.IsChild(in.Pid) {
 		return fs.answerSizeRequest(ctx, &in.InHeader, n, false, out)
@@ -67,12 +67,12 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 		open = getOpen[openFile](fs, in.Fh())
 		open.confirmForcedSizeAtSeek(in.Pid)
 	} else {
+		n.recordUse(in.Pid)
 		fs.recordPermissionCheck(ctx, in.Pid)
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil && open != nil {
-		fs.lowerSizeForDescriptor(ctx, open, in.Pid)
-		err = fs.revalidateForRead(ctx, open)
+		err = errors.Join(fs.lowerSizeForDescriptor(ctx, open, in.Pid), fs.revalidateForRead(ctx, open))
 	} else if err == nil && attributes.IsDir() {
 		fs.checkParent(ctx, in.Pid, n)
 	}

@@ -256,8 +256,7 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 		// Few writers follow their file, so they start the poll only at its end.
 		fs.startSizePoll(open)
 		if isFill {
-			// The kernel can ignore the end of a short read, and would return its padding.
-			fs.tryLowerKernelSize(ctx, open.node, in.Pid)
+			fs.lowerSizeForFill(ctx, open.node, in.Pid)
 		}
 	}
 	if !isFill {

@@ -139,7 +139,7 @@ func (fs *fileSystem) lookupAndPin(ctx context.Context, header *fuse.InHeader, n
 		walk.lastNodeID.Store(attributes.FileID)
 	}
 	if err := fs.checkMovedEntry(ctx, header, name, &attributes); errors.Is(err, errNeedsPlaceholder) {
-		fs.fillPlaceholder(out, &attributes)
+		fs.fillPlaceholder(out, entryName{header.NodeId, name}, &attributes)
 		return nil
 	} else if err != nil {
 		return err

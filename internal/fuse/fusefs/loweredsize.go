@@ -22,7 +22,9 @@ import (
 
 const (
 	// inodeLockTimeout bounds the wait for that child if the request's own caller may keep it from the lock.
-	inodeLockTimeout     = 2 * time.Second
+	inodeLockTimeout = 2 * time.Second
+	// appendTimeout is the time after which a READ assumes that an append waits for its page.
+	appendTimeout        = 100 * time.Millisecond
 	sizeReadBackInterval = time.Millisecond
 )
 
@@ -57,44 +59,66 @@ func (fs *fileSystem) lowerKernelSize(ctx context.Context, n *node, threadID uin
 }
 
 // tryLowerKernelSize is lowerKernelSize for a thread that may hold the inode's lock, or a page lock for which its holder waits.
-func (fs *fileSystem) tryLowerKernelSize(ctx context.Context, n *node, threadID uint32) (isLowered bool) {
+func (fs *fileSystem) tryLowerKernelSize(ctx context.Context, n *node, threadID uint32, timeout time.Duration) (isLowered bool) {
 	if !n.mayHaveExcessSize() && !n.pages.isLoweringPending() {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return fs.lowerKernelSize(ctx, n, threadID) == nil
 }
 
+// lowerSizeForFill precedes the reply to a short READ, whose end the kernel can ignore. An append that waits for one of
+// its pages keeps the child from the inode's lock. The child's GETATTR has then lowered the size until that append ends.
+func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID uint32) {
+	for start := time.Now(); !fs.tryLowerKernelSize(ctx, n, threadID, appendTimeout) && ctx.Err() == nil && time.Since(start) < inodeLockTimeout; {
+		if sizes, _ := n.observeSize(); fs.isKernelSizeAtMost(n, threadID, sizes.observed) {
+			return
+		}
+	}
+}
+
 // lowerSizeForDescriptor precedes the reply to the GETATTR of a cached read or of SEEK_END. The latter
 // holds the inode's lock. That excludes appends too, so there the reply to another GETATTR will do.
-func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile, threadID uint32) {
+func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile, threadID uint32) error {
 	n := open.node
-	if !n.mayHaveExcessSize() {
-		return
+	if !n.mayHaveExcessSize() && !n.pages.isLoweringPending() {
+		return nil
 	}
 	isSeek := open.isSeeking(threadID)
-	if !isSeek && fs.tryLowerKernelSize(ctx, n, threadID) || isSeek && fs.readBackKernelSize(n, threadID) {
-		return
+	if !isSeek && len(readSystemCall(threadID).listTransfers()) > 0 {
+		return fs.lowerKernelSize(ctx, n, threadID)
+	}
+	if !isSeek && fs.tryLowerKernelSize(ctx, n, threadID, inodeLockTimeout) || isSeek && fs.readBackKernelSize(n, threadID) {
+		return nil
 	}
 	sizes, _ := n.observeSize()
-	if err := errors.Join(fs.voidReplies(n), fs.runCallOnNode(ctx, pathcall.RefreshSize, n)); err != nil {
+	path, found := fs.findDescriptorPath(n, threadID)
+	if !found {
+		// Its lookup needs the lock of the root, whose holder can be waiting for the inode's.
+		path = fs.getPrivatePath(n)
+	}
+	callCtx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
+	defer cancel()
+	refreshSize := func() error { return fs.pathCalls.RunCall(callCtx, pathcall.RefreshSize, path, nil) }
+	if err := errors.Join(fs.voidReplies(n), runUntilDone(callCtx, refreshSize)); err != nil {
 		fs.logger.Warn("SEEK_END can give the size before a truncate", "file", n.id, "error", err)
 	} else if isSeek {
 		n.pages.lowerMaxSize(sizes)
 	}
+	return ctx.Err()
 }
 
 // startSizeRequest makes a child send a SETATTR, unless one is doing so.
 func (fs *fileSystem) startSizeRequest(n *node) <-chan singleflight.Result {
 	return n.sizeRequest.DoChan("", func() (any, error) {
 		sizes, _ := n.observeSize()
-		err := fs.runCallOnNode(context.Background(), pathcall.SetNoAttribute, n)
+		err := errors.Join(fs.voidReplies(n), fs.pathCalls.RunCall(context.Background(), pathcall.ForceSize, fs.getPrivatePath(n), nil))
 		if err != nil && n.isOpen() {
 			// After a lazy unmount, no path leads to the file.
 			fs.logger.Warn("the kernel's size of a file cannot be confirmed", "file", n.id, "error", err)
-			n.pages.lowerMaxSize(sizes)
 		}
+		n.pages.lowerMaxSize(sizes)
 		return nil, err
 	})
 }
@@ -104,7 +128,7 @@ func (fs *fileSystem) answerSizeRequest(ctx context.Context, header *fuse.InHead
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	// A larger size would expose padding.
 	if sizes, isOpen := n.observeSize(); isOpen {
-		attributes.Size = min(sizes.observed, sizes.max)
+		attributes.Size = min(sizes.observed, max(sizes.max, sizes.announced))
 	}
 	if err == nil && isSetAttr {
 		err = fs.prepareForcedAttributes(ctx, header, n, &attributes, true)
@@ -118,20 +142,33 @@ func (fs *fileSystem) readBackKernelSize(n *node, threadID uint32) (isLowered bo
 	if forced := n.pages.getForcedSize(); forced != nil && forced.size > sizes.observed {
 		return false
 	}
-	directory := fmt.Sprintf("/proc/%d/fd", threadID)
-	showsLowerSize := func(descriptor os.DirEntry) bool {
-		size, isNode := fs.readKernelSize(filepath.Join(directory, descriptor.Name()), n)
-		return isNode && size <= sizes.observed
-	}
-	// After an error, the list is incomplete or empty.
-	descriptors, _ := os.ReadDir(directory)
 	// Until it is voided, an older reply can restore the larger size.
-	index := slices.IndexFunc(descriptors, showsLowerSize)
-	if index < 0 || fs.voidReplies(n) != nil || !showsLowerSize(descriptors[index]) {
+	if !fs.isKernelSizeAtMost(n, threadID, sizes.observed) || fs.voidReplies(n) != nil || !fs.isKernelSizeAtMost(n, threadID, sizes.observed) {
 		return false
 	}
 	n.pages.lowerMaxSize(sizes)
 	return true
+}
+
+// isKernelSizeAtMost is false unless /proc shows a descriptor that the thread has open for n.
+func (fs *fileSystem) isKernelSizeAtMost(n *node, threadID uint32, limit uint64) bool {
+	path, _ := fs.findDescriptorPath(n, threadID)
+	size, isNode := fs.readKernelSize(path, n)
+	return isNode && size <= limit
+}
+
+// findDescriptorPath returns the link in /proc of a descriptor that the thread has open for n.
+func (fs *fileSystem) findDescriptorPath(n *node, threadID uint32) (path string, found bool) {
+	directory := fmt.Sprintf("/proc/%d/fd", threadID)
+	// After an error, the list is incomplete or empty.
+	descriptors, _ := os.ReadDir(directory)
+	for _, descriptor := range descriptors {
+		path = filepath.Join(directory, descriptor.Name())
+		if _, found = fs.readKernelSize(path, n); found {
+			return path, true
+		}
+	}
+	return "", false
 }
 
 // readKernelSize sends no request to any file system. isNode is false unless path leads to n.

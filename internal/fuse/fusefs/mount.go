@@ -73,8 +73,10 @@ type fileSystem struct {
 	// detachedIDByLookup holds the directory that the first LOOKUP of a threadLookup has detached.
 	detachedIDByLookup sync.Map
 	threadWalks        threadWalks
-	placeholderCount   atomic.Uint64
-	pathCalls          pathcall.Runner
+	// placeholderByID holds each *placeholder until the kernel forgets it.
+	placeholderByID  sync.Map
+	placeholderCount atomic.Uint64
+	pathCalls        pathcall.Runner
 	// privatePrefix starts the names that only the children of pathCalls can look up.
 	privatePrefix string
 }

@@ -76,7 +76,7 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 	}
 	isMovePending := n != nil && n.isMovePending.Load() && !fs.pathCalls.IsChild(header.Pid)
 	// Such a call holds locks that can keep the kernel from moving the dentry, and mkdir is not repeated.
-	needsPlaceholder := isMovePending && readSystemCall(header.Pid).changesEntry()
+	needsPlaceholder := isMovePending && readSystemCall(header.Pid).changesEntry(name)
 	previous := fs.threadWalks.updateWalk(header.Pid, func(walk *threadWalk) {
 		walk.given = foundEntry{}
 		// The kernel repeats a LOOKUP that has failed to revalidate its entry.
@@ -93,7 +93,14 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 	case needsPlaceholder:
 		return errNeedsPlaceholder
 	case header.Pid == anonymousThreadID && n != nil:
-		return fs.checkAnonymousLookup(ctx, n, found.entryName, attributes, followsSource)
+		timeout := reattachReplyTimeout
+		if followsSource {
+			timeout = 0 // It is probably a rename.
+		}
+		if fs.releaseSources(ctx, n, found.entryName, attributes, timeout) {
+			return nil
+		}
+		return errNeedsPlaceholder
 	case header.Pid != anonymousThreadID && (followsSource || isSecondName && previous.refusedTarget == found.entryName):
 		return syscall.ENOENT
 	default:

@@ -150,6 +150,7 @@ func (t *nodeTable) release(id, lookupCount uint64) *node {
 }
 
 func (fs *fileSystem) Forget(nodeID, lookupCount uint64) {
+	fs.placeholderByID.Delete(nodeID)
 	if removed := fs.nodes.release(nodeID, lookupCount); removed != nil {
 		if name, _ := removed.getDirectoryName(); name != "" {
 			fs.removeDirectoryName(nodeID, entryName{removed.parentID.Load(), name})

@@ -1,8 +1,10 @@
 package fusefs
 
 import (
+	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -12,16 +14,46 @@ import (
 
 // A placeholder is a new node with the attributes of a moved one. It answers a LOOKUP whose caller must not get the
 // inode that the kernel already has. Calls that need only the name, such as rename, mkdir and unlink, work as
-// usual. Any other gets ESTALE at its first use of the node, and the kernel repeats it.
+// usual. So does stat of a file. Any other gets ESTALE, and the kernel repeats it.
+
+// placeholderProbeTimeout bounds the wait for a directory's lock, which the user of a placeholder rarely holds.
+const placeholderProbeTimeout = 10 * time.Second
 
 var errNeedsPlaceholder = errors.New("the lookup needs a placeholder")
 
-func (fs *fileSystem) fillPlaceholder(out *fuse.EntryOut, attributes *client.Attributes) {
-	out.NodeId, out.Attr = fusedevice.FirstStaleNodeID+fs.placeholderCount.Add(1), encodeAttributes(attributes)
+type placeholder struct {
+	entry      entryName
+	attributes client.Attributes
 }
 
-// refusePlaceholder answers its GETATTR. A directory's dentry is moved before the repeated call needs it.
-func (fs *fileSystem) refusePlaceholder(threadID uint32) fuse.Status {
-	fs.threadWalks.updateWalk(threadID, func(walk *threadWalk) { walk.movedDirectoryID = walk.latest.nodeID })
-	return fuse.Status(syscall.ESTALE)
+func (fs *fileSystem) fillPlaceholder(out *fuse.EntryOut, entry entryName, attributes *client.Attributes) {
+	out.NodeId, out.Attr = fusedevice.FirstStaleNodeID+fs.placeholderCount.Add(1), encodeAttributes(attributes)
+	fs.placeholderByID.Store(out.NodeId, &placeholder{entry, *attributes})
+}
+
+// getPlaceholderAttributes also ensures that a repeated call gets the real node.
+func (fs *fileSystem) getPlaceholderAttributes(ctx context.Context, header *fuse.InHeader, out *fuse.AttrOut) fuse.Status {
+	value, _ := fs.placeholderByID.Load(header.NodeId)
+	used := value.(*placeholder)
+	isRefused := used.attributes.IsDir()
+	if header.Pid != anonymousThreadID {
+		fs.threadWalks.updateWalk(header.Pid, func(walk *threadWalk) {
+			// A rename checks its source after the parent. A path walk checks it directly after the LOOKUP.
+			if isRefused = walk.source.nodeID != 0; isRefused {
+				walk.movedDirectoryID = used.attributes.FileID
+			}
+		})
+	} else if n := fs.nodes.get(used.attributes.FileID); n != nil {
+		timeout := placeholderProbeTimeout
+		if isRefused {
+			timeout = reattachReplyTimeout
+		}
+		fs.releaseSources(ctx, n, used.entry, &used.attributes, timeout)
+	}
+	if isRefused {
+		return fuse.Status(syscall.ESTALE)
+	}
+	attributes, err := fs.client.GetAttributes(ctx, used.attributes.Handle)
+	out.Attr = encodeAttributes(&attributes)
+	return fs.toWalkStatus(header, err)
 }

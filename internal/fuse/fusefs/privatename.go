@@ -1,20 +1,18 @@
 package fusefs
 
 import (
-	"context"
 	"path/filepath"
 	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
-	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
 // A private name is fileSystem.privatePrefix and a node ID. It leads a child of the mount to an open file, which may have no other name.
 
-func (fs *fileSystem) runCallOnNode(ctx context.Context, call pathcall.Call, n *node) error {
-	return fs.pathCalls.RunCall(ctx, call, filepath.Join(fs.mountPoint, fs.privatePrefix+strconv.FormatUint(n.id, 10)), nil)
+func (fs *fileSystem) getPrivatePath(n *node) string {
+	return filepath.Join(fs.mountPoint, fs.privatePrefix+strconv.FormatUint(n.id, 10))
 }
 
 // lookUpPrivateName takes the part after the prefix, which is empty for probeDirectoryLock.

@@ -3,8 +3,10 @@ package fusefs
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -62,12 +64,32 @@ func (c systemCall) isOpen() bool {
 	return slices.Contains([]int{unix.SYS_OPENAT, unix.SYS_OPENAT2, legacyOpenNumber}, c.number)
 }
 
-// changesEntry reports whether the call adds, moves or removes a name, and does not use the node that has that name.
-func (c systemCall) changesEntry() bool {
-	// rename, mkdir, rmdir, unlink, symlink and mknod exist only on x86-64.
-	legacyNumbers := []int{82, 83, 84, 87, 88, 133}
-	return runtime.GOARCH == "amd64" && slices.Contains(legacyNumbers, c.number) ||
-		slices.Contains([]int{unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_SYMLINKAT, unix.SYS_MKNODAT}, c.number)
+// changesEntry reports whether the call adds, moves or removes an entry with this name, and has no path that leads through one.
+func (c systemCall) changesEntry(name string) (isChanged bool) {
+	pathIndexesByNumber := map[int][]int{
+		unix.SYS_RENAMEAT: {1, 3}, unix.SYS_RENAMEAT2: {1, 3}, unix.SYS_MKDIRAT: {1}, unix.SYS_UNLINKAT: {1}, unix.SYS_SYMLINKAT: {2}, unix.SYS_MKNODAT: {1},
+	}
+	if runtime.GOARCH == "amd64" {
+		// rename, mkdir, rmdir, unlink, symlink and mknod
+		maps.Copy(pathIndexesByNumber, map[int][]int{82: {0, 1}, 83: {0}, 84: {0}, 87: {0}, 88: {1}, 133: {0}})
+	}
+	for _, index := range pathIndexesByNumber[c.number] {
+		components := strings.Split(strings.TrimRight(c.readPath(c.arguments[index]), "/"), "/")
+		if slices.Contains(components[:len(components)-1], name) {
+			return false
+		}
+		isChanged = isChanged || components[len(components)-1] == name
+	}
+	return isChanged
+}
+
+// readPath reads one page at a time, because the next one may not be mapped.
+func (c systemCall) readPath(address uint64) string {
+	content := readThreadMemory[byte](c.threadID, address, pageSize-address%pageSize)
+	if !slices.Contains(content, 0) {
+		content = append(content, readThreadMemory[byte](c.threadID, address+uint64(len(content)), pageSize)...)
+	}
+	return unix.ByteSliceToString(content)
 }
 
 // transfer is a read or a write, as its caller has requested it.

@@ -25,8 +25,8 @@ const (
 	LookUp Call = "look-up"
 	// RefreshSize requests the attributes until the kernel has taken a size that is not too large.
 	RefreshSize Call = "refresh-size"
-	// SetNoAttribute sends an empty SETATTR, under the inode's lock.
-	SetNoAttribute Call = "set-no-attribute"
+	// ForceSize is RefreshSize and then, on a writable mount, an empty SETATTR under the inode's lock.
+	ForceSize Call = "force-size"
 )
 
 const (
@@ -44,13 +44,24 @@ func init() {
 }
 
 func makeCall(call Call, path string) error {
-	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
-	switch {
-	case err != nil || call == LookUp:
-		return err
-	case call == SetNoAttribute:
-		return unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH)
+	flags := unix.O_PATH
+	if call == LookUp {
+		flags |= unix.O_NOFOLLOW
 	}
+	descriptor, err := unix.Open(path, flags, 0)
+	if err != nil || call == LookUp {
+		return err
+	}
+	refreshErr := refreshSize(descriptor)
+	if call == ForceSize {
+		if err := unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH); !errors.Is(err, unix.EROFS) {
+			return err
+		}
+	}
+	return refreshErr
+}
+
+func refreshSize(descriptor int) error {
 	for range maxRefreshCount {
 		var replied, cached unix.Statx_t
 		err := errors.Join(unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_SIZE, &replied),
