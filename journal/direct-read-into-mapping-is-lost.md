@@ -15,7 +15,8 @@ to that file and drops the pages before the reply, so nothing depends on the pin
 | `EINTR` for a read that overlaps a write-back | Programs without a mapping would get it too. |
 | Cache every `O_RDWR` open | The kernel copies a refused write or a misplaced append into its pages before the request. |
 
-**Cost.** Each `O_RDWR` open reads one file in `/proc`. While any file with such an open has cached pages, each direct read reads the caller's `maps`.
+**Cost.** Each `O_RDWR` open reads one file in `/proc`. While any file with such an open has cached pages, each direct read inspects its caller.
+The first version read the whole of `maps`, which its independent test measured at over 30 times a read's cost with 3,000 mappings. `pagemap` now rules out anonymous buffers first.
 
 **Still open: io_uring.** No register holds its buffer, and the program may reuse the ring's entry. The same holds for overlapping reads in one `io_submit`.
 `EAGAIN` does not make io_uring repeat a request; see [the appends](vector-append-is-torn.md). `client/io-uring-read-into-mapping-is-lost` is the expected failure.

@@ -9,7 +9,7 @@ that avoided this by bypassing the cache got `ENODEV` from `mmap`.
 beside another host's `O_RDWR` open is now cached, and drops them at each read. The flag also makes the kernel drop all pages at a new mtime. While this host has the
 file open for writing, the mount therefore voids the replies that the kernel does not need.
 
-**Cost.** A warm read of 4 KiB took 15, 32 and 16 µs instead of 1, in three alternating runs. It needs a request to the MDS whenever `fstat` would, and so waits during its outage.
+**Cost.** A warm read of 4 KiB took 15, 32 and 16 µs instead of 1, in three alternating runs. It needs a request to the MDS whenever `fstat` would, and so waits during its outage, even for pages that are not cached.
 
 **What remains.** Mappings, `splice` and `sendfile` send no such request. They see the overwrite after an open, a lock, a `stat`, a read or [the poll](sendfile-stops-at-old-size.md).
 

@@ -13,3 +13,4 @@ its LOOKUP was no rename's. Only an `O_PATH` descriptor can send one without a L
 (`history/rename-of-open-directory-succeeds-twice`). It was withdrawn.
 
 **Test.** `client/renamed-name-gives-estale-in-pid-namespace` is an expected failure, with 13 errors in each of two runs of about 1,150 calls.
+So is `client/moved-directory-gives-estale-in-pid-namespace` (12 of 60 opens), which shows the failed move alone. Time ran out before a fix for that was tried.

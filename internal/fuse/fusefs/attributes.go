@@ -68,7 +68,7 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 		open.confirmForcedSizeAtSeek(in.Pid)
 	} else {
 		n.recordUse(in.Pid)
-		fs.recordPermissionCheck(ctx, in.Pid)
+		fs.recordPermissionCheck(ctx, in.Pid, n)
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil && open != nil {

@@ -3,8 +3,10 @@ package fusefs
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -54,6 +56,23 @@ func (fs *fileSystem) listSharedMappings(threadID uint32) (mappings []sharedMapp
 	return mappings
 }
 
+// isAnonymousMemory can be false for such memory too. Unlike listSharedMappings, it takes no time for each mapping.
+func isAnonymousMemory(threadID uint32, buffers []byteRange) bool {
+	const entrySize, presentBit, fileBit = 8, 1 << 63, 1 << 61
+	pageMap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", threadID))
+	if err != nil {
+		return false
+	}
+	defer pageMap.Close()
+	return !slices.ContainsFunc(buffers, func(buffer byteRange) bool {
+		pages := buffer.expandToPages()
+		entries := make([]uint64, (pages.end-pages.start)/pageSize)
+		section := io.NewSectionReader(pageMap, int64(pages.start/pageSize*entrySize), int64(len(entries)*entrySize))
+		return binary.Read(section, binary.NativeEndian, entries) != nil ||
+			slices.ContainsFunc(entries, func(entry uint64) bool { return entry&(presentBit|fileBit) != presentBit })
+	})
+}
+
 // findReadBuffers returns the addresses to which the first count bytes of a direct READ go, or nil if they are unknown.
 func (fs *fileSystem) findReadBuffers(in *fuse.ReadIn, n *node, count int) []byteRange {
 	var matches [][]byteRange
@@ -90,11 +109,12 @@ func (fs *fileSystem) storeInMappedBuffers(ctx context.Context, in *fuse.ReadIn,
 	if fs.mappableCount.Load() == 0 || len(data) == 0 {
 		return nil
 	}
-	mappings := fs.listSharedMappings(in.Pid)
-	if len(mappings) == 0 {
+	buffers := fs.findReadBuffers(in, n, len(data))
+	if isAnonymousMemory(in.Pid, buffers) {
 		return nil
 	}
-	for _, buffer := range fs.findReadBuffers(in, n, len(data)) {
+	mappings := fs.listSharedMappings(in.Pid)
+	for _, buffer := range buffers {
 		for _, mapping := range mappings {
 			overlap, mapped := buffer.intersect(mapping.addresses), fs.nodes.get(mapping.nodeID)
 			if overlap.start >= overlap.end || mapped == nil {

@@ -61,10 +61,17 @@ func (w *threadWalks) updateWalk(threadID uint32, change func(*threadWalk)) thre
 }
 
 // recordPermissionCheck precedes each GETATTR without a descriptor.
-func (fs *fileSystem) recordPermissionCheck(ctx context.Context, threadID uint32) {
+func (fs *fileSystem) recordPermissionCheck(ctx context.Context, threadID uint32, checked *node) {
 	walk := fs.threadWalks.updateWalk(threadID, func(walk *threadWalk) { walk.source, walk.movedDirectoryID = foundEntry{}, 0 })
-	if directory := fs.nodes.get(walk.movedDirectoryID); directory != nil && directory.isMovePending.Load() {
-		_ = fs.moveDirectoryDentry(ctx, directory, reattachReplyTimeout) // The thread's own LOOKUP tries again.
+	if directory := fs.nodes.get(walk.movedDirectoryID); directory == checked {
+		// The walk has reached it, so the kernel has moved it.
+		directory.isMovePending.Store(false)
+	} else if directory != nil && directory.isMovePending.Load() {
+		timeout := reattachReplyTimeout
+		if readSystemCall(threadID).isOpen() {
+			timeout = parentCheckTimeout // It holds no lock yet.
+		}
+		_ = fs.moveDirectoryDentry(ctx, directory, timeout) // The thread's own LOOKUP tries again.
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 
 const (
 	childName = "mirrorfs-path-call"
+	// maxWalkCount bounds the walks that fail to move a dentry.
+	maxWalkCount = 100
 	// maxRefreshCount bounds the replies that the kernel ignores.
 	maxRefreshCount = 100
 )
@@ -49,6 +51,9 @@ func makeCall(call Call, path string) error {
 		flags |= unix.O_NOFOLLOW
 	}
 	descriptor, err := unix.Open(path, flags, 0)
+	for attempt := 1; errors.Is(err, unix.ESTALE) && attempt < maxWalkCount; attempt++ {
+		descriptor, err = unix.Open(path, flags, 0)
+	}
 	if err != nil || call == LookUp {
 		return err
 	}
