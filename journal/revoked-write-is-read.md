@@ -28,3 +28,8 @@ still confirms its reads.
 `TestLinuxReadReturnsNoWriteOfARevokedWriter` was the expected failure, and passed 6 of 6 runs. It uses a scripted Linux client. The seed
 has the same schedule up to the read, and passes. The oracle's exemption for a Go client with an expired lease is removed.
 `TestOnlyReadsOfNewWritesNeedTheMetadataServer` covers the outage.
+
+The lease at first hid the mutant without the Go client's confirmation. `TestReadReturnsNoWriteOfARevokedWriter` now gives the servers
+leases that never end, so it tests that confirmation alone again.
+
+At `9bb481c`, 3 million new schedules of the simulation, from seed 60,000,001 and spread over its seven kinds, had no violation.

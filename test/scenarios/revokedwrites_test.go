@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -101,7 +104,20 @@ func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	c.requireIntact(files)
 }
 
-// The reader gets no recall, and its layout names a mirror that the MDS cannot fence.
+// grantEndlessLeases keeps the later read handles of path valid, as on data servers whose clocks have stopped.
+func (c *cluster) grantEndlessLeases(path string) {
+	status := c.GetStatus()
+	lease := object.Lease{Epoch: c.ExplainFile(path).Mirrors[0].Object.Serial, End: math.MaxInt64}
+	for _, server := range status.DataServers {
+		connection, err := control.Dial(c.newContext(), server.ControlAddress, c.Key().ClientTLSConfig())
+		require.NoError(c.t, err)
+		_, err = connection.Probe(c.newContext(), control.ProbeRequest{Header: control.Header{Term: status.Term, Boot: server.Boot}, Lease: lease})
+		connection.Close()
+		require.NoError(c.t, err)
+	}
+}
+
+// The reader gets no recall, and its layout names a mirror that the MDS cannot fence. No lease protects it.
 func TestReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ isWriterFirst, expiresLease, evictsReader bool }{
@@ -124,6 +140,7 @@ func TestReadReturnsNoWriteOfARevokedWriter(t *testing.T) {
 				listenerByAddress[c.getServerStatus(server).NFSAddress] = listener
 			}
 			file := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
+			c.grantEndlessLeases("file")
 			if !test.isWriterFirst {
 				file.ReturnLayout()
 			}
