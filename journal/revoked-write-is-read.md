@@ -23,6 +23,12 @@ reader of a file that another host keeps writing waits. After a reconnection, it
 **What remains:** a hypervisor's pause that stops all of a data server's clocks leaves it the rest of its lease. The Go client therefore
 still confirms its reads.
 
+## A regression
+
+The independent test of this fix found that a mirror refused reads in every MDS outage once a fence had compared it with a baseline. That fence
+erases the write time, which counted as late for all handles. It now does so only for those from before the fence.
+`ds/repaired-idle-file-waits-for-mds` failed 4 of 4 runs before, and passed 3 of 3 after.
+
 ## Tests
 
 `TestLinuxReadReturnsNoWriteOfARevokedWriter` was the expected failure, and passed 6 of 6 runs. It uses a scripted Linux client. The seed

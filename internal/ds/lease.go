@@ -41,6 +41,12 @@ func (s *server) checkLease(ctx context.Context, handle filehandle.Handle, write
 	if handle.Access != filehandle.AccessRead {
 		return nil
 	}
+	if writeTime == object.BaselineWriteTime {
+		// Only a handle from before the fence can have read an undone write.
+		if info, err := s.store.GetInfo(handle.Object); err != nil || handle.Epoch > info.MinimumEpoch {
+			return err
+		}
+	}
 	for {
 		isAllowed, isRenewable := s.leases.getLeases().CheckRead(handle.Epoch, writeTime, s.store.ReadClock().UnixNano())
 		if isAllowed {
