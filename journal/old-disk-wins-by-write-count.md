@@ -31,8 +31,9 @@ The second and the last are now built together, because each cost is a wait and 
   That needs both mirrors unconfirmed, as after a second power loss within about a second of the start.
 
 **Cost:** with two or three servers, a Linux flush now takes the second sync too. If the third server stays down after a power loss, a file whose
-mirrors differ waits until it returns or is dead: `linux/absent-third-server-blocks-linux-file` is the expected failure. Only that server may know of a
-write that an old disk lacks. The independent test of this fix found that such a file still waited after the dead verdict. The other witness now decides alone.
+mirrors differ waits for it, or for the operator once it is dead: `linux/absent-third-server-blocks-linux-file` is the expected failure. Only that server may know of a
+write that an old disk lacks. Letting the other witness decide alone after the dead verdict ended the wait. That was undone, because the quorums
+no longer intersected, so an old disk could be confirmed.
 Skipping the wait if one mirror is a prefix of the other would cover appenders, and was not built.
 
 `TestOldDiskOverwritesNoSyncedWriteInSmallCluster` gave wrong bytes in 1 of 1 runs before, on real processes with two servers, and passed 3 of 3 after.

@@ -98,9 +98,6 @@ func (k *witnessKeeper) checkPreviousRun(ctx context.Context, checked serverReco
 			isOld = true
 		case err == nil:
 			confirmingCount++
-		case witness.State == recovery.ServerDead && len(stores) == 2:
-			// The file would otherwise wait for good. One lost store and one old disk exceed what two mirrors survive.
-			readQuorum = 1
 		case witness.State != recovery.ServerDead && !errors.Is(err, control.ErrDamaged):
 			pendingCount++
 		}
