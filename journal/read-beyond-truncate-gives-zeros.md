@@ -17,3 +17,5 @@
 The independent attempt to break it polled a file that another host rewrote every 10 s. Each recovery renewed the marks, so an append to an unrelated log never ended.
 A recovery now needs a size below one that the host may have cached, and `linux/truncate-of-read-file-blocks-other-file` passes. A file that stays shorter still
 causes the wait, so `linux/shortened-file-blocks-other-file` is an expected failure. The alternatives are the zeros, or the old sizes of the failed attempt.
+
+That comparison at first missed the size from a host's own writes, which `linux/second-rewrite-gives-writer-zeros` shows. A host with the file open for writing now always recovers.

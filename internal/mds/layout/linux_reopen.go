@@ -10,3 +10,8 @@ import (
 func (m *Manager) RecordStateRecovery(client clientstate.Key, file object.FileID) {
 	m.notifyFile(file, func(entry *filestate.Entry) { m.markPossibleInterruption(entry, client) })
 }
+
+// RecordReconnect implements nfsserver.Layouts. It delays only other hosts' changes, as a reclaim does.
+func (m *Manager) RecordReconnect(client clientstate.Key, file object.FileID) {
+	m.notifyFile(file, func(entry *filestate.Entry) { m.delayChangesAfterReclaim(entry, client) })
+}

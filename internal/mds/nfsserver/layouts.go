@@ -45,6 +45,8 @@ type Layouts interface {
 
 	// ReclaimOpen reports that a CLAIM_PREVIOUS open with write access succeeded.
 	ReclaimOpen(client clientstate.Key, file object.FileID)
+	// RecordReconnect reports that a Linux host with file open for writing has restored a lost connection.
+	RecordReconnect(client clientstate.Key, file object.FileID)
 	// RecordStateRecovery reports that a Linux host with file open for writing is about to recover another open.
 	RecordStateRecovery(client clientstate.Key, file object.FileID)
 	// ReclaimLayout reports whether a layout stays valid. That requires ReclaimOpen, and precedes CompleteReclaim.

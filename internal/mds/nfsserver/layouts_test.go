@@ -195,3 +195,7 @@ func (*fakeLayouts) HasOfflineMirror(object.FileID) bool { return false }
 func (f *fakeLayouts) RecordStateRecovery(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "RecordStateRecovery", client: client, file: file})
 }
+
+func (f *fakeLayouts) RecordReconnect(client clientstate.Key, file object.FileID) {
+	f.recordCall(layoutCall{method: "RecordReconnect", client: client, file: file})
+}

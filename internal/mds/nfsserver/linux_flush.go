@@ -19,10 +19,10 @@ func (s *Server) HasOutdatedSize(client clientstate.Key, file object.FileID) boo
 }
 
 // recordStateRecovery follows any event that runs the state manager of a Linux host, during which an exiting process skips its flush.
-func (c *compound) recordStateRecovery(client clientstate.Key) {
+func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(clientstate.Key, object.FileID)) {
 	if c.sessions.IsLinuxClient(client) {
 		for _, file := range c.opens.ListWriteOpens(client) {
-			c.layouts.RecordStateRecovery(client, file)
+			recordFile(client, file)
 		}
 	}
 }

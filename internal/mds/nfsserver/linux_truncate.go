@@ -18,6 +18,6 @@ func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) err
 	if err := c.layouts.CheckAttributeAccess(c.client, file); err != nil {
 		return err
 	}
-	c.recordStateRecovery(c.client)
+	c.recordStateRecovery(c.client, c.layouts.RecordStateRecovery)
 	return c.opens.RequestReopen(c.client, file, stateID)
 }

@@ -38,7 +38,7 @@ func (c *compound) bindConnection(args *nfs4.BindConnToSessionArgs) (*nfs4.BindC
 	result, err := c.sessions.BindConnection(c.connection, args)
 	if err == nil {
 		c.connection.conn.MarkAuthenticated()
-		c.recordStateRecovery(session.GetSessionOwner(args.SessionID))
+		c.recordStateRecovery(session.GetSessionOwner(args.SessionID), c.layouts.RecordReconnect)
 	}
 	return result, err
 }

@@ -36,7 +36,9 @@ func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, ver
 func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID, size uint64) (isOutdated bool) {
 	t.visitHolder(client, id, func(f *file, h *holder) {
 		previous := f.beforeTruncate.Load()
-		isOutdated = previous != nil && h.revealed.Change <= previous.Change && size < max(h.revealed.Size, previous.Size)
+		// A writer raises its cached size by itself.
+		isWriter := slices.ContainsFunc(h.opens, func(o *open) bool { return o.access&ShareWrite != 0 })
+		isOutdated = previous != nil && h.revealed.Change <= previous.Change && (isWriter || size < max(h.revealed.Size, previous.Size))
 		for _, o := range h.opens {
 			o.isReopening = o.isReopening && (isOutdated || o.isReopenRequested)
 		}
