@@ -32,3 +32,8 @@ Seconds, from Python on `mirrorfs up --mounts 1`. The reads are random, in a fil
 | 1,000 renames | 0.93 (0.93 to 1.28) | 0.99 (0.86 to 1.43) |
 
 The Linux NFS client, mapped reads and the pauses of reads on a saturated disk were not timed.
+
+## The nightly run, at 22b830f
+
+The same 12 runs passed every check. They give no cost: in four of the six turns, the processors waited for their host for 148 to 999 s.
+In the one undisturbed pair, both commits held 60,000 writes/s for the first 16 s, with 1 and with 3 members.

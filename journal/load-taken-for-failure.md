@@ -30,3 +30,10 @@ A build of 573aadc that reads such files again ran twice on a busy machine, and 
 `unread_byte_count` beside `wrong_byte_count`, which still includes those bytes.
 
 **Tests.** `TestProbeTimeoutIsLongerAfterServersWereLateInTurn` and `TestHostThatAcknowledgesTheProbeIsNotSilent` fail with their rule removed.
+
+## Six alternating runs at 892ac54
+
+The machine was not idle: its processors waited for their host for 125 to 1,226 s in each run. Release 573aadc failed 5 of 6 runs, four
+of them with unavailable mirrors. 892ac54 failed 2 of 6, with 646 and 742 order violations and 3 accounting errors each, but no error or wrong
+byte. One run of 573aadc failed in the same way. In all three, copies began before the end of grace. The benchmark's cut-offs had probably
+outlasted the lease before its late restart, which would make those repairs legal. That was not verified.

@@ -19,5 +19,9 @@ backup that is older than the list. `operator/restore-loses-repaired-mirror-afte
 **Tests.** `operator/restore-loses-truncated-repaired-mirror` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
 `TestRepairedMirrorIsTruncatedOnlyIfItsDiskContinuesTheBackup` has the rule.
 
-The independent test of the second fix showed that a disk stayed old for good, even after its repair. An object with a write under a grant
-after the backup now counts as repaired: `operator/restore-rejects-healed-disk`.
+**Open.** The independent test of the second fix showed that a disk stays old for a restore, even after its repair. A file that has changed
+since the backup and has no other mirror gives `EIO`, and its content is an orphan: `operator/restore-rejects-healed-disk` is the expected failure.
+
+Taking a write under a later grant as proof of the repair passed that script, and was undone. A partial mirror receives writes too, and
+the next independent test saw a restore cut a file from 256 MiB to 82 MiB: `operator/restore-adopts-half-repaired-disk`. An exact fix must
+store in the object that its copy has finished.

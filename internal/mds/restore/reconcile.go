@@ -112,8 +112,8 @@ func (f *backupFile) findMirror(found foundObject) (recovery.Mirror, bool) {
 // isComplete reports whether found holds at least what was saved at the time of the backup.
 func (f *backupFile) isComplete(found foundObject) bool {
 	mirror, isListed := f.findMirror(found)
-	// After a rollback, the MDS grants no write to a mirror until it has repaired it.
-	isIntact := (!found.isRolledBack || found.status.WriteEpoch > f.record.GrantEpoch) && mirror.RollbackEpoch >= found.rollbackEpoch
+	// A later write does not prove the repair of a rollback, because a partial mirror receives writes too.
+	isIntact := !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
 	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact && !f.isOlderThanBackup(found)
 }
 
