@@ -215,3 +215,18 @@ Each was read by a reviewer who wrote neither the change nor the fix.
 
 The final form of `TestWaitDurableWithoutBatchesWritesNoEntry` was reviewed by reading. The old test was wrong, because an exclusion proposes a barrier entry.
 Without an exclusion the new one is as strict. Its bound also counts returns and exclusions from before the loop, so it is about twice the exact one, and far below the 100 entries of a regression.
+
+## Changes since ae3ff52
+
+The independent tests of each group of fixes read its changes to existing tests. Those not listed were judged as strict as before.
+
+| Test | Verdict | State |
+|---|---|---|
+| The simulation accepts unconfirmed mirrors for the operator | **Looser**: it hides a wait with intact disks, in 7 of 4,000 schedules | `TestIntactDisksNeedNoOperator` is the strict form, as an expected failure. |
+| Six tests gained a server or changed their order, and the confirmation tests need more servers | **Narrower**: a change now needs two failure domains | `mds/unplanned-outage-blocks-directory-reads` is an expected failure. |
+| `TestWorkingFilesStayInTheTrash` | **Narrower**: outputs beside an older, growing log are now held back on purpose | Unchanged |
+| `TestRecalledLinuxFlushIsRestartedBeforeItIsRefused` | **Narrower**: it lost the return with unfinished bytes | Unchanged |
+| The restore's test of damaged objects | It replaces the comparison of blocks, so no test makes that find a difference. | Unchanged |
+| `linux/late-write-back-outlasts-mark` | It no longer checked the size. | Restored |
+| The checker's trash rule after a full server | It accepted any later purge. | Narrowed, and not reviewed again |
+| `writeConcurrently`, `TestGroupsAfterTheSixteenthGrantAndDenyAccess` | See the table above. | The first now forbids every late fallback, and the second covers other clients. Not reviewed again |

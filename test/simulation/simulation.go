@@ -38,6 +38,8 @@ type Config struct {
 	LosesSourceOfTail bool
 	// SharesFailureDomains adds stores, and spreads all over sharedDomainCount failure domains. Otherwise each has its own.
 	SharesFailureDomains bool
+	// RequiresUnattendedRecovery lets the operator accept unconfirmed mirrors only while a disk is lost.
+	RequiresUnattendedRecovery bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }
