@@ -37,3 +37,17 @@ The Linux NFS client, mapped reads and the pauses of reads on a saturated disk w
 
 The same 12 runs passed every check. They give no cost: in four of the six turns, the processors waited for their host for 148 to 999 s.
 In the one undisturbed pair, both commits held 60,000 writes/s for the first 16 s, with 1 and with 3 members.
+
+## The nightly run with one member, at dd6cdc4
+
+All 6 alternating runs passed every check. In the three with little contention, the write latency and the longest stall are about twice those
+of 573aadc. The probable cause is the [second sync of each change](change-without-log-witness.md).
+
+| Commit | Wait for the host's processors, s | Saved writes/s | p50, ms | p99, ms | Longest stall, ms |
+|---|---|---|---|---|---|
+| 573aadc | 26 | 59,886 | 30 | 295 | 894 |
+| 573aadc | 306 | 54,834 | 162 | 5,702 | 8,974 |
+| 573aadc | 456 | 49,074 | 426 | 11,141 | 13,581 |
+| dd6cdc4 | 8 | 59,582 | 70 | 541 | 1,541 |
+| dd6cdc4 | 13 | 59,734 | 76 | 729 | 1,987 |
+| dd6cdc4 | 283 | 44,516 | 877 | 13,632 | 16,073 |

@@ -25,3 +25,6 @@ the earlier one was `test`, which had to be on `PATH`.
 **Cost.** One child process for each such truncate.
 
 **Test.** `history/open-after-truncate-reads-zeros` failed 27 of its 30 rounds before, and passed 3 of 3 runs after.
+
+**Open.** `client/truncate-stalls-appender-and-followers` still failed in 3 of 24 runs, 12 at a time, and once in CI: one truncate of ten stalled
+a call for 2.1 s, which matches `inodeLockTimeout`. No read gave zeros. The stall is an intermittent expected failure, and its lock cycle has not been traced.
