@@ -5,10 +5,21 @@ python3() {
   [[ $1 == - ]] || { command python3 "$@"; return; }
   shift
   cat >"$scratch_directory/guest-program.py"
+  local exit_status console_log=$scratch_directory/guest-console.log
+  # QEMU can panic a kernel that patches its code during the boot. Only such a boot is repeated, never the program.
+  for _ in 1 2 3; do
+    run_guest_program "$@" && return
+    exit_status=$?
+    grep -q "int3: 0000" "$console_log" && ! grep -q "guest program starts" "$console_log" || break
+  done
+  return "$exit_status"
+}
+
+run_guest_program() {
   local address
   address=$(mirrorfs node list --cluster "$cluster_directory" | awk '$1 == "mds0" { print $4 }')
   # shellcheck disable=SC2016
-  test/kernel/guest/run-guest --kernel "$FUSE_KERNEL" --timeout 600 --cpus 4 \
+  test/kernel/guest/run-guest --kernel "$FUSE_KERNEL" --timeout 600 --cpus 4 --console-log "$console_log" \
     env CONTROL="${CONTROL:-}" PATH="$PATH:/usr/sbin:/sbin" bash -ec '
       modprobe fuse
       for mount_point in "$1"/mount/*; do
@@ -16,5 +27,6 @@ python3() {
         until grep -qF " $mount_point fuse" /proc/self/mounts; do kill -0 $!; sleep 0.2; done
       done
       shift
+      echo "<0>guest program starts" >/dev/kmsg
       exec /usr/bin/python3 "$@"' "$address" "$cluster_directory" "$scratch_directory/guest-program.py" "$@" 2>&1
 }
