@@ -33,16 +33,9 @@ The independent test of this fix restored a backup from such an outage, with tha
 first fence truncated 4 MiB of data that was saved after the backup. A restore now disables the undo, so the file waits for the operator as before.
 `operator/restored-baseline-undoes-saved-writes` failed 1 of 1 runs before, and passed 3 of 3 after.
 
-## Still open
+## Limits
 
-The file waits for the operator as before if no undo gives the baseline:
-
-- The mirror has more than 1,024 such overwrites or 64 MiB, the store has since had 65,536 other ones or 4 GiB, or the old blocks were freed.
-  Some bound is unavoidable: a data server cannot tell a revoked writer from one that saves data during an MDS outage.
-- The mirror also lacks a write of the baseline, or it applied appends in another order. If it has no more writes than the baseline and none
-  from after the revocation, it is used without the operator, and that unsaved write takes effect late.
-
-Expected failure: `TestSavedDataSurvivesManyOverwritesOnUnfencedMirror`.
+The log was bounded, and dropped its oldest entries. [That is fixed](undo-log-drops-needed-entries.md), and that file has the case that remains.
 
 ## Tests
 

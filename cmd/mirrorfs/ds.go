@@ -114,6 +114,7 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 	}
 	adminConfig := admin.ClientConfig{Addresses: global.adminAddresses, TLS: config.Key.ClientTLSConfig()}
 	config.Announce = admin.NewClient(adminConfig).Announce
+	config.ConfirmWrites = admin.NewClient(adminConfig).ConfirmWrites
 	config.ExecuteIndirectCall = admin.NewIndirectCallClient(adminConfig).ExecuteIndirectCall
 	interceptor := proxy.NewInterceptor(ctx, proxy.Config{Key: config.Key, AdminAddresses: global.adminAddresses, Logger: logger})
 	config.InterceptConnection = interceptor.InterceptConnection

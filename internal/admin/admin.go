@@ -21,6 +21,8 @@ type Backend interface {
 	Announce(ctx context.Context, identity control.Identity) error
 	// ExecuteIndirectCall serves a Linux host's call that a data server has refused.
 	ExecuteIndirectCall(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error)
+	// ConfirmWrites returns the answer to each of a data server's queries.
+	ConfirmWrites(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error)
 	// GetStatus returns the health of the cluster.
 	GetStatus(ctx context.Context) (Status, error)
 	// GetActivity returns the traffic counters and the head of the repair queue.

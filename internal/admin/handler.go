@@ -23,6 +23,9 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, indirectCallPath, func(ctx context.Context, call object.IndirectCall) (object.IndirectResult, error) {
 		return backend.ExecuteIndirectCall(ctx, call)
 	})
+	registerCall(mux, confirmWritesPath, func(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+		return backend.ConfirmWrites(ctx, queries)
+	})
 	registerCall(mux, getStatusPath, func(ctx context.Context, _ request) (Status, error) {
 		return backend.GetStatus(ctx)
 	})

@@ -42,6 +42,7 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 	}
 	s.lastProbeTime.Store(new(time.Now()))
 	s.leases.applyRenewal(request.Lease)
+	s.confirmer.isMDSOutdated.Store(len(s.leases.getLeases()) == 0)
 	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
 	s.store.RaiseWatermark(request.Watermark)
 	history := s.state.getDurableState().history

@@ -225,7 +225,7 @@ func (c *nfsConnection) writeObject(ctx context.Context, request *rpc.Request, h
 	if byteCount > 0 {
 		isDuplicate, err = c.writes.filterWrite(ctx, c.newWriteCall(request, handle), func() error {
 			for _, extent := range extents {
-				if err := c.store.Write(handle.Object, access, extent.Offset, extent.Data, handle.Access == filehandle.AccessPartial); err != nil {
+				if err := c.writeExtent(ctx, handle, extent); err != nil {
 					return err
 				}
 			}

@@ -52,6 +52,7 @@ type server struct {
 	flushes   flushTable
 	truncates fencing.TruncateTable
 	leases    leaseTable
+	confirmer *writeConfirmer
 	throttle  *throttle.Throttle
 	copies    *mirrorcopy.Service
 	events    *eventRecorder
@@ -99,9 +100,10 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 			return err
 		}
 	}
+	confirmer := &writeConfirmer{queryMDS: config.ConfirmWrites}
 	store, err := objectstore.Open(objectstore.Config{
 		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
-		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID,
+		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID, ConfirmWrites: confirmer.confirmWrites,
 	})
 	if err != nil {
 		return err
@@ -121,7 +123,7 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 	defer eventWriter.Close()
 
 	s := &server{
-		config: config, boot: boot, store: store, state: state, startTime: time.Now(),
+		config: config, boot: boot, store: store, state: state, confirmer: confirmer, startTime: time.Now(),
 		admission: &admissionGate{boot: boot, state: state},
 		witnesses: newWitnessStore(config),
 		signer:    filehandle.NewSigner(config.Key),

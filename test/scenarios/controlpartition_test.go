@@ -16,6 +16,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -79,6 +80,12 @@ func (c *cluster) runServerWithClockSkew(name string, clockSkew time.Duration) *
 				return syscall.EHOSTUNREACH
 			}
 			return c.Admin().Announce(ctx, identity)
+		},
+		ConfirmWrites: func(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+			if controlListener.isOutboundBlocked.Load() {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return c.Admin().ConfirmWrites(ctx, queries)
 		},
 	}
 	ctx, stop := context.WithCancel(context.Background())

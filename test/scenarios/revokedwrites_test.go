@@ -14,14 +14,24 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// loseFencedMirror saves content as "file". Its writer overwrites the start with unsaved in writeCount
-// writes, before or after its revocation, on a mirror that the MDS cannot fence. The other mirror is then lost.
-func (c *cluster) loseFencedMirror(content, unsaved []byte, writeCount int, isWriteEarly bool) {
+// unsavedWrites describes what a writer sends to only one mirror.
+type unsavedWrites struct {
+	// data overwrites the start of the unfenced mirror in count writes, before the revocation if isEarly.
+	data    []byte
+	count   int
+	isEarly bool
+	// fencedData overwrites the end of the other mirror.
+	fencedData []byte
+}
+
+// loseFencedMirror saves content as "file". Its writer is revoked while the MDS cannot fence one mirror. The other is then lost.
+func (c *cluster) loseFencedMirror(content []byte, unsaved unsavedWrites) {
 	t := c.t
 	listener := c.runPartitionableServer("ds0")
 	file := c.NewScriptedClient("writer").CreateFile("file", content)
@@ -29,16 +39,19 @@ func (c *cluster) loseFencedMirror(content, unsaved []byte, writeCount int, isWr
 	require.ErrorIs(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"), admin.ErrBadRequest)
 	writeUnsaved := func() {
 		writers, ctx := errgroup.WithContext(c.newContext())
-		for index := range writeCount {
-			length := len(unsaved) / writeCount
+		for index := range unsaved.count {
+			length := len(unsaved.data) / unsaved.count
 			writers.Go(func() error {
-				return c.TryWriteMirror(ctx, file.Mirrors[unfencedIndex], uint64(index*length), unsaved[index*length:][:length])
+				return c.TryWriteMirror(ctx, file.Mirrors[unfencedIndex], uint64(index*length), unsaved.data[index*length:][:length])
 			})
 		}
 		require.NoError(t, writers.Wait())
 	}
 
-	if isWriteEarly {
+	if len(unsaved.fencedData) > 0 {
+		c.WriteMirrors(file.Mirrors[1-unfencedIndex:][:1], uint64(len(content)-len(unsaved.fencedData)), unsaved.fencedData)
+	}
+	if unsaved.isEarly {
 		writeUnsaved()
 	}
 	listener.setPartition(true, true)
@@ -47,7 +60,7 @@ func (c *cluster) loseFencedMirror(content, unsaved []byte, writeCount int, isWr
 	harness.WaitUntil(t, "the repair has a source", func() bool {
 		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
 	})
-	if !isWriteEarly {
+	if !unsaved.isEarly {
 		writeUnsaved()
 	}
 	c.destroyDataServer("ds1")
@@ -61,24 +74,58 @@ func (c *cluster) isBlockedByRevokedWrites() bool {
 	})
 }
 
-func TestSavedDataSurvivesOverwriteOnUnfencedMirror(t *testing.T) {
-	t.Parallel()
-	for name, isWriteEarly := range map[string]bool{"before the revocation": true, "after the revocation": false} {
+func testUndoOfOverwrites(t *testing.T, fileSize, writeCount, writeSize int) {
+	for name, isEarly := range map[string]bool{"before the revocation": true, "after the revocation": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, clustertest.Options{DataServerCount: 2})
-			files := contentByPath{"file": generateData(1, mebibyte)}
-			c.loseFencedMirror(files["file"], generateData(2, 8*kibibyte), 1, isWriteEarly)
+			files := contentByPath{"file": generateData(1, fileSize)}
+			c.loseFencedMirror(files["file"], unsavedWrites{data: generateData(2, writeCount*writeSize), count: writeCount, isEarly: isEarly})
 			c.requireIntact(files)
 		})
 	}
 }
 
-// loseFencedMirrorBeyondUndoLog is loseFencedMirror with more writes than a data server can undo.
-func (c *cluster) loseFencedMirrorBeyondUndoLog(content []byte) (unsaved []byte) {
-	const writeCount = 1025
-	unsaved = generateData(2, 8*writeCount)
-	c.loseFencedMirror(content, unsaved, writeCount, false)
+func TestSavedDataSurvivesOverwriteOnUnfencedMirror(t *testing.T) {
+	t.Parallel()
+	testUndoOfOverwrites(t, mebibyte, 1, 8*kibibyte)
+}
+
+func TestSavedDataSurvivesManyOverwritesOnUnfencedMirror(t *testing.T) {
+	t.Parallel()
+	testUndoOfOverwrites(t, mebibyte, 17000, 8)
+}
+
+func TestOnlyWritesOnEveryMirrorAreConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	file := c.NewScriptedClient("writer").CreateFile("file", []byte("saved"))
+	mirror := c.ExplainFile("file").Mirrors[0]
+	require.Equal(t, c.getServerStatus(mirror.ServerName).NFSAddress, file.Mirrors[0].Address)
+	handle, err := filehandle.NewSigner(c.Key()).Verify(c.getServerStatus(mirror.ServerName).Store, file.Mirrors[0].Handle)
+	require.NoError(t, err)
+	requireConfirmedCount := func(writeCount, expected uint64) {
+		query := object.WriteQuery{Object: mirror.Object, LastWrite: object.WritePosition{Epoch: handle.Epoch, Count: writeCount}}
+		positions, err := c.Admin().ConfirmWrites(c.newContext(), []object.WriteQuery{query, {Object: object.ID{File: math.MaxInt32}}})
+		require.NoError(t, err)
+		require.Equal(t, expected, positions[0].Count)
+	}
+	c.WriteMirrors(file.Mirrors[:1], 0, []byte("first"))
+	requireConfirmedCount(2, 1)
+	c.WriteMirrors(file.Mirrors[1:], 0, []byte("first"))
+	requireConfirmedCount(2, 2)
+
+	c.WriteMirrors(file.Mirrors[:1], 0, []byte("later"))
+	c.applyToNodes(c.KillNode, mirror.ServerName)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	harness.WaitUntil(t, "the writer is revoked", func() bool { return c.ExplainFile("file").IntentHolder == "" })
+	requireConfirmedCount(3, 0)
+}
+
+// blockRepairByRevokedWrite is loseFencedMirror with a write that only that mirror has, so no undo gives the baseline.
+func (c *cluster) blockRepairByRevokedWrite(content []byte) (unsaved []byte) {
+	unsaved = generateData(2, 8*kibibyte)
+	c.loseFencedMirror(content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved")})
 	harness.WaitUntil(c.t, "the repair has ended or is blocked", func() bool {
 		return c.isBlockedByRevokedWrites() || c.ExplainFile("file").State == "clean"
 	})
@@ -86,18 +133,18 @@ func (c *cluster) loseFencedMirrorBeyondUndoLog(content []byte) (unsaved []byte)
 	return unsaved
 }
 
-// Expected failure: see journal/revoked-overwrite-loses-saved-data.md.
-func TestSavedDataSurvivesManyOverwritesOnUnfencedMirror(t *testing.T) {
+// Expected failure: see journal/undo-log-drops-needed-entries.md.
+func TestSavedDataSurvivesDifferentOverwritesOnBothMirrors(t *testing.T) {
 	t.Parallel()
-	startCluster(t, clustertest.Options{DataServerCount: 2}).loseFencedMirrorBeyondUndoLog(generateData(1, mebibyte))
-	t.Skip("known issue: the saved bytes exist on no mirror, and the file waits for accept-unsaved")
+	startCluster(t, clustertest.Options{DataServerCount: 2}).blockRepairByRevokedWrite(generateData(1, mebibyte))
+	t.Skip("known issue: the file waits for accept-unsaved, which keeps the revoked write")
 }
 
 func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	files := contentByPath{"file": generateData(1, mebibyte)}
-	unsaved := c.loseFencedMirrorBeyondUndoLog(files["file"])
+	unsaved := c.blockRepairByRevokedWrite(files["file"])
 	c.requireUnavailable(files)
 	require.NoError(t, c.Admin().AcceptUnsavedWrites(c.newContext(), "file"))
 	copy(files["file"], unsaved)

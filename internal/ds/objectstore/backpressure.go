@@ -4,7 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 )
+
+// spaceConfirmationTimeout limits how long a silent metadata server delays the reclamation of other space.
+const spaceConfirmationTimeout = 2 * time.Second
 
 // backpressure holds writes to a full store until reclamation has made room,
 // or has found nothing to reclaim.
@@ -16,6 +20,8 @@ type backpressure struct {
 	// isExhausted is true if the last round found the store full and could
 	// free nothing, or if reclamation has ended.
 	isExhausted atomic.Bool
+	// lacksConfirmation replaces isExhausted if the metadata server could not be asked about pinned segments.
+	lacksConfirmation atomic.Bool
 }
 
 func newBackpressure() *backpressure {
@@ -29,7 +35,7 @@ func (b *backpressure) wakeWriters(isExhausted bool) {
 	close(*b.progress.Swap(new(make(chan struct{}))))
 }
 
-// waitForSpace returns nil or ErrNoSpace. The caller holds no object lock, because the cleaner needs them.
+// waitForSpace returns nil, ErrNoSpace or ErrUnconfirmed. The caller holds no object lock, because the cleaner needs them.
 func (s *Store) waitForSpace() error {
 	for {
 		progress := *s.backpressure.progress.Load()
@@ -39,6 +45,9 @@ func (s *Store) waitForSpace() error {
 		}
 		if s.backpressure.isExhausted.Load() {
 			return fmt.Errorf("%d of %d bytes used, %d free on disk: %w", totals.usedBytes, totals.capacityBytes, totals.diskFreeBytes, ErrNoSpace)
+		}
+		if s.backpressure.lacksConfirmation.Load() {
+			return ErrUnconfirmed
 		}
 		select {
 		case s.backpressure.requests <- struct{}{}:
@@ -65,13 +74,19 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 	if hasMoreWork, err = s.reclaimSpace(ctx, cleaner); err != nil {
 		return false, err
 	}
+	var confirmationError error
 	if s.space.getTotals().isFull() {
+		confirmationCtx, cancel := context.WithTimeout(ctx, spaceConfirmationTimeout)
+		defer cancel()
+		confirmationError = s.confirmWrites(confirmationCtx)
 		if err := s.writeCheckpointIf(s.hasFreeableSpace); err != nil {
 			return false, err
 		}
 	}
 	after := s.space.getTotals()
 	hasProgress := hasMoreWork || after.freedSegmentCount != before.freedSegmentCount
-	s.backpressure.wakeWriters(before.isFull() && after.isFull() && !hasProgress)
+	isStalled := before.isFull() && after.isFull() && !hasProgress
+	s.backpressure.lacksConfirmation.Store(isStalled && confirmationError != nil)
+	s.backpressure.wakeWriters(isStalled && confirmationError == nil)
 	return hasMoreWork, nil
 }

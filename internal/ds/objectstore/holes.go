@@ -49,8 +49,7 @@ func (s *Store) planHoles(segment segmentID) bool {
 	if err != nil || addedCount <= 0 || 2*addedCount < deadCount-int(usage.holeCount) {
 		return false
 	}
-	s.space.setPlannedHoles(segment, holes)
-	return true
+	return s.space.setPlannedHoles(segment, holes)
 }
 
 // findHoles returns the long runs of dead data blocks, and the number of all dead data blocks. It examines
@@ -115,13 +114,17 @@ func (s *Store) loadHoleCounts(source *index) error {
 	})
 }
 
-func (m *spaceMap) setPlannedHoles(segment segmentID, holes holeList) {
+func (m *spaceMap) setPlannedHoles(segment segmentID, holes holeList) (isAllowed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.undoBySegment[segment].isPinned() {
+		return false
+	}
 	// A running checkpoint may be removing a segment without live blocks.
 	if m.usageBySegment[segment].liveCount > 0 {
 		m.plannedHoles[segment] = holes
 	}
+	return true
 }
 
 func (m *spaceMap) listPlannedHoles() map[segmentID]holeList {

@@ -204,7 +204,7 @@ func (c *cleaner) cleanSparseSegments(ctx context.Context) (cleanedCount int, er
 		usage, _ := s.space.getUsage(segment)
 		// Preallocation can take twice the moved bytes, and a failed write would stop the store.
 		hasRoom := s.space.getTotals().diskFreeBytes > 2*(uint64(usage.liveCount)*blockSize+minPreallocationBytes)
-		if _, isSkipped := c.skipped[segment]; isSkipped || !hasRoom || usage.liveCount == 0 {
+		if _, isSkipped := c.skipped[segment]; isSkipped || !hasRoom || usage.liveCount == 0 || s.space.mustPostponeCleaning(segment) {
 			continue
 		}
 		if err := c.cleanSegment(ctx, segment); err != nil {

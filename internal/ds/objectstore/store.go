@@ -72,6 +72,8 @@ type Config struct {
 	FileSystem vfs.FS
 	// ClockSkew is added to ReadClock.
 	ClockSkew time.Duration
+	// ConfirmWrites returns the answer to each query. If it is nil, every write counts as confirmed.
+	ConfirmWrites func(context.Context, []object.WriteQuery) ([]object.WritePosition, error)
 }
 
 // Store holds the objects of one disk. It is safe for concurrent use. After the
@@ -129,11 +131,12 @@ type Store struct {
 
 	backpressure *backpressure
 
-	checkpointRequests chan struct{}
-	stopBackground     context.CancelFunc
-	background         sync.WaitGroup
-	closeOnce          sync.Once
-	closeError         error
+	checkpointRequests   chan struct{}
+	confirmationRequests chan struct{}
+	stopBackground       context.CancelFunc
+	background           sync.WaitGroup
+	closeOnce            sync.Once
+	closeError           error
 }
 
 // Open creates the store in config.Directory, or recovers it.
@@ -158,6 +161,7 @@ func Open(config Config) (*Store, error) {
 // recoverStore sets config.ExpectedID for the next attempt.
 func recoverStore(config *Config) (*Store, error) {
 	s := &Store{config: *config, clock: newRunClock(readSuspendedDuration), backpressure: newBackpressure(), checkpointRequests: make(chan struct{}, 1)}
+	s.confirmationRequests = make(chan struct{}, 1)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	s.damagedObjects.Store(new([]object.ID))
 	if err := s.recoverState(); err != nil {
@@ -169,6 +173,7 @@ func recoverStore(config *Config) (*Store, error) {
 	s.stopBackground = cancel
 	s.background.Go(func() { s.stopOnError(s.runCheckpoints(ctx)) })
 	s.background.Go(func() { s.stopOnError(s.runReclamation(ctx)) })
+	s.background.Go(func() { s.runConfirmations(ctx) })
 	s.background.Go(func() { s.runNeighborScrubs(ctx) })
 	s.background.Go(func() { s.runUnreadableRetries(ctx) })
 	return s, nil

@@ -27,6 +27,11 @@ func (o *lockedObject) restoreBaseline(baseline object.Status) error {
 	if o.entry.header.Presence != fencing.Present || o.entry.header.Length < baseline.Length {
 		return errBaselineUnreachable
 	}
+	// The blocks of confirmed entries must not disappear between their check and their copy.
+	for _, entry := range o.store.listUndoEntries(o.id) {
+		o.store.space.addUndoReferences(entry, 0, 1)
+		defer o.store.space.addUndoReferences(entry, 0, -1)
+	}
 	search := undoSearch{object: o, baseline: baseline}
 	pointerByBlock, err := search.findReplacedBlocks()
 	if err == nil {
@@ -203,25 +208,36 @@ func (s *Store) readBlockVersion(pointer blockPointer, content []byte) error {
 // rewriteBlocks writes the given versions of blocks again. It changes nothing unless all are readable and fit.
 func (o *lockedObject) rewriteBlocks(pointerByBlock map[uint64]blockPointer) error {
 	numbers := slices.Sorted(maps.Keys(pointerByBlock))
-	if uint64(len(numbers))*blockSize > o.store.space.getTotals().freeBytes {
+	// The write that has filled the store may be among the undone ones, so the undo can use half of the reserves.
+	if totals := o.store.space.getTotals(); uint64(len(numbers))*blockSize > max(totals.freeBytes, totals.diskFreeBytes/2) {
 		return errBaselineUnreachable
 	}
-	data := make([]byte, len(numbers)*blockSize)
-	for index, number := range numbers {
-		if err := o.store.readBlockVersion(pointerByBlock[number], getBlockAt(data, index)); err != nil {
-			return err
-		}
+	if err := o.store.readBlockRuns(numbers, pointerByBlock, func(span, []byte) error { return nil }); err != nil {
+		return err
 	}
+	return o.store.readBlockRuns(numbers, pointerByBlock, func(bytes span, data []byte) error {
+		o.store.log.awaitQueueSpace()
+		return o.writeChunk(record{header: o.entry.header}, bytes, data)
+	})
+}
+
+// readBlockRuns passes the blocks with the ascending numbers to visit, in runs that fit in a record.
+func (s *Store) readBlockRuns(numbers []uint64, pointerByBlock map[uint64]blockPointer, visit func(bytes span, data []byte) error) error {
 	for len(numbers) > 0 {
 		count := 1
 		for count < min(len(numbers), maxRecordBlocks) && numbers[count] == numbers[0]+uint64(count) {
 			count++
 		}
-		bytes := span{numbers[0], numbers[0] + uint64(count)}.scaleUp(blockSize)
-		if err := o.writeChunk(record{header: o.entry.header}, bytes, data[:count*blockSize]); err != nil {
+		data := make([]byte, count*blockSize)
+		for index, number := range numbers[:count] {
+			if err := s.readBlockVersion(pointerByBlock[number], getBlockAt(data, index)); err != nil {
+				return err
+			}
+		}
+		if err := visit(span{numbers[0], numbers[0] + uint64(count)}.scaleUp(blockSize), data); err != nil {
 			return err
 		}
-		numbers, data = numbers[count:], data[count*blockSize:]
+		numbers = numbers[count:]
 	}
 	return nil
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// The cost of an undoEntry is its number of blocks, and at least minUndoCost.
+// The cost of an undoEntry is its number of blocks, and at least minUndoCost. The limits are for confirmed
+// entries, which an undo needs only if the mirrors have applied their writes in different orders.
 const (
 	minUndoCost       = 16
 	maxObjectUndoCost = 64 << 20 / blockSize
@@ -52,10 +53,19 @@ func decodeUndoEntry(d *decoder) undoEntry {
 // holds the same entries, for the next run. Lock order: mutex, then the index and the space map.
 type undoLog struct {
 	mutex sync.Mutex
-	// entries has every undoEntry, oldest first.
+	// unconfirmedByObject has the entries that must stay; see undo_confirmation.go.
+	unconfirmedByObject                    map[object.ID]unconfirmedQueue
+	unconfirmedCost, unconfirmedBlockCount int
+	// entries has every confirmed undoEntry, oldest first.
 	entries       list.List
 	cost          int
 	queueByObject map[object.ID]undoQueue
+}
+
+// unconfirmedQueue has the entries that follow those of an object's undoQueue, oldest first.
+type unconfirmedQueue struct {
+	entries []undoEntry
+	cost    int
 }
 
 // undoQueue has one object's elements of undoLog.entries, oldest first.
@@ -108,6 +118,7 @@ func (s *Store) loadUndoLog() error {
 	})
 	slices.SortFunc(entries, func(a, b undoEntry) int { return cmp.Compare(a.key.getPosition(), b.key.getPosition()) })
 	s.undo.queueByObject = map[object.ID]undoQueue{}
+	s.undo.unconfirmedByObject = map[object.ID]unconfirmedQueue{}
 	for _, entry := range entries {
 		s.addUndoEntry(entry)
 	}
@@ -117,11 +128,51 @@ func (s *Store) loadUndoLog() error {
 func (s *Store) addUndoEntry(entry undoEntry) {
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
+	if s.config.ConfirmWrites == nil {
+		s.addConfirmedEntry(entry)
+		return
+	}
+	queue := s.undo.unconfirmedByObject[entry.key.getObject()]
+	s.undo.unconfirmedByObject[entry.key.getObject()] = unconfirmedQueue{append(queue.entries, entry), queue.cost + entry.getCost()}
+	s.undo.unconfirmedCost += entry.getCost()
+	s.undo.unconfirmedBlockCount += len(entry.blocks)
+	s.space.addUndoReferences(entry, 0, 1)
+}
+
+// takeUnconfirmedEntry removes the oldest one of an object. It requires s.undo.mutex.
+func (s *Store) takeUnconfirmedEntry(id object.ID) undoEntry {
+	queue := s.undo.unconfirmedByObject[id]
+	entry := queue.entries[0]
+	s.undo.unconfirmedByObject[id] = unconfirmedQueue{queue.entries[1:], queue.cost - entry.getCost()}
+	if len(queue.entries) == 1 {
+		delete(s.undo.unconfirmedByObject, id)
+	}
+	s.undo.unconfirmedCost -= entry.getCost()
+	s.undo.unconfirmedBlockCount -= len(entry.blocks)
+	s.space.addUndoReferences(entry, 0, -1)
+	return entry
+}
+
+// confirmUndoEntries confirms the entries of an object up to the write at last.
+func (s *Store) confirmUndoEntries(id object.ID, last object.WritePosition) {
+	s.undo.mutex.Lock()
+	defer s.undo.mutex.Unlock()
+	for _, entry := range s.undo.unconfirmedByObject[id].entries {
+		if entry.position.Compare(last) > 0 {
+			return
+		}
+		s.addConfirmedEntry(entry)
+		s.takeUnconfirmedEntry(id)
+	}
+}
+
+// addConfirmedEntry requires s.undo.mutex.
+func (s *Store) addConfirmedEntry(entry undoEntry) {
 	id := entry.key.getObject()
 	queue := s.undo.queueByObject[id]
 	s.undo.queueByObject[id] = undoQueue{append(queue.elements, s.undo.entries.PushBack(entry)), queue.cost + entry.getCost()}
 	s.undo.cost += entry.getCost()
-	s.space.addUndoReferences(entry, 1)
+	s.space.addUndoReferences(entry, 1, 0)
 	for s.undo.queueByObject[id].cost > maxObjectUndoCost {
 		s.removeOldestUndoEntry(id)
 	}
@@ -139,13 +190,16 @@ func (s *Store) removeOldestUndoEntry(id object.ID) {
 		delete(s.undo.queueByObject, id)
 	}
 	s.undo.cost -= entry.getCost()
-	s.space.addUndoReferences(entry, -1)
+	s.space.addUndoReferences(entry, -1, 0)
 	s.index.setValue(entry.key, nil)
 }
 
 func (s *Store) removeUndoEntries(id object.ID) {
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
+	for range s.undo.unconfirmedByObject[id].entries {
+		s.index.setValue(s.takeUnconfirmedEntry(id).key, nil)
+	}
 	for range s.undo.queueByObject[id].elements {
 		s.removeOldestUndoEntry(id)
 	}
@@ -155,43 +209,52 @@ func (s *Store) removeUndoEntries(id object.ID) {
 func (s *Store) listUndoEntries(id object.ID) (entries []undoEntry) {
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
+	entries = slices.Clone(s.undo.unconfirmedByObject[id].entries)
+	slices.Reverse(entries)
 	for _, element := range slices.Backward(s.undo.queueByObject[id].elements) {
 		entries = append(entries, element.Value.(undoEntry))
 	}
 	return entries
 }
 
-// maxRetainedSegmentCount limits the segments without live blocks that are kept for the undo log.
+// maxRetainedSegmentCount limits the segments without live blocks that are kept for confirmed entries.
 const maxRetainedSegmentCount = 8
 
 // undoReferences describes the blocks of one segment to which the undo log points.
 type undoReferences struct {
-	count int
+	confirmedCount, unconfirmedCount int
 	// newestWrite is the location of the last write that replaced one of them.
 	newestWrite location
 }
 
-func (m *spaceMap) addUndoReferences(entry undoEntry, delta int) {
+// isPinned reports whether the segment may be neither removed nor punched.
+func (r undoReferences) isPinned() bool { return r.unconfirmedCount > 0 }
+
+func (m *spaceMap) addUndoReferences(entry undoEntry, confirmedDelta, unconfirmedDelta int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, block := range entry.blocks {
 		segment := block.pointer.location.getSegment()
-		if previous := m.undoBySegment[segment]; previous.count+delta == 0 {
+		references := m.undoBySegment[segment]
+		references.confirmedCount += confirmedDelta
+		references.unconfirmedCount += unconfirmedDelta
+		references.newestWrite = max(references.newestWrite, location(entry.key.getPosition()))
+		if references.confirmedCount == 0 && references.unconfirmedCount == 0 {
 			delete(m.undoBySegment, segment)
 		} else {
-			m.undoBySegment[segment] = undoReferences{previous.count + delta, max(previous.newestWrite, location(entry.key.getPosition()))}
+			m.undoBySegment[segment] = references
 		}
 	}
 }
 
-// listFreeableSegments returns the segments before head without live blocks. Unless space
+// listFreeableSegments returns the unpinned segments before head without live blocks. Unless space
 // is low, it omits those that the latest overwrites need. It requires m.mutex.
 func (m *spaceMap) listFreeableSegments(head segmentID) (freeable []segmentID) {
 	var retained []segmentID
 	for segment := range m.changed {
 		switch {
-		case segment >= head || m.usageBySegment[segment].liveCount > 0:
-		case m.undoBySegment[segment].count > 0 && !m.computeTotals().isLow():
+		case segment >= head || m.usageBySegment[segment].liveCount > 0 || m.undoBySegment[segment].isPinned():
+		case m.undoBySegment[segment].confirmedCount > 0 && !m.computeTotals().isLow():
 			retained = append(retained, segment)
 		default:
 			freeable = append(freeable, segment)

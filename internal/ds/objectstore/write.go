@@ -14,7 +14,7 @@ import (
 // that isPartial records. An access of mode Write counts as a client write.
 //
 // Write waits while the store is full of dead blocks that can be reclaimed.
-// It returns ErrDamaged if it would keep some bytes of a damaged block.
+// It returns ErrDamaged if it would keep some bytes of a damaged block, and ErrUnconfirmed at a limit of the undo log.
 func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data []byte, isPartial bool) error {
 	if access.Mode == fencing.Read {
 		return fmt.Errorf("write to object %v with a read access: %w", id, ErrInvalid)
@@ -43,6 +43,11 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 
 // writeRange stores data, which fills bytes, in an object that admits access.
 func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte, isPartial bool) error {
+	if access.Mode == fencing.Write && bytes.start/blockSize < countBlocks(o.entry.header.Length) {
+		if err := o.store.admitOverwrite(o.id); err != nil {
+			return err
+		}
+	}
 	o.store.idleTickCount.Store(0)
 	offset := bytes.start
 	header := o.entry.header

@@ -11,8 +11,23 @@ func (f *File) MayHaveUncommittedWrites() bool {
 
 // PlanStatusQueries returns a call that reports the durable status of each reachable mirror with all saved
 // data. A call is a fence at the epoch of the latest grant, so it refuses none of its holder's writes.
-func (f *File) PlanStatusQueries() (queries []Fence) {
-	for _, location := range f.locateAll(f.selectWitnessedMirrors()) {
+func (f *File) PlanStatusQueries() []Fence { return f.makeStatusQueries(f.selectWitnessedMirrors()) }
+
+// PlanWriteConfirmation reports whether no fence will undo the writes of query. Otherwise it returns
+// the status queries for the other mirrors of their grant, or none if their writer is revoked.
+func (f *File) PlanWriteConfirmation(query object.WriteQuery) (isConfirmed bool, statusQueries []Fence) {
+	mirror := f.findMirrorBySerial(query.Object.Serial)
+	switch {
+	case mirror != nil && mirror.hasUnfencedState():
+		return false, nil
+	case mirror == nil || !f.HasIntent() || query.LastWrite.Epoch < f.GrantEpoch:
+		return true, nil
+	}
+	return false, f.makeStatusQueries(f.selectMirrors(func(other *Mirror) bool { return other != mirror && other.ReceivesWrites() }))
+}
+
+func (f *File) makeStatusQueries(mirrors []*Mirror) (queries []Fence) {
+	for _, location := range f.locateAll(mirrors) {
 		queries = append(queries, Fence{
 			Fence: object.Fence{Object: location.Object, Epoch: f.GrantEpoch, Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate},
 			Store: location.Store, Boot: location.Boot,

@@ -1,0 +1,112 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// Invariant: an undoEntry and the blocks to which it points stay until its object is fenced, or
+// Config.ConfirmWrites has confirmed its write. At a limit the store refuses further writes instead.
+
+// ErrUnconfirmed means that a write has changed nothing, and can succeed once earlier ones are confirmed or undone.
+var ErrUnconfirmed = errors.New("too many overwrites are unconfirmed")
+
+const (
+	// At confirmationThresholdCost, the store asks about all its unconfirmed entries.
+	confirmationThresholdCost = maxStoreUndoCost / 4
+	maxUnconfirmedCost        = 4 * maxStoreUndoCost
+	// An object's entries may reach exemptUndoCost at any limit, so that one writer cannot stop the others.
+	exemptUndoCost = maxRecordBlocks
+	// An undo writes the blocks again, so they may fill only one in undoSpaceDivisor free bytes of the disk.
+	undoSpaceDivisor = 4
+)
+
+// isAboveLimit reports whether factor times the unconfirmed entries would exceed a limit. It requires l.mutex.
+func (l *undoLog) isAboveLimit(space *spaceMap, factor int) bool {
+	return factor*l.unconfirmedCost > maxUnconfirmedCost ||
+		uint64(factor*l.unconfirmedBlockCount)*blockSize > space.getTotals().diskFreeBytes/undoSpaceDivisor
+}
+
+// admitOverwrite precedes a client write that may replace blocks of object id.
+func (s *Store) admitOverwrite(id object.ID) error {
+	s.undo.mutex.Lock()
+	defer s.undo.mutex.Unlock()
+	if s.undo.unconfirmedByObject[id].cost < exemptUndoCost || !s.undo.isAboveLimit(s.space, 1) {
+		return nil
+	}
+	select {
+	case s.confirmationRequests <- struct{}{}:
+	default:
+	}
+	return ErrUnconfirmed
+}
+
+// runConfirmations keeps the unconfirmed entries below their limits, until ctx ends.
+func (s *Store) runConfirmations(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.confirmationRequests:
+		case <-time.After(maintenanceInterval):
+		}
+		if err := s.confirmWrites(ctx); err != nil {
+			s.config.Logger.Debug("overwrites stay unconfirmed", "error", err)
+		}
+	}
+}
+
+// confirmWrites confirms as many as it can of the entries whose memory or space is needed.
+func (s *Store) confirmWrites(ctx context.Context) error {
+	for queries := range slices.Chunk(s.listWriteQueries(), object.MaxWriteQueryCount) {
+		positions, err := s.config.ConfirmWrites(ctx, queries)
+		if err != nil {
+			return err
+		}
+		for index, query := range queries {
+			s.confirmUndoEntries(query.Object, positions[index])
+		}
+	}
+	return nil
+}
+
+func (s *Store) listWriteQueries() (queries []object.WriteQuery) {
+	isNeededSegment := s.space.findPinnedDeadSegments()
+	pinsNeededSegment := func(entry undoEntry) bool {
+		return slices.ContainsFunc(entry.blocks, func(block replacedBlock) bool { return isNeededSegment[block.pointer.location.getSegment()] })
+	}
+	s.undo.mutex.Lock()
+	defer s.undo.mutex.Unlock()
+	needsAll := s.undo.unconfirmedCost > confirmationThresholdCost || s.undo.isAboveLimit(s.space, 2)
+	for id, queue := range s.undo.unconfirmedByObject {
+		if needsAll || len(isNeededSegment) > 0 && slices.ContainsFunc(queue.entries, pinsNeededSegment) {
+			queries = append(queries, object.WriteQuery{Object: id, LastWrite: queue.entries[len(queue.entries)-1].position})
+		}
+	}
+	return queries
+}
+
+// findPinnedDeadSegments returns the set of segments that only unconfirmed entries keep.
+func (m *spaceMap) findPinnedDeadSegments() map[segmentID]bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	found := map[segmentID]bool{}
+	for segment := range m.changed {
+		if m.usageBySegment[segment].liveCount == 0 && m.undoBySegment[segment].isPinned() {
+			found[segment] = true
+		}
+	}
+	return found
+}
+
+// mustPostponeCleaning reports whether a move of the blocks of segment would take scarce space and free none yet.
+func (m *spaceMap) mustPostponeCleaning(segment segmentID) bool {
+	m.mutex.Lock()
+	mayBeUseless := m.undoBySegment[segment].isPinned() && m.computeTotals().isLow()
+	m.mutex.Unlock()
+	return mayBeUseless && len(m.findPinnedDeadSegments()) > 0
+}

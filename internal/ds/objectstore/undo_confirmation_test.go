@@ -1,0 +1,81 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// makeConfirmingConfig returns a Config whose metadata server confirms every write while isReachable.
+func makeConfirmingConfig(fileSystem vfs.FS, capacityBytes uint64, isReachable *atomic.Bool) Config {
+	config := makeConfig(fileSystem)
+	config.CapacityBytes = capacityBytes
+	config.ConfirmWrites = func(_ context.Context, queries []object.WriteQuery) (positions []object.WritePosition, err error) {
+		if !isReachable.Load() {
+			return nil, errors.New("the metadata server is unreachable")
+		}
+		for _, query := range queries {
+			positions = append(positions, query.LastWrite)
+		}
+		return positions, nil
+	}
+	return config
+}
+
+// overwriteUntilRefused returns the first error of overwrites of the first length bytes of unfencedMirror.
+func overwriteUntilRefused(store *Store, length, writeSize, maxWriteCount int) (err error) {
+	for index := 0; index < maxWriteCount && err == nil; index++ {
+		err = store.Write(unfencedMirror, makeWriteAccess(1), uint64(index*writeSize%length), generateData(uint64(1+index), writeSize), false)
+	}
+	return err
+}
+
+func TestUnconfirmedOverwritesAreUndoneAfterFullStoreAndCrash(t *testing.T) {
+	const length, capacityBytes = 24 << 20, 64 << 20
+	fileSystem, content := vfs.NewCrashableMem(), generateData(0, length)
+	store := openStore(t, makeConfirmingConfig(fileSystem, capacityBytes, new(atomic.Bool)))
+	writeStable(t, store, unfencedMirror, 0, content)
+	baseline := getStatus(t, store, unfencedMirror)
+	require.ErrorIs(t, overwriteUntilRefused(store, length, 1<<20, 100), ErrUnconfirmed)
+	require.False(t, store.GetStatistics().IsFull)
+	require.NoError(t, store.Sync())
+
+	store = openStore(t, makeConfirmingConfig(fileSystem.CrashClone(vfs.CrashCloneCfg{}), capacityBytes, new(atomic.Bool)))
+	stopBackgroundTasks(store)
+	reclaimAll(t, store)
+	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
+	require.NoError(t, err)
+	requireContent(t, store, unfencedMirror, 0, content)
+	require.Empty(t, store.space.undoBySegment)
+	requireConsistentSpaceMap(t, store)
+}
+
+func TestConfirmedOverwritesNeverFillTheStore(t *testing.T) {
+	var isReachable atomic.Bool
+	isReachable.Store(true)
+	store := openStore(t, makeConfirmingConfig(vfs.NewMem(), 32<<20, &isReachable))
+	require.NoError(t, overwriteUntilRefused(store, 16<<20, 768<<10, 200))
+}
+
+func TestOnlyTheBusyObjectWaitsAtTheLimitOfUnconfirmedWrites(t *testing.T) {
+	var isReachable atomic.Bool
+	store := openStore(t, makeConfirmingConfig(vfs.NewMem(), testCapacityBytes, &isReachable))
+	writeBothMirrors(t, store, generateData(0, blockSize))
+	// The entries of a third object, without the gigabyte of log that their writes would take.
+	for range maxUnconfirmedCost / minUndoCost {
+		store.addUndoEntry(undoEntry{key: makeKey(undoTable, object.ID{File: 2}, 0)})
+	}
+	require.ErrorIs(t, overwriteUntilRefused(store, blockSize, 8, 100), ErrUnconfirmed)
+	writeStable(t, store, unfencedMirror, blockSize, []byte("append"))
+	writeStable(t, store, fencedMirror, 0, []byte("overwrite"))
+
+	isReachable.Store(true)
+	require.Eventually(t, func() bool { return overwriteUntilRefused(store, blockSize, 8, 100) == nil }, time.Minute, time.Millisecond)
+}
