@@ -37,9 +37,8 @@ and changes with one domain, one must go. Writes already need two domains, so ch
 
 ## What remains
 
-Three members hold no reply for a data server, so a rollback of all three by about a second can pass. A server that the operator has declared
-dead and then starts can confirm an image from before that. Another client can read a change before it is acknowledged.
-The independent test then showed that [held replies blocked reads](log-witness-blocks-reads.md), and its fixes leave a window of a second with two domains.
+Another client can read a change before it is acknowledged. The independent test showed that [held replies blocked reads](log-witness-blocks-reads.md).
+[Further rollbacks](undetected-metadata-rollbacks.md), such as that of three members, were covered later.
 
 ## Tests
 

@@ -15,7 +15,7 @@ A limit of 32 held replies for each connection and the earlier end of the lease 
 They could not help the third: a client starts a new session only after the old one's requests are answered, and the only answer that
 acknowledges nothing makes it repeat the change.
 
-**Cost.** A change in the second after one of two domains fails is acknowledged with one witness (`mds/late-detection-hides-metadata-rollback`).
+**Cost.** A change in the second after one of two domains fails was acknowledged with one witness, until [a later fix](undetected-metadata-rollbacks.md).
 While one of two domains is in maintenance, an MDS that starts without the other waits for it.
 
 **What remains.** After an unplanned failure, a waiting change still blocks its directory on its host (`mds/unplanned-outage-blocks-directory-reads`).

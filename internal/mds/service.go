@@ -54,8 +54,8 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 		return nil, err
 	}
 	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{
-		InitialWatermark: exportsEpoch, IsReplicated: len(config.Members) > 1,
-		Leader: leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
+		InitialWatermark: exportsEpoch,
+		Leader:           leader, TLS: config.Key.ClientTLSConfig(), DeadTimeout: config.DeadServerTimeout, Fail: fail, Logger: logger,
 	})
 	if err != nil {
 		return nil, err
@@ -76,6 +76,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	timing.RecallTimeout = config.RecallTimeout
 	timing.IsInGrace = s.sessions.IsInGrace
 	timing.IsForwarded = s.sessions.IsForwarded
+	timing.GetReplyDelayTime = s.sessions.GetReplyDelayTime
 	timing.GetPausedDuration = func() time.Duration { return s.sessions.GetPausedDuration(time.Now()) }
 	files := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	s.files = files

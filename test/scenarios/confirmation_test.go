@@ -1,7 +1,9 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -67,6 +69,60 @@ func TestOneFailureDomainServesReadsAndDelaysChanges(t *testing.T) {
 			require.NoError(t, changes.Wait())
 		})
 	}
+}
+
+// The commits run after a data server has failed, and before the MDS has noticed that.
+func TestUnacknowledgedCommitsBlockNoReadAndCauseNoError(t *testing.T) {
+	t.Parallel()
+	const fileCount, recallTimeout = 8, time.Second
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: recallTimeout})
+	expected := contentByPath{"/input": []byte("input")}
+	c.saveFiles(expected)
+	var dialer harness.Dialer
+	host := c.NewClient(client.Options{DialContext: dialer.DialContext})
+	fileByPath := map[string]*client.File{}
+	for index := range fileCount {
+		path := fmt.Sprint("/output", index)
+		file, err := host.OpenFile(c.newContext(), path, os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o644)
+		require.NoError(t, err)
+		_, err = file.Write([]byte("old"))
+		require.NoError(t, err)
+		fileByPath[path], expected[path] = file, []byte("new")
+	}
+	reader := c.NewScriptedClient("reader")
+	var mirrors []harness.Mirror
+	for path := range fileByPath {
+		opened := reader.OpenFile(path[1:])
+		opened.GetReadLayout()
+		mirrors = append(mirrors, opened.Mirrors...)
+	}
+	dialer.Delay(c.MDSAddresses()...)
+	results := make(chan error, fileCount)
+	for _, file := range fileByPath {
+		go func() {
+			_, err := file.WriteAt([]byte("new"), 0)
+			results <- errors.Join(err, file.Close())
+		}()
+	}
+	for _, mirror := range mirrors {
+		harness.WaitUntil(t, "the mirror has the write", func() bool { return string(c.ReadMirror(mirror)) == "new" })
+	}
+	c.applyToNodes(c.PauseNode, "ds1")
+	dialer.Restore(c.MDSAddresses()...)
+	harness.WaitUntil(t, "changes wait", func() bool { return c.GetStatus().LacksLogWitnesses })
+	for endTime := time.Now().Add(3 * recallTimeout); time.Now().Before(endTime); {
+		content, err := host.ReadFile(c.newContext(), "/input")
+		require.NoError(t, err)
+		require.Equal(t, expected["/input"], content)
+	}
+	c.requireReadable(expected)
+	require.Empty(t, results, "a write was saved with one log witness")
+
+	c.applyToNodes(c.ResumeNode, "ds1")
+	for range fileCount {
+		require.NoError(t, <-results)
+	}
+	c.requireIntact(expected)
 }
 
 func TestRollbackByOneChangeStopsTheMDS(t *testing.T) {

@@ -23,11 +23,14 @@ type batchSender struct {
 	// connection is that of pending.
 	connection *connection
 	pending    rpc.PendingCall
+	// isDelayed means that the sender does not count as active, because the server withholds its reply.
+	isDelayed bool
 }
 
 func newBatchSender(b *batcher) *batchSender {
 	s := &batchSender{batcher: b}
 	s.request = Request{Credential: b.credential, Build: s.buildCompound, Apply: s.applyReply, isUrgent: true}
+	s.request.onDelay = func() { s.setDelayed(true) }
 	return s
 }
 
@@ -120,6 +123,7 @@ func (s *batchSender) finishBatch(sentAt time.Duration, err error) {
 	if IsAbandoned(err) {
 		return // The session is closed.
 	}
+	s.setDelayed(false)
 	b := s.batcher
 	if s.batch.reachedCount == 0 {
 		b.session.config.Logger.Warn("the metadata server refused a compound", "error", err)

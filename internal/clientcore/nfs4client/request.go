@@ -24,7 +24,8 @@ var ErrOutcomeUnknown = fmt.Errorf("the change may have been made: its reply was
 	nfs4.ReplayRetention, syscall.EIO)
 
 // Request is one compound. No recovery runs between a Build and its Apply, so
-// the stateids that they read and write belong to one server instance.
+// the stateids that they read and write belong to one server instance. The exception is a change
+// with a replay record and without WaitsWhenAbandoned, whose Apply must use no stateid.
 type Request struct {
 	// Credential defaults to that of the session.
 	Credential *rpc.Credential
@@ -39,6 +40,8 @@ type Request struct {
 	WaitsWhenAbandoned bool
 
 	isUrgent bool
+	// onDelay, if not nil, runs each time that the server withholds the reply.
+	onDelay func()
 	// changeTime is when an attempt first held an operation that needsReplayRecord, or zero.
 	changeTime time.Time
 }
@@ -177,7 +180,8 @@ type exchange struct {
 	// sentWallTime is the same moment in Unix nanoseconds.
 	sentWallTime int64
 	// connection carried the latest transmission. The connections of earlier ones have ended.
-	connection *connection
+	connection     *connection
+	isSlotReleased bool
 }
 
 func (e *exchange) build() {
@@ -223,7 +227,7 @@ func (e *exchange) completeAfter(ctx context.Context, transmitErr error) error {
 		case c.Status != nfs4.ErrDelay:
 			return c.Err()
 		default:
-			// The server is still executing an earlier transmission.
+			e.handleDelay()
 			if err := WaitBeforeRetry(ctx, attempt); err != nil {
 				return err
 			}
@@ -259,7 +263,10 @@ func (e *exchange) apply() {
 }
 
 func (e *exchange) finish() {
-	e.table.release(e.slot)
+	if !e.isSlotReleased {
+		e.isSlotReleased = true
+		e.table.release(e.slot)
+	}
 }
 
 func newCompoundCall(credential *rpc.Credential, compound *nfs4.Compound) rpc.Call {

@@ -124,12 +124,12 @@ func (t *slotTable) tryAcquireUrgent() *slot {
 
 // takeSlot returns a slot to a caller that has put a token into tokens.
 func (t *slotTable) takeSlot(tokens chan struct{}) (*slot, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if t.isLost() {
 		<-tokens
 		return nil, errSessionLost
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if len(t.free) == 0 {
 		t.usedCount++
 		return &slot{id: t.usedCount - 1, sequenceID: 1, tokens: tokens}, nil

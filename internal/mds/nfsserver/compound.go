@@ -134,7 +134,7 @@ func (c *compound) finishRequest(durabilityErr error) {
 	}
 	// This wait lasts while no data server is up, so it keeps no lease alive.
 	if c.isReplyHeld && c.logWitnesses != nil {
-		c.logWitnesses.RunWhenAcknowledgeable(durabilityErr, c.sendReply)
+		c.logWitnesses.RunWhenAcknowledgeableOrBlocked(durabilityErr, c.sendHeldReply)
 	} else {
 		c.sendReply(durabilityErr)
 	}
@@ -142,6 +142,9 @@ func (c *compound) finishRequest(durabilityErr error) {
 
 func (c *compound) sendReply(durabilityErr error) {
 	c.recordLatency()
+	if c.isReplyHeld {
+		c.peer.heldReplyCount.Add(-1)
+	}
 	if durabilityErr == nil {
 		c.rpcRequest.SendReply()
 	} else {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
@@ -31,6 +32,8 @@ type peer struct {
 	isForwarded bool
 	// pendingReplies counts the compounds that wait for durability.
 	pendingReplies *sync.WaitGroup
+	// heldReplyCount counts the compounds with isReplyHeld.
+	heldReplyCount *atomic.Int32
 	// compoundsByUser runs the compounds that cannot run inline. Each user of each client thus gets
 	// an equal share of a saturated server, whatever the number of its requests.
 	compoundsByUser *goroutine.FairQueue[uint32]
@@ -43,7 +46,7 @@ type peer struct {
 func (s *Server) ServeConnection(ctx context.Context, transport net.Conn, access export.Access, limiter rpc.Limiter, otherPrograms ...rpc.Program) {
 	ctx = requesthold.WithLimit(ctx)
 	client := peer{host: connlimit.GetHost(transport), access: access, pendingReplies: new(sync.WaitGroup), compoundsByUser: new(goroutine.FairQueue[uint32])}
-	client.isForwarded = proxy.IsForwarded(transport)
+	client.isForwarded, client.heldReplyCount = proxy.IsForwarded(transport), new(atomic.Int32)
 	defer client.pendingReplies.Wait()
 	defer client.compoundsByUser.WaitForTasks()
 	handler := func(_ context.Context, request *rpc.Request) { s.handleRequest(ctx, client, request, false) }

@@ -1,8 +1,10 @@
 package nfsserver
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -10,6 +12,7 @@ import (
 type LogWitnesses interface {
 	AcceptsChanges() bool
 	RunWhenAcknowledgeable(commitErr error, run func(error))
+	RunWhenAcknowledgeableOrBlocked(commitErr error, run func(error))
 }
 
 // isAcknowledgedChange reports whether the success of an operation may have to survive a rollback, or make the
@@ -27,14 +30,22 @@ func findOpenWithoutSize(arguments nfs4.Args) (*nfs4.OpenArgs, bool) {
 	return args, isOpen && !args.Attributes.Mask.Has(nfs4.AttrSize)
 }
 
-// checkLogWitnesses refuses a change whose rollback a missing data server could hide. Operations
-// on file content have their own waits, and a replayed change was made earlier.
+// checkLogWitnesses refuses a change whose reply would occupy a slot for the whole outage of a data server. The
+// server may not have noticed that outage yet, so held replies must always leave half of the slots to reads.
 func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
-	switch arguments.(type) {
-	case *nfs4.LayoutGetArgs, *nfs4.LayoutCommitArgs, *nfs4.WriteArgs:
+	if c.logWitnesses == nil || c.replayed != nil || !isAcknowledgedChange(arguments) {
 		return nil
 	}
-	if c.logWitnesses == nil || c.replayed != nil || !isAcknowledgedChange(arguments) || c.logWitnesses.AcceptsChanges() {
+	hasSlot := c.isReplyHeld || c.peer.heldReplyCount.Load() <= int32(c.request.Result.HighestSlotID/2)
+	acceptsChanges := c.logWitnesses.AcceptsChanges()
+	isAllowed := hasSlot && acceptsChanges
+	switch arguments.(type) {
+	case *nfs4.LayoutGetArgs:
+		isAllowed = hasSlot // It has its own wait for the mirrors.
+	case *nfs4.LayoutCommitArgs, *nfs4.WriteArgs:
+		isAllowed = hasSlot || acceptsChanges // Recalls wait for them.
+	}
+	if isAllowed {
 		return nil
 	}
 	if open, found := findOpenWithoutSize(arguments); found {
@@ -48,13 +59,38 @@ func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
 	return nfs4.ErrDelay
 }
 
+func (c *compound) holdReply() {
+	if !c.isReplyHeld {
+		c.isReplyHeld = true
+		c.peer.heldReplyCount.Add(1)
+	}
+}
+
 // holdReplyOfChange follows the success of an operation.
 func (c *compound) holdReplyOfChange(arguments nfs4.Args) {
-	_, isOpen := findOpenWithoutSize(arguments)
-	c.isReplyHeld = c.isReplyHeld || isAcknowledgedChange(arguments) && (!isOpen || c.hasReplayRecord)
+	if _, isOpen := findOpenWithoutSize(arguments); isAcknowledgedChange(arguments) && (!isOpen || c.hasReplayRecord) {
+		c.holdReply()
+	}
 }
 
 // holdReplyOfRetry covers a cached reply, whose first transmission may still be held.
 func (c *compound) holdReplyOfRetry() {
-	c.isReplyHeld = slices.ContainsFunc(c.operations, func(op operation) bool { return isAcknowledgedChange(op.args) })
+	if slices.ContainsFunc(c.operations, func(op operation) bool { return isAcknowledgedChange(op.args) }) {
+		c.holdReply()
+	}
+}
+
+// sendHeldReply acknowledges nothing without a quorum. NFS4ERR_DELAY for the SEQUENCE tells the client that its request is
+// still in progress (RFC 8881 section 2.10.6.2). Linux would only repeat it every 15 s, so its reply stays held instead.
+func (c *compound) sendHeldReply(err error) {
+	switch {
+	case !errors.Is(err, serverregistry.ErrNoQuorum):
+		c.sendReply(err)
+	case c.sessions.IsLinuxClient(c.client) || c.replayed != nil && c.replayed.isFromLinux:
+		c.logWitnesses.RunWhenAcknowledgeable(nil, c.sendReply)
+	default:
+		c.sessions.RecordReplyDelay(c.client)
+		c.reply.ReplaceResults(c.decoder.Tag, nfs4.OpSequence, nfs4.ErrDelay)
+		c.sendReply(nil)
+	}
 }

@@ -92,7 +92,10 @@ func (b *Backend) SetServerState(ctx context.Context, serverName string, state a
 	}
 	err := b.Registry.SetPolicy(serverName, policyByState[state])
 	b.Registry.AwaitLogWitnesses(ctx)
-	return b.finishCall(ctx, err)
+	if err = b.finishCall(ctx, err); err == nil && state == admin.ServerDead {
+		b.Registry.SavePositionOnServer(ctx, serverName)
+	}
+	return err
 }
 
 // AcceptUnsavedWrites implements admin.Backend.

@@ -105,6 +105,8 @@ type Timing struct {
 	IsInGrace func(clientstate.Key) bool
 	// IsForwarded reports whether another server relays a client's callbacks. It must not block.
 	IsForwarded func(clientstate.Key) bool
+	// GetReplyDelayTime returns when the server last withheld a reply from a client, or zero. It must not block.
+	GetReplyDelayTime func(clientstate.Key) time.Time
 }
 
 // DefaultTiming is the Timing of a production cluster.
@@ -119,4 +121,5 @@ var DefaultTiming = Timing{
 	GetPausedDuration:  func() time.Duration { return 0 },
 	IsInGrace:          func(clientstate.Key) bool { return false },
 	IsForwarded:        func(clientstate.Key) bool { return false },
+	GetReplyDelayTime:  func(clientstate.Key) time.Time { return time.Time{} },
 }

@@ -2,10 +2,12 @@ package serverregistry
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -16,6 +18,9 @@ const (
 	// waitersPerGoroutine balances the cost of a goroutine against the delay of its last reply.
 	waitersPerGoroutine = 16
 )
+
+// ErrNoQuorum means that a committed change cannot be acknowledged until a log witness returns or is declared dead.
+var ErrNoQuorum = errors.New("log witnesses are up in too few failure domains")
 
 // witnessWaiter waits until log witnesses have synced index.
 type witnessWaiter struct {
@@ -58,6 +63,11 @@ func runWaiters(waiters []witnessWaiter, err error) {
 	}
 }
 
+func (q *witnessQueue) failWaiters(err error) {
+	waiters, _ := q.takeWaiters(func(uint64) bool { return true })
+	runWaiters(waiters, err)
+}
+
 func (q *witnessQueue) isEmpty() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -82,32 +92,44 @@ func (r *Registry) runAfterWitnessed(q *witnessQueue, commitErr error, run func(
 }
 
 // RunWhenAcknowledgeable follows the commit of a change, whose result is commitErr. It calls run once a quorum of log
-// witnesses has the change, or with the error that prevents that. run must not wait for another such call.
-//
-// After the loss of the quorum, the remaining domain suffices for the changes that have run. A client
-// recovers from a restart only when all its requests are answered, so it could otherwise not even read.
+// witnesses has the change, or with the error that ends the term. run must not wait for another such call.
 func (r *Registry) RunWhenAcknowledgeable(commitErr error, run func(error)) {
-	if r.config.IsReplicated {
-		run(commitErr)
-	} else {
-		r.runAfterWitnessed(&r.heldReplies, commitErr, run)
-	}
+	r.runAfterWitnessed(&r.quorumWaiters, commitErr, run)
+}
+
+// RunWhenAcknowledgeableOrBlocked is RunWhenAcknowledgeable, but ends with ErrNoQuorum once AcceptsChanges is false.
+func (r *Registry) RunWhenAcknowledgeableOrBlocked(commitErr error, run func(error)) {
+	r.runAfterWitnessed(&r.heldReplies, commitErr, run)
 }
 
 // AwaitAcknowledgeable returns nil once all submitted changes are durable, and their rollback would be detected.
 func (r *Registry) AwaitAcknowledgeable(ctx context.Context) error {
-	if r.config.IsReplicated {
-		return r.config.Leader.WaitDurable(ctx)
-	}
 	return r.awaitWitnesses(ctx, &r.quorumWaiters)
 }
 
-// AwaitHeldReplies returns once neither the log nor its witnesses hold back an earlier reply.
+// AwaitHeldReplies returns once neither the log nor a witness that counts as up holds back an earlier reply.
 func (r *Registry) AwaitHeldReplies(ctx context.Context) error {
 	if r.heldReplies.isEmpty() {
 		return r.config.Leader.WaitDurable(ctx)
 	}
-	return r.awaitWitnesses(ctx, &r.heldReplies)
+	if err := r.awaitWitnesses(ctx, &r.heldReplies); !errors.Is(err, ErrNoQuorum) {
+		return err
+	}
+	return nil
+}
+
+// SavePositionOnServer gives the committed position to the stores of the named server that are up.
+// One that has been declared dead then confirms no metadata from before that, however soon it stops.
+func (r *Registry) SavePositionOnServer(ctx context.Context, name string) {
+	for _, view := range r.ListViews() {
+		if view.Name != name || view.connection == nil {
+			continue
+		}
+		request := control.PositionRequest{Header: view.connection.header, History: r.history.getPosition()}
+		if err := view.connection.SavePosition(ctx, request); err != nil {
+			r.config.Logger.Warn("data server has not stored the log position", "server", name, "error", err)
+		}
+	}
 }
 
 func (r *Registry) awaitWitnesses(ctx context.Context, q *witnessQueue) error {
@@ -136,7 +158,7 @@ type saveState struct {
 	isLate       bool
 	startTime    time.Time
 	latency      time.Duration
-	// retryTime follows a failure.
+	// retryTime is zero unless the latest call has failed.
 	retryTime time.Time
 }
 
@@ -151,10 +173,11 @@ func (r *Registry) savePositions() {
 	p := positionSaver{Registry: r, stateByStore: map[object.StoreID]saveState{}, results: make(chan positionSave, MaxServerCount)}
 	var hedge <-chan time.Time
 	for r.ctx.Err() == nil {
-		finished, quorumIndex := r.quorumWaiters.takeWaiters(func(index uint64) bool { return r.hasQuorum(p.matchSaved(index)) })
-		replies, replyIndex := r.heldReplies.takeWaiters(func(index uint64) bool {
-			return r.hasQuorum(p.matchSaved(index)) || !r.AcceptsChanges() && r.countWitnessDomains(1, p.matchSaved(index)) > 0
-		})
+		finished, quorumIndex := r.quorumWaiters.takeWaiters(p.isWitnessed)
+		replies, replyIndex := r.heldReplies.takeWaiters(p.isWitnessed)
+		if replyIndex != 0 && !r.AcceptsChanges() {
+			r.heldReplies.failWaiters(ErrNoQuorum)
+		}
 		nextIndex := max(quorumIndex, replyIndex)
 		runWaiters(replies, nil)
 		if runWaiters(finished, nil); len(finished)+len(replies) > 0 {
@@ -175,14 +198,23 @@ func (r *Registry) savePositions() {
 		case <-r.ctx.Done():
 		}
 	}
-	for _, q := range []*witnessQueue{&r.quorumWaiters, &r.heldReplies} {
-		remaining, _ := q.takeWaiters(func(uint64) bool { return true })
-		runWaiters(remaining, context.Cause(r.ctx))
-	}
+	r.quorumWaiters.failWaiters(context.Cause(r.ctx))
+	r.heldReplies.failWaiters(context.Cause(r.ctx))
 }
 
-func (p *positionSaver) matchSaved(index uint64) func(*View) bool {
-	return func(view *View) bool { return p.stateByStore[view.Store].savedIndex >= index }
+// hasEnoughDomains adds a third failure domain to the quorum if a fourth could replace it. The change
+// is then also revealed if the disks of one domain are rolled back together with the metadata.
+func (p *positionSaver) hasEnoughDomains(isMatch func(*View) bool) bool {
+	const extendedCount = quorumDomainCount + 1
+	isHealthy := func(view *View) bool {
+		return view.State == recovery.ServerUp && !view.IsSlow && p.stateByStore[view.Store].retryTime.IsZero()
+	}
+	return p.countWitnessDomains(extendedCount, isMatch) == extendedCount ||
+		p.countWitnessDomains(extendedCount+1, isHealthy) <= extendedCount && p.hasQuorum(isMatch)
+}
+
+func (p *positionSaver) isWitnessed(index uint64) bool {
+	return p.hasEnoughDomains(func(view *View) bool { return p.stateByStore[view.Store].savedIndex >= index })
 }
 
 // startSaves calls the fastest idle witnesses, until a quorum has index or is expected to have it soon.
@@ -191,19 +223,20 @@ func (p *positionSaver) startSaves(index uint64) {
 		state := p.stateByStore[view.Store]
 		return state.savedIndex >= index || state.pendingIndex >= index && !state.isLate
 	}
-	for now := time.Now(); !p.hasQuorum(isExpected); {
-		var expected, fastest *View
+	for now := time.Now(); !p.hasEnoughDomains(isExpected); {
+		var expectedDomains []string
+		var fastest *View
 		servers := p.servers.Load().list
 		for _, s := range servers {
 			if view := s.view.Load(); view.witnessRole.isInQuorums() && isExpected(view) {
-				expected = view
+				expectedDomains = append(expectedDomains, view.FailureDomain)
 			}
 		}
 		for _, s := range servers {
 			view := s.view.Load()
 			state := p.stateByStore[view.Store]
 			isIdle := view.witnessRole.isInQuorums() && view.connection != nil && state.pendingIndex == 0 && now.After(state.retryTime)
-			isUseful := expected == nil || view.FailureDomain != expected.FailureDomain
+			isUseful := !slices.Contains(expectedDomains, view.FailureDomain)
 			if isIdle && isUseful && (fastest == nil || state.latency < p.stateByStore[fastest.Store].latency) {
 				fastest = view
 			}
@@ -229,7 +262,7 @@ func (p *positionSaver) recordResult(result positionSave) {
 	state := p.stateByStore[result.store]
 	state.pendingIndex, state.latency = 0, time.Since(state.startTime)
 	if result.err == nil {
-		state.savedIndex = result.index
+		state.savedIndex, state.retryTime = result.index, time.Time{}
 	} else {
 		state.latency, state.retryTime = probeInterval, time.Now().Add(probeInterval)
 	}

@@ -80,3 +80,26 @@ func TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows(t *testing.T) {
 	waitForRole(t, registry, 2, roleWitness)
 	require.Equal(t, roleWitness, registry.GetView(1).witnessRole)
 }
+
+func TestChangeReachesThreeOfFourDomains(t *testing.T) {
+	registry, first := startFakeDataServer(t)
+	fakes := []*fakeDataServer{first}
+	for index, domain := range []string{"b", "c", "d"} {
+		store := object.StoreID(index + 2)
+		fakes = append(fakes, announceFakeDataServer(t, registry, store, domain))
+		waitForRole(t, registry, store, roleWitness)
+	}
+	for _, hung := range fakes {
+		previousIndex := registry.config.Leader.GetCommittedIndex()
+		hung.diskMutex.Lock()
+		err := acknowledgeChange(t, registry, time.Minute)
+		hung.diskMutex.Unlock()
+		require.NoError(t, err)
+		for _, fake := range fakes {
+			require.True(t, fake == hung || fake.Identify().History.Index > previousIndex)
+		}
+	}
+	fakes[0].isDiskFailing.Store(true)
+	fakes[1].isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute), "two domains remain")
+}

@@ -1,7 +1,6 @@
 package serverregistry
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,30 +31,16 @@ type confirmationVote struct {
 	record serverRecord
 	// contact is nil until the server has answered.
 	contact *contact
+	// isConnecting means that no attempt to reach the server has failed.
+	isConnecting bool
 }
 
-// domainSet has for each failure domain the number of its servers that have confirmed, minus the number of the others.
-type domainSet map[string]int
-
-func (d domainSet) addServer(domain string, hasConfirmed bool) {
-	if hasConfirmed {
-		d[domain]++
-	} else {
-		d[domain]--
-	}
-}
-
-// getMargin returns the number of domains in which most servers have confirmed, minus the number in which most have not.
-func (d domainSet) getMargin() (margin int) {
-	for _, domainMargin := range d {
-		margin += cmp.Compare(domainMargin, 0)
-	}
-	return margin
-}
+// domainSet is a set of failure domains.
+type domainSet map[string]bool
 
 // hasConfirmationQuorum requires an answer from every quorum of log witnesses. It ignores the servers that can never confirm.
-// Three members have checked each other's disks, so half of the witnesses' failure domains suffice too.
-func hasConfirmationQuorum(votes []confirmationVote, isReplicated bool) bool {
+// A witness's disk may have been rolled back with the metadata, so every other one must have been tried as well.
+func hasConfirmationQuorum(votes []confirmationVote) bool {
 	contactedNames := map[string]bool{}
 	for _, vote := range votes {
 		if vote.contact != nil {
@@ -70,13 +55,16 @@ func hasConfirmationQuorum(votes []confirmationVote, isReplicated bool) bool {
 			continue
 		}
 		if role == roleWitness {
-			witnesses.addServer(record.FailureDomain, hasConfirmed)
+			witnesses[record.FailureDomain] = true
 		}
 		if !hasConfirmed {
-			missing.addServer(record.FailureDomain, false)
+			if vote.isConnecting {
+				return false
+			}
+			missing[record.FailureDomain] = true
 		}
 	}
-	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount) || isReplicated && witnesses.getMargin() >= 0
+	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount)
 }
 
 // confirmation holds the state of a term's confirmation.
@@ -117,9 +105,9 @@ func (r *Registry) checkConfirmation() {
 	domains := r.listAdmittedDomains()
 	for _, s := range r.servers.Load().list {
 		record, _ := s.getRecord()
-		vote := confirmationVote{record: record, contact: s.contact.Load()}
+		vote := confirmationVote{record: record, contact: s.contact.Load(), isConnecting: s.view.Load().State == recovery.ServerConnecting}
 		if votes = append(votes, vote); vote.contact != nil {
-			domains.addServer(vote.contact.failureDomain, true)
+			domains[vote.contact.failureDomain] = true
 		}
 	}
 	// Metadata with fewer domains holds no file content, so it may be an empty disk that does not know the real servers.
@@ -129,7 +117,7 @@ func (r *Registry) checkConfirmation() {
 		position := vote.record.History
 		return position.Term > r.history.restoreTerm && position.Index > r.config.Leader.GetJoinIndex()
 	})
-	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes, r.config.IsReplicated)) {
+	if !mayBeEmptyDisk && (continuesConfirmedTerm || hasConfirmationQuorum(votes)) {
 		close(r.confirmation.done)
 		r.notifyChange()
 	}
@@ -139,7 +127,7 @@ func (r *Registry) listAdmittedDomains() domainSet {
 	domains := domainSet{}
 	for _, s := range r.servers.Load().list {
 		if view := s.view.Load(); view.Boot != 0 {
-			domains.addServer(view.FailureDomain, true)
+			domains[view.FailureDomain] = true
 		}
 	}
 	return domains

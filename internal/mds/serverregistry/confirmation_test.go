@@ -41,19 +41,20 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 		"": true, "N": true, "r": false, "Rr": true, "rL": false, "dL": true, "rO": false, "rN": false, "Rrr": false, "RRr": true,
 		"rrL": false, "Rll": true, "rLL": false, "Rdd": true, "RRrr": false, "Rrrr": false, "RRrl": true, "RRrj": false, "RRj": true,
 	} {
-		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "abcd"), false), states)
+		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "abcd")), states)
 	}
-	require.True(t, hasConfirmationQuorum(makeVotes("RRrr", "abcd"), true), "three members and half of the hosts")
-	for _, isReplicated := range []bool{false, true} {
-		require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abbb"), isReplicated), "one host of two is lost")
-		require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc"), isReplicated), "one host of three has answered")
-		require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb"), isReplicated), "one disk of four has answered")
-		require.Equal(t, isReplicated, hasConfirmationQuorum(makeVotes("RrRr", "aabb"), isReplicated), "each host has lost one disk of two")
+	require.True(t, hasConfirmationQuorum(makeVotes("Rrrr", "abbb")), "one host of two is lost")
+	require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc")), "one host of three has answered")
+	require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb")), "one disk of four has answered")
+	require.False(t, hasConfirmationQuorum(makeVotes("RrRr", "aabb")), "each host has lost one disk of two")
 
-		replaced := makeVotes("rLN", "aba")
-		replaced[2].contact.name = replaced[0].record.Name
-		require.True(t, hasConfirmationQuorum(replaced, isReplicated), "the witness has a new disk")
-	}
+	untried := makeVotes("RRr", "abc")
+	untried[2].isConnecting = true
+	require.False(t, hasConfirmationQuorum(untried), "a witness may still answer")
+
+	replaced := makeVotes("rLN", "aba")
+	replaced[2].contact.name = replaced[0].record.Name
+	require.True(t, hasConfirmationQuorum(replaced), "the witness has a new disk")
 }
 
 func TestServersThatRestoreHasSkippedAreNoLogWitnesses(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// positionInterval is about the longest rollback of unacknowledged changes, or of all three members, that running data servers do not reveal.
+// positionInterval is about the longest rollback of unacknowledged changes that running data servers do not reveal.
 const positionInterval = 10 * time.Millisecond
 
 // ErrOutdatedMetadata means that a data server has seen metadata that this

@@ -17,7 +17,7 @@ import (
 // Invariant: for each prefix of the log that lacks an acknowledged change, a quorum of the witnesses that the
 // prefix names has a durable position beyond it. Hence the prefix is current if all witnesses outside one domain
 // confirm it. A removal keeps the invariant at once. An addition takes effect after the earlier witnesses have its
-// position, unless no quorum can avoid them. RunWhenAcknowledgeable has the one exception. See journal/change-without-log-witness.md.
+// position, unless no quorum can avoid them. See journal/change-without-log-witness.md.
 
 type witnessRole uint32
 

@@ -36,8 +36,6 @@ var ErrServerOnline = errors.New("data server is online")
 type Config struct {
 	Leader *metastore.Leader
 	TLS    *tls.Config
-	// IsReplicated means that other members reveal an old disk of this one.
-	IsReplicated bool
 	// DeadTimeout is how long a server is down before its files are re-mirrored.
 	DeadTimeout time.Duration
 	// InitialWatermark expires the earlier read handles from the start of the term.
@@ -56,7 +54,7 @@ type Registry struct {
 	history *history
 
 	confirmation confirmation
-	// quorumWaiters need a quorum of log witnesses. heldReplies need one only while AcceptsChanges is true.
+	// quorumWaiters need a quorum of log witnesses. heldReplies do too, but fail while AcceptsChanges is false.
 	quorumWaiters, heldReplies witnessQueue
 	// waiterAdded receives a signal when either stops being empty.
 	waiterAdded chan struct{}

@@ -55,6 +55,8 @@ type client struct {
 	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
 	isInGrace atomic.Bool
+	// replyDelayTime is that of the latest RecordReplyDelay, or nil.
+	replyDelayTime atomic.Pointer[time.Time]
 	// referenceCount counts the registration in the Manager and each session
 	// that may still execute a request. The state is released when it reaches 0.
 	referenceCount atomic.Int32

@@ -143,6 +143,13 @@ func (e *ReplyEncoder) ReplaceLastResult(opcode Opcode, status Status) {
 	e.AppendResult(opcode, status, nil)
 }
 
+// ReplaceResults replaces all results with one failure.
+func (e *ReplyEncoder) ReplaceResults(tag string, opcode Opcode, status Status) {
+	e.codec.Truncate(e.statusPosition)
+	*e = BeginReply(e.codec, tag)
+	e.AppendResult(opcode, status, nil)
+}
+
 // ReplaceReply replaces the whole reply with the Bytes of an earlier one. No result may follow.
 func (e *ReplyEncoder) ReplaceReply(encoded []byte) {
 	e.codec.Truncate(e.statusPosition)
