@@ -109,8 +109,13 @@ func (r *Registry) maintainLogWitnesses() {
 	defer ticker.Stop()
 	for r.ctx.Err() == nil {
 		changed := r.Changed()
-		for _, s := range r.servers.Load().list {
+		servers := r.servers.Load().list
+		for _, s := range servers {
 			s.updateWitnessRole()
+		}
+		// The last server of a domain to leave must have the entries of the others.
+		for _, s := range servers {
+			s.startRoleChange()
 		}
 		select {
 		case <-changed:
@@ -121,14 +126,16 @@ func (r *Registry) maintainLogWitnesses() {
 }
 
 func (s *server) updateWitnessRole() {
-	r := s.registry
 	s.mutex.Lock()
 	isChanged := s.selectWitnessRole() != s.record.WitnessRole
 	s.mutex.Unlock()
 	if isChanged {
 		s.update(func() { s.record.WitnessRole = s.selectWitnessRole() })
 	}
-	pendingRole := s.view.Load().witnessRole
+}
+
+func (s *server) startRoleChange() {
+	r, pendingRole := s.registry, s.view.Load().witnessRole
 	if pendingRole != roleJoining && pendingRole != roleLeaving || s.isRolePending.Swap(true) {
 		return
 	}
@@ -160,9 +167,9 @@ func (s *server) finishRoleChange(pendingRole witnessRole) {
 func (r *Registry) getFinalRole(view *View) witnessRole {
 	isInOtherDomain := func(other *View) bool { return other.FailureDomain != view.FailureDomain }
 	isStaying := func(other *View) bool {
-		return other.witnessRole == roleWitness && other.State != recovery.ServerDown && other.State != recovery.ServerDead && other.Policy != PolicyMaintenance
+		return other.witnessRole == roleWitness && other.State != recovery.ServerDown && other.State != recovery.ServerDead && !r.isAboutToStop(other)
 	}
-	isLeaving := view.Policy == PolicyMaintenance && r.countWitnessDomains(quorumDomainCount, isInOtherDomain) == 1 &&
+	isLeaving := r.isAboutToStop(view) && r.countWitnessDomains(quorumDomainCount, isInOtherDomain) == 1 &&
 		r.countWitnessDomains(quorumDomainCount, isStaying) == 1 &&
 		r.countWitnessDomains(1, func(other *View) bool { return isStaying(other) && isInOtherDomain(other) }) == 1
 	if isLeaving || view.Policy == PolicyDead {
@@ -171,12 +178,29 @@ func (r *Registry) getFinalRole(view *View) witnessRole {
 	return roleWitness
 }
 
+// isAboutToStop includes the draining disks of a host in maintenance, which keep their own policy.
+func (r *Registry) isAboutToStop(view *View) bool {
+	return view.Policy == PolicyMaintenance || view.Policy == PolicyDraining && slices.ContainsFunc(r.servers.Load().list, func(s *server) bool {
+		other := s.view.Load()
+		return other.Policy == PolicyMaintenance && !other.IsReplaced && other.FailureDomain == view.FailureDomain
+	})
+}
+
+// isDomainLeaving reports whether a witness of domain is up, and can thus learn that the whole domain leaves the quorums.
+func (r *Registry) isDomainLeaving(domain string) bool {
+	return r.countWitnessDomains(1, func(view *View) bool {
+		return view.FailureDomain == domain && view.State == recovery.ServerUp && r.getFinalRole(view) == roleExcluded
+	}) > 0
+}
+
 // selectWitnessRole needs s.mutex.
 func (s *server) selectWitnessRole() witnessRole {
 	r, view := s.registry, s.view.Load()
 	switch role := s.record.WitnessRole; {
 	case role == roleWitness && (view.witnessRole == roleExcluded || s.isDispensableWitness()):
 		return roleExcluded
+	case role == roleWitness && !s.downTime.IsZero() && !s.isRolePending.Load() && r.isDomainLeaving(view.FailureDomain):
+		return roleLeaving
 	case role == roleJoining, role == roleLeaving, s.isRolePending.Load(), view.State != recovery.ServerUp, role == r.getFinalRole(view):
 		return role
 	case role == roleWitness:

@@ -1,0 +1,9 @@
+# A planned stop of one of two domains blocked changes
+
+- **Found by** the independent test of the core.
+- **Symptom:** `mkdir` waited, although the stopped servers had been set to `maintenance` while they were online.
+- **Cause:** a domain leaves the [log witnesses](log-witness-blocks-reads.md) only if all its servers do. A draining disk keeps its policy when its
+  host enters maintenance, so it stayed. So did a disk that had stopped less than a second before the last one left.
+- **Fix:** both leave together with the domain's last running server, which stores the position of all those entries first.
+- **Cost:** none beyond that of any maintenance. Dead and replaced stores, the other states of a disk, are never witnesses.
+- **Tests:** `mds/consecutive-stops-prevent-witness-handover` and `mds/drained-disk-prevents-witness-handover` each failed 1 of 1 runs before, and passed 2 of 2 after.
