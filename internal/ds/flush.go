@@ -68,6 +68,8 @@ type flush struct {
 	indirectSlots chan struct{}
 	// content has the holes beyond state.SyncedLength.
 	content coverage.Tracker
+	// recentHoles covers the direct writes.
+	recentHoles coverage.RecentHoles
 	// calls belongs to the connection of the latest WRITE.
 	calls *callSequence
 	// hasSeveralConnections means that the WRITEs of the current flush came on more than one connection.
@@ -77,6 +79,7 @@ type flush struct {
 func (f *flush) raiseSyncedLength(length uint64) {
 	f.state.SyncedLength = max(f.state.SyncedLength, length)
 	f.content.AddRange(0, length)
+	f.recentHoles.RecordSync(time.Now(), length)
 }
 
 func (f *flush) isFlushing() bool { return f.requestCount > 0 || f.committedCount < f.unstableCount }
@@ -106,6 +109,9 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, 
 	info, err := getInfo(handle.Object)
 	calls.startAt(request.XID)
 	t.updateFlush(key, func(f *flush) {
+		if f.calls == nil {
+			f.recentHoles.SetLength(max(info.Status.Length, handle.FileSize))
+		}
 		if !f.isFlushing() || f.state.WriteCount == 0 {
 			f.raiseSyncedLength(info.Status.Length)
 		}
@@ -127,7 +133,9 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, 
 func (t *flushTable) recordExtents(handle filehandle.Handle, extents []nfs3.Extent) {
 	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
 		for _, extent := range extents {
-			f.content.AddRange(extent.Offset, extent.Offset+uint64(len(extent.Data)))
+			endOffset := extent.Offset + uint64(len(extent.Data))
+			f.content.AddRange(extent.Offset, endOffset)
+			f.recentHoles.AddRange(extent.Offset, endOffset)
 		}
 	})
 }
@@ -207,6 +215,7 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 		f.policy = max(f.policy, query.Policy)
 		state = f.state
 		state.IsFlushing = f.isFlushing()
+		state.PendingHoleOffset = f.recentHoles.FindPendingHole(time.Now())
 		if query.AnnouncesFence && !state.IsFlushing {
 			f.fenceDeadline = time.Now().Add(announcedFenceTimeout)
 		}

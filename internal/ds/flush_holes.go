@@ -20,7 +20,8 @@ import (
 const (
 	holePollInterval = 2 * time.Millisecond
 	// missingCallTimeout is the time without progress after which the missing calls count as canceled.
-	missingCallTimeout = 5 * time.Second
+	// It exceeds the 5 s after which Linux repeats a call that got NFS3ERR_JUKEBOX.
+	missingCallTimeout = 8 * time.Second
 	// otherConnectionTimeout replaces it if no call is missing, but the flush has used several connections.
 	otherConnectionTimeout = time.Second
 	// maxQueuedCallSpan bounds the distance between the numbers of two queued calls.

@@ -24,7 +24,7 @@ const (
 	// announcedFenceTimeout limits the wait for a fence, which the MDS omits if another mirror was in a flush.
 	announcedFenceTimeout = 500 * time.Millisecond
 	fencePollInterval     = 5 * time.Millisecond
-	// The sum of indirectQueueTimeout and mdsOutageTimeout is below the timeout of Linux for a call to a data server.
+	// Twice indirectQueueTimeout plus mdsOutageTimeout is below the timeout of Linux for a call to a data server.
 	indirectQueueTimeout = 10 * time.Second
 	mdsOutageTimeout     = 35 * time.Second
 	mdsRetryDelay        = 200 * time.Millisecond
@@ -119,15 +119,25 @@ func (s *server) passWrite(ctx context.Context, request *rpc.Request, handle fil
 		Procedure: object.IndirectWrite, ID: object.IndirectCallID{Offset: extent.Offset}, IsUnstable: stability == nfs3.Unstable, Data: extent.Data,
 	})
 	if err == nil {
-		// The MDS waits for the WRITEs that fill holes, so the COMMIT here need not.
-		s.flushes.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) { f.content.AddRange(0, extent.Offset+uint64(len(extent.Data))) })
+		endOffset := extent.Offset + uint64(len(extent.Data))
+		s.flushes.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+			f.content.AddRange(extent.Offset, endOffset)
+			f.recentHoles.FillRange(extent.Offset, endOffset)
+		})
 	}
 	return err
 }
 
+// passCommit first waits for the queued WRITEs, which the MDS cannot see.
 func (s *server) passCommit(ctx context.Context, request *rpc.Request, handle filehandle.Handle, refusal error) error {
-	_, err := s.passToMDS(ctx, request, handle, refusal, object.IndirectCall{Procedure: object.IndirectCommit})
-	if err != nil {
+	key, call := flushKey{handle.Object, handle.Epoch}, object.IndirectCall{Procedure: object.IndirectCommit}
+	s.flushes.updateFlush(key, func(f *flush) { call.EndOffset = f.writtenLength })
+	waitCtx, cancel := context.WithTimeout(ctx, indirectQueueTimeout)
+	defer cancel()
+	if s.flushes.awaitQueuedWrites(waitCtx, key, call.EndOffset) != nil {
+		return nfs3.ErrJukebox
+	}
+	if _, err := s.passToMDS(ctx, request, handle, refusal, call); err != nil {
 		return err
 	}
 	return s.store.Sync() // The COMMIT also covers the unstable writes from before the fence.

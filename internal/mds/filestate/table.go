@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/coverage"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -36,6 +37,7 @@ type Entry struct {
 	// Package layout maintains these for the writes through the metadata server.
 	HiddenTail            flushbarrier.HiddenTail
 	IsTailExpiryScheduled bool
+	RecentHoles           map[clientstate.Key]*coverage.RecentHoles
 	PendingWrites         []PendingWrite
 	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
 	ContentionTime time.Time

@@ -28,6 +28,8 @@ type Grant struct {
 	// IsRepeated means that the host has got the grant twice. The second reply
 	// replaces the first, which cancels the writes under it as a recall does.
 	IsRepeated bool
+	// SettledSize is a size below which the mirrors have no pending hole.
+	SettledSize uint64
 	// failureTime is when a mirror was first seen to have failed a write.
 	failureTime time.Time
 	// deferralStart is when a recall was first needed.

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -47,7 +48,7 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	case object.IndirectWrite:
 		execute = grant.DeduplicateWrite(call, func() error { return m.writeIndirectly(ctx, client, call) })
 	case object.IndirectCommit:
-		execute = func() error { return m.CommitWrites(client, call.File) }
+		execute = func() error { return m.commitPrefix(client, call.File, cmp.Or(call.EndOffset, object.MaxLength)) }
 	default:
 		return result
 	}

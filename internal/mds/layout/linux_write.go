@@ -22,26 +22,33 @@ func (m *Manager) WriteUnstable(ctx context.Context, client clientstate.Key, fil
 
 // CommitWrites implements nfsserver.Layouts.
 func (m *Manager) CommitWrites(client clientstate.Key, file object.FileID) error {
+	return m.commitPrefix(client, file, object.MaxLength)
+}
+
+// commitPrefix precedes a reply that makes the writes of client below length synced.
+func (m *Manager) commitPrefix(client clientstate.Key, file object.FileID, length uint64) error {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return nil
 	}
 	defer m.Files.Unlock(entry)
-	endOffset := entry.HiddenTail.GetFlushEnd(client)
+	endOffset := min(length, entry.HiddenTail.GetFlushEnd(client))
 	if err := m.awaitQueuedWrites(entry, endOffset); err != nil {
 		return err
 	}
 	return m.revealTail(entry, func() { entry.HiddenTail.RecordCommit(client, endOffset) })
 }
 
-// LimitSize implements nfsserver.Layouts.
+// LimitSize implements nfsserver.Layouts. It waits for the pending holes below its result.
 func (m *Manager) LimitSize(client clientstate.Key, file object.FileID, size uint64) uint64 {
 	entry := m.Files.LockIfActive(file)
 	if entry == nil {
 		return size
 	}
 	defer m.Files.Unlock(entry)
-	return entry.HiddenTail.LimitSize(client, size)
+	size = entry.HiddenTail.LimitSize(client, size)
+	m.awaitPendingHoles(entry, client, size)
+	return size
 }
 
 // trackPendingWrite adds write to entry.PendingWrites until the call of the function that it returns.
@@ -68,6 +75,7 @@ func (m *Manager) awaitQueuedWrites(entry *filestate.Entry, endOffset uint64) er
 	if !wait.HasHoles() {
 		return nil
 	}
+	m.startHoleTimeouts(entry, endOffset)
 	return m.revealTail(entry, func() { tail.RevealPrefix(endOffset) })
 }
 
@@ -75,6 +83,8 @@ func (m *Manager) awaitQueuedWrites(entry *filestate.Entry, endOffset uint64) er
 func (m *Manager) recordTailWrite(entry *filestate.Entry, client clientstate.Key, offset, endOffset uint64, isUnstable bool) {
 	if inode, err := m.Namespace.GetInode(entry.File.ID); err == nil {
 		m.updateTail(entry, func() { entry.HiddenTail.RecordWrite(time.Now(), client, inode.Size, offset, endOffset, isUnstable) })
+		m.trackHoles(entry, client, inode.Size, offset, endOffset)
+		m.startHoleTimeouts(entry, entry.HiddenTail.LimitSize(0, endOffset))
 	}
 }
 

@@ -42,7 +42,7 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	return m.refreshInode(ctx, entry, client)
 }
 
-// HasUnfinishedWrites reports whether file may have uncommitted writes of a Linux host, or an interrupted flush.
+// HasUnfinishedWrites reports whether file may have uncommitted writes of a Linux host, a pending hole, or an interrupted flush.
 // Otherwise RefreshAttributes changes nothing until such a host opens the file for writing.
 func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	entry := m.Files.LockIfUncommitted(file)
@@ -50,7 +50,7 @@ func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 		return false
 	}
 	defer m.Files.Unlock(entry)
-	return entry.File.MayHaveUncommittedWrites() || len(entry.Barrier.Marks) > 0
+	return entry.File.MayHaveUncommittedWrites() || len(entry.Barrier.Marks) > 0 || hasPendingServerHole(entry, 0, object.MaxLength)
 }
 
 // QuerySyncedSize implements nfsserver.Layouts.

@@ -26,7 +26,7 @@ func (c *compound) selectEntryAttributes(mask nfs4.Bitmap, inode *namespace.Inod
 	return mask
 }
 
-// maxEntryRefreshCount limits the concurrent calls of refreshEntries.
+// maxEntryRefreshCount limits the concurrent calls of refreshEntries and limitEntrySizes.
 const maxEntryRefreshCount = 64
 
 // refreshEntries makes the sizes and times in a listing for a client other than Linux cover the writes that Linux hosts have synced.
@@ -53,9 +53,19 @@ func (c *compound) refreshEntries(entries []namespace.EntryWithInode) {
 
 // limitEntrySizes applies Layouts.LimitSize to a listing.
 func (c *compound) limitEntrySizes(entries []namespace.EntryWithInode) {
+	var waits errgroup.Group
+	waits.SetLimit(maxEntryRefreshCount)
 	for index := range entries {
-		if inode := &entries[index].Inode; inode.Type == namespace.TypeRegular {
+		switch inode := &entries[index].Inode; {
+		case inode.Type != namespace.TypeRegular:
+		case c.layouts.HasUnfinishedWrites(inode.ID):
+			waits.Go(func() error {
+				inode.Size = c.layouts.LimitSize(c.client, inode.ID, inode.Size)
+				return nil
+			})
+		default:
 			inode.Size = c.layouts.LimitSize(c.client, inode.ID, inode.Size)
 		}
 	}
+	_ = waits.Wait() // No call returns an error.
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,4 +26,20 @@ func TestTrackerMatchesPerOffsetModel(t *testing.T) {
 			require.EqualValues(t, bytes.Count(sequence[:min(limit, len(sequence))], []byte{0}), tracker.CountMissing(uint64(limit)))
 		}
 	}
+}
+
+func TestHoleIsPendingFromItsFirstSyncUntilItIsFilledOrTimesOut(t *testing.T) {
+	var holes RecentHoles
+	start := time.Now()
+	holes.SetLength(5)
+	holes.AddRange(6, 7)
+	require.EqualValues(t, uint64(NoHole), holes.FindPendingHole(start))
+	require.True(t, holes.RecordSync(start, 7))
+	require.False(t, holes.RecordSync(start, 7))
+	holes.AddRange(8, 9)
+	require.True(t, holes.RecordSync(start.Add(FillTimeout/2), 9))
+	require.EqualValues(t, 5, holes.FindPendingHole(start.Add(FillTimeout/2)))
+	require.EqualValues(t, 7, holes.FindPendingHole(start.Add(FillTimeout)))
+	holes.FillRange(7, 20)
+	require.EqualValues(t, uint64(NoHole), holes.FindPendingHole(start.Add(FillTimeout)))
 }

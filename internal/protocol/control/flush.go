@@ -42,10 +42,11 @@ func (v *flushReply) CodeXDR(c *xdr.Codec) {
 	xdr.Bool(c, &v.HasFailedWrite)
 	xdr.Int64(c, &v.IdleDuration)
 	if c.IsDecoding() && len(c.Remaining()) == 0 {
-		v.SyncedLength = object.MaxLength // The server has not been upgraded yet.
+		v.SyncedLength, v.PendingHoleOffset = object.MaxLength, object.MaxLength // The server has not been upgraded yet.
 		return
 	}
 	xdr.Uint64(c, &v.SyncedLength)
+	xdr.Uint64(c, &v.PendingHoleOffset)
 }
 
 // QueryFlush returns what the DS has received under one layout of a Linux host.

@@ -45,4 +45,6 @@ type FlushState struct {
 	IdleDuration time.Duration
 	// SyncedLength is the object's length without the writes that are not stable yet. It is valid if WriteCount is positive.
 	SyncedLength uint64
+	// PendingHoleOffset is the result of coverage.RecentHoles.FindPendingHole. It is valid if WriteCount is positive.
+	PendingHoleOffset uint64
 }

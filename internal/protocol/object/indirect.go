@@ -22,6 +22,8 @@ type IndirectCall struct {
 	IsUnstable bool   `json:"unstable,omitempty"`
 	ReadCount  uint32 `json:"read_count,omitempty"`
 	Data       []byte `json:"data,omitempty"`
+	// EndOffset is the end of the writes that an IndirectCommit covers, or zero if that is unknown.
+	EndOffset uint64 `json:"end_offset,omitempty"`
 }
 
 // IndirectCallID is equal for a call and its retransmissions.
