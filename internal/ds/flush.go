@@ -74,6 +74,9 @@ type flush struct {
 	calls *callSequence
 	// hasSeveralConnections means that the WRITEs of the current flush came on more than one connection.
 	hasSeveralConnections bool
+	reservation           reservation
+	// readableSize is the highest size that the MDS has stated for a read layout.
+	readableSize uint64
 }
 
 func (f *flush) raiseSyncedLength(length uint64) {
@@ -214,7 +217,11 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 	s.flushes.updateFlush(flushKey{query.Object, query.Epoch}, func(f *flush) {
 		f.policy = max(f.policy, query.Policy)
 		state = f.state
-		state.IsFlushing = f.isFlushing()
+		if query.ReleasesReservation {
+			f.releaseReservation()
+		}
+		state.AdmittedLength = f.reservation.admittedLength
+		state.IsFlushing = f.isFlushing() || f.reservation.delayedLength > 0
 		state.PendingHoleOffset = f.recentHoles.FindPendingHole(time.Now())
 		if query.AnnouncesFence && !state.IsFlushing {
 			f.fenceDeadline = time.Now().Add(announcedFenceTimeout)

@@ -86,8 +86,9 @@ func (s *server) passToMDS(ctx context.Context, request *rpc.Request, handle fil
 	call.ID.XID = request.XID
 	call.Account = uint32(getAccount(request))
 	result, err := s.config.ExecuteIndirectCall(ctx, call)
+	outlastsOutage := call.Procedure == object.IndirectReserve || s.isAnnouncedAsIndirect(handle)
 	// A reclaim cancels a call that waits for its retry, but not one that is in progress.
-	for deadline := time.Now().Add(mdsOutageTimeout); err != nil && s.isAnnouncedAsIndirect(handle) && contexttime.Sleep(ctx, mdsRetryDelay); {
+	for deadline := time.Now().Add(mdsOutageTimeout); err != nil && outlastsOutage && contexttime.Sleep(ctx, mdsRetryDelay); {
 		if time.Now().After(deadline) {
 			return result, nfs3.ErrJukebox
 		}

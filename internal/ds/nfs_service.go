@@ -100,7 +100,7 @@ func (c *nfsConnection) serveRead(ctx context.Context, request *rpc.Request) {
 			request.Drop()
 			return
 		}
-		if result, err = c.readObject(ctx, getAccount(request), handle, args.Offset, buffer); c.mayBeIndirect(request, err) {
+		if result, err = c.readWithinSize(ctx, request, handle, args.Offset, buffer); c.mayBeIndirect(request, err) {
 			result, err = c.passRead(ctx, request, handle, err, args.Offset, buffer)
 		}
 	}
@@ -180,15 +180,23 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 	endOffset := getEndOffset(extents)
 	err := c.flushes.beginWrite(request, handle, c.calls, c.store.GetInfo)
 	if err == nil {
+		err = c.admitWrite(ctx, request, handle, endOffset)
+	}
+	if err == nil {
 		err = c.writeObject(ctx, request, handle, extents, stability)
 	}
 	if err == nil {
 		c.flushes.recordExtents(handle, extents)
 	}
-	c.calls.recordCall(request.XID)
-	if c.mayBeIndirect(request, err) {
+	isDirect := !c.mayBeIndirect(request, err)
+	if !isDirect {
 		err = c.passWrite(ctx, request, handle, err, extents[0], stability)
-	} else if err == nil && stability != nfs3.Unstable {
+	}
+	// A WRITE that Linux will repeat counts as queued.
+	if !errors.Is(err, nfs3.ErrJukebox) {
+		c.calls.recordCall(request.XID)
+	}
+	if isDirect && err == nil && stability != nfs3.Unstable {
 		if err = c.awaitWitnesses(ctx, request); err == nil {
 			err = c.flushes.awaitQueuedWrites(ctx, flushKey{handle.Object, handle.Epoch}, endOffset)
 		}

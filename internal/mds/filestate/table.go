@@ -39,6 +39,10 @@ type Entry struct {
 	IsTailExpiryScheduled bool
 	RecentHoles           map[clientstate.Key]*coverage.RecentHoles
 	PendingWrites         []PendingWrite
+	// ReservationCount counts the size limits that mirrors have got; package layout maintains it.
+	ReservationCount uint32
+	// RefusedSize is the end of a recent direct write that exceeded the quota, or zero; package layout maintains it.
+	RefusedSize uint64
 	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
 	ContentionTime time.Time
 	// InvalidationCount counts the changes that made read layouts stale; package layout maintains it.

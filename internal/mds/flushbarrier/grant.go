@@ -28,6 +28,8 @@ type Grant struct {
 	// IsRepeated means that the host has got the grant twice. The second reply
 	// replaces the first, which cancels the writes under it as a recall does.
 	IsRepeated bool
+	// NeedsReservation means that the mirrors store no growth that the file's quota has not admitted.
+	NeedsReservation bool
 	// SettledSize is a size below which the mirrors have no pending hole.
 	SettledSize uint64
 	// failureTime is when a mirror was first seen to have failed a write.

@@ -123,7 +123,6 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if err != nil {
 				return err
 			}
-			entry.File.SetSizeLimit(sizeLimit)
 			length = cmp.Or(sizeLimit, nfs4.LengthToEOF)
 			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
@@ -132,6 +131,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if isLinux {
 				linuxGrant = m.beginLinuxGrant(entry, client, grant, isFlushing, &body)
 			} else {
+				entry.File.SetSizeLimit(sizeLimit)
 				attachGrantEpochs(&body, entry.File.ResumeOverwrites(grant, args.GetOverwrittenRange()).GetEpochs())
 			}
 			if entry.File.AbsentWriter.Client != 0 {
@@ -220,7 +220,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 func (m *Manager) describeReadLayout(file *recovery.File, client clientstate.Key, locations []recovery.Location) (nfs4.FlexFilesLayout, error) {
 	epoch := m.Registry.AllocateEpoch()
 	body, err := m.describeLayout(file.ID, locations, epoch, filehandle.AccessRead)
-	if file.HasIntent() && !m.Sessions.IsLinuxClient(client) {
+	if m.Sessions.IsLinuxClient(client) {
+		setUser(&body, object.LinuxReaderUser)
+	} else if file.HasIntent() {
 		attachGrantEpochs(&body, object.GrantEpochs{Grant: epoch, OtherWriter: file.GrantEpoch})
 	}
 	return body, err

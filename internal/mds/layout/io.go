@@ -3,6 +3,7 @@ package layout
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
@@ -38,7 +39,8 @@ func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.
 			if err != nil {
 				return err
 			}
-			remaining := inode.Size - min(inode.Size, offset)
+			size := entry.HiddenTail.LimitSize(client, inode.Size)
+			remaining := size - min(size, offset)
 			data, eof = make([]byte, min(uint64(count), remaining)), remaining <= uint64(count)
 			if len(data) > 0 && len(entry.File.Mirrors) > 0 {
 				locations, err = m.grantRead(entry)
@@ -129,10 +131,21 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 		if entry.Layouts[writer] != nil {
 			return recovery.ErrMustWait
 		}
-		grant, err = file.GrantWrite(recovery.Intent{Client: writer}, m.getClient(writer).listAvoidedServers())
+		var sizeLimit uint64
+		// Otherwise the reservation is the holder's, and GrantWrite refuses.
+		if !file.HasIntent() {
+			if sizeLimit, err = m.reserveSize(entry, client, offset+uint64(len(data))); err != nil {
+				return err
+			}
+		}
+		if grant, err = file.GrantWrite(recovery.Intent{Client: writer}, m.getClient(writer).listAvoidedServers()); err == nil {
+			file.SetSizeLimit(sizeLimit)
+		}
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, syscall.EAGAIN) && m.sleepUnlocked(entry, flushPollInterval) {
+		return recovery.ErrMustWait
+	} else if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

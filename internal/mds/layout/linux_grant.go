@@ -37,14 +37,23 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 	if !m.Registry.HasSpareSpace() {
 		grant.Policy = max(grant.Policy, object.FailWritesWithoutSpace)
 	}
-	setFlushUser(body, grant.Policy)
+	user := grant.Policy.GetUser()
+	if _, isLimited := m.Namespace.GetQuotaHeadroom(entry.File.ID); isLimited {
+		grant.NeedsReservation = true
+		user |= object.ReservationUserFlag
+	}
+	setUser(body, user)
 	entry.File.ExtendHold(unlimitedHold)
 	return grant
 }
 
 func setFlushUser(body *nfs4.FlexFilesLayout, policy object.FlushPolicy) {
+	setUser(body, policy.GetUser())
+}
+
+func setUser(body *nfs4.FlexFilesLayout, user uint32) {
 	for _, mirror := range body.Mirrors {
-		mirror.DataServers[0].User = strconv.Itoa(int(policy.GetUser()))
+		mirror.DataServers[0].User = strconv.Itoa(int(user))
 	}
 }
 
@@ -94,7 +103,12 @@ func (m *Manager) queryCommittedWrites(entry *filestate.Entry, client clientstat
 }
 
 func (m *Manager) sendFlushQueries(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration, announcesFence bool) flushbarrier.Mirrors {
-	query := control.FlushQuery{Epoch: grant.Epoch, Policy: grant.Policy, AnnouncesFence: announcesFence}
+	return m.queryMirrors(entry, grant, timeout, control.FlushQuery{AnnouncesFence: announcesFence})
+}
+
+// queryMirrors sends query with the epoch and the policy of grant. It unlocks entry meanwhile.
+func (m *Manager) queryMirrors(entry *filestate.Entry, grant *flushbarrier.Grant, timeout time.Duration, query control.FlushQuery) flushbarrier.Mirrors {
+	query.Epoch, query.Policy = grant.Epoch, grant.Policy
 	m.Files.Suspend(entry)
 	defer m.Files.Resume(entry)
 	ctx, cancel := context.WithTimeout(m.ctx, timeout)

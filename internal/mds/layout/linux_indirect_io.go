@@ -25,11 +25,17 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 		return result
 	}
 	result.Outcome = object.IndirectRefused
-	entry := m.Files.LockIfActive(call.File)
-	if entry == nil {
+	entry, err := m.Files.Lock(call.File)
+	if err != nil {
 		return result
 	}
 	defer m.Files.Unlock(entry)
+	switch call.Procedure {
+	case object.IndirectReserve:
+		return m.reserveForMirror(ctx, entry, call)
+	case object.IndirectGetSize:
+		return m.getReadableSize(ctx, entry, call.EndOffset)
+	}
 	client, grant := entry.Barrier.FindIndirectGrant(call.Epoch)
 	if grant == nil || !m.Sessions.HasClient(client) {
 		return result
@@ -66,6 +72,23 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 		grant.Policy = object.FailAllWrites
 	}
 	return result
+}
+
+// getReadableSize serves an object.IndirectGetSize.
+func (m *Manager) getReadableSize(ctx context.Context, entry *filestate.Entry, endOffset uint64) object.IndirectResult {
+	const unknownClient = 0
+	inode, err := m.Namespace.GetInode(entry.File.ID)
+	if err == nil && endOffset > inode.Size {
+		if _, err = m.refreshInode(ctx, entry, unknownClient); err == nil {
+			inode, err = m.Namespace.GetInode(entry.File.ID)
+		}
+	}
+	if err != nil {
+		return object.IndirectResult{Outcome: object.IndirectDelayed}
+	}
+	size := entry.HiddenTail.LimitSize(unknownClient, inode.Size)
+	m.awaitPendingHoles(entry, unknownClient, size)
+	return object.IndirectResult{Outcome: object.IndirectDone, Size: size}
 }
 
 func (m *Manager) runUnlocked(entry *filestate.Entry, run func() error) error {

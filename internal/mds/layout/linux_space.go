@@ -16,22 +16,29 @@ import (
 
 // checkWriteQuota returns EDQUOT if the file's quota is reached, unless client must repeat an interrupted flush.
 func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key) error {
-	quotaErr := m.Namespace.CheckWriteQuota(entry.File.ID)
-	mark := entry.Barrier.Marks[client]
-	if quotaErr == nil || mark == nil || mark.IsUnconfirmed() {
-		return quotaErr
-	}
-	if inode, err := m.Namespace.GetInode(entry.File.ID); err != nil || mark.IsExemptFromQuota(inode.Size) {
+	if err := m.Namespace.CheckWriteQuota(entry.File.ID); err != nil && !m.isExemptFromQuota(entry, client, 0) {
 		return err
 	}
-	return quotaErr
+	return nil
+}
+
+// isExemptFromQuota reports whether client must repeat an interrupted flush, and may write up to size for that.
+func (m *Manager) isExemptFromQuota(entry *filestate.Entry, client clientstate.Key, size uint64) bool {
+	mark := entry.Barrier.Marks[client]
+	if mark == nil || mark.IsUnconfirmed() {
+		return false
+	}
+	inode, err := m.Namespace.GetInode(entry.File.ID)
+	return err == nil && mark.IsExemptFromQuota(inode.Size) && mark.IsExemptFromQuota(size)
 }
 
 // recordFlushResult records the consequences of err, the result of a flush's LAYOUTGET.
 func (m *Manager) recordFlushResult(entry *filestate.Entry, client clientstate.Key, err error) {
 	isDelayed := errors.Is(err, recovery.ErrMustWait) || errors.Is(err, nfs4.ErrRecallConflict)
 	m.getClient(client).recordFlushDelay(entry.File.ID, isDelayed)
-	if isDelayed {
+	if isDelayed && entry.RefusedSize != 0 {
+		m.markPossibleInterruption(entry, client) // A confirmed mark would exempt the rest of the failed flush from its quota.
+	} else if isDelayed {
 		m.recordRefusedFlush(entry, client)
 	}
 	m.recordWriteResult(entry, client, err)

@@ -113,6 +113,9 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 	if m.needsSizeLimit(entry) {
 		m.enforceQuota(entry)
 	}
+	if grant := findLayoutGrant(entry, entry.File.Intent.Client); grant != nil && !grant.NeedsReservation {
+		m.shrinkReservation(entry, grant) // The layout is older than the limit.
+	}
 	writes, err := m.queryUncommittedWrites(m.ctx, entry)
 	if err != nil || writes.length <= writes.recordedSize {
 		return false, err

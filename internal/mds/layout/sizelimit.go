@@ -23,7 +23,7 @@ func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent
 	file := entry.File
 	switch {
 	case !intent.UsesWriteBack:
-		return namespace.NoSizeLimit, m.checkWriteQuota(entry, intent.Client)
+		return namespace.NoSizeLimit, m.checkLayoutQuota(entry, intent.Client)
 	case file.HasIntent() && !file.IsHeldBy(intent.Client):
 		// The reservation is the holder's, and GrantWrite will refuse.
 		return namespace.NoSizeLimit, nil
@@ -84,7 +84,7 @@ func (m *Manager) runQuotaRecalls() {
 			if _, isRecalled := recalledFiles.LoadOrStore(file, nil); !isRecalled {
 				go func() {
 					defer recalledFiles.Delete(file)
-					m.notifyFile(file, m.endCurrentGrant)
+					m.notifyFile(file, m.recallReservation)
 				}()
 			}
 		}

@@ -174,9 +174,13 @@ func (n *Namespace) SetRestoringReservations(isRestoring bool) {
 
 // RestoreReservation records a result of ReserveQuota from an earlier term, unless file id has a newer one.
 func (n *Namespace) RestoreReservation(id object.FileID, sizeLimit uint64) {
-	if sizeLimit == NoSizeLimit || n.quotas.reservations.findReservation(id).quota != nil {
-		return
+	if sizeLimit != NoSizeLimit && n.quotas.reservations.findReservation(id).quota == nil {
+		n.ReplaceReservation(id, sizeLimit)
 	}
+}
+
+// ReplaceReservation lets file id grow to sizeLimit and no further, whether or not its quota has the bytes.
+func (n *Namespace) ReplaceReservation(id object.FileID, sizeLimit uint64) {
 	if inode, q := n.findByteLimit(id); q != nil {
 		q.admissionMutex.Lock()
 		defer q.admissionMutex.Unlock()

@@ -16,6 +16,8 @@ type FlushQuery struct {
 	Policy object.FlushPolicy
 	// AnnouncesFence makes the next WRITEs wait briefly for a fence, unless a flush is in progress.
 	AnnouncesFence bool
+	// ReleasesReservation makes each WRITE beyond the AdmittedLength of the reply need a new reservation.
+	ReleasesReservation bool
 }
 
 // CodeXDR implements xdr.Value.
@@ -26,9 +28,10 @@ func (v *FlushQuery) CodeXDR(c *xdr.Codec) {
 	if xdr.Uint32(c, &v.Policy); v.Policy > object.FailAllWrites {
 		c.FailInvalid("flush policy", uint32(v.Policy))
 	}
-	// A server that has not been upgraded yet does not know this field.
-	if v.AnnouncesFence || c.IsDecoding() && len(c.Remaining()) > 0 {
+	// A server that has not been upgraded yet does not know these fields.
+	if v.AnnouncesFence || v.ReleasesReservation || c.IsDecoding() && len(c.Remaining()) > 0 {
 		xdr.Bool(c, &v.AnnouncesFence)
+		xdr.Bool(c, &v.ReleasesReservation)
 	}
 }
 
@@ -47,6 +50,7 @@ func (v *flushReply) CodeXDR(c *xdr.Codec) {
 	}
 	xdr.Uint64(c, &v.SyncedLength)
 	xdr.Uint64(c, &v.PendingHoleOffset)
+	xdr.Uint64(c, &v.AdmittedLength)
 }
 
 // QueryFlush returns what the DS has received under one layout of a Linux host.

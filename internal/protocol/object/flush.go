@@ -18,8 +18,18 @@ const (
 	FailAllWrites
 )
 
-// firstFlushUser is the synthetic user ID (RFC 8435 section 2.2) of FailNoWrite.
-const firstFlushUser = 19460
+// These are synthetic user IDs (RFC 8435 section 2.2).
+const (
+	// LinuxReaderUser is that of a Linux host's read layout.
+	LinuxReaderUser = 19454
+	// firstFlushUser is that of FailNoWrite.
+	firstFlushUser = 19460
+	// ReservationUserFlag is set in that of a write layout whose growth needs an IndirectReserve.
+	ReservationUserFlag = 1 << 3
+)
+
+// NeedsReservation reports whether user, which ParseFlushUser accepts, has ReservationUserFlag.
+func NeedsReservation(user uint32) bool { return user&ReservationUserFlag != 0 }
 
 // GetUser returns the user ID of a Linux host's write layout that starts with policy p.
 // The ID needs no signature, because it changes only the replies to its own sender.
@@ -27,7 +37,7 @@ func (p FlushPolicy) GetUser() uint32 { return firstFlushUser + uint32(p) }
 
 // ParseFlushUser is the inverse of FlushPolicy.GetUser.
 func ParseFlushUser(user uint32) (policy FlushPolicy, isLinuxWriter bool) {
-	policy = FlushPolicy(user - firstFlushUser)
+	policy = FlushPolicy(user&^ReservationUserFlag - firstFlushUser)
 	return policy, policy <= FailAllWrites
 }
 
@@ -47,4 +57,6 @@ type FlushState struct {
 	SyncedLength uint64
 	// PendingHoleOffset is the result of coverage.RecentHoles.FindPendingHole. It is valid if WriteCount is positive.
 	PendingHoleOffset uint64
+	// AdmittedLength is the highest end offset of a write that is stored, or may yet be.
+	AdmittedLength uint64
 }

@@ -8,10 +8,15 @@ const (
 	IndirectRead   IndirectProcedure = "read"
 	IndirectWrite  IndirectProcedure = "write"
 	IndirectCommit IndirectProcedure = "commit"
+	// IndirectReserve asks for the quota that a direct write up to EndOffset needs.
+	IndirectReserve IndirectProcedure = "reserve"
+	// IndirectGetSize asks for the file's size on behalf of a direct read up to EndOffset.
+	IndirectGetSize IndirectProcedure = "get_size"
 )
 
 // IndirectCall is a request of a Linux host that a data server has refused for its
 // epoch. The metadata server executes it if Epoch is that of an indirect layout of File.
+// IndirectReserve and IndirectGetSize are questions about a request that the data server executes itself.
 type IndirectCall struct {
 	Procedure IndirectProcedure `json:"procedure"`
 	File      FileID            `json:"file_id"`
@@ -22,7 +27,7 @@ type IndirectCall struct {
 	IsUnstable bool   `json:"unstable,omitempty"`
 	ReadCount  uint32 `json:"read_count,omitempty"`
 	Data       []byte `json:"data,omitempty"`
-	// EndOffset is the end of the writes that an IndirectCommit covers, or zero if that is unknown.
+	// EndOffset is, for an IndirectCommit, the end of the writes that it covers, or zero if that is unknown.
 	EndOffset uint64 `json:"end_offset,omitempty"`
 }
 
@@ -52,4 +57,6 @@ type IndirectResult struct {
 	Outcome IndirectOutcome `json:"outcome"`
 	Data    []byte          `json:"data,omitempty"`
 	EOF     bool            `json:"eof,omitempty"`
+	// Size is the size limit after an IndirectReserve, and the file's size after an IndirectGetSize.
+	Size uint64 `json:"size,omitempty"`
 }

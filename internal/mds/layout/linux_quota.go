@@ -1,0 +1,115 @@
+package layout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// A Linux host's layout must cover the whole file, so its data servers enforce the size limit. They ask for
+// a higher one before they store a write beyond it. See journal/linux-writer-exceeds-quota.md.
+//
+// Invariant: the file's size or its reservation covers every write that a mirror has admitted.
+
+// quotaRefusalTimeout is how long a refused write keeps the file's later flushes from getting a layout.
+const quotaRefusalTimeout = 2 * time.Minute
+
+// reserveForMirror serves an object.IndirectReserve.
+func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, call object.IndirectCall) object.IndirectResult {
+	file := entry.File
+	for deadline := time.Now().Add(holdTimeout); file.Intent.SavesWithoutCommit && file.GrantEpoch == call.Epoch; {
+		m.restoreReservation(entry) // loadIntents may not have reached the file yet.
+		switch sizeLimit, err := m.reserveSize(entry, file.Intent.Client, call.EndOffset); {
+		case err == nil:
+			file.SetSizeLimit(sizeLimit)
+			entry.ReservationCount++
+			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
+		case errors.Is(err, syscall.EDQUOT):
+			m.recordQuotaRefusal(entry, call.EndOffset)
+			return object.IndirectResult{Outcome: object.IndirectFailed}
+		case time.Now().After(deadline) || ctx.Err() != nil || !m.sleepUnlocked(entry, flushPollInterval):
+			return object.IndirectResult{Outcome: object.IndirectDelayed}
+		}
+	}
+	return object.IndirectResult{Outcome: object.IndirectRefused}
+}
+
+// reserveSize returns a size limit that admits a write of client up to size, or EDQUOT, or EAGAIN.
+func (m *Manager) reserveSize(entry *filestate.Entry, client clientstate.Key, size uint64) (sizeLimit uint64, err error) {
+	file := entry.File.ID
+	sizeLimit, err = m.Namespace.ReserveQuota(file, size, 0)
+	if err == nil && sizeLimit != namespace.NoSizeLimit && sizeLimit < size {
+		err = syscall.EDQUOT
+	}
+	if errors.Is(err, syscall.EDQUOT) && m.isExemptFromQuota(entry, client, size) {
+		return m.Namespace.ReserveQuota(file, size, size)
+	}
+	return sizeLimit, err
+}
+
+// recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
+func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
+	if entry.RefusedSize == 0 {
+		m.scheduleTask(entry, quotaRefusalTimeout, func() { entry.RefusedSize = 0 })
+	}
+	entry.RefusedSize = size
+	if grant := findLayoutGrant(entry, entry.File.Intent.Client); grant != nil {
+		grant.Policy = object.FailAllWrites
+		m.deferRecall(entry)
+	}
+}
+
+// checkLayoutQuota is checkWriteQuota for a layout. It also returns EDQUOT while a refused write would still not fit.
+func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Key) error {
+	if entry.RefusedSize != 0 && !entry.File.IsHeldBy(client) && m.Sessions.IsLinuxClient(client) {
+		inode, err := m.Namespace.GetInode(entry.File.ID)
+		if err == nil && m.Namespace.CheckQuotaGrowth(&inode, entry.RefusedSize) != nil && !m.isExemptFromQuota(entry, client, 0) {
+			return syscall.EDQUOT
+		}
+	}
+	return m.checkWriteQuota(entry, client)
+}
+
+// recallReservation frees the reserved bytes of a file that another request waits for. A Linux host keeps its layout.
+func (m *Manager) recallReservation(entry *filestate.Entry) {
+	grant := findLinuxGrant(entry, entry.File.Intent.Client)
+	if grant == nil {
+		m.endCurrentGrant(entry)
+		return
+	}
+	// A flush in progress is charged too, because it may be waiting for the same bytes. After an error, the request asks again.
+	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil && writes.length > writes.recordedSize {
+		_ = m.recordUncommittedWrites(entry, writes.length, writes.writeTime)
+	}
+	m.shrinkReservation(entry, grant)
+}
+
+// shrinkReservation lowers the reservation of grant to the writes that its mirrors have admitted.
+// They then ask before any further growth. It unlocks entry meanwhile.
+func (m *Manager) shrinkReservation(entry *filestate.Entry, grant *flushbarrier.Grant) {
+	file, reservationCount := entry.File, entry.ReservationCount
+	mirrors := m.queryMirrors(entry, grant, holdTimeout, control.FlushQuery{ReleasesReservation: true})
+	// One mirror suffices, because a write succeeds only on all of them.
+	if !slices.ContainsFunc(mirrors, func(mirror flushbarrier.Mirror) bool { return !mirror.IsUnreachable }) {
+		return
+	}
+	grant.NeedsReservation = true
+	if file.Intent.SavesWithoutCommit && file.GrantEpoch == grant.Epoch && entry.ReservationCount == reservationCount {
+		var sizeLimit uint64
+		for _, mirror := range mirrors {
+			sizeLimit = max(sizeLimit, mirror.AdmittedLength)
+		}
+		file.SetSizeLimit(sizeLimit)
+		m.Namespace.ReplaceReservation(file.ID, sizeLimit)
+	}
+}
