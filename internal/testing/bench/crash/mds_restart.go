@@ -102,6 +102,7 @@ func (f *mdsRestart) Inject(ctx context.Context, load Load) error {
 	if err := workload.SleepUntil(ctx, load.getPeak().Add(-f.getLeadTime())); err != nil {
 		return err
 	}
+	partitionedAt := time.Now()
 	var clients errgroup.Group
 	for _, writer := range f.writers {
 		if writer != f.successor {
@@ -138,7 +139,8 @@ func (f *mdsRestart) Inject(ctx context.Context, load Load) error {
 	for _, writer := range f.writers {
 		writer.network.unblock(writer.mdsAddresses...)
 	}
-	f.Printf("Killed %s with SIGKILL and started it again. The grace period is %v.", leader.Name, f.gracePeriod)
+	f.Printf("Killed %s with SIGKILL %v after the partition, and started it again. The grace period is %v.",
+		leader.Name, exitedAt.Sub(partitionedAt).Round(time.Millisecond), f.gracePeriod)
 
 	f.faults.Crash = &history.Interval{Start: killedAt.UnixNano(), End: exitedAt.UnixNano()}
 	f.measured = MDSRestartMeasurements{
