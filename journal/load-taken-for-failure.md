@@ -35,5 +35,10 @@ A build of 573aadc that reads such files again ran twice on a busy machine, and 
 
 The machine was not idle: its processors waited for their host for 125 to 1,226 s in each run. Release 573aadc failed 5 of 6 runs, four
 of them with unavailable mirrors. 892ac54 failed 2 of 6, with 646 and 742 order violations and 3 accounting errors each, but no error or wrong
-byte. One run of 573aadc failed in the same way. In all three, copies began before the end of grace. The benchmark's cut-offs had probably
-outlasted the lease before its late restart, which would make those repairs legal. That was not verified.
+byte. One run of 573aadc failed in the same way. In all three, copies began before the end of grace. A [late restart](late-restart-gives-false-violations.md)
+of the benchmark gives that result.
+
+## Six alternating runs of the product of 497de14
+
+The processors waited for their host for under 5 s, except in the first pair (83 and 16 s). 497de14 passed 6 of 6. Release 573aadc failed 5 of 6,
+with 176 to 1,178 errors. Its check was built to read every file with a wrong byte again, but no run counted one.

@@ -3,6 +3,7 @@ package crash
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -51,7 +52,7 @@ type MDSRestartMeasurements struct {
 // a write that failed on one mirror.
 type mdsRestart struct {
 	Environment
-	gracePeriod, recallTimeout time.Duration
+	gracePeriod, leasePeriod, recallTimeout time.Duration
 
 	// writers has all clients of the fault.
 	writers                   []*faultyWriter
@@ -74,10 +75,10 @@ func newMDSRestart(environment Environment) Fault {
 }
 
 func (f *mdsRestart) Prepare(ctx context.Context, config *workload.Config) (time.Duration, error) {
-	leasePeriod := cmp.Or(f.Cluster.Config().LeasePeriod, min(clientstate.DefaultLeasePeriod, f.gracePeriod))
-	if leasePeriod <= f.getLeadTime() {
+	f.leasePeriod = cmp.Or(f.Cluster.Config().LeasePeriod, min(clientstate.DefaultLeasePeriod, f.gracePeriod))
+	if f.leasePeriod <= f.getLeadTime() {
 		return 0, fmt.Errorf("fault %s disconnects live clients for %v, which needs a longer lease period and grace period than %v",
-			NameMDSRestart, f.getLeadTime(), leasePeriod)
+			NameMDSRestart, f.getLeadTime(), f.leasePeriod)
 	}
 	err := checkSpareServer(NameMDSRestart, f.Cluster.Config())
 	connect := func(name string, fileCount int) (writer *faultyWriter) {
@@ -117,7 +118,7 @@ func (f *mdsRestart) Inject(ctx context.Context, load Load) error {
 	f.Printf("One client died, and %d clients lost the metadata server; each holds error reports.", len(f.reporters)+len(f.staleReporters))
 	movedAt := time.Now()
 	if err := f.moveFailedMirrors(ctx); err != nil {
-		return err
+		return errors.Join(err, f.checkPartition(time.Since(partitionedAt)))
 	}
 	leader, err := f.Cluster.FindLeader(ctx)
 	if err != nil {
@@ -132,6 +133,10 @@ func (f *mdsRestart) Inject(ctx context.Context, load Load) error {
 		return err
 	}
 	exitedAt := time.Now()
+	partitionDuration := exitedAt.Sub(partitionedAt).Round(time.Millisecond)
+	if err := f.checkPartition(partitionDuration); err != nil {
+		return err
+	}
 	if err := f.Cluster.StartNode(leader.Name); err != nil {
 		return err
 	}
@@ -140,7 +145,7 @@ func (f *mdsRestart) Inject(ctx context.Context, load Load) error {
 		writer.network.unblock(writer.mdsAddresses...)
 	}
 	f.Printf("Killed %s with SIGKILL %v after the partition, and started it again. The grace period is %v.",
-		leader.Name, exitedAt.Sub(partitionedAt).Round(time.Millisecond), f.gracePeriod)
+		leader.Name, partitionDuration, f.gracePeriod)
 
 	f.faults.Crash = &history.Interval{Start: killedAt.UnixNano(), End: exitedAt.UnixNano()}
 	f.measured = MDSRestartMeasurements{
@@ -154,6 +159,15 @@ func (f *mdsRestart) Inject(ctx context.Context, load Load) error {
 		return err
 	}
 	f.awaitWriters(ctx, killedAt)
+	return nil
+}
+
+// checkPartition fails if the leases of the partitioned clients may have expired, which permits repairs before the restart.
+func (f *mdsRestart) checkPartition(duration time.Duration) error {
+	if duration > f.leasePeriod {
+		return fmt.Errorf("the partition of %v before the restart outlasted the lease period of %v, so the order of repairs cannot be checked: "+
+			"reduce the load or increase the grace period", duration, f.leasePeriod)
+	}
 	return nil
 }
 
