@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/activation"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
 )
 
@@ -54,8 +56,8 @@ func (f *gatewayFlags) runServer(ctx context.Context, global *globalFlags) (err 
 	if config.Monitoring, err = startMonitoring(f.metricsAddress, config.Logger); err != nil {
 		return err
 	}
-	if config.NFSListener, err = listenTCP("--nfs-listen", f.nfsAddress); err != nil {
-		return err
+	if config.NFSListener, err = activation.Listen(f.nfsAddress); err != nil {
+		return fmt.Errorf("--nfs-listen: %w", err)
 	}
 	gctuning.SetMinimumHeadroom(gatewayHeapHeadroom)
 	mds.RunGateway(ctx, config)

@@ -57,14 +57,14 @@ func (g *gateway) routeConnection(ctx context.Context, connection net.Conn, perm
 }
 
 // CheckReadiness implements monitoring.Component.
-func (g *gateway) CheckReadiness(context.Context) error {
-	if g.forwarder.GetTerm() == 0 {
+func (g *gateway) CheckReadiness(ctx context.Context) error {
+	if g.forwarder.ProbeTerm(ctx) == 0 {
 		return errors.New("no active member is reachable")
 	}
 	return nil
 }
 
 // WriteMetrics implements monitoring.Component.
-func (g *gateway) WriteMetrics(_ context.Context, writer monitoring.Writer) {
-	writer.WriteGauge("gateway_term", "Raft term of the active member, or 0 if none is reachable.", float64(g.forwarder.GetTerm()))
+func (g *gateway) WriteMetrics(ctx context.Context, writer monitoring.Writer) {
+	writer.WriteGauge("gateway_term", "Raft term of the active member, or 0 if none is reachable.", float64(g.forwarder.ProbeTerm(ctx)))
 }

@@ -40,8 +40,10 @@ func (f *Forwarder) FollowMembers(ctx context.Context) {
 	tasks.Wait()
 }
 
-// GetTerm returns the term of the leader, or 0 if none is reachable.
-func (f *Forwarder) GetTerm() uint64 { return f.tracker.getTerm() }
+// ProbeTerm returns the term of the leader, or 0 if none answers.
+func (f *Forwarder) ProbeTerm(ctx context.Context) uint64 {
+	return f.tracker.probeTerm(ctx, f.config.Key)
+}
 
 // ServeConnection forwards connection to one leader, and then closes it.
 func (f *Forwarder) ServeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {

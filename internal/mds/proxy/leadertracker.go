@@ -22,7 +22,10 @@ import (
 // changes, so a Forwarder learns of a failover without a timeout of its own.
 const AnnouncementProtocol = "mirrorfs-leader/1"
 
-const maxAnnouncementSize = 4 << 10
+const (
+	maxAnnouncementSize = 4 << 10
+	termProbeTimeout    = 2 * time.Second
+)
 
 // Announcement names a leader.
 type Announcement struct {
@@ -69,11 +72,15 @@ func (t *leaderTracker) watchAddress() (address string, changed <-chan struct{})
 	return t.address, t.changed
 }
 
-// getTerm returns the highest term of an open connection, or 0.
-func (t *leaderTracker) getTerm() uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.getTermLocked()
+// probeTerm asks the latest leader for its term, and returns 0 without an answer.
+// An open connection is no evidence of a leader, because its member may hang.
+func (t *leaderTracker) probeTerm(ctx context.Context, key clusterkey.Key) (term uint64) {
+	ctx, cancel := context.WithTimeout(ctx, termProbeTimeout)
+	defer cancel()
+	if address, _ := t.watchAddress(); address != "" {
+		_ = receiveAnnouncement(ctx, key, address, func(received Announcement, _ net.Conn) { term = received.Term })
+	}
+	return term
 }
 
 func (t *leaderTracker) getTermLocked() (highest uint64) {
@@ -100,7 +107,11 @@ func (t *leaderTracker) recordAnnouncement(memberAddress string, received Announ
 func (t *leaderTracker) followMember(ctx context.Context, key clusterkey.Key, memberAddress string) {
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for ctx.Err() == nil {
-		err := t.receiveAnnouncement(ctx, key, memberAddress)
+		err := receiveAnnouncement(ctx, key, memberAddress, func(received Announcement, connection net.Conn) {
+			t.recordAnnouncement(memberAddress, received)
+			defer t.recordAnnouncement(memberAddress, Announcement{})
+			awaitClose(connection)
+		})
 		if err == nil || ctx.Err() != nil {
 			// The member holds the next connection until the election has ended.
 			continue
@@ -115,8 +126,8 @@ func (t *leaderTracker) followMember(ctx context.Context, key clusterkey.Key, me
 	}
 }
 
-// receiveAnnouncement returns nil once the connection of an announcement has ended.
-func (t *leaderTracker) receiveAnnouncement(ctx context.Context, key clusterkey.Key, memberAddress string) error {
+// receiveAnnouncement passes an announcement and its open connection to accept.
+func receiveAnnouncement(ctx context.Context, key clusterkey.Key, memberAddress string, accept func(Announcement, net.Conn)) error {
 	connection, err := dialOperatorPort(ctx, key, memberAddress, AnnouncementProtocol)
 	if err != nil {
 		return err
@@ -127,8 +138,6 @@ func (t *leaderTracker) receiveAnnouncement(ctx context.Context, key clusterkey.
 	if err := json.NewDecoder(io.LimitReader(connection, maxAnnouncementSize)).Decode(&received); err != nil {
 		return err
 	}
-	t.recordAnnouncement(memberAddress, received)
-	defer t.recordAnnouncement(memberAddress, Announcement{})
-	awaitClose(connection)
+	accept(received, connection)
 	return nil
 }
