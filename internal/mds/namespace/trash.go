@@ -44,6 +44,8 @@ type TrashEntry struct {
 	retention     time.Duration
 	hasQuota      bool
 	quotaLimit    QuotaAmount
+	// formerIDs has the IDs of a directory before its restores.
+	formerIDs []object.FileID
 }
 
 type retainedXattr struct{ name, value string }
@@ -64,6 +66,7 @@ func (r *trashRecord) CodeXDR(c *xdr.Codec) {
 	if c.HasMoreFields() {
 		xdr.SliceFunc(c, &r.Ancestors, MaxTrashPathLength, codeTrashAncestor)
 	}
+	codeTrailingIDs(c, &r.formerIDs)
 }
 
 func (r *trashRecord) codeCapturedRecords(c *xdr.Codec) {
@@ -141,6 +144,13 @@ func (n *Namespace) captureRecords(entry *TrashEntry) error {
 	if q := n.quotas.find(entry.Inode.quota.id); q != nil && q.record.Load().directory == id {
 		entry.hasQuota = true
 		entry.quotaLimit = q.record.Load().limit
+	}
+	if entry.Inode.Type == TypeDirectory {
+		origin, err := n.GetTrashOrigin(id)
+		if err != nil {
+			return err
+		}
+		entry.formerIDs = origin.listIDs()
 	}
 	if entry.Inode.Type == TypeSymlink {
 		target, _, err := n.leader.Get(makeFileKey(symlinkTable, id))

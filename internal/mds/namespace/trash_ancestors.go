@@ -3,6 +3,7 @@ package namespace
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -55,7 +56,7 @@ func (n *Namespace) checkAncestors(entry *TrashEntry, id object.FileID) error {
 				break
 			}
 			origin, err := n.GetTrashOrigin(substitutes[index].ID)
-			if err == nil && origin.FormerID != originals[index].ID {
+			if err == nil && !slices.Contains(origin.listIDs(), originals[index].ID) {
 				err = checkSubstitute(substitutes[index], originals[index])
 			}
 			if err != nil {

@@ -117,7 +117,7 @@ func (t *transaction) recreateInode(entry *TrashEntry, id object.FileID, directo
 	if inode.Type != TypeDirectory {
 		inode.LinkCount = 1
 	} else {
-		t.setTrashOrigin(id, entry)
+		t.setTrashOrigin(id, TrashOrigin{}, entry)
 	}
 	if inode.Type == TypeSymlink {
 		t.batch.Set(makeFileKey(symlinkTable, id), []byte(entry.symlinkTarget))
