@@ -6,23 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
-)
-
-const (
-	extractionChunkSize = 1 << 20
-	// extractionTimeout limits the read of one chunk.
-	extractionTimeout = 30 * time.Second
 )
 
 func newOrphansCommand(global *globalFlags) *cobra.Command {
@@ -121,8 +112,7 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			failureCount := 0
 			count, offlineCount, err := visitOrphans(ctx, operator, arguments[1:], func(_ object.StoreID, page []admin.Orphan) error {
 				for _, orphan := range page {
-					path := filepath.Join(directory, orphan.Object.String())
-					if err := durabledir.ReplaceFile(path, 0o600, func(file *os.File) error { return copyOrphan(ctx, pool, orphan, file) }); ctx.Err() != nil {
+					if err := extractOrphan(ctx, pool, orphan, directory); ctx.Err() != nil {
 						return context.Cause(ctx)
 					} else if err != nil {
 						printError(fmt.Errorf("object %s on %s: %w", orphan.Object, orphan.ServerName, err))
@@ -144,27 +134,6 @@ func newExtractOrphansCommand(global *globalFlags) *cobra.Command {
 			return global.printLine(command, map[string]any{"object_count": count}, "Extracted %s to %s.", formatCount(count, "object"), directory)
 		}),
 	}
-}
-
-// copyOrphan writes an object to file. Chunks of zeros become holes.
-func copyOrphan(ctx context.Context, pool *mirrorio.Pool, orphan admin.Orphan, file *os.File) error {
-	buffer := make([]byte, min(orphan.Length, extractionChunkSize))
-	for offset := uint64(0); offset < orphan.Length; offset += extractionChunkSize {
-		chunk := buffer[:min(orphan.Length-offset, extractionChunkSize)]
-		readCtx, cancel := context.WithTimeout(ctx, extractionTimeout)
-		count, err := pool.ReadMirror(readCtx, mirrorio.Mirror{Address: orphan.NFSAddress, Handle: orphan.Handle}, offset, chunk)
-		cancel()
-		if err == nil && count < len(chunk) {
-			err = io.ErrUnexpectedEOF
-		}
-		if err == nil && slices.Max(chunk) != 0 {
-			_, err = file.WriteAt(chunk, int64(offset))
-		}
-		if err != nil {
-			return fmt.Errorf("offset %d: %w", offset, err)
-		}
-	}
-	return file.Truncate(int64(orphan.Length))
 }
 
 func newDeleteOrphansCommand(global *globalFlags) *cobra.Command {

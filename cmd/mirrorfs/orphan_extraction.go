@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/durabledir"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	extractionChunkSize = 1 << 20
+	// extractionTimeout limits the read of one chunk.
+	extractionTimeout = 30 * time.Second
+	damagedSuffix     = ".damaged"
+)
+
+// orphanReader reads one orphan object.
+type orphanReader struct {
+	pool   *mirrorio.Pool
+	orphan admin.Orphan
+	// damagedRanges has the bytes that readIntactBlocks has replaced with zeros.
+	damagedRanges []object.Range
+}
+
+// extractOrphan copies orphan into directory. For a damaged one, it uses another name, prints the missing ranges and fails.
+func extractOrphan(ctx context.Context, pool *mirrorio.Pool, orphan admin.Orphan, directory string) error {
+	reader, path := orphanReader{pool: pool, orphan: orphan}, filepath.Join(directory, orphan.Object.String())
+	err := reader.writeFile(ctx, path, reader.readChunk)
+	if !errors.Is(err, nfs3.ErrIO) {
+		return err
+	}
+	if err := reader.writeFile(ctx, path+damagedSuffix, reader.readIntactBlocks); err != nil {
+		return err
+	}
+	for _, damaged := range reader.damagedRanges {
+		printError(fmt.Errorf("%s has zeros in place of %d damaged bytes at offset %d", path+damagedSuffix, damaged.Length, damaged.Offset))
+	}
+	return fmt.Errorf("%w; its intact blocks are in %s", err, path+damagedSuffix)
+}
+
+// writeFile leaves holes for chunks of zeros.
+func (r *orphanReader) writeFile(ctx context.Context, path string, read func(context.Context, uint64, []byte) error) error {
+	length := r.orphan.Length
+	buffer := make([]byte, min(length, extractionChunkSize))
+	return durabledir.ReplaceFile(path, 0o600, func(file *os.File) error {
+		for offset := uint64(0); offset < length; offset += extractionChunkSize {
+			chunk := buffer[:min(length-offset, extractionChunkSize)]
+			err := read(ctx, offset, chunk)
+			if err == nil && slices.Max(chunk) != 0 {
+				_, err = file.WriteAt(chunk, int64(offset))
+			}
+			if err != nil {
+				return fmt.Errorf("offset %d: %w", offset, err)
+			}
+		}
+		return file.Truncate(int64(length))
+	})
+}
+
+func (r *orphanReader) readChunk(ctx context.Context, offset uint64, chunk []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, extractionTimeout)
+	defer cancel()
+	count, err := r.pool.ReadMirror(ctx, mirrorio.Mirror{Address: r.orphan.NFSAddress, Handle: r.orphan.Handle}, offset, chunk)
+	if err == nil && count < len(chunk) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func (r *orphanReader) readIntactBlocks(ctx context.Context, offset uint64, chunk []byte) error {
+	if err := r.readChunk(ctx, offset, chunk); !errors.Is(err, nfs3.ErrIO) {
+		return err
+	}
+	for block := range slices.Chunk(chunk, object.BlockSize) {
+		if err := r.readChunk(ctx, offset, block); errors.Is(err, nfs3.ErrIO) {
+			clear(block)
+			if count := len(r.damagedRanges); count == 0 || r.damagedRanges[count-1].GetEnd() != offset {
+				r.damagedRanges = append(r.damagedRanges, object.Range{Offset: offset})
+			}
+			r.damagedRanges[len(r.damagedRanges)-1].Length += uint64(len(block))
+		} else if err != nil {
+			return err
+		}
+		offset += object.BlockSize
+	}
+	return nil
+}
