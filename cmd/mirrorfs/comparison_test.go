@@ -128,13 +128,16 @@ func copyLocations(ctx context.Context, options transfer.Options, locations ...t
 }
 
 func moveLocations(ctx context.Context, locations ...transfer.Location) error {
-	sources := locations[:len(locations)-1]
-	mover, err := transfer.NewMover(ctx, locations[len(sources)], len(sources))
+	var sources []string
+	for _, source := range locations[:len(locations)-1] {
+		sources = append(sources, source.Path)
+	}
+	mover, err := transfer.NewMover(ctx, locations[len(sources)], sources)
 	if err != nil {
 		return err
 	}
 	for _, source := range sources {
-		err = errors.Join(err, mover.MovePath(ctx, source.Path))
+		err = errors.Join(err, mover.MovePath(ctx, source))
 	}
 	return err
 }

@@ -82,3 +82,13 @@ func applyToPaths(ctx context.Context, arguments []string, apply func(path strin
 }
 
 var errEmptyPath = errors.New("a path is empty; the root directory is /")
+
+// requirePathArguments accepts count arguments, of which the first is a path.
+func requirePathArguments(count int) cobra.PositionalArgs {
+	return cobra.MatchAll(cobra.ExactArgs(count), func(_ *cobra.Command, arguments []string) error {
+		if arguments[0] == "" {
+			return errEmptyPath
+		}
+		return nil
+	})
+}

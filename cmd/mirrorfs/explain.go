@@ -15,7 +15,7 @@ func newExplainCommand(global *globalFlags) *cobra.Command {
 		Use:     "explain PATH",
 		Short:   "Show a file's mirrors, write intent and repair history",
 		Example: "  mirrorfs explain --cluster demo /results/sample.bam",
-		Args:    cobra.ExactArgs(1),
+		Args:    requirePathArguments(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			path := toRemotePath(arguments[0])
 			explanation, err := operator.ExplainFile(command.Context(), path)

@@ -151,8 +151,12 @@ func newMoveCommand(global *globalFlags) *cobra.Command {
 			if destinationArgument == "" {
 				return errEmptyPath
 			}
+			sourcePaths := make([]string, len(sources))
+			for index, source := range sources {
+				sourcePaths[index] = toRemotePath(source)
+			}
 			mover, err := transfer.NewMover(ctx,
-				transfer.Location{FileSystem: transfer.NewRemote(files), Path: toRemotePath(destinationArgument)}, len(sources))
+				transfer.Location{FileSystem: transfer.NewRemote(files), Path: toRemotePath(destinationArgument)}, sourcePaths)
 			if err != nil {
 				return err
 			}

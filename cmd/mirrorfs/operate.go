@@ -17,7 +17,7 @@ func newSetMirrorsCommand(global *globalFlags) *cobra.Command {
 		Use:     "set-mirrors PATH COUNT",
 		Short:   "Set the mirror count of a file, or of a directory's future children",
 		Example: "  mirrorfs set-mirrors --cluster demo /references 3",
-		Args:    cobra.ExactArgs(2),
+		Args:    requirePathArguments(2),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			path := toRemotePath(arguments[0])
 			count, err := strconv.ParseUint(arguments[1], 10, 32)
@@ -48,7 +48,7 @@ func newMoveMirrorCommand(global *globalFlags) *cobra.Command {
 		Short:   "Move a file's mirror off a data server",
 		Long:    "Move a file's mirror off a data server. The copy runs in the background; mirrorfs wait waits for it.",
 		Example: "  mirrorfs move-mirror --cluster demo /results/sample.bam ds2",
-		Args:    cobra.ExactArgs(2),
+		Args:    requirePathArguments(2),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			path, serverName := toRemotePath(arguments[0]), arguments[1]
 			if err := operator.MoveMirror(command.Context(), path, serverName); err != nil {
@@ -138,7 +138,7 @@ and can replace older data. They replace nothing that was written after the revo
 
 If status says instead that a data server may have an old disk, the file is repaired from that server.`,
 		Example: "  mirrorfs accept-unsaved --cluster demo /results/sample.bam",
-		Args:    cobra.ExactArgs(1),
+		Args:    requirePathArguments(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			path := toRemotePath(arguments[0])
 			if err := operator.AcceptUnsavedWrites(command.Context(), path); err != nil {

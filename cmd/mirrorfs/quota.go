@@ -47,7 +47,7 @@ func newQuotaCommand(global *globalFlags) *cobra.Command {
 		Use:     "remove PATH",
 		Short:   "Remove the quota of a directory",
 		Example: "  mirrorfs quota remove --cluster demo /results",
-		Args:    cobra.ExactArgs(1),
+		Args:    requirePathArguments(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			path := toRemotePath(arguments[0])
 			if err := operator.SetQuota(command.Context(), path, nil); err != nil {
@@ -69,7 +69,7 @@ Without a limit, the quota only counts usage.
 
 A new quota counts the existing files once. The command waits for that, and then prints all quotas.`,
 		Example: "  mirrorfs quota set --cluster demo /results --bytes 10TiB --files 1000000",
-		Args:    cobra.ExactArgs(1),
+		Args:    requirePathArguments(1),
 		RunE: global.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 			var update admin.QuotaUpdate
 			if command.Flags().Changed("bytes") {

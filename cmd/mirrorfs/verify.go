@@ -27,7 +27,7 @@ func newVerifyCommand(global *globalFlags) *cobra.Command {
 The command succeeds only if all mirrors are identical and every file is fully redundant.
 The mirrors of a file that is being written or repaired may differ, so run mirrorfs wait first.`,
 		Example: "  mirrorfs verify --cluster demo /results",
-		Args:    cobra.ExactArgs(1),
+		Args:    requirePathArguments(1),
 		RunE: global.runWithClient(func(command *cobra.Command, files *client.Client, arguments []string) error {
 			operator, err := global.newAdminClient()
 			if err != nil {

@@ -54,6 +54,8 @@ type copier struct {
 	destination Location
 	workers     errgroup.Group
 	links       *linkTable
+	// targetLocks belongs to lockTarget.
+	targetLocks sync.Map
 	// argumentTemporaries is pendingDirectory.temporaries for the targets of the arguments. It is listed on first use.
 	argumentTemporaries temporaryTable
 

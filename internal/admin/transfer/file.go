@@ -112,6 +112,9 @@ func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, 
 }
 
 func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, target entry) (int64, error) {
+	if target.info != nil && target.info.Mode().IsRegular() {
+		defer c.lockTarget(target)()
+	}
 	output, err := c.openOutput(ctx, source, target)
 	if err != nil {
 		return 0, err
@@ -133,8 +136,27 @@ func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, targe
 	if needsAttributes {
 		attributeErr = c.copyAttributes(ctx, source, output.Location)
 	}
-	output.marker.removeFile(ctx)
-	return byteCount, errors.Join(markerErr, attributeErr, output.publish(ctx))
+	err = output.publish(ctx)
+	// A local file system may lack xattrs, and then keeps the marker of an earlier file with this name.
+	if err == nil && output.mode != writeStream && (output.marker != overwriteMarker{} || target.FileSystem == Local{}) {
+		removeMarkerFile(ctx, target.Location)
+	}
+	return byteCount, errors.Join(markerErr, attributeErr, err)
+}
+
+// lockTarget waits until no other worker writes the existing file target, under any name.
+func (c *copier) lockTarget(target entry) (unlock func()) {
+	key, done := [2]uint64{target.getIdentity().Device, target.getIdentity().Inode}, make(chan struct{})
+	for {
+		holderDone, isLocked := c.targetLocks.LoadOrStore(key, done)
+		if !isLocked {
+			return func() {
+				c.targetLocks.Delete(key)
+				close(done)
+			}
+		}
+		<-holderDone.(chan struct{})
+	}
 }
 
 func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, mode writeMode) (size int64, err error) {

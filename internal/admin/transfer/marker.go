@@ -10,10 +10,10 @@ import (
 )
 
 // An interrupted overwrite in place leaves a new mtime, for which an update would skip the partial
-// file. The target therefore has two markers meanwhile, of which either one suffices.
+// file. The target therefore has one of two markers meanwhile.
 const (
 	// markerSuffix ends the temporary name of an empty file beside the target. It needs a writable
-	// directory below its file limit, and marks only one name.
+	// directory below its file limit, and marks a name instead of a file, so it is used only without the xattr.
 	markerSuffix = ".partial"
 	// markerXattrName marks the target under all its names, if its file system has xattrs.
 	markerXattrName = userXattrPrefix + "mirrorfs.partial"
@@ -29,7 +29,7 @@ type overwriteMarker struct {
 func markOverwrite(ctx context.Context, target entry) (overwriteMarker, error) {
 	xattrErr := target.FileSystem.SetXattr(ctx, target.Path, markerXattrName, nil)
 	marker := overwriteMarker{target: target.Location, hasXattr: xattrErr == nil}
-	if marker.hasXattr || target.getIdentity().LinkCount == 1 {
+	if !marker.hasXattr && target.getIdentity().LinkCount == 1 {
 		file, err := target.FileSystem.Open(ctx, getMarkerPath(target.Location), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		marker.hasFile = err == nil && file.Close() == nil || errors.Is(err, fs.ErrExist)
 	}
@@ -45,12 +45,6 @@ func (m overwriteMarker) removeXattr(ctx context.Context) error {
 		return nil
 	}
 	return m.target.FileSystem.RemoveXattr(ctx, m.target.Path, markerXattrName)
-}
-
-func (m overwriteMarker) removeFile(ctx context.Context) {
-	if m.hasFile {
-		removeMarkerFile(ctx, m.target)
-	}
 }
 
 func getMarkerPath(target Location) string {

@@ -12,7 +12,7 @@ import (
 // movePaths moves within the working directory. The last path is the destination.
 func movePaths(t *testing.T, paths ...string) (err error) {
 	sources := paths[:len(paths)-1]
-	mover, err := NewMover(t.Context(), Location{Local{}, paths[len(sources)]}, len(sources))
+	mover, err := NewMover(t.Context(), Location{Local{}, paths[len(sources)]}, sources)
 	require.NoError(t, err)
 	for _, source := range sources {
 		err = errors.Join(err, mover.MovePath(t.Context(), source))
@@ -25,6 +25,15 @@ func TestMoveKeepsEarlierSourceOfTheSameName(t *testing.T) {
 	require.ErrorContains(t, movePaths(t, "first/a", "second/a", "target"), "another source")
 	requireContent(t, "target/a", "first/a")
 	requireContent(t, "second/a", "second/a")
+}
+
+func TestMoveKeepsSourceInDestination(t *testing.T) {
+	for _, paths := range [][]string{{"target/a", "other/a", "target"}, {"other/a", "target/a", "target"}} {
+		createFiles(t, "target/a", "other/a")
+		require.ErrorContains(t, movePaths(t, paths...), "which is another source")
+		requireContent(t, "target/a", "target/a")
+		requireContent(t, "other/a", "other/a")
+	}
 }
 
 func TestMoveDoesNotReplaceFileWithItsOwnLink(t *testing.T) {
