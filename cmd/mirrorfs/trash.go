@@ -209,6 +209,9 @@ such as journals and locks, are listed and stay in the trash: their return could
 				if summary.EarlierCount > 0 {
 					fmt.Fprintf(output, "Left in the trash: %s deleted earlier. --since selects those too.\n", formatCount(summary.EarlierCount, "path"))
 				}
+				if summary.LaterCount > 0 {
+					fmt.Fprintf(output, "Left in the trash: %s deleted later. --since selects those too.\n", formatCount(summary.LaterCount, "path"))
+				}
 			})
 			if summary.ErrorCount > 0 {
 				return fmt.Errorf("%s could not be restored; --to selects another path", formatCount(summary.ErrorCount, "path"))

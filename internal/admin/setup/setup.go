@@ -69,7 +69,10 @@ func (c Cluster) Create(directory string) error {
 	if err := clusterkey.Generate().Save(keyPath); err != nil {
 		return err
 	}
-	if err := durabledir.CreateFile(configPath, 0o644, durabledir.WriteContent(content)); err != nil {
+	if err := durabledir.CreateFile(configPath, 0o644, func(file *os.File) error {
+		// The servers' user must read the file whatever the umask is. It holds no secret.
+		return errors.Join(file.Chmod(0o644), durabledir.WriteContent(content)(file))
+	}); err != nil {
 		return err
 	}
 	return durabledir.SyncAncestors(vfs.Default, directory)

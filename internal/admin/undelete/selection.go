@@ -69,14 +69,19 @@ func (r *restorer) selectDeletions(ctx context.Context) (err error) {
 }
 
 // visitSelected visits the newest selected entry of each path, and then its older selected
-// entries with isOlderVersion. It counts the paths that have only earlier entries.
-func (r *restorer) visitSelected(ctx context.Context, visit func(entry admin.TrashEntry, isOlderVersion bool) error) (earlierCount int, err error) {
+// entries with isOlderVersion. It counts the paths that have only earlier entries, and those with later ones.
+func (r *restorer) visitSelected(ctx context.Context, visit func(entry admin.TrashEntry, isOlderVersion bool) error) (earlierCount, laterCount int, err error) {
 	var previousPath string
+	r.laterPath = ""
 	for entry, err := range admin.ScanTrash(ctx, r.trash, r.Path) {
 		isOlderVersion := string(entry.Path) == previousPath
 		switch {
 		case err != nil:
 		case entry.DeletionTime > r.selection.end:
+			if r.laterPath != string(entry.Path) {
+				laterCount++
+			}
+			r.laterPath = string(entry.Path)
 			continue
 		case entry.DeletionTime >= r.selection.start:
 			err = visit(entry, isOlderVersion)
@@ -84,9 +89,9 @@ func (r *restorer) visitSelected(ctx context.Context, visit func(entry admin.Tra
 			earlierCount++
 		}
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		previousPath = string(entry.Path)
 	}
-	return earlierCount, nil
+	return earlierCount, laterCount, nil
 }

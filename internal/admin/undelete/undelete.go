@@ -41,6 +41,8 @@ type Summary struct {
 	ErrorCount     int `json:"error_count"`
 	// EarlierCount is the number of paths that stay in the trash because they were deleted earlier.
 	EarlierCount int `json:"earlier_count"`
+	// LaterCount is the number of paths with an entry that stays because it was deleted later.
+	LaterCount int `json:"later_count"`
 	// WorkingFileCount is the number of paths that stay because a program may have removed them
 	// on purpose. EmptyWorkingFileCount counts those among them that hold no data.
 	WorkingFileCount      int `json:"working_file_count"`
@@ -54,6 +56,8 @@ type restorer struct {
 	summary   Summary
 	selection series
 	detector  workingFileDetector
+	// laterPath is the last path for which visitSelected has passed an entry after the selection.
+	laterPath string
 	// isCreatedByPath has the directories that were created, by their deleted paths.
 	isCreatedByPath map[string]bool
 	// failedDeletionByPath has the deletion times of the directories that failed. What they contained stays in the trash.
@@ -84,7 +88,7 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 		trash: trash, pauseStarts: r.selection.pauseStarts, startTime: r.selection.start,
 		recentFilesByDirectory: map[string][]writtenFile{}, directoryByPath: map[string]existingDirectory{},
 	}
-	if r.summary.EarlierCount, err = r.visitSelected(ctx, r.recordEntry); err != nil {
+	if r.summary.EarlierCount, r.summary.LaterCount, err = r.visitSelected(ctx, r.recordEntry); err != nil {
 		return Summary{}, err
 	}
 	r.detector.sortRecentFiles()
@@ -93,7 +97,7 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 			return r.summary, err
 		}
 	}
-	if _, err := r.visitSelected(ctx, func(entry admin.TrashEntry, isOlderVersion bool) error {
+	if _, _, err := r.visitSelected(ctx, func(entry admin.TrashEntry, isOlderVersion bool) error {
 		return r.considerEntry(ctx, entry, isOlderVersion)
 	}); err != nil {
 		return r.summary, err
@@ -157,6 +161,11 @@ func (r *restorer) considerEntry(ctx context.Context, entry admin.TrashEntry, is
 			r.recordWorkingFile(entry, reason)
 			return nil
 		}
+	}
+	if string(entry.Path) == r.laterPath && !entry.IsDirectory && r.Target == r.Path {
+		r.summary.ErrorCount++
+		r.ReportError(fmt.Errorf("%q has a newer version, which was deleted later; restore that by its own path, and then the older one with --to", entry.Path))
+		return nil
 	}
 	return r.restoreEntry(ctx, entry)
 }
