@@ -55,10 +55,10 @@ func (f *ScriptedFile) TryWriteThroughMDS(offset uint64, data []byte) error {
 }
 
 // ReconnectLostSession connects to the active MDS member, but keeps the session from before its restart.
-func (c *ScriptedClient) ReconnectLostSession() {
+func (c *ScriptedClient) ReconnectLostSession(callbackPrograms ...rpc.Program) {
 	c.cluster.t.Helper()
 	c.Disconnect()
-	conn, err := rpc.Dial(NewContext(c.cluster.t), c.cluster.GetStatus().MDSAddress, rpc.Config{})
+	conn, err := rpc.Dial(NewContext(c.cluster.t), c.cluster.GetStatus().MDSAddress, rpc.Config{Programs: callbackPrograms})
 	require.NoError(c.cluster.t, err)
 	c.conn = conn
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
@@ -35,6 +37,10 @@ type clientState struct {
 	delayedFlushes flushbarrier.DelayedFlushes
 	// continuedFlushes is the set of open files whose flush may have outlived a mirrored layout.
 	continuedFlushes sync.Map
+	// layoutRecords maps the object.FileID of each layout of a Linux host to its layoutRecord.
+	layoutRecords    sync.Map
+	inherited        inheritedLayouts
+	inheritedRecalls singleflight.Group
 	// heldRequestCount is the number of requests that wait for a mark.
 	heldRequestCount atomic.Int32
 	// faultExpiryTimes tells when the latest failure of each mirror is forgotten, and avoidExpiryTimes that of
@@ -181,6 +187,7 @@ func (m *Manager) removeLayout(entry *filestate.Entry, client clientstate.Key) {
 	}
 	delete(entry.Layouts, client)
 	m.removeIndirectGrant(entry, client)
+	m.deleteLayoutRecord(client, entry.File.ID)
 	if layout.Returned != nil {
 		close(layout.Returned)
 	}

@@ -200,6 +200,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	case !isTooLarge:
 		layout.AdvanceSequence()
 	}
+	if isLinux {
+		m.storeLayout(client, file, layout.ID, args.IOMode, &body)
+	}
 	if linuxGrant != nil {
 		layout.LinuxGrant = linuxGrant
 	}

@@ -61,6 +61,7 @@ func (m *Manager) ReclaimLayout(client clientstate.Key, file object.FileID, args
 
 // CompleteReclaim gives the verdict on each intent that client had at the restart.
 func (m *Manager) CompleteReclaim(client clientstate.Key) {
+	m.discardInheritedLayouts(client)
 	files := m.getClient(client).storedIntents
 	for _, file := range files {
 		m.notifyFile(file, func(entry *filestate.Entry) {
@@ -100,6 +101,7 @@ func (m *Manager) ReleaseClient(client clientstate.Key) {
 		m.notifyFile(file, func(entry *filestate.Entry) { m.loseClient(entry, client) })
 	}
 	m.markDecided(client)
+	m.discardInheritedLayouts(client)
 	m.clients.Delete(client)
 }
 

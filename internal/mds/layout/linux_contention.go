@@ -103,6 +103,7 @@ func (m *Manager) grantWithoutIntent(entry *filestate.Entry, client clientstate.
 	} else {
 		layout.AdvanceSequence()
 	}
+	m.storeLayout(client, entry.File.ID, layout.ID, nfs4.IOModeReadWrite, &body)
 	layout.GrantCount++
 	layout.GrantSequence = layout.Sequence
 	layouts := []nfs4.Layout{{Length: nfs4.LengthToEOF, IOMode: nfs4.IOModeReadWrite, FlexFiles: body}}

@@ -315,7 +315,10 @@ func (m *Manager) probeClient(client clientstate.Key, file object.FileID) bool {
 	ctx, cancel := context.WithTimeout(m.ctx, holdTimeout)
 	defer cancel()
 	stateID := makeStateID(&filestate.Layout{State: layoutstate.State{ID: m.Leader.AllocateID()}, Sequence: 1})
-	err := m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID)
+	return isCallbackAnswered(m.Sessions.RecallLayout(ctx, client, file, m.Namespace.Handles.Encode(file), stateID))
+}
+
+func isCallbackAnswered(err error) bool {
 	_, isStatus := errors.AsType[nfs4.Status](err)
 	return err == nil || isStatus
 }

@@ -126,6 +126,9 @@ func (m *Manager) LoadFiles() error {
 	if err := m.loadFlushRecords(); err != nil {
 		return err
 	}
+	if err := m.loadInheritedLayouts(); err != nil {
+		return err
+	}
 	if err := m.loadHiddenTails(); err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ type Layouts interface {
 	RecordRefusedFlush(client clientstate.Key, file object.FileID)
 	// RecordRefusedDevice receives a Linux host's GETDEVICEINFO from such a compound.
 	RecordRefusedDevice(client clientstate.Key, device nfs4.DeviceID)
+	// RecallInheritedLayouts precedes that rejection after a restart. It calls recall for each layout of
+	// an earlier term that names a server which does not answer, and reports whether there was one.
+	RecallInheritedLayouts(client clientstate.Key, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) bool
 	GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error)
 	TestStateID(client clientstate.Key, stateID nfs4.StateID) error
 	FreeStateID(client clientstate.Key, stateID nfs4.StateID) error

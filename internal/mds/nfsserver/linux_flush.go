@@ -50,3 +50,12 @@ func (c *compound) recordLostFlush() bool {
 	}
 	return false
 }
+
+// recallInheritedLayouts precedes the NFS4ERR_BADSESSION that starts a reclaim, and reports whether it has recalled a layout.
+func (c *compound) recallInheritedLayouts() bool {
+	client := session.GetSessionOwner(c.sequence.SessionID)
+	if !c.sessions.IsLinuxClient(client) || !c.sessions.IsInGrace(client) || c.awaitFiles() != nil {
+		return false
+	}
+	return c.layouts.RecallInheritedLayouts(client, session.NewLostBackchannel(c.connection, c.sequence.SessionID, c.minorVersion).RecallLayout)
+}

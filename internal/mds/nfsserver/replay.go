@@ -151,7 +151,8 @@ func (c *compound) handleLostSession() {
 		if err == nil {
 			err = nfs4.ErrBadSession
 		}
-		if hasReports := c.recordLostReports() || c.recordLostFlush(); !hasReports && !isOpenRecorded {
+		hasReports := c.recordLostReports() || c.recordLostFlush()
+		if hasRecalled := c.recallInheritedLayouts(); !hasRecalled && !hasReports && !isOpenRecorded {
 			c.skipCommitWait()
 		}
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)

@@ -33,6 +33,7 @@ const (
 	PrefixInterruptedFlush  Prefix = 'F' // file, client: a Linux host must repeat a flush
 	PrefixUndeliveredGrant  Prefix = 'U' // client, file: the client never received the layout of its intent
 	PrefixLostFlush         Prefix = 'G' // file: a Linux host could not repeat a flush
+	PrefixLinuxLayout       Prefix = 'Y' // client, file: a layout of a Linux host
 	PrefixHiddenTail        Prefix = 'H' // file: a Linux host's flush through the metadata server has left holes
 )
 

@@ -135,7 +135,11 @@ func (s *session) getStatusFlags() uint32 {
 // and waits for the reply. The error is the callback's nfs4.Status, or else the
 // recall may not have arrived.
 func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file object.FileID, handle nfs4.FileHandle, stateID nfs4.StateID) error {
-	recall := &nfs4.CallbackLayoutRecallArgs{
+	return m.sendFileCallback(ctx, key, file, newLayoutRecall(handle, stateID), nil)
+}
+
+func newLayoutRecall(handle nfs4.FileHandle, stateID nfs4.StateID) *nfs4.CallbackLayoutRecallArgs {
+	return &nfs4.CallbackLayoutRecallArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles,
 		IOMode:     nfs4.IOModeAny,
 		Changed:    true,
@@ -144,7 +148,6 @@ func (m *Manager) RecallLayout(ctx context.Context, key clientstate.Key, file ob
 		Length:     nfs4.LengthToEOF,
 		StateID:    stateID,
 	}
-	return m.sendFileCallback(ctx, key, file, recall, nil)
 }
 
 // InvalidateCache sends CB_INVALIDATE_CACHE, and returns the position that the client has applied.

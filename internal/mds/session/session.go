@@ -70,6 +70,9 @@ func (m *Manager) CreateSession(caller Caller, args *nfs4.CreateSessionArgs) (*n
 		m.confirmClient(c)
 	}
 	s.client = c
+	if m.IsLinuxClient(c.key) {
+		s.backchannel.reserveFirstSlot()
+	}
 	binary.BigEndian.PutUint64(s.id[:], uint64(c.key))
 	result.SessionID = s.id
 	c.lastCreation = *result
