@@ -14,51 +14,57 @@ import (
 func TestInterruptedCreateIsRetainedAsLongAsAReplayRecord(t *testing.T) {
 	s := newTestServer(t)
 	key, file := createKey{1, 2}, s.createInode(namespace.RootID, "file", namespace.TypeRegular, 0o644)
-	isFoundAfterExpiry := func(age time.Duration, isKeyReused bool) bool {
+	isFoundAfterExpiry := func(age time.Duration) bool {
 		s.interruptedCreates.byKey[key] = interruptedCreate{file: file, expiry: time.Now().Add(-age)}
 		s.removeExpiredCreates()
 		require.False(t, s.interruptedCreates.hasFile(file))
-		_, found := s.interruptedCreates.findFile(key, isKeyReused)
+		_, found := s.interruptedCreates.findFile(key)
 		return found
 	}
-	require.True(t, isFoundAfterExpiry(replayRetention/2, false))
-	require.False(t, isFoundAfterExpiry(replayRetention/2, true))
-	require.False(t, isFoundAfterExpiry(2*replayRetention, false))
+	require.True(t, isFoundAfterExpiry(replayRetention/2))
+	require.False(t, isFoundAfterExpiry(2*replayRetention))
 }
 
-func TestVerifierIdentifiesAnInterruptedCreateOfLinux(t *testing.T) {
+func TestCreateOfLinuxIsAnsweredOnItsLostSession(t *testing.T) {
 	root := putFile(namespace.RootID)
-	newExclusiveOpen := func(verifier byte) nfs4.Operation {
-		args := newCreateArgs("lock", nfs4.CreateExclusive41, 0o644)
+	newOpen := func(mode nfs4.CreateMode, verifier byte) nfs4.Operation {
+		args := newCreateArgs("lock", mode, 0o644)
 		args.Verifier = nfs4.Verifier{verifier}
 		return newOperation(args, new(nfs4.OpenResult))
 	}
-	interruptCreate := func(t *testing.T) (*testServer, *testClient) {
+	interruptCreate := func(t *testing.T, mode nfs4.CreateMode, isRemoved bool) (*testServer, *testClient) {
 		server := newTestServer(t)
 		client := server.connect("Linux NFSv4.2 host")
-		client.mustCall(root, newExclusiveOpen(1))
+		var created, replayed nfs4.GetFHResult
+		open := newOpen(mode, 1)
+		client.mustCall(root, open, newOperation(&nfs4.GetFHArgs{}, &created))
+		if isRemoved {
+			server.connect("other").mustCall(root, newRemoveOperation("lock"))
+		}
 		server.restart()
 		client.dial()
-		require.Equal(t, nfs4.ErrBadSession, client.retry(root, newExclusiveOpen(1)))
+		require.Equal(t, nfs4.OK, client.retry(root, open, newOperation(&nfs4.GetFHArgs{}, &replayed)))
+		require.Equal(t, created, replayed)
+		change := open.Result.(*nfs4.OpenResult).ChangeInfo
+		require.NotEqual(t, change.Before, change.After)
 		client.reconnect()
 		client.completeReclaim()
 		return server, client
 	}
 
-	t.Run("a repetition after the expiry creates no second file", func(t *testing.T) {
-		server, client := interruptCreate(t)
-		for key, create := range server.interruptedCreates.byKey {
-			create.expiry = time.Now().Add(-time.Minute)
-			server.interruptedCreates.byKey[key] = create
+	t.Run("only a new call creates a removed file again", func(t *testing.T) {
+		for _, mode := range []nfs4.CreateMode{nfs4.CreateUnchecked, nfs4.CreateExclusive41} {
+			server, client := interruptCreate(t, mode, true)
+			_, err := server.namespace.ResolvePath("/lock")
+			require.ErrorIs(t, err, syscall.ENOENT)
+			client.mustCall(root, newOpen(mode, 2))
+			_, err = server.namespace.ResolvePath("/lock")
+			require.NoError(t, err)
 		}
-		server.connect("other").mustCall(root, newRemoveOperation("lock"))
-		client.mustCall(root, newExclusiveOpen(1))
-		_, err := server.namespace.ResolvePath("/lock")
-		require.ErrorIs(t, err, syscall.ENOENT)
 	})
 
 	t.Run("another call of the same open-owner does not get the file", func(t *testing.T) {
-		_, client := interruptCreate(t)
-		require.Equal(t, nfs4.ErrExist, client.call(root, newExclusiveOpen(2)))
+		_, client := interruptCreate(t, nfs4.CreateExclusive41, false)
+		require.Equal(t, nfs4.ErrExist, client.call(root, newOpen(nfs4.CreateExclusive41, 2)))
 	})
 }

@@ -42,6 +42,9 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 		return nil, c.completeReclaim(args)
 
 	case *nfs4.OpenArgs:
+		if c.replayed != nil {
+			return c.replayOpen(args), nil
+		}
 		return c.openFile(args)
 	case *nfs4.OpenDowngradeArgs:
 		return c.downgradeOpen(args)

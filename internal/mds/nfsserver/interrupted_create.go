@@ -15,7 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// createKey identifies a creating OPEN across sessions.
+// createKey identifies a creating OPEN across sessions. The Go client has one open-owner for each open.
 type createKey struct {
 	// identityHash names the client, whose key changes if its lease expires meanwhile.
 	identityHash uint64
@@ -29,8 +29,8 @@ type interruptedCreate struct {
 }
 
 // interruptedCreates holds the files that an OPEN created just before its session
-// was lost. An OPEN returns state, so it cannot be replayed on the lost session;
-// its repetition on the next session opens that file instead of creating another.
+// was lost. Only a Linux host's OPEN is replayed on the lost session. Any other's
+// repetition on the next session opens that file instead of creating another.
 // Until then, or until the entry's expiry, the file is not destroyed, as if it were open.
 // The entry itself stays for replayRetention after its expiry.
 type interruptedCreates struct {
@@ -69,12 +69,11 @@ func (i *interruptedCreates) addFile(key createKey, file object.FileID) {
 	i.count.Store(int64(len(i.byKey)))
 }
 
-// findFile ignores an expired entry if isKeyReused, because the same key may then be a new OPEN.
-func (i *interruptedCreates) findFile(key createKey, isKeyReused bool) (object.FileID, bool) {
+func (i *interruptedCreates) findFile(key createKey) (object.FileID, bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	create, found := i.byKey[key]
-	return create.file, found && (!isKeyReused || time.Now().Before(create.expiry))
+	return create.file, found
 }
 
 func (i *interruptedCreates) hasFile(file object.FileID) bool {
@@ -140,7 +139,7 @@ func (c *compound) computeCreateHash() (hash uint64, found bool) {
 }
 
 // findInterruptedCreate returns the file that an earlier attempt of the compound's creating OPEN has created.
-func (c *compound) findInterruptedCreate(mode nfs4.CreateMode) (key createKey, file object.FileID, found bool) {
+func (c *compound) findInterruptedCreate() (key createKey, file object.FileID, found bool) {
 	if c.interruptedCreates.count.Load() == 0 {
 		return key, 0, false
 	}
@@ -149,22 +148,20 @@ func (c *compound) findInterruptedCreate(mode nfs4.CreateMode) (key createKey, f
 		return key, 0, false
 	}
 	key = createKey{c.request.ComputeIdentityHash(), hash}
-	// The Go client has one open-owner for each open. Linux has one for each user, but a new verifier for each call.
-	isKeyReused := mode != nfs4.CreateExclusive41 && c.sessions.IsLinuxClient(c.client)
-	file, found = c.interruptedCreates.findFile(key, isKeyReused)
+	file, found = c.interruptedCreates.findFile(key)
 	return key, file, found
 }
 
 // resumesCreate reports whether a later OPEN of the compound needs no directory, because it has already created its file.
 func (c *compound) resumesCreate() bool {
-	_, _, found := c.findInterruptedCreate(nfs4.CreateUnchecked)
+	_, _, found := c.findInterruptedCreate()
 	return found
 }
 
 // resumeInterruptedCreate opens the file that an earlier attempt of this OPEN
 // created, whatever its name is now. isResumed is false if there was no such attempt.
 func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err error) {
-	key, file, found := o.findInterruptedCreate(o.args.CreateMode)
+	key, file, found := o.findInterruptedCreate()
 	if !found {
 		return false, nil
 	}

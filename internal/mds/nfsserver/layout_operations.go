@@ -22,6 +22,9 @@ func (c *compound) getLayoutFile(layoutType nfs4.LayoutType) (namespace.Inode, e
 }
 
 func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error) {
+	if c.replayed != nil {
+		return nil, nfs4.ErrLayoutTryLater
+	}
 	inode, err := c.getLayoutFile(args.LayoutType)
 	if err != nil {
 		return nil, err

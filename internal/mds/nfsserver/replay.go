@@ -118,32 +118,33 @@ func (c *compound) readReplayRecord() (*replayRecord, error) {
 	return record, nil
 }
 
-// recordInterruptedOpen notes what the OPEN of a compound on a lost session has done.
-func (c *compound) recordInterruptedOpen() (isOpenRecorded bool, err error) {
+// recordInterruptedOpen notes what the OPEN of a compound on a lost session has done. It returns the record of a Linux host's create instead.
+func (c *compound) recordInterruptedOpen() (replayed *replayRecord, isOpenRecorded bool, err error) {
 	hash, isCreate := c.computeCreateHash()
 	if !isCreate && !c.isOpenWithGrant() {
-		return false, nil
+		return nil, false, nil
 	}
 	record, err := c.readReplayRecord()
 	if record == nil {
-		return false, err
+		return nil, false, err
 	}
 	if c.isOpenWithGrant() && c.sessions.IsInGrace(record.client) {
 		c.undeliveredGrants.addFile(record.client, record.file)
 		isOpenRecorded = true
 	}
 	if !isCreate || record.identityHash == 0 {
-		return isOpenRecorded, nil
+		return nil, isOpenRecorded, nil
+	} else if record.isFromLinux && c.isReplayableOpen() {
+		return record, isOpenRecorded, nil
 	}
 	c.interruptedCreates.addFile(createKey{record.identityHash, hash}, record.file)
-	return true, nil
+	return nil, true, nil
 }
 
 // handleLostSession answers a compound whose session does not exist. For a
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
-	var record *replayRecord
-	isOpenRecorded, err := c.recordInterruptedOpen()
+	record, isOpenRecorded, err := c.recordInterruptedOpen()
 	if err == nil && c.isReplayable() {
 		record, err = c.readReplayRecord()
 	}
