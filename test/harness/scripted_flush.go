@@ -75,3 +75,10 @@ func (f *ScriptedFile) CommitThroughMDS() {
 	f.cluster.t.Helper()
 	f.mustCall(newOperation(&nfs4.CommitArgs{}, new(nfs4.CommitResult)))
 }
+
+// TryCreateExclusively sends one OPEN that creates name with verifier.
+func (c *ScriptedClient) TryCreateExclusively(name string, verifier nfs4.Verifier) error {
+	args := c.newOpenArgs()
+	args.Name, args.Create, args.CreateMode, args.Verifier = name, true, nfs4.CreateExclusive41, verifier
+	return c.Call(NewContext(c.cluster.t), newOperation(&nfs4.PutRootFHArgs{}, nil), newOperation(args, new(nfs4.OpenResult)))
+}
