@@ -66,3 +66,17 @@ func TestRestartRecallsOnlyLinuxLayoutsAtHungServers(t *testing.T) {
 	require.EqualValues(t, 1, countRecallsAfterRestart())
 	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
 }
+
+func TestContendedFlushOnLostSessionGoesThroughTheMDS(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	firstHost, secondHost := c.NewScriptedLinuxClient("first"), c.NewScriptedLinuxClient("second")
+	first, second := openBesideLinuxWriter(c, firstHost, secondHost, "output")
+	c.RestartMDS()
+	firstHost.ReconnectLostSession()
+	secondHost.ReconnectLostSession()
+	_, err := first.TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrBadSession)
+	_, err = second.TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
+}

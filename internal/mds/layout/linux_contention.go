@@ -7,6 +7,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // Every recall of a Linux host's used write layout leaves a mark, and so does every delay of a flush's
@@ -79,6 +80,17 @@ func (m *Manager) divertFlush(ctx context.Context, entry *filestate.Entry, clien
 		return nil, nfs4.ErrLayoutUnavailable
 	}
 	return m.grantIndirectLayout(ctx, entry, client)
+}
+
+// CanDivertLostFlush implements nfsserver.Layouts.
+func (m *Manager) CanDivertLostFlush(client clientstate.Key, file object.FileID) (canDivert bool) {
+	if m.hasInheritedWriteLayout(client, file) {
+		return false // The flush may have outlived that layout.
+	}
+	m.notifyFile(file, func(entry *filestate.Entry) {
+		canDivert = m.isContended(entry, client) && !entry.File.IsHeldBy(client) && m.canRefuseFlush(entry, client)
+	})
+	return canDivert
 }
 
 // failFlush makes Linux send a flush that cannot succeed to the metadata server, whose WRITE has the exact error.

@@ -91,6 +91,13 @@ func (m *Manager) loadInheritedLayouts() error {
 	return err
 }
 
+func (m *Manager) hasInheritedWriteLayout(client clientstate.Key, file object.FileID) bool {
+	inherited := &m.getClient(client).inherited
+	inherited.mutex.Lock()
+	defer inherited.mutex.Unlock()
+	return inherited.byFile[file].hasWrite
+}
+
 // discardInheritedLayouts follows the reclaim or the loss of client.
 func (m *Manager) discardInheritedLayouts(client clientstate.Key) {
 	inherited := &m.getClient(client).inherited

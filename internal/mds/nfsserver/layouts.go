@@ -35,6 +35,8 @@ type Layouts interface {
 	// RecordLostReports receives the errors, other than those of READ, from a
 	// compound that was rejected with NFS4ERR_BADSESSION.
 	RecordLostReports(file object.FileID, stateID nfs4.StateID, deviceErrors []nfs4.DeviceError)
+	// CanDivertLostFlush reports whether a Linux host's flush on a lost session should get NFS4ERR_LAYOUTUNAVAILABLE instead.
+	CanDivertLostFlush(client clientstate.Key, file object.FileID) bool
 	// RecordRefusedFlush receives the LAYOUTGET of a Linux host's flush from such a compound.
 	RecordRefusedFlush(client clientstate.Key, file object.FileID)
 	// RecordRefusedDevice receives a Linux host's GETDEVICEINFO from such a compound.

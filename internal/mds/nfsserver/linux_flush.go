@@ -34,21 +34,46 @@ func (c *compound) recordLostFlush() bool {
 	if c.peer.access.IsReadOnly || !c.sessions.IsLinuxClient(client) || len(c.operations) < 2 {
 		return false
 	}
-	switch first := c.operations[1].args.(type) {
-	case *nfs4.GetDeviceInfoArgs:
-		if c.awaitFiles() == nil {
-			c.layouts.RecordRefusedDevice(client, first.DeviceID)
-			return true
-		}
-	case *nfs4.PutFHArgs:
-		args, isLayoutGet := c.operations[len(c.operations)-1].args.(*nfs4.LayoutGetArgs)
-		file, err := c.namespace.Handles.Decode(first.FileHandle)
-		if isLayoutGet && args.IOMode == nfs4.IOModeReadWrite && !c.isOpenWithGrant() && err == nil && c.awaitFiles() == nil {
-			c.layouts.RecordRefusedFlush(client, file)
-			return true
-		}
+	if args, isDeviceQuery := c.operations[1].args.(*nfs4.GetDeviceInfoArgs); isDeviceQuery && c.awaitFiles() == nil {
+		c.layouts.RecordRefusedDevice(client, args.DeviceID)
+		return true
 	}
-	return false
+	file, isFlush := c.findFlushedFile()
+	if isFlush {
+		c.layouts.RecordRefusedFlush(client, file)
+	}
+	return isFlush
+}
+
+// findFlushedFile returns the file of a compound that only asks for a write layout.
+func (c *compound) findFlushedFile() (file object.FileID, isFlush bool) {
+	if len(c.operations) != 3 {
+		return 0, false
+	}
+	first, isPutFH := c.operations[1].args.(*nfs4.PutFHArgs)
+	args, isLayoutGet := c.operations[2].args.(*nfs4.LayoutGetArgs)
+	if !isPutFH || !isLayoutGet || args.IOMode != nfs4.IOModeReadWrite {
+		return 0, false
+	}
+	file, err := c.namespace.Handles.Decode(first.FileHandle)
+	return file, err == nil && c.awaitFiles() == nil
+}
+
+// divertLostFlush answers a Linux host's flush of a contended file on a lost session, and reports whether it did.
+// The host then sends WRITEs, which it repeats after its reclaim, and for which even an exiting process waits.
+// A mark would be no substitute: the write-backs of two marked hosts have no right order.
+func (c *compound) divertLostFlush() bool {
+	client := session.GetSessionOwner(c.sequence.SessionID)
+	if !c.sessions.IsLinuxClient(client) || !c.sessions.IsInGrace(client) {
+		return false
+	}
+	if file, isFlush := c.findFlushedFile(); !isFlush || !c.layouts.CanDivertLostFlush(client, file) {
+		return false
+	}
+	c.acceptLostSequence()
+	c.reply.AppendResult(nfs4.OpPutFH, nfs4.OK, nil)
+	c.reply.AppendResult(nfs4.OpLayoutGet, nfs4.ErrLayoutUnavailable, nil)
+	return true
 }
 
 // recallInheritedLayouts precedes the NFS4ERR_BADSESSION that starts a reclaim, and reports whether it has recalled a layout.

@@ -144,6 +144,9 @@ func (c *compound) recordInterruptedOpen() (replayed *replayRecord, isOpenRecord
 // handleLostSession answers a compound whose session does not exist. For a
 // replayable compound, NFS4ERR_BADSESSION proves that its change was not made.
 func (c *compound) handleLostSession() {
+	if c.divertLostFlush() {
+		return
+	}
 	record, isOpenRecorded, err := c.recordInterruptedOpen()
 	if err == nil && c.isReplayable() {
 		record, err = c.readReplayRecord()
@@ -160,6 +163,11 @@ func (c *compound) handleLostSession() {
 		return
 	}
 	c.replayed, c.client = record, record.client
+	c.acceptLostSequence()
+	c.executeFrom(1)
+}
+
+func (c *compound) acceptLostSequence() {
 	highestSlotID := max(c.sequence.SlotID, c.sequence.HighestSlotID)
 	c.reply.AppendResult(nfs4.OpSequence, nfs4.OK, &nfs4.SequenceResult{
 		SessionID:           c.sequence.SessionID,
@@ -168,7 +176,6 @@ func (c *compound) handleLostSession() {
 		HighestSlotID:       highestSlotID,
 		TargetHighestSlotID: highestSlotID,
 	})
-	c.executeFrom(1)
 }
 
 // replaySweeper deletes the records of a session in the second sweep that
