@@ -60,6 +60,8 @@ encode a retry afresh.
 
 ## The create of a Linux host that is cut off
 
+Linux [no longer gets a note](linux-create-runs-twice.md). This section and the next describe the earlier design.
+
 The note's key omitted the verifier, on the belief that Linux draws a new one for each attempt. That is wrong for 6.1 and 6.12:
 `nfs4_do_open` (`fs/nfs/nfs4proc.c:3327` in Debian's 6.12.124) sets it before its retry loop. With the verifier in the key, the note
 of an `O_EXCL` create lasts as long as a Go client's. Another process of the same user also no longer gets the file.

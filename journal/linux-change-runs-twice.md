@@ -6,9 +6,4 @@
 - **Cost:** the record has a new flag, and version 2. Records of version 1 keep the old lifetime.
 - **Test:** `TestReplayRecordOfALinuxHostLastsUntilItsReturn`. It was not reproduced with a kernel.
 
-Two related cases stay as they are.
-
-| Case | Reason |
-|---|---|
-| A create without `O_EXCL` runs again after two lease periods. | The server cannot tell it from a new call after the first was killed, because the bytes are equal. It must run that one. |
-| A create gets an empty, unlinked file, because another host has removed it during the partition. | The program sees the same if the reply arrives at once and the removal follows. Without a further open or a lock, Linux need not see the other host's writes. |
+The two related cases of a create were [fixed later](linux-create-runs-twice.md).

@@ -7,5 +7,6 @@
 - **Fix:** if another client has the file's intent or a mark, that LAYOUTGET gets `NFS4ERR_LAYOUTUNAVAILABLE` on the lost session, as it would after the reclaim.
   Linux then sends WRITEs, which survive the reclaim, and the exit waits for them. A host with an inherited write layout is not refused, because it [could hang](linux-fallback-hang.md).
 - **Cost:** that exit waits for the first host's mark, which took 80 s in the script.
-- **Tests:** `TestContendedFlushOnLostSessionGoesThroughTheMDS` fails without the fix. `linux/second-marked-host-undoes-saved-write` RUNS.
+- **Tests:** `TestContendedFlushOnLostSessionGoesThroughTheMDS` fails without the fix. `linux/second-marked-host-undoes-saved-write` failed its run before the fix,
+  and passed 3 of 3 with it, one of them on 6.1.
 - **What remains:** [one fault can interrupt two hosts](linux-kernel-limits.md) that both have indirect layouts.

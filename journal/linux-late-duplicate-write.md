@@ -6,4 +6,5 @@
 - **Fix:** Linux keeps its XID counter when it reconnects. A WRITE is dropped, and its connection closed, if a newer connection from the same address began near its XID.
   That needs a record for each connection instead of each write, and the last 16,384 are kept. The Go client never retransmits.
 - **Cost:** two connections from one address can have close XIDs by chance. The older one then reconnects once.
-- **Test:** `TestVeryLateWriteFromAReplacedLinuxConnectionIsDropped`. It was not reproduced with a kernel.
+- **Tests:** `TestVeryLateWriteFromAReplacedLinuxConnectionIsDropped`, and `TestLateDuplicateOfAForgottenLinuxWriteOverwritesNothing` on real servers with a scripted client.
+  With the rule disabled, both failed their only run: the mirror held the older data again after 66,000 newer writes. It was not reproduced with a kernel.

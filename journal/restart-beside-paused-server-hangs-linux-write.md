@@ -33,8 +33,8 @@ A host whose every thread is blocked notices the restart only at its next reques
 
 | Script | Before | After |
 |---|---|---|
-| `linux/restart-beside-paused-server-hangs-linux-write`, with indirect layouts | Failed 3 of 3 | RUNS1 |
-| `linux/restart-beside-paused-server-hangs-direct-io`, with reads and direct writes | RUNS2 |
+| `linux/restart-beside-paused-server-hangs-linux-write`, with indirect layouts | Failed 3 of 3 | Passed 3 of 3, one on 6.1 |
+| `linux/restart-beside-paused-server-hangs-direct-io`, with reads and direct writes | Failed 1 of 1 | Passed 2 of 2, one on 6.1 |
 
 ## What remains
 
