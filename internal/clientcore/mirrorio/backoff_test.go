@@ -10,18 +10,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 const keepaliveCount = 20
 
+// keepalive is a record of 24 bytes: a successful reply with XID 0.
+var keepalive = []byte{0: 0x80, 3: 24, 11: 1, 27: 0}
+
 func sendKeepalives(transport net.Conn) {
-	// This is a record of 24 bytes: a successful reply with XID 0.
-	keepalive := []byte{0: 0x80, 3: 24, 11: 1, 27: 0}
 	for range keepaliveCount {
 		time.Sleep(watchdogTick)
 		_, _ = transport.Write(keepalive)
@@ -86,24 +87,57 @@ func TestSecondDialAttemptReplacesAnUnansweredOne(t *testing.T) {
 	})
 }
 
-// Expected failure: see journal/retransmission-backoff-causes-repair.md.
+// The server's kernel drops a call until the client's timer exceeds the timeout, while the server answers an earlier call.
 func TestRetransmissionBackoffCausesNoTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// The kernel's timer began in an earlier round, so it outlasts the keepalives of this one.
-		const backoffDuration = 33 * time.Second
-		pool := NewPool(func(context.Context, string, string) (net.Conn, error) {
-			clientEnd, serverEnd := net.Pipe()
-			go func() {
-				sendKeepalives(serverEnd)
-				if contexttime.Sleep(t.Context(), backoffDuration) {
-					rpc.Start(serverEnd, rpc.Config{Programs: []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: new(fakeServer).serveCall}}})
-				}
-			}()
-			return clientEnd, nil
-		})
-		defer pool.Close()
-		err := pool.call(t.Context(), "server", nfs3.ProcedureWrite, new(nfs3.WriteArgs), new(nfs3.WriteResult), nil)
-		require.ErrorIs(t, err, ErrNoProgress, "the known failure has changed; update the known issues")
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	clientEnd, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	serverEnd, err := listener.Accept()
+	require.NoError(t, err)
+	pool := NewPool(func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil })
+	defer pool.Close()
+	arrived, released := make(chan struct{}, 2), make(chan struct{})
+	handler := func(ctx context.Context, request *rpc.Request) {
+		arrived <- struct{}{}
+		<-released
+		new(fakeServer).serveCall(ctx, request)
+	}
+	defer rpc.Start(serverEnd, rpc.Config{Programs: []rpc.Program{{Number: nfs3.Program, Version: nfs3.Version, Handler: handler}}}).Close()
+	var writes errgroup.Group
+	sendWrite := func() error {
+		return pool.call(t.Context(), "server", nfs3.ProcedureWrite, new(nfs3.WriteArgs), new(nfs3.WriteResult), nil)
+	}
+	writes.Go(sendWrite)
+	<-arrived
+
+	controlSocket(clientEnd, func(descriptor uintptr) {
+		// Kernels before 6.15 have this limit, and refuse the option.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 120_000)
 	})
-	t.Skip("known failure: the write to a healthy server times out")
+	controlSocket(serverEnd, func(descriptor uintptr) {
+		const maxHeaderLength = 60
+		dropData := []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+			{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: maxHeaderLength, Jf: 1},
+			{Code: unix.BPF_RET | unix.BPF_K},
+			{Code: unix.BPF_RET | unix.BPF_K, K: maxHeaderLength},
+		}
+		program := unix.SockFprog{Len: uint16(len(dropData)), Filter: &dropData[0]}
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+	})
+	writes.Go(sendWrite)
+	for tickCount := 0; getBackoffTimeout(clientEnd) < (silenceTickCount+2)*watchdogTick; tickCount++ {
+		require.Less(t, tickCount, 4*stallTickCount, "the kernel does not back off")
+		_, err := serverEnd.Write(keepalive)
+		require.NoError(t, err)
+		time.Sleep(watchdogTick / 4)
+	}
+	controlSocket(serverEnd, func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	})
+	close(released)
+	require.NoError(t, writes.Wait())
 }

@@ -83,6 +83,8 @@ type connection struct {
 	dialed  chan struct{}
 	rpc     atomic.Pointer[rpc.Conn]
 	dialErr error
+	// transport is valid once rpc is set.
+	transport net.Conn
 
 	// largeCallCount is the part of pendingCount with more than maxSmallCallSize bytes.
 	pendingCount, largeCallCount atomic.Int64
@@ -95,6 +97,8 @@ type connection struct {
 	hasTimedOut                       atomic.Bool
 	// These are the numbers of received messages and results at the latest tick. Pool.mutex guards them.
 	receivedCount, resultCount uint64
+	// retransmissionTickCount is the timer of a lost packet at the latest message from the server. Pool.mutex guards it.
+	retransmissionTickCount int32
 	// Reads prefer other mirrors while slowTickCount, which counts down, is positive.
 	slowTickCount atomic.Int32
 }
@@ -194,6 +198,7 @@ func (p *Pool) connect(key connectionKey, c *connection, wasSilent bool) {
 	case p.lifetime.Err() != nil:
 		err = ErrClosed
 	case err == nil:
+		c.transport = transport
 		c.rpc.Store(conn)
 		return
 	case ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
@@ -237,6 +242,8 @@ func (c *connection) countSilentTick() {
 	if conn := c.rpc.Load(); conn != nil && conn.CountReceivedMessages() != c.receivedCount {
 		c.receivedCount = conn.CountReceivedMessages()
 		c.silentTickCount.Store(0)
+		// The server is alive, and can get no further call until the kernel repeats the packet.
+		c.retransmissionTickCount = int32(getBackoffTimeout(c.transport) / watchdogTick)
 		// The result of an abandoned read shows that the disk works through the queue.
 		if resultCount := conn.CountReceivedResults(); resultCount != c.resultCount {
 			c.resultCount = resultCount
@@ -246,10 +253,10 @@ func (c *connection) countSilentTick() {
 	silentCount, stalledCount := c.silentTickCount.Add(1), c.stalledTickCount.Add(1)
 	// While the server does not read, this host's TCP may be backing off. It can take as long
 	// again to send the rest of a call, and the server sends no keepalives meanwhile.
-	backoffCount := stalledCount - silentCount
+	backoffCount := max(stalledCount-silentCount, c.retransmissionTickCount)
 	switch conn := c.rpc.Load(); {
 	case conn == nil:
-	case silentCount > silenceTickCount+backoffCount || stalledCount > stallTickCount:
+	case silentCount > silenceTickCount+backoffCount || stalledCount > stallTickCount+c.retransmissionTickCount:
 		c.hasTimedOut.Store(true)
 		conn.Close()
 	case silentCount == probeTickCount:

@@ -55,19 +55,30 @@ func addDialAttempts(dial DialFunc) DialFunc {
 // limitLossRecovery shortens the stalls that lost packets cause on a connection to a data server;
 // see journal/overload.md. It ignores errors: an option that the kernel lacks or refuses costs only time.
 func limitLossRecovery(transport net.Conn) {
-	connection, isSocket := transport.(syscall.Conn)
-	if !isSocket {
-		return
-	}
-	socket, err := connection.SyscallConn()
-	if err != nil {
-		return
-	}
-	_ = socket.Control(func(descriptor uintptr) {
+	controlSocket(transport, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
 		// BBR does not slow down after a loss, so many streams from one host keep the queue of its link overflowing.
 		if algorithm, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); algorithm == "bbr" {
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 		}
 	})
+}
+
+// getBackoffTimeout returns the retransmission timeout of transport while the kernel is repeating a lost packet, and otherwise zero.
+func getBackoffTimeout(transport net.Conn) (timeout time.Duration) {
+	controlSocket(transport, func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Backoff > 0 {
+			timeout = time.Duration(info.Rto) * time.Microsecond
+		}
+	})
+	return timeout
+}
+
+// controlSocket calls control if transport is an open socket.
+func controlSocket(transport net.Conn, control func(descriptor uintptr)) {
+	if connection, isSocket := transport.(syscall.Conn); isSocket {
+		if socket, err := connection.SyscallConn(); err == nil {
+			_ = socket.Control(control)
+		}
+	}
 }

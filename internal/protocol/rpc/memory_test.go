@@ -191,6 +191,29 @@ func TestPeerMayPauseForAsLongAsItWaitedForMemory(t *testing.T) {
 	})
 }
 
+func TestPeerMayPauseForAsLongAsConsecutiveCallsWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waitDuration = 2 * maxStalledSweepCount * sweepInterval
+		pool := NewMemoryPool(testPoolBytes)
+		go pool.Run(t.Context())
+		budget := pool.budgetByClass[largeCalls]
+		require.NoError(t, budget.Wait(t.Context(), pool.budgetBytes/2))
+		transport, server := servePooled(t, newPipePair, pool, newConfig(handleEcho))
+		go func() { _, _ = io.Copy(io.Discard, transport) }()
+		record := frameRecord(encodeEchoCall(1, make([]byte, 1<<20)))
+		for _, sent := range [][]byte{record, record[:1000]} {
+			require.NoError(t, budget.Wait(t.Context(), pool.budgetBytes/2))
+			time.AfterFunc(waitDuration, func() { budget.Release(pool.budgetBytes / 2) })
+			_, err := transport.Write(sent)
+			require.NoError(t, err)
+		}
+		time.Sleep(3 * waitDuration)
+		require.NoError(t, server.Err())
+		time.Sleep((maxStalledSweepCount + 2) * sweepInterval)
+		require.ErrorIs(t, server.Err(), ErrStalled)
+	})
+}
+
 // A pipe holds no whole call, like the small receive buffers of an overloaded server.
 func TestStalledPeersWithoutBuffersOnlyDelayAnotherClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

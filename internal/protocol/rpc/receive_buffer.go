@@ -90,3 +90,16 @@ func shrinkReceiveBuffer(descriptor int) bool {
 	// The kernel doubles the value.
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, overloadBufferBytes/2) == nil
 }
+
+// getMaxPeerBackoff bounds the peer's retransmission timeout. That is about the time since the loss, which followed the latest data.
+func (c *Conn) getMaxPeerBackoff() time.Duration {
+	backoff := maxRetransmissionTimeout
+	if c.reader.socket != nil {
+		_ = c.reader.socket.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				backoff = min(backoff, time.Duration(info.Last_data_recv)*time.Millisecond)
+			}
+		})
+	}
+	return backoff
+}

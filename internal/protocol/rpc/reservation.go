@@ -11,6 +11,8 @@ const (
 	callOverheadBytes = 16 << 10
 	// shareDivisor limits a connection to 1/32 of a contended budget, and one more reservation.
 	shareDivisor = 32
+	// maxRetransmissionTimeout is that of Linux.
+	maxRetransmissionTimeout = 120 * time.Second
 )
 
 // reservation is memory of a MemoryPool. The zero value is none.
@@ -30,7 +32,7 @@ type memoryAccount struct {
 	waiterCount       atomic.Int32
 	latestXID         atomic.Uint32
 	input, output     stallCounter
-	// backoffSweepCount is how long the latest contended large call waited for memory. The kernel can
+	// backoffSweepCount is how long large calls have waited for memory since data last arrived. The kernel can
 	// drop a packet as the receive window closes. The peer's TCP then backs off during the whole
 	// wait, and can stay silent for as long again after it, which is no stall.
 	backoffSweepCount atomic.Int32
@@ -129,7 +131,8 @@ func (c *Conn) reserveMemory(class memoryClass, byteCount int, awaitPeer func() 
 			return reservation{}, err
 		}
 		if class == largeCalls {
-			c.memory.backoffSweepCount.Store(int32(time.Since(startTime) / sweepInterval))
+			sweepCount := c.memory.backoffSweepCount.Load() + int32(time.Since(startTime)/sweepInterval)
+			c.memory.backoffSweepCount.Store(min(sweepCount, int32(c.getMaxPeerBackoff()/sweepInterval)))
 		}
 	}
 	c.mutex.Lock()
