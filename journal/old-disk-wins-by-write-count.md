@@ -31,7 +31,7 @@ The second and the last are now built together, because each cost is a wait and 
   That needs both mirrors unconfirmed, as after a second power loss within about a second of the start.
 
 **Cost:** with two or three servers, a Linux flush now takes the second sync too. If the third server stays down after a power loss, a file whose
-mirrors differ waits for it, or for the operator once it is dead: `linux/absent-third-server-blocks-linux-file` is the expected failure. Only that server may know of a
+mirrors differ waits for it, or for the operator once it is dead: `linux/absent-third-server-blocks-linux-file` showed that. Only that server may know of a
 write that an old disk lacks. Letting the other witness decide alone after the dead verdict ended the wait. That was undone, because the quorums
 no longer intersected, so an old disk could be confirmed.
 Skipping the wait if one mirror is a prefix of the other would cover appenders, and was not built.
@@ -41,7 +41,7 @@ Skipping the wait if one mirror is a prefix of the other would cover appenders, 
 
 **Failed attempt:** writing to both of two witnesses. One could then confirm, so a sole restarted mirror was served with three servers, in 6 of 6 runs.
 But with the MDS and one server down, no Linux write was acknowledged, and `TestErrorDuringOutageIsRepairedFromTheOtherMirror` timed out on a real kernel.
-`TestLinuxFlushNeedsOnlyOneOfTwoWitnesses` now covers that.
+[A later fix](unconfirmed-intact-disks.md) accepts that cost.
 
 The two goals exclude each other below four servers. In one execution both mirrors crash. In another they lose the MDS and any third server, save an
 overwrite and crash, and one returns with its disk from before that. All running servers have the same state in both.

@@ -1,8 +1,8 @@
 /*
  * The sequence witnesses of one data server (DS), for writes without receipts.
  *
- * The DS acknowledges a durable write once at least half of its witnesses have its sequence
- * number, or at once if it has none. The metadata server (MDS) changes the witnesses
+ * The DS acknowledges a durable write once two of its witnesses, or the metadata server
+ * (MDS), have its sequence number. The MDS changes the witnesses
  * meanwhile. In every state the power may fail and the disk of the DS return old by any
  * amount. Whichever witnesses answer, the MDS must confirm no disk without an acknowledged write.
  *
@@ -14,12 +14,12 @@
 #ifdef WITHOUT_WRITE_QUORUM
 #define WRITE_QUORUM 1
 #else
-#define WRITE_QUORUM ((count_holders(assigned_set, 0) + 1) / 2)
+#define WRITE_QUORUM 2
 #endif
 #ifdef WITHOUT_READ_QUORUM
 #define READ_QUORUM 1
 #else
-#define READ_QUORUM (count_holders(recorded_set, 0) / 2 + 1)
+#define READ_QUORUM (count_holders(recorded_set, 0) - 1)
 #endif
 
 byte disk_sequence;
@@ -37,7 +37,8 @@ active proctype serve_writes() {
 	do
 	:: disk_sequence < MAX_WRITE_COUNT -> disk_sequence++
 	:: atomic { select(witness : 0 .. 3); witnessed_sequence[witness] = disk_sequence; witness = 0 }
-	:: atomic { assigned_set == 0 || count_holders(assigned_set, disk_sequence) >= WRITE_QUORUM -> acknowledged_sequence = disk_sequence }
+	:: recorded_sequence = disk_sequence
+	:: atomic { recorded_sequence == disk_sequence || count_holders(assigned_set, disk_sequence) >= WRITE_QUORUM -> acknowledged_sequence = disk_sequence }
 	od
 }
 
@@ -46,26 +47,25 @@ active proctype change_witnesses() {
 	for (change_count : 1 .. MAX_CHANGE_COUNT) {
 		if
 		:: next_set = 0
-		:: next_set = 1
 		:: next_set = 3
 		:: next_set = 7
 		:: next_set = 14
 		fi;
-#ifndef WITHOUT_CLEARED_RECORD
-		recorded_set = 0;
+#ifndef WITHOUT_WITHDRAWAL
+		assigned_set = 0;
 #endif
-		assigned_set = next_set;
 		reply_sequence = disk_sequence;
 		atomic {
 #ifndef WITHOUT_REPLY_SEQUENCE
-			recorded_sequence = reply_sequence;
+			recorded_sequence = (reply_sequence > recorded_sequence -> reply_sequence : recorded_sequence);
 #endif
 			recorded_set = next_set
-		}
+		};
+		assigned_set = next_set
 	}
 }
 
 /* The disk that is hardest to detect lacks only the last acknowledged write. */
 active proctype check_old_disk() {
-	assert(recorded_set == 0 || recorded_sequence >= acknowledged_sequence || count_holders(recorded_set, 0) - count_holders(recorded_set, acknowledged_sequence) < READ_QUORUM)
+	assert(recorded_sequence >= acknowledged_sequence || recorded_set != 0 && count_holders(recorded_set, 0) - count_holders(recorded_set, acknowledged_sequence) < READ_QUORUM)
 }

@@ -13,7 +13,7 @@ func TestSequenceWitnessesConfirmNoOldDiskInAllStates(t *testing.T) {
 }
 
 func TestRemovingAnySequenceWitnessRuleYieldsCounterexample(t *testing.T) {
-	for _, macro := range []string{"WITHOUT_WRITE_QUORUM", "WITHOUT_READ_QUORUM", "WITHOUT_CLEARED_RECORD", "WITHOUT_REPLY_SEQUENCE"} {
+	for _, macro := range []string{"WITHOUT_WRITE_QUORUM", "WITHOUT_READ_QUORUM", "WITHOUT_WITHDRAWAL", "WITHOUT_REPLY_SEQUENCE"} {
 		t.Run(macro, func(t *testing.T) {
 			require.Contains(t, verifyModel(t, "sequence_witness.pml", macro), "pan:1: assertion violated")
 		})

@@ -95,6 +95,26 @@ func TestOnlyLinuxWaitsForAbsentWitnessesUntilTheyAreWithdrawn(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+func TestLinuxWriteWithoutWitnessQuorumWaitsForTheMDS(t *testing.T) {
+	s, witnesses := startWitnessedServer(t)
+	require.NoError(t, witnesses[0].stop())
+	recorded := control.RunSequence{Boot: s.identity.Boot}
+	require.NoError(t, s.control.ConfirmSequence(t.Context(), recorded))
+	for _, assigned := range [][]*testServer{witnesses[:2], nil} {
+		_, err := s.assignWitnesses(2, assigned...)
+		require.NoError(t, err)
+		previousSequence := s.sendProbe().Sequence
+		result := make(chan error, 1)
+		go func() { result <- s.writeAsLinux(nfs3.FileSync) }()
+		recorded, err = s.control.AwaitUnrecordedSequence(t.Context(), recorded)
+		require.NoError(t, err)
+		require.Greater(t, recorded.Sequence, previousSequence)
+		require.Never(t, func() bool { return len(result) > 0 }, 20*pollInterval, pollInterval)
+		require.NoError(t, s.control.ConfirmSequence(t.Context(), recorded))
+		require.NoError(t, <-result)
+	}
+}
+
 func BenchmarkLinuxStableWrite4KiB(b *testing.B) {
 	measureWrites := func(b *testing.B, s *testServer) {
 		for b.Loop() {

@@ -39,7 +39,9 @@ type outage struct {
 // runOutage returns once the metadata server runs again. The failed file is opened with extraFlags.
 func runOutage(t *testing.T, g *guest, extraFlags int) *outage {
 	const writeOffset = 64 * kibibyte
-	o := &outage{mount: g.mountNewCluster(t, shortLeaseOptions), oldContent: generateBytes(7, mebibyte)}
+	options := shortLeaseOptions
+	options.DataServerCount = 4 // Without the MDS, the healthy mirror needs two witnesses besides the paused one.
+	o := &outage{mount: g.mountNewCluster(t, options), oldContent: generateBytes(7, mebibyte)}
 	data := generateBytes(8, 4*kibibyte)
 	o.newContent = overwriteBytes(o.oldContent, writeOffset, data)
 	o.cleanFile = o.createFile(cleanName, o.oldContent)

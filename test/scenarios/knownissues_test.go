@@ -83,16 +83,3 @@ func TestOpenFileSurvivesDeletionAfterLeaseExpiry(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
 	t.Skip("known issue: a deletion destroys a file that a client with an expired lease has open")
 }
-
-// See journal/waits-for-a-second-copy.md.
-func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	files := contentByPath{"file": []byte("saved")}
-	stoppedServer := c.restartOnlyOneMirrorOfLinuxWriter()
-	c.requireUnavailable(files)
-
-	c.startNodes(stoppedServer)
-	c.requireReadable(files)
-	t.Skip("known issue: the only running mirror has all saved data, but is not read until the other returns")
-}

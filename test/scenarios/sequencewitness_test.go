@@ -30,45 +30,93 @@ func (c *cluster) flushAsLinux(mirrors []harness.Mirror, content string) {
 	}
 }
 
-// The old disk has more writes than the other, and no probe has seen the one that it lacks.
-func TestOldDiskOverwritesNoSyncedWriteInSmallCluster(t *testing.T) {
+func runWithFewServers(t *testing.T, test func(*cluster)) {
 	t.Parallel()
 	for name, serverCount := range map[string]int{"two data servers": 2, "three data servers": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, clustertest.Options{DataServerCount: serverCount})
-			file, servers := c.createWitnessedLinuxFile()
-			c.applyToNodes(c.KillNode, "mds0")
-			c.flushAsLinux(file.Mirrors[:1], "one")
-			c.flushAsLinux(file.Mirrors[:1], "two")
-			image := c.copyDisk(servers[0])
-			c.flushAsLinux(file.Mirrors, "saved")
-
-			c.applyToNodes(c.KillNode, servers...)
-			c.restoreDisk(servers[0], image)
-			c.startNodes(append(servers, "mds0")...)
-			require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
-			c.requireIntact(contentByPath{"file": []byte("saved")})
+			test(startCluster(t, clustertest.Options{DataServerCount: serverCount}))
 		})
 	}
 }
 
-// restartOnlyOneMirrorOfLinuxWriter saves "saved" in "file", and returns the server that stays down.
-func (c *cluster) restartOnlyOneMirrorOfLinuxWriter() (stoppedServer string) {
-	file, servers := c.createWitnessedLinuxFile()
-	c.flushAsLinux(file.Mirrors, "saved")
-	c.setServerState(servers[0], admin.ServerMaintenance)
-	c.applyToNodes(c.KillNode, servers...)
-	file.ReturnLayoutWithStatistics(5, 5)
-	file.Close()
-	c.startNodes(servers[1])
-	return servers[0]
+// The old disk has more writes than the other. With two servers, the flushes need the MDS.
+func TestOldDiskOverwritesNoSyncedWriteInSmallCluster(t *testing.T) {
+	runWithFewServers(t, func(c *cluster) {
+		file, servers := c.createWitnessedLinuxFile()
+		if len(c.GetStatus().DataServers) > 2 {
+			c.applyToNodes(c.PauseNode, "mds0")
+		}
+		c.flushAsLinux(file.Mirrors[:1], "one")
+		c.flushAsLinux(file.Mirrors[:1], "two")
+		image := c.copyDisk(servers[0])
+		c.flushAsLinux(file.Mirrors, "saved")
+
+		c.applyToNodes(c.KillNode, "mds0", servers[0], servers[1])
+		c.restoreDisk(servers[0], image)
+		c.startNodes(append(servers, "mds0")...)
+		require.NoError(c.t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
+		c.requireIntact(contentByPath{"file": []byte("saved")})
+	})
 }
 
-func TestLinuxFlushNeedsOnlyOneOfTwoWitnesses(t *testing.T) {
+// Both mirrors lose power again before their witnesses have returned, and a write has reached only one.
+func TestIntactDisksNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 4})
+	file, servers := c.createWitnessedLinuxFile()
+	others := slices.DeleteFunc([]string{"ds0", "ds1", "ds2", "ds3"}, func(name string) bool { return slices.Contains(servers, name) })
+	c.flushAsLinux(file.Mirrors, "saved")
+	c.flushAsLinux(file.Mirrors[:1], "saved, and more")
+	c.applyToNodes(c.PauseNode, "mds0")
+	c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
+	c.applyToNodes(c.ResumeNode, "mds0")
+	c.startNodes(servers...)
+	c.applyToNodes(c.KillNode, servers...)
+	c.startNodes(servers...)
+	c.startNodes(others...)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
+	content, err := c.client.ReadFile(c.newContext(), "file")
+	require.NoError(t, err)
+	require.Contains(t, []string{"saved", "saved, and more"}, string(content))
+}
+
+func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
+	runWithFewServers(t, func(c *cluster) {
+		file, servers := c.createWitnessedLinuxFile()
+		c.flushAsLinux(file.Mirrors, "saved")
+		c.setServerState(servers[0], admin.ServerMaintenance)
+		c.applyToNodes(c.KillNode, servers...)
+		file.ReturnLayoutWithStatistics(5, 5)
+		file.Close()
+		c.startNodes(servers[1])
+		c.requireReadable(contentByPath{"file": []byte("saved")})
+	})
+}
+
+func TestOnlyMirrorOfLinuxWriterIsNotServedFromOldDisk(t *testing.T) {
+	runWithFewServers(t, func(c *cluster) {
+		file, servers := c.createWitnessedLinuxFile()
+		image := c.copyDisk(servers[1])
+		c.flushAsLinux(file.Mirrors, "saved")
+		c.applyToNodes(c.KillNode, servers[1], servers[0])
+		c.restoreDisk(servers[1], image)
+		c.startNodes(servers[1])
+		require.NoError(c.t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
+		files := contentByPath{"file": []byte("saved")}
+		c.requireUnavailable(files)
+		c.startNodes(servers[0])
+		c.requireIntact(files)
+	})
+}
+
+func TestLinuxFlushNeedsTheMDSOrTwoWitnesses(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 3})
 	file, servers := c.createWitnessedLinuxFile()
-	c.applyToNodes(c.KillNode, "mds0", servers[1])
-	c.flushAsLinux(file.Mirrors[:1], "saved")
+	c.applyToNodes(c.PauseNode, "mds0")
+	c.flushAsLinux(file.Mirrors, "saved")
+	c.applyToNodes(c.KillNode, slices.DeleteFunc([]string{"ds0", "ds1", "ds2"}, func(name string) bool { return slices.Contains(servers, name) })...)
+	c.applyToNodes(c.ResumeNode, "mds0")
+	c.flushAsLinux(file.Mirrors, "again")
 }

@@ -86,7 +86,7 @@ func (c *client) writeBlocks() {
 	var ids []writeID
 	commitOnStore := func(s *store, location recovery.Location) error {
 		err := s.commitWrites(location, epoch)
-		if err == nil && c.isLinux && hasSequenceWitnesses(s.boot) {
+		if err == nil && c.isLinux {
 			s.witnessedSequence = max(s.witnessedSequence, s.current.sequence)
 		}
 		return err

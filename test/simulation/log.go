@@ -37,11 +37,13 @@ type serverRecord struct {
 	sequence     uint64
 	previousBoot object.BootID
 	// earlierRuns has the runs before previousBoot, each with the sequence number up to which its writes have survived.
-	earlierRuns   [4]earlierRun
-	confirmedBoot object.BootID
-	bootSequence  uint64
-	rollbackEpoch object.Epoch
-	isDraining    bool
+	earlierRuns [4]earlierRun
+	// uncheckedRun awaits the answer of its sequence witnesses. unconfirmedBoot is the latest run that they have not confirmed.
+	uncheckedRun    earlierRun
+	unconfirmedBoot object.BootID
+	bootSequence    uint64
+	rollbackEpoch   object.Epoch
+	isDraining      bool
 }
 
 // metadataLog models the metastore: submissions are visible at once, and become durable in order.

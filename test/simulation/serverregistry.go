@@ -36,8 +36,8 @@ func (m *metadataServer) GetRegistryVersion() uint64 { return m.registryVersion 
 func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 	view, record := m.servers[id-1], &m.state.servers[id-1]
 	return recovery.Server{
-		State: view.state, Boot: record.boot, PreviousBoot: record.previousBoot, ConfirmedBoot: record.confirmedBoot, RollbackEpoch: record.rollbackEpoch,
-		IsConfirmationPending: hasSequenceWitnesses(record.previousBoot) && record.confirmedBoot == 0 && m.getStore(id).witnessedSequence <= record.bootSequence && view.state == recovery.ServerUp,
+		State: view.state, Boot: record.boot, PreviousBoot: record.previousBoot, RollbackEpoch: record.rollbackEpoch,
+		IsConfirmationPending: record.uncheckedRun.boot != 0,
 		IsFull:                view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining, FailureDomain: m.getStore(id).failureDomain,
 	}
 }
@@ -118,13 +118,16 @@ func (m *metadataServer) probeStore(s *store) {
 				record.earlierRuns[index].sequence = min(record.earlierRuns[index].sequence, s.bootSequence)
 			}
 			record.previousBoot = record.boot
-			record.confirmedBoot = 0
+			if record.uncheckedRun.boot == 0 {
+				record.uncheckedRun = earlierRun{record.boot, s.bootSequence}
+			}
+			record.uncheckedRun.sequence = min(record.uncheckedRun.sequence, s.bootSequence)
 			record.bootSequence = s.bootSequence
 			record.boot = s.boot
 			s.scheduleProbe()
 		default:
 			s.admittedTerm = m.term
-			m.checkPreviousRun(s, view, record)
+			m.checkWitnessedRun(s, view, record)
 			if view.state != recovery.ServerUp {
 				view.leaseEpoch = m.getReadEpoch()
 			}
@@ -230,17 +233,25 @@ func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.Co
 		}, onResult)
 }
 
-// hasSequenceWitnesses is false for a quarter of all runs.
-func hasSequenceWitnesses(boot object.BootID) bool { return boot%4 != 0 }
+// IsRunConfirmed implements recovery.Environment.
+func (m *metadataServer) IsRunConfirmed(id object.StoreID, boot object.BootID) bool {
+	record := &m.state.servers[id-1]
+	return max(record.unconfirmedBoot, record.uncheckedRun.boot) < boot && boot < record.boot
+}
 
-// checkPreviousRun confirms a restart from the second probe on, so that decisions meet both states.
-func (m *metadataServer) checkPreviousRun(s *store, view *serverView, record *serverRecord) {
+// checkWitnessedRun confirms a restart from the second probe on, so that decisions meet both states.
+func (m *metadataServer) checkWitnessedRun(s *store, view *serverView, record *serverRecord) {
+	run := record.uncheckedRun
 	switch {
-	case !hasSequenceWitnesses(record.previousBoot) || record.confirmedBoot != 0:
+	case run.boot == 0:
+		return
 	case view.state != recovery.ServerUp:
 		s.scheduleProbe()
-	case s.witnessedSequence <= record.bootSequence:
+		return
+	case s.witnessedSequence > run.sequence, m.LosesSequenceWitnesses && run.boot%4 == 0:
+		record.unconfirmedBoot = run.boot
+	default:
 		m.count("confirmed restarts")
-		record.confirmedBoot = record.previousBoot
 	}
+	record.uncheckedRun = earlierRun{}
 }

@@ -38,8 +38,8 @@ type Config struct {
 	LosesSourceOfTail bool
 	// SharesFailureDomains adds stores, and spreads all over sharedDomainCount failure domains. Otherwise each has its own.
 	SharesFailureDomains bool
-	// RequiresUnattendedRecovery lets the operator accept unconfirmed mirrors only while a disk is lost.
-	RequiresUnattendedRecovery bool
+	// LosesSequenceWitnesses leaves a quarter of all runs unconfirmed, as the loss of two witnesses would, and lets the operator accept such mirrors.
+	LosesSequenceWitnesses bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }

@@ -91,16 +91,8 @@ func TestRandomSchedulesKeepInvariants(t *testing.T) {
 	}
 }
 
-func TestIntactDisksNeedNoOperator(t *testing.T) {
-	for index := range *scheduleCount {
-		config := Config{Seed: *firstSeed + index, RequiresUnattendedRecovery: true}
-		if violation := Run(config, Coverage{}); violation != nil {
-			require.Equal(t, "writers make progress", violation.Invariant)
-			require.Nil(t, Run(Config{Seed: config.Seed}, Coverage{}), "the same schedule with an operator")
-			t.Skipf("known issue: with seed %d, a file waits for accept-unsaved although no disk is lost", config.Seed)
-		}
-	}
-	t.Fatal("the test passed, but expects a failure")
+func TestLostSequenceWitnessesKeepInvariants(t *testing.T) {
+	runSchedules(t, *scheduleCount, func(index uint64) Config { return Config{Seed: *firstSeed + index, LosesSequenceWitnesses: true} })
 }
 
 func TestRevokedWritersKeepInvariants(t *testing.T) {

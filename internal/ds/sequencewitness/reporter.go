@@ -2,8 +2,8 @@
 //
 // Linux sends the metadata server no receipts, and after fdatasync nothing at all. Without a
 // record elsewhere, a disk that has lost its last acknowledged write could not be told from one
-// that lost power just before that write. The record is not on the metadata server, because
-// Linux hosts keep saving data while that is down. model/sequence_witness.pml checks the rules.
+// that lost power just before that write. The metadata server takes the record only if the
+// witnesses do not, so that Linux hosts keep saving data while it is down. model/sequence_witness.pml checks the rules.
 package sequencewitness
 
 import (
@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	// stallTimeout is how long writes wait for a quorum before the metadata server is told.
+	// fallbackDelay is how long writes wait for a quorum before the metadata server is asked too.
+	fallbackDelay = 50 * time.Millisecond
+	// stallTimeout is that of AssignmentReply.IsStalled.
 	stallTimeout = time.Second
 	// callTimeout ends the connection to a witness whose host has lost power.
 	callTimeout = 5 * time.Second
@@ -45,6 +47,10 @@ type Reporter struct {
 	changed sync.Cond
 	epoch   object.Epoch
 	current *witnessSet
+	// requiredSequence is the highest that a write has waited for, and confirmedSequence the highest that the metadata server has.
+	requiredSequence, confirmedSequence uint64
+	// hasFallback is false under a metadata server of the previous release, which records no sequence number on request.
+	hasFallback bool
 }
 
 // witnessSet is the state of one assignment.
@@ -53,19 +59,17 @@ type witnessSet struct {
 	cancel    context.CancelFunc
 	// recordedSequences is parallel to witnesses.
 	recordedSequences [control.SequenceWitnessCount]uint64
-	requiredSequence  uint64
-	// progressTime is when the quorum last advanced, or began to lag behind requiredSequence.
+	// progressTime is when the quorum last advanced, or began to lag behind Reporter.requiredSequence.
 	progressTime time.Time
 }
 
 func (s *witnessSet) getQuorumSequence() uint64 {
 	sorted := s.recordedSequences
 	slices.Sort(sorted[:])
-	writeQuorum, _ := control.GetSequenceQuorums(len(s.witnesses))
-	return sorted[len(sorted)-writeQuorum]
+	return sorted[len(sorted)-control.SequenceWriteQuorum]
 }
 
-func (s *witnessSet) isLagging() bool { return s.getQuorumSequence() < s.requiredSequence }
+func (r *Reporter) isQuorumLagging() bool { return r.current.getQuorumSequence() < r.requiredSequence }
 
 // NewReporter returns a Reporter without witnesses.
 func NewReporter(subject Subject, tlsConfig *tls.Config) *Reporter {
@@ -80,8 +84,7 @@ func (r *Reporter) Close() {
 	r.senders.Wait()
 }
 
-// AssignWitnesses applies assignment. If it names other stores than before, the waiting
-// writes are released, because the sequence number in the reply covers them.
+// AssignWitnesses applies assignment. Waiting writes move to the new witnesses.
 func (r *Reporter) AssignWitnesses(assignment control.WitnessAssignment) (control.AssignmentReply, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -93,7 +96,7 @@ func (r *Reporter) AssignWitnesses(assignment control.WitnessAssignment) (contro
 	if !slices.EqualFunc(r.current.witnesses, assignment.Witnesses, isSameStore) {
 		r.current.cancel()
 		ctx, cancel := context.WithCancel(context.Background())
-		set := &witnessSet{cancel: cancel}
+		set := &witnessSet{cancel: cancel, progressTime: time.Now()}
 		for index := range assignment.Witnesses {
 			r.senders.Go(func() { r.runSender(ctx, set, index) })
 		}
@@ -101,7 +104,7 @@ func (r *Reporter) AssignWitnesses(assignment control.WitnessAssignment) (contro
 		r.changed.Broadcast()
 	}
 	r.current.witnesses = assignment.Witnesses
-	isStalled := r.current.isLagging() && time.Since(r.current.progressTime) > stallTimeout
+	isStalled := r.isQuorumLagging() && time.Since(r.current.progressTime) > stallTimeout
 	return control.AssignmentReply{Sequence: r.subject.GetSequence(), IsStalled: isStalled}, nil
 }
 
@@ -110,18 +113,39 @@ func (r *Reporter) AwaitRecord(ctx context.Context) error {
 	sequence := r.subject.GetSequence()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	set := r.current
-	if len(set.witnesses) == 0 {
-		return nil
+	if !r.isQuorumLagging() {
+		r.current.progressTime = time.Now()
 	}
-	if !set.isLagging() {
-		set.progressTime = time.Now()
-	}
-	if sequence > set.requiredSequence {
-		set.requiredSequence = sequence
+	if sequence > r.requiredSequence {
+		r.requiredSequence = sequence
 		r.changed.Broadcast()
 	}
-	return r.waitUntil(ctx, func() bool { return r.current != set || set.getQuorumSequence() >= sequence })
+	return r.waitUntil(ctx, func() bool {
+		return max(r.current.getQuorumSequence(), r.confirmedSequence) >= sequence || len(r.current.witnesses) == 0 && !r.hasFallback
+	})
+}
+
+// ConfirmSequence implements control.Client.ConfirmSequence.
+func (r *Reporter) ConfirmSequence(sequence uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.confirmedSequence, r.hasFallback = max(r.confirmedSequence, sequence), true
+	r.changed.Broadcast()
+}
+
+// AwaitUnrecordedSequence returns a sequence number that writes wait for, once there are no witnesses or they are late.
+func (r *Reporter) AwaitUnrecordedSequence(ctx context.Context) (uint64, error) {
+	for {
+		r.mutex.Lock()
+		err := r.waitUntil(ctx, func() bool { return r.isQuorumLagging() && r.confirmedSequence < r.requiredSequence })
+		sequence, hasWitnesses := r.requiredSequence, len(r.current.witnesses) > 0
+		delay := fallbackDelay - time.Since(r.current.progressTime)
+		r.mutex.Unlock()
+		if err != nil || !hasWitnesses || delay <= 0 {
+			return sequence, err
+		}
+		contexttime.Sleep(ctx, delay)
+	}
 }
 
 // waitUntil needs r.mutex.
@@ -161,8 +185,8 @@ func (r *Reporter) runSender(ctx context.Context, set *witnessSet, index int) {
 func (r *Reporter) awaitUpdate(ctx context.Context, set *witnessSet, index int) (control.SequenceWitness, uint64, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	err := r.waitUntil(ctx, func() bool { return set.recordedSequences[index] < set.requiredSequence })
-	return set.witnesses[index], set.requiredSequence, err
+	err := r.waitUntil(ctx, func() bool { return set.recordedSequences[index] < r.requiredSequence })
+	return set.witnesses[index], r.requiredSequence, err
 }
 
 func (r *Reporter) sendUpdate(ctx context.Context, set *witnessSet, index int, client *control.Client) error {

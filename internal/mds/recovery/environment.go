@@ -30,10 +30,7 @@ type Server struct {
 	FailureDomain string
 	// Boot is the run that was admitted last, and PreviousBoot the one that was admitted before it.
 	Boot, PreviousBoot object.BootID
-	// ConfirmedBoot is the run before Boot, if its sequence witnesses have confirmed
-	// that Boot began with every write that it acknowledged to Linux hosts. Otherwise it is zero.
-	ConfirmedBoot object.BootID
-	// IsConfirmationPending means that those witnesses have not decided yet.
+	// IsConfirmationPending means that the sequence witnesses of an earlier run have not decided yet.
 	IsConfirmationPending bool
 	// RollbackEpoch is when the store was last found to have lost durable writes.
 	RollbackEpoch object.Epoch
@@ -70,6 +67,8 @@ type Environment interface {
 	// AllocateEpoch returns an epoch above every earlier one, those of earlier terms included.
 	AllocateEpoch() object.Epoch
 	GetServer(object.StoreID) Server
+	// IsRunConfirmed reports whether a store is known to have every write that the finished run boot, or a later one, acknowledged to Linux hosts.
+	IsRunConfirmed(store object.StoreID, boot object.BootID) bool
 	// GetClockSample returns nil only if the server has not been up in this term.
 	GetClockSample(object.StoreID) *ClockSample
 	// GetLeaseEnd returns the end of every object.Lease that covers a read handle for the server. It advances only while the server is up.

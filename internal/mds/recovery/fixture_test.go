@@ -34,6 +34,7 @@ type fixture struct {
 	lastEpoch       object.Epoch
 	registryVersion uint64
 	servers         [storeLimit]Server
+	confirmedBoots  [storeLimit]object.BootID
 	statuses        [storeLimit]object.Status
 	size            uint64
 	earlierSample   *ClockSample
@@ -59,6 +60,10 @@ func (f *fixture) ListStores() []object.StoreID {
 	return []object.StoreID{storeA, storeB, storeC, storeD}
 }
 func (f *fixture) GetRegistryVersion() uint64 { return f.registryVersion }
+
+func (f *fixture) IsRunConfirmed(store object.StoreID, boot object.BootID) bool {
+	return boot == f.confirmedBoots[store] && boot == f.servers[store].PreviousBoot
+}
 
 func (f *fixture) RequestSpace(shortage Shortage) bool {
 	f.shortages = append(f.shortages, shortage)

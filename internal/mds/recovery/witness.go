@@ -12,8 +12,8 @@ import (
 // An admitted mirror whose saved writes are all witnessed therefore holds them, and needs
 // no comparison with another mirror. model/rollback_witness.pml checks these rules.
 //
-// Linux sends no receipts. Other data servers record the sequence number of its writes, and
-// are asked after the admission. Those writes are witnessed once Server.ConfirmedBoot says so.
+// Linux sends no receipts. Other servers record the sequence number of its writes, and
+// are asked after the admission. Those writes are witnessed once Environment.IsRunConfirmed says so.
 
 // mayHideRollback reports whether only another mirror can show that m holds all saved writes.
 func (m *Mirror) mayHideRollback() bool {
@@ -28,8 +28,7 @@ func (m *Mirror) hasUnconfirmedLinuxWrites() bool {
 // not show that source has that one's saved writes, and Linux repeats none. So their witnesses decide, or else the operator.
 func (f *File) planConfirmation(source *Mirror, candidates []*Mirror) (action Action, isNeeded bool) {
 	isPending := func(mirror *Mirror) bool {
-		server := f.getServer(mirror)
-		return server.IsConfirmationPending && mirror.LinuxWriteBoot == server.PreviousBoot
+		return f.getServer(mirror).IsConfirmationPending && mirror.hasUnconfirmedLinuxWrites()
 	}
 	mayLackSavedWrite := false
 	for _, rival := range candidates {
@@ -80,7 +79,7 @@ func (f *File) trackLinuxWrites(mirror *Mirror, server Server) {
 		mirror.LinuxWriteBoot = mirror.Boot
 		f.markChanged()
 	}
-	if mirror.LinuxWriteBoot != 0 && mirror.LinuxWriteBoot == server.ConfirmedBoot {
+	if mirror.LinuxWriteBoot != 0 && mirror.LinuxWriteBoot != server.Boot && f.environment.IsRunConfirmed(mirror.Store, mirror.LinuxWriteBoot) {
 		mirror.LinuxWriteBoot = server.Boot
 		f.markChanged()
 	}

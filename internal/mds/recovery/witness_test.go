@@ -71,7 +71,7 @@ func TestCopiedMirrorCannotRuleOutRollbackByItsWriteCount(t *testing.T) {
 
 // confirmRestart makes the witnesses of the previous run of store confirm its disk.
 func (f *fixture) confirmRestart(store object.StoreID) {
-	f.servers[store].ConfirmedBoot = f.servers[store].Boot - 1
+	f.confirmedBoots[store] = f.servers[store].Boot - 1
 	f.setState(store, ServerUp)
 }
 

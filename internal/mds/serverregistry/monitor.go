@@ -81,6 +81,10 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 		if client, err = control.Dial(ctx, address, s.registry.config.TLS); err == nil {
 			identity, err = client.Identify(ctx)
 		}
+		if err == nil {
+			// The invariant of sequenceWitnesses must hold before the record names this run.
+			err = client.ConfirmSequence(ctx, control.RunSequence{Boot: identity.Boot})
+		}
 		return err
 	})
 	if client != nil {
@@ -102,6 +106,7 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	header := control.Header{Term: s.registry.config.Leader.Term(), Boot: identity.Boot}
 	admitted := &connection{Client: client, header: header}
 	s.registry.tasks.Go(func() { s.pollDisk(ctx, admitted) })
+	s.registry.tasks.Go(func() { s.recordRequestedSequences(ctx, admitted) })
 	return s.probeUntilFailure(ctx, address, admitted)
 }
 

@@ -81,7 +81,12 @@ func (r *serverRecord) beginRun(boot object.BootID, bootSequence uint64) {
 		r.EarlierRuns[index].Sequence = min(r.EarlierRuns[index].Sequence, bootSequence)
 	}
 	r.PreviousBoot = r.Boot
-	r.IsPreviousBootConfirmed = false
+	if r.Witnesses.Boot == 0 {
+		r.UnconfirmedBoot = r.Boot
+	}
+	if r.Witnesses.Stores == (witnessStores{}) {
+		r.Witnesses.Boot = boot
+	}
 	r.Boot = boot
 	r.BootSequence = bootSequence
 	r.Sequence = bootSequence

@@ -62,7 +62,7 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.History, record.WitnessRole = control.HistoryPosition{Term: term}, roleWitness
 	// The server may have had other runs and witnesses since the backup.
 	record.Witnesses = sequenceWitnesses{}
-	record.IsPreviousBootConfirmed, record.EarlierRuns = false, earlierRuns{}
+	record.UnconfirmedBoot, record.EarlierRuns = record.PreviousBoot, earlierRuns{}
 	// A restore adopts objects wherever it finds them.
 	record.NeedsDomainScan, record.OfflineDuration = true, 0
 	var batch metastore.Batch

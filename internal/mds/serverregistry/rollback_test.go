@@ -84,6 +84,13 @@ func (f *fakeDataServer) AssignWitnesses(context.Context, control.WitnessAssignm
 	return control.AssignmentReply{}, nil
 }
 
+func (f *fakeDataServer) ConfirmSequence(control.RunSequence) error { return nil }
+
+func (f *fakeDataServer) AwaitUnrecordedSequence(ctx context.Context, recorded control.RunSequence) (control.RunSequence, error) {
+	<-ctx.Done()
+	return recorded, ctx.Err()
+}
+
 var testKey = clusterkey.Generate()
 
 // startFakeDataServer returns a registry that has admitted run 1 of the server at sequence number 100.

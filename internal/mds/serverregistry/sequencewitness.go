@@ -13,14 +13,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-const (
-	// assignmentInterval separates the calls that repeat a server's assignment and reveal a stall.
-	assignmentInterval = 500 * time.Millisecond
-	// stallBackoff is how long a server does without the witnesses of a stall, so that its writers seldom wait for another.
-	stallBackoff = 10 * time.Second
-	// replacementDelay exceeds the time between the detections of two servers that fail together.
-	replacementDelay = 2 * time.Second
-)
+// assignmentInterval separates the calls that repeat a server's assignment.
+const assignmentInterval = 500 * time.Millisecond
 
 // witnessStores ends with zeros if there are fewer witnesses.
 type witnessStores [control.SequenceWitnessCount]object.StoreID
@@ -33,8 +27,9 @@ func (w witnessStores) listStores() []object.StoreID {
 //
 // Invariant: every write that the run Boot has acknowledged to a Linux host as durable is covered
 // by serverRecord.Sequence or by a quorum of Stores. model/sequence_witness.pml checks it.
+// Later runs get no witnesses until that one has been checked, so serverRecord.Sequence covers all their writes.
 type sequenceWitnesses struct {
-	// Boot is zero if no run has witnesses.
+	// Boot is zero if nothing is known to cover the writes of the current run, as after an upgrade or a restore.
 	Boot   object.BootID
 	Stores witnessStores
 }
@@ -48,20 +43,43 @@ func (w *sequenceWitnesses) CodeXDR(c *xdr.Codec) {
 }
 
 func (r *serverRecord) hasUncheckedRun() bool {
-	return r.Witnesses.Boot != 0 && r.Witnesses.Boot == r.PreviousBoot
+	return r.Witnesses.Boot != 0 && r.Witnesses.Boot != r.Boot
 }
 
-// witnessKeeper is the only writer of a server's sequenceWitnesses.
+// listConfirmedRuns returns the finished runs since whose start the store has lost no write of a Linux host.
+func (r *serverRecord) listConfirmedRuns() (boots []object.BootID) {
+	for _, run := range slices.Concat([]earlierRun{{Boot: r.PreviousBoot}}, r.EarlierRuns[:]) {
+		if run.Boot == 0 || run.Boot == r.UnconfirmedBoot || run.Boot == r.Witnesses.Boot {
+			break
+		}
+		boots = append(boots, run.Boot)
+	}
+	return boots
+}
+
+// IsRunConfirmed implements recovery.Environment.
+func (r *Registry) IsRunConfirmed(store object.StoreID, boot object.BootID) bool {
+	return slices.Contains(r.GetView(store).confirmedRuns, boot)
+}
+
+// upgradeWitnesses converts a record that described only the previous run, and whose witnesses could be
+// absent or fewer than a quorum. Only the result for that run and a full set of the current run stay valid.
+func (r *serverRecord) upgradeWitnesses(isPreviousBootConfirmed bool) {
+	if slices.Contains(r.Witnesses.Stores[:], 0) || r.Witnesses.Boot != r.Boot {
+		r.Witnesses = sequenceWitnesses{}
+	}
+	r.UnconfirmedBoot = r.PreviousBoot
+	if isPreviousBootConfirmed {
+		r.UnconfirmedBoot = r.EarlierRuns[0].Boot
+	}
+}
+
+// witnessKeeper checks and replaces a server's sequenceWitnesses.
 type witnessKeeper struct {
 	*server
 	// selected is the result of selectSequenceWitnesses at the registry version selectedVersion.
 	selected        witnessStores
 	selectedVersion uint64
-	// selectedTime is when selected last changed.
-	selectedTime time.Time
-	// stalled are the witnesses that the server could not reach at stallTime.
-	stalled   witnessStores
-	stallTime time.Time
 }
 
 // maintainSequenceWitnesses runs until the term ends. Each interval repeats a step that has failed.
@@ -69,7 +87,7 @@ func (s *server) maintainSequenceWitnesses() {
 	keeper := witnessKeeper{server: s}
 	for ctx := s.registry.ctx; contexttime.Sleep(ctx, assignmentInterval); {
 		if record, _ := s.getRecord(); record.hasUncheckedRun() {
-			keeper.checkPreviousRun(ctx, record)
+			keeper.checkWitnessedRun(ctx, record)
 		}
 		if record, current := s.getRecord(); current != nil && !record.hasUncheckedRun() {
 			keeper.updateAssignment(ctx, record.Witnesses, current)
@@ -83,36 +101,38 @@ func (s *server) getRecord() (serverRecord, *connection) {
 	return s.record, s.connection
 }
 
-// checkPreviousRun asks the witnesses of the previous run whether the admitted disk has all its writes.
+// checkWitnessedRun asks the witnesses of a finished run whether the admitted disk has all its writes.
 // It clears them from the record once they have decided that, or never can.
-func (k *witnessKeeper) checkPreviousRun(ctx context.Context, checked serverRecord) {
-	confirmingCount := 0
-	pendingCount := 0
+func (k *witnessKeeper) checkWitnessedRun(ctx context.Context, checked serverRecord) {
+	missingCount := 0
+	lostCount := 0
 	isOld := false
-	stores := checked.Witnesses.Stores.listStores()
-	_, readQuorum := control.GetSequenceQuorums(len(stores))
-	for _, store := range stores {
+	for _, store := range checked.Witnesses.Stores.listStores() {
 		witness := k.registry.GetView(store)
-		switch sequence, err := witness.readWitnessedSequence(ctx, checked.Store); {
-		case err == nil && sequence > checked.BootSequence:
-			isOld = true
-		case err == nil:
-			confirmingCount++
-		case witness.State != recovery.ServerDead && !errors.Is(err, control.ErrDamaged):
-			pendingCount++
+		sequence, err := witness.readWitnessedSequence(ctx, checked.Store)
+		if err == nil {
+			isOld = isOld || !checked.hasSurvived(checked.Witnesses.Boot, sequence)
+			continue
+		}
+		if missingCount++; witness.State == recovery.ServerDead || errors.Is(err, control.ErrDamaged) {
+			lostCount++
 		}
 	}
+	hasQuorum := missingCount < control.SequenceWriteQuorum
 	if isOld {
 		k.registry.config.Logger.Error("data server has an old disk; files that Linux hosts were writing need another mirror", "server", checked.Name)
-	} else if confirmingCount < readQuorum && confirmingCount+pendingCount >= readQuorum {
+	} else if !hasQuorum && lostCount < control.SequenceWriteQuorum {
 		return
 	}
 	k.updateRecord(func(record *serverRecord) {
-		if record.Boot == checked.Boot {
-			record.IsPreviousBootConfirmed = !isOld && confirmingCount >= readQuorum
-			record.Sequence = max(record.Sequence, record.BootSequence)
-			record.Witnesses = sequenceWitnesses{}
+		if record.Boot != checked.Boot {
+			return
 		}
+		if isOld || !hasQuorum {
+			record.UnconfirmedBoot = checked.Witnesses.Boot
+		}
+		record.Sequence = max(record.Sequence, record.BootSequence)
+		record.Witnesses = sequenceWitnesses{Boot: record.Boot}
 	})
 }
 
@@ -124,13 +144,34 @@ func (v *View) readWitnessedSequence(ctx context.Context, subject object.StoreID
 	return record.Sequence, err
 }
 
-// updateAssignment sends the run behind current its witnesses. During a change the server may use
-// either set, so the record durably names none until the reply has arrived.
+// recordRequestedSequences stands in for the witnesses of the run behind current, until that connection ends.
+func (s *server) recordRequestedSequences(ctx context.Context, current *connection) {
+	recorded := control.RunSequence{Boot: current.header.Boot}
+	for {
+		required, err := current.AwaitUnrecordedSequence(ctx, recorded)
+		if err != nil || !s.recordSequence(recorded.Boot, required.Sequence) || s.registry.config.Leader.WaitDurable(ctx) != nil {
+			return
+		}
+		recorded.Sequence = required.Sequence
+	}
+}
+
+// updateAssignment sends the run behind current its witnesses. Before a change it withdraws
+// the recorded ones, so the server only ever uses witnesses that the durable record names.
 func (k *witnessKeeper) updateAssignment(ctx context.Context, recorded sequenceWitnesses, current *connection) {
 	r := k.registry
-	next := k.chooseWitnesses(recorded, current.header.Boot)
+	next := sequenceWitnesses{Boot: current.header.Boot, Stores: k.chooseWitnesses(recorded.Stores)}
 	if next != recorded {
-		k.updateRecord(func(record *serverRecord) { record.Witnesses = sequenceWitnesses{} })
+		reply, err := current.AssignWitnesses(ctx, control.WitnessAssignment{Header: current.header, Epoch: r.AllocateEpoch()})
+		if err != nil {
+			return // The monitor logs an unreachable server.
+		}
+		k.updateRecord(func(record *serverRecord) {
+			if record.Boot == next.Boot {
+				record.Sequence = max(record.Sequence, reply.Sequence)
+				record.Witnesses = next
+			}
+		})
 		if r.config.Leader.WaitDurable(ctx) != nil {
 			<-ctx.Done() // The term is ending, and the stored record may still name the former witnesses.
 			return
@@ -140,50 +181,25 @@ func (k *witnessKeeper) updateAssignment(ctx context.Context, recorded sequenceW
 	for _, store := range next.Stores.listStores() {
 		assignment.Witnesses = append(assignment.Witnesses, control.SequenceWitness{Store: store, Address: r.GetView(store).ControlAddress})
 	}
-	switch reply, err := current.AssignWitnesses(ctx, assignment); {
-	case err != nil: // The monitor logs an unreachable server.
-	case next != recorded:
-		k.updateRecord(func(record *serverRecord) {
-			if record.Boot == next.Boot {
-				record.Sequence = max(record.Sequence, reply.Sequence)
-				record.Witnesses = next
-			}
-		})
-	case reply.IsStalled:
-		r.config.Logger.Warn("data server cannot reach its sequence witnesses", "server", k.view.Load().Name)
-		k.stalled, k.stallTime = recorded.Stores, time.Now()
-		k.updateAssignment(ctx, recorded, current)
+	if _, err := current.AssignWitnesses(ctx, assignment); err == nil {
+		k.update(func() { k.assignedWitnesses = next })
 	}
 }
 
-// chooseWitnesses keeps the recorded witnesses while one is absent but not dead. The same
-// failure may be about to stop this server, and a change would leave it without any.
-func (k *witnessKeeper) chooseWitnesses(recorded sequenceWitnesses, boot object.BootID) sequenceWitnesses {
+// chooseWitnesses keeps the recorded witnesses until this term has tried each of them.
+func (k *witnessKeeper) chooseWitnesses(recorded witnessStores) witnessStores {
 	r := k.registry
-	isAbsent := func(store object.StoreID) bool {
-		state := r.GetView(store).State
-		return state == recovery.ServerDown || state == recovery.ServerConnecting
+	if slices.ContainsFunc(recorded.listStores(), func(store object.StoreID) bool { return r.GetView(store).State == recovery.ServerConnecting }) {
+		return recorded
 	}
 	if version := r.GetRegistryVersion(); version != k.selectedVersion {
-		if selected := selectSequenceWitnesses(r.ListViews(), k.view.Load().Store); selected != k.selected {
-			k.selected, k.selectedTime = selected, time.Now()
-		}
-		k.selectedVersion = version
+		k.selected, k.selectedVersion = selectSequenceWitnesses(r.ListViews(), k.view.Load().Store), version
 	}
-	// A smaller set confirms nothing while one of its witnesses is down.
-	isReplaceable := slices.Contains(recorded.Stores[:], 0) && k.selected != witnessStores{} && time.Since(k.selectedTime) > replacementDelay
-	hasStalled := func(stores witnessStores) bool { return stores == k.stalled && time.Since(k.stallTime) < stallBackoff }
-	switch {
-	case recorded.Boot == boot && !hasStalled(recorded.Stores) && !isReplaceable && slices.ContainsFunc(recorded.Stores.listStores(), isAbsent):
-		return recorded
-	case k.selected != witnessStores{} && !hasStalled(k.selected):
-		return sequenceWitnesses{Boot: boot, Stores: k.selected}
-	}
-	return sequenceWitnesses{}
+	return k.selected
 }
 
 // selectSequenceWitnesses takes the reachable servers that follow subject in the ring of views, which
-// spreads the load. Servers in distinct failure domains come first. No write quorum waits for one slow disk.
+// spreads the load. Servers in distinct failure domains come first. It takes none if they would form no quorum.
 func selectSequenceWitnesses(views []*View, subject object.StoreID) (selected witnessStores) {
 	subjectIndex := slices.IndexFunc(views, func(view *View) bool { return view.Store == subject })
 	ring := slices.DeleteFunc(slices.Concat(views[subjectIndex:], views[:subjectIndex]), func(view *View) bool {
@@ -191,8 +207,8 @@ func selectSequenceWitnesses(views []*View, subject object.StoreID) (selected wi
 	})
 	sortAcrossDomains(ring)
 	others := ring[1:]
-	if len(others) == 1 {
-		others = slices.DeleteFunc(others, func(view *View) bool { return view.IsSlow })
+	if len(others) < control.SequenceWriteQuorum {
+		return selected
 	}
 	for index := range min(len(others), len(selected)) {
 		selected[index] = others[index].Store

@@ -21,4 +21,31 @@ func TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains(t *testing.T) 
 	views[4].State = recovery.ServerDead
 	require.Equal(t, witnessStores{4, 6, 7}, selectSequenceWitnesses(views, 1))
 	require.Equal(t, witnessStores{4, 2}, selectSequenceWitnesses(views[:4], 1))
+	require.Zero(t, selectSequenceWitnesses(views[:2], 1))
+}
+
+func TestOneCheckConfirmsAllLaterRuns(t *testing.T) {
+	var record serverRecord
+	record.beginRun(1, 0)
+	record.beginRun(2, 10)
+	require.Equal(t, []object.BootID{1}, record.listConfirmedRuns(), "a run without witnesses")
+	record.Witnesses.Stores = witnessStores{7, 8}
+	record.beginRun(3, 20)
+	record.beginRun(4, 30)
+	require.Equal(t, []object.BootID{3}, record.listConfirmedRuns())
+	require.Equal(t, sequenceWitnesses{Boot: 2, Stores: witnessStores{7, 8}}, record.Witnesses)
+	record.Witnesses = sequenceWitnesses{Boot: 4}
+	require.Equal(t, []object.BootID{3, 2, 1}, record.listConfirmedRuns())
+	record.UnconfirmedBoot = 2
+	require.Equal(t, []object.BootID{3}, record.listConfirmedRuns())
+}
+
+func TestUpgradeConfirmsNoRunThatLackedSequenceWitnesses(t *testing.T) {
+	record := serverRecord{Boot: 3, PreviousBoot: 2, EarlierRuns: earlierRuns{{Boot: 1}}, Witnesses: sequenceWitnesses{Boot: 3, Stores: witnessStores{7, 8}}}
+	record.upgradeWitnesses(false)
+	require.Empty(t, record.listConfirmedRuns())
+	record.upgradeWitnesses(true)
+	require.Equal(t, []object.BootID{2}, record.listConfirmedRuns())
+	record.beginRun(4, 0)
+	require.Empty(t, record.listConfirmedRuns())
 }

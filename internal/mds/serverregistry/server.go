@@ -44,9 +44,9 @@ type serverRecord struct {
 	// PreviousBoot is the run that was admitted before Boot. Its writes up to BootSequence have survived.
 	PreviousBoot object.BootID
 	BootSequence uint64
-	// IsPreviousBootConfirmed means that the witnesses of PreviousBoot know of no write above BootSequence.
-	IsPreviousBootConfirmed bool
-	Witnesses               sequenceWitnesses
+	// UnconfirmedBoot is the latest run of whose writes for Linux hosts the store may have lost some, or zero.
+	UnconfirmedBoot object.BootID
+	Witnesses       sequenceWitnesses
 	// NeedsDomainScan means that a file without evidence may have another mirror in FailureDomain.
 	NeedsDomainScan bool
 	// OfflineDuration is about how long all leaders together have found the server unreachable, up to just above Config.DeadTimeout.
@@ -67,6 +67,9 @@ const witnessesVersion = 5
 // domainScanVersion is the first one with NeedsDomainScan and the fields after it. Earlier programs could misplace mirrors.
 const domainScanVersion = 6
 
+// unconfirmedBootVersion is the first one with UnconfirmedBoot.
+const unconfirmedBootVersion = 8
+
 // CodeXDR implements xdr.Value.
 func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.Store)
@@ -83,8 +86,13 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &r.PreviousBoot)
 		xdr.Uint64(c, &r.BootSequence)
 	}
-	if c.FormatVersion == 0 || c.FormatVersion >= witnessesVersion {
-		xdr.Bool(c, &r.IsPreviousBootConfirmed)
+	hasUnconfirmedBoot := c.FormatVersion == 0 || c.FormatVersion >= unconfirmedBootVersion
+	isPreviousBootConfirmed := false
+	if hasUnconfirmedBoot {
+		xdr.Uint64(c, &r.UnconfirmedBoot)
+		r.Witnesses.CodeXDR(c)
+	} else if c.FormatVersion >= witnessesVersion {
+		xdr.Bool(c, &isPreviousBootConfirmed)
 		r.Witnesses.CodeXDR(c)
 	}
 	if c.FormatVersion == 0 || c.FormatVersion >= domainScanVersion {
@@ -95,6 +103,9 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		r.EarlierRuns.CodeXDR(c)
 	} else {
 		r.NeedsDomainScan, r.WitnessRole = true, roleUnknown
+	}
+	if !hasUnconfirmedBoot {
+		r.upgradeWitnesses(isPreviousBootConfirmed)
 	}
 }
 
@@ -124,14 +135,15 @@ type View struct {
 	EvacuationCount uint64
 	// Version is that of the program at its latest admission in this term, or empty.
 	Version string
-	// HasSequenceWitnesses means that other servers record the writes of Linux hosts to the current run.
+	// HasSequenceWitnesses means that the current run has its recorded witnesses. The metadata server can be the only one.
 	HasSequenceWitnesses bool
 	// Health is the latest probe reply.
 	Health control.ProbeReply
 	// Disk is zero until the server has described it in this term.
 	Disk control.Disk
 
-	witnessRole witnessRole
+	witnessRole   witnessRole
+	confirmedRuns []object.BootID
 	// connection is nil unless the server is up.
 	connection *connection
 }
@@ -175,6 +187,8 @@ type server struct {
 	disk       control.Disk
 	isSlow     bool
 	version    string
+	// assignedWitnesses are the latest that the server has accepted in this term.
+	assignedWitnesses sequenceWitnesses
 	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
 	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
@@ -230,10 +244,8 @@ func (s *server) publish() {
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	view.IsConfirmationPending = record.hasUncheckedRun()
-	if record.IsPreviousBootConfirmed {
-		view.ConfirmedBoot = record.PreviousBoot
-	}
-	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot
+	view.confirmedRuns = record.listConfirmedRuns()
+	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot && record.Witnesses == s.assignedWitnesses
 	previous := s.view.Load()
 	view.EvacuationCount = previous.EvacuationCount
 	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {

@@ -10,12 +10,8 @@ import (
 // SequenceWitnessCount is the most sequence witnesses that a DS has. Both quorums of that many tolerate one absent server.
 const SequenceWitnessCount = 3
 
-// GetSequenceQuorums returns to how many of witnessCount witnesses a DS writes, and from how many the MDS reads. The two intersect.
-// With two witnesses, only the writes tolerate an absent one.
-func GetSequenceQuorums(witnessCount int) (writeQuorum, readQuorum int) {
-	writeQuorum = max(1, (witnessCount+1)/2)
-	return writeQuorum, witnessCount - writeQuorum + 1
-}
+// SequenceWriteQuorum is the number of witnesses that must record a write. All witnesses but one therefore reveal it.
+const SequenceWriteQuorum = 2
 
 // SequenceWitness is a DS that records the sequence number of another one.
 type SequenceWitness struct {
@@ -47,7 +43,7 @@ func (v *WitnessAssignment) CodeXDR(c *xdr.Codec) {
 type AssignmentReply struct {
 	// Sequence covers every write that is acknowledged without the assigned witnesses.
 	Sequence uint64
-	// IsStalled means that writes wait because no quorum of the witnesses answers.
+	// IsStalled means that no quorum of the witnesses answers. During an upgrade, the earlier MDS then withdraws them.
 	IsStalled bool
 }
 
@@ -70,6 +66,29 @@ func (v *SequenceRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.Witness)
 	xdr.Uint64(c, &v.Subject)
 	xdr.Uint64(c, &v.Sequence)
+}
+
+// RunSequence is a durable sequence number of the run Boot.
+type RunSequence struct {
+	Boot     object.BootID
+	Sequence uint64
+}
+
+// CodeXDR implements xdr.Value.
+func (v *RunSequence) CodeXDR(c *xdr.Codec) {
+	xdr.Uint64(c, &v.Boot)
+	xdr.Uint64(c, &v.Sequence)
+}
+
+// ConfirmSequence tells a run that the MDS has durably recorded a sequence number, which may be zero. From the first
+// call on, the run acknowledges no Linux write that neither the MDS nor its witnesses have recorded. It needs no admission.
+func (c *Client) ConfirmSequence(ctx context.Context, recorded RunSequence) error {
+	return c.sendCall(ctx, procedureConfirmSequence, &recorded, nil, nil)
+}
+
+// AwaitUnrecordedSequence is ConfirmSequence, but then waits for a sequence number that only the MDS can record in time.
+func (c *Client) AwaitUnrecordedSequence(ctx context.Context, recorded RunSequence) (RunSequence, error) {
+	return callProcedure[RunSequence](ctx, c, procedureAwaitUnrecordedSequence, &recorded, nil)
 }
 
 // AssignWitnesses sets the sequence witnesses of the DS. The reply never waits for the disk.

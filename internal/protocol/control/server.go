@@ -43,6 +43,8 @@ const (
 	procedureListDamaged
 	procedureEndRun
 	procedureSavePosition
+	procedureConfirmSequence
+	procedureAwaitUnrecordedSequence
 )
 
 const (
@@ -69,6 +71,8 @@ type Service interface {
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 	AssignWitnesses(context.Context, WitnessAssignment) (AssignmentReply, error)
 	MergeSequence(context.Context, SequenceRecord) (SequenceRecord, error)
+	ConfirmSequence(RunSequence) error
+	AwaitUnrecordedSequence(context.Context, RunSequence) (RunSequence, error)
 	TakeUsage(context.Context, Header) (usage.Report, error)
 	DescribeDisk(context.Context, Header) (Disk, error)
 
@@ -149,6 +153,13 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		serveCall(ctx, call, service.AssignWitnesses)
 	case procedureMergeSequence:
 		serveCall(ctx, call, service.MergeSequence)
+	case procedureConfirmSequence:
+		var recorded RunSequence
+		if call.Decode(&recorded) {
+			call.Reply(newEnvelope(nil, service.ConfirmSequence(recorded)))
+		}
+	case procedureAwaitUnrecordedSequence:
+		serveCall(ctx, call, service.AwaitUnrecordedSequence)
 	case procedureTakeUsage:
 		serveCall(ctx, call, service.TakeUsage)
 	case procedureDescribeDisk:
