@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
+
+// pauseCopyTimeout limits a copy that a writer waits for, including its time in the queue of the target.
+const pauseCopyTimeout = 10 * time.Second
 
 // errUnavailable means that the run of the server that a call is meant for is not up.
 var errUnavailable = errors.New("the data server is down or has restarted")
@@ -113,6 +117,9 @@ func (r *Registry) sendCopy(planned recovery.Copy) (object.CopyResult, error) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	if planned.IsUrgent && planned.Mode == object.CopyDifferences {
+		defer time.AfterFunc(pauseCopyTimeout, cancel).Stop()
+	}
 	go func() {
 		select {
 		case <-source.connection.Done():
