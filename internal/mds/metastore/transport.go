@@ -120,8 +120,12 @@ func (t *transport) closeLink(peerID uint64) {
 }
 
 func sendMessages(ctx context.Context, connection *wireConnection, outbox <-chan *raftpb.Message) (err error) {
+	padding := time.NewTicker(paddingInterval)
+	defer padding.Stop()
 	for err == nil {
 		select {
+		case <-padding.C:
+			err = connection.sendPadding()
 		case message := <-outbox:
 			if err = connection.writeMessage(message); err == nil && len(outbox) == 0 {
 				err = connection.writer.Flush()

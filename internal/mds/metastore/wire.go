@@ -116,8 +116,8 @@ func (c *wireConnection) writeMessage(message *raftpb.Message) (err error) {
 
 // receiveMessage reads a message and checks that its addresses match greeting.
 func (c *wireConnection) receiveMessage(greeting hello) (*raftpb.Message, error) {
-	var length uint32
-	if err := c.receiveValue(&length); err != nil {
+	length, err := c.receiveLength()
+	if err != nil {
 		return nil, err
 	}
 	if limit := snappy.MaxEncodedLen(maxMessageBytes); int(length) > limit {

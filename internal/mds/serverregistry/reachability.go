@@ -34,21 +34,23 @@ func CountReachableServers(ctx context.Context, tlsConfig *tls.Config, addresses
 	return int(count.Load())
 }
 
-// RunHandoverOffers calls offerLeadership in each round in which at most half of the servers are up, until the term ends.
+// RunHandoverOffers calls offerLeadership in each round in which at most half of the servers, or too few failure domains
+// for a write, are up, until the term ends.
 // The offer has the result of the probe that followers use, because a server can also be down for its disk.
 func (r *Registry) RunHandoverOffers(offerLeadership func(metastore.HandoverOffer)) {
 	for round := uint64(0); contexttime.Sleep(r.ctx, reachabilityTimeout); round++ {
 		var addresses []string
-		upCount := 0
+		upCount, upDomains := 0, domainSet{}
 		for _, view := range r.ListViews() {
 			if !view.IsReplaced {
 				addresses = append(addresses, view.ControlAddress)
 			}
 			if view.State == recovery.ServerUp {
 				upCount++
+				upDomains[view.FailureDomain] = true
 			}
 		}
-		if 2*upCount > len(addresses) {
+		if 2*upCount > len(addresses) && len(upDomains) >= recovery.MinimumMirrorCount && r.AcceptsChanges() {
 			continue
 		}
 		if count := max(upCount, CountReachableServers(r.ctx, r.config.TLS, addresses)); count < len(addresses) && r.ctx.Err() == nil {
