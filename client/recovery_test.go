@@ -206,6 +206,7 @@ func TestHoleIsReadableWithoutDataServers(t *testing.T) {
 		return err == nil && status.CountOnlineServers() == 0
 	}, waitTimeout, pollInterval)
 
+	requireContents(t, files, "sparse", make([]byte, 5000))
 	requireContents(t, cluster.NewClient(client.Options{}), "sparse", make([]byte, 5000))
 }
 

@@ -85,13 +85,22 @@ func TestSizeIsRecoveredWithoutALayoutCommit(t *testing.T) {
 
 // A mirror misses a truncate and later writes. Its old bytes must not reappear, whichever mirror survives.
 func TestTruncateReachesAMirrorThatWasOffline(t *testing.T) {
+	// The third server is only a log witness.
+	checkTruncateOfOfflineMirror(t, func(c *cluster) { c.setServerState(c.addDataServer(), admin.ServerDraining) })
+}
+
+func TestTruncateWithOneServerReachesAMirrorThatWasInMaintenance(t *testing.T) {
+	checkTruncateOfOfflineMirror(t, func(c *cluster) { c.setServerState("ds0", admin.ServerMaintenance) })
+}
+
+// checkTruncateOfOfflineMirror calls allowChanges before it stops ds0.
+func checkTruncateOfOfflineMirror(t *testing.T, allowChanges func(*cluster)) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	content := generateData(1, mebibyte)
 	c.saveFiles(contentByPath{"file": content})
 	c.WaitUntilVerified()
-	// Changes need a second log witness, which takes no mirror.
-	c.setServerState(c.addDataServer(), admin.ServerDraining)
+	allowChanges(c)
 	c.applyToNodes(c.KillNode, "ds0")
 	require.NoError(t, c.client.Truncate(c.newContext(), "file", 1000))
 	require.NoError(t, c.client.Truncate(c.newContext(), "file", mebibyte))

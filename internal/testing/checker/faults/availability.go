@@ -32,6 +32,12 @@ func restartWithMemberDown(ctx context.Context, s *sequence) error {
 		return err
 	}
 	waitForPeer := func() error { return s.waitUntilCurrent(ctx, members[2]) }
+	// Beside a lagging peer, a start needs witnesses with a spare failure domain. So every second run excludes their faults instead.
+	if s.mayPeerLag = !s.mayPeerLag; s.mayPeerLag && !s.hasSharedDomains() && s.Cluster.Config().DataServerCount > 3 {
+		s.dataMutex.Lock()
+		defer s.dataMutex.Unlock()
+		waitForPeer = func() error { return nil }
+	}
 	return s.runWhileKilled(func() error {
 		err := runInOrder(newSleep(ctx, s.drawDuration(2*time.Second)), waitForPeer, func() error {
 			return s.runWhileKilled(newSleep(ctx, s.drawDuration(time.Second)), members[1])

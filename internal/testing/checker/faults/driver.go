@@ -65,6 +65,8 @@ type Driver struct {
 	// hasUnrepairedDisk means that the cluster has not settled since it lost a data
 	// disk. dataMutex guards it.
 	hasUnrepairedDisk bool
+	// mayPeerLag alternates with each restartWithMemberDown. mdsMutex guards it.
+	mayPeerLag bool
 
 	resultMutex sync.Mutex
 	result      Result
