@@ -8,8 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"sync"
 	"syscall"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -27,9 +28,10 @@ type File struct {
 	owner            string
 	attributesAtOpen Attributes
 
-	cursorMutex sync.Mutex
-	cursor      int64
-	readAhead   readAhead
+	// cursorLock is held through an outage, so the wait for it must end with a context.
+	cursorLock *semaphore.Weighted
+	cursor     int64
+	readAhead  readAhead
 
 	// The remaining fields are guarded by state.mutex.
 	stateID nfs4.StateID
@@ -140,8 +142,10 @@ func (f *File) Read(p []byte) (int, error) { return f.ReadContext(context.Backgr
 
 // ReadContext is Read with a context.
 func (f *File) ReadContext(ctx context.Context, p []byte) (int, error) {
-	f.cursorMutex.Lock()
-	defer f.cursorMutex.Unlock()
+	if err := f.cursorLock.Acquire(ctx, 1); err != nil {
+		return 0, f.wrapError("read", err)
+	}
+	defer f.cursorLock.Release(1)
 	count, err := f.read(ctx, p, uint64(f.cursor), 1)
 	f.cursor += int64(count)
 	return count, f.wrapError("read", err)
@@ -166,8 +170,10 @@ func (f *File) Write(p []byte) (int, error) { return f.WriteContext(context.Back
 
 // WriteContext is Write with a context.
 func (f *File) WriteContext(ctx context.Context, p []byte) (int, error) {
-	f.cursorMutex.Lock()
-	defer f.cursorMutex.Unlock()
+	if err := f.cursorLock.Acquire(ctx, 1); err != nil {
+		return 0, f.wrapError("write", err)
+	}
+	defer f.cursorLock.Release(1)
 	end, count, err := f.write(ctx, p, uint64(f.cursor), writeMode{isAppend: f.flag&os.O_APPEND != 0})
 	f.cursor = int64(end)
 	return count, f.wrapError("write", err)
@@ -211,8 +217,10 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 }
 
 func (f *File) seek(ctx context.Context, offset int64, whence int) (int64, error) {
-	f.cursorMutex.Lock()
-	defer f.cursorMutex.Unlock()
+	if err := f.cursorLock.Acquire(ctx, 1); err != nil {
+		return 0, f.wrapError("seek", err)
+	}
+	defer f.cursorLock.Release(1)
 	if err := f.lockAndCheckAccess(nfs4.ShareAccessBoth); err != nil {
 		return 0, f.wrapError("seek", err)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -77,6 +79,7 @@ func (m *metadataCache) reuseOpen(handle Handle, caller *rpc.Credential) *File {
 	}
 	defer s.advanceAndUnlock()
 	file := &File{
+		cursorLock:       semaphore.NewWeighted(1),
 		state:            s,
 		access:           nfs4.ShareAccessRead,
 		credential:       caller,

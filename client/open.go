@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -72,6 +74,7 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 		return nil, syscall.EISDIR
 	}
 	file := &File{
+		cursorLock: semaphore.NewWeighted(1),
 		name:       request.name,
 		flag:       request.flag,
 		access:     request.getAccess(),

@@ -30,7 +30,8 @@ type Options struct {
 	// Another host admits any other port only with the export option insecure.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// MaxUnsavedBytes bounds the memory of writes that are not yet saved. At the
-	// bound, writers wait. Each concurrent writer can exceed it by 1 MiB.
+	// bound, writers wait. Each concurrent writer can exceed it by 1 MiB. An atomic append
+	// cannot be split, so a bound below 128 MiB can also be exceeded by one of those.
 	MaxUnsavedBytes int64
 	// CachesDirectories lets Lookup, GetAttributes, ReadDirPage and a read-only OpenHandle
 	// answer without a request, from a cache of at most 128 MiB that the server keeps exact. It

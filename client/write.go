@@ -109,6 +109,13 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 			}
 			continue
 		}
+		// Other files may have taken the memory since awaitMemory, and an atomic piece cannot wait between its records.
+		var reservedBytes int64
+		if pieceSize := min(len(remaining), appendPieceSize); (isAppend || mode.requiresEnd) && pieceSize > writeback.MaxRecordSize {
+			if reservedBytes = int64(pieceSize); !s.client.unsavedMemory.TryAddUsage(reservedBytes) {
+				continue
+			}
+		}
 		var retainedCount int
 		if writeTime := time.Now().UnixNano(); isAppend {
 			retainedCount = min(len(remaining), appendPieceSize)
@@ -121,6 +128,7 @@ func (f *File) retainData(ctx context.Context, data []byte, offset uint64, mode 
 		}
 		s.dataGeneration++
 		s.accountForLog()
+		s.client.unsavedMemory.AddUsage(-reservedBytes)
 		s.scheduleSave()
 		offset += uint64(retainedCount)
 		if count += retainedCount; count == len(data) {

@@ -51,6 +51,16 @@ func (b *Budget) AddUsage(byteCount int64) {
 	}
 }
 
+// TryAddUsage adds byteCount, unless a stream would have to wait.
+func (b *Budget) TryAddUsage(byteCount int64) bool {
+	for used := b.used.Load(); used < b.getStreamLimit(); used = b.used.Load() {
+		if b.used.CompareAndSwap(used, used+byteCount) {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckExhausted returns nil if the usage is below getLimit(fileBytes). Otherwise it returns a channel
 // that is closed when it may be, and whether the caller is the first to wait for it.
 func (b *Budget) CheckExhausted(fileBytes int64) (available <-chan struct{}, isFirstWaiter bool) {
