@@ -46,6 +46,8 @@ type layout struct {
 	devices []nfs4.DeviceID
 	mirrors []mirrorio.Mirror
 
+	// committedCount is the WritePosition.Count of the latest write that was saved under the layout.
+	committedCount atomic.Uint64
 	// confirmedVersion is the latest version that passed confirmRead, or nil.
 	confirmedVersion atomic.Pointer[mirrorio.MirrorVersion]
 

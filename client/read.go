@@ -15,6 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/usage"
 )
 
@@ -212,8 +213,11 @@ func (f *File) readFromMirrors(ctx context.Context, current *layout, buffer []by
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
 	}
+	saved := object.WritePosition{Epoch: current.epochs.Grant, Count: current.committedCount.Load()}
 	result, err := s.client.dataServers.Read(readCtx, current.mirrors, offset, buffer)
-	if err == nil {
+	if err == nil && saved.Count > 0 && result.Version.LastWrite.Compare(saved) < 0 {
+		err = errLayoutStale // The server has resumed from a snapshot.
+	} else if err == nil {
 		err = s.confirmRead(ctx, current, result.Version)
 	}
 

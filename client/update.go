@@ -260,6 +260,9 @@ func (u *fileUpdate) applyCommit(status nfs4.Status) {
 		fetch.failureCount = 0
 		u.receipts.RemoveCommitted(u.commitBody.Receipts)
 		s.version.size = max(s.version.size, u.committed.End)
+		if held := s.layouts.write; held != nil && held.epochs.Grant == u.committed.LastWrite.Epoch {
+			held.committedCount.Store(u.committed.LastWrite.Count)
+		}
 		s.writes.log.ApplyCommit(u.committed.Last)
 		s.accountForLog()
 	case nfs4client.IsTemporary(status):

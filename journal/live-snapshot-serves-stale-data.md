@@ -19,6 +19,13 @@ the sequence number that the MDS has recorded, and a run accepts it only once it
 
 **Cost:** data servers of 573aadc refuse such handles, so they must be upgraded before the MDS, as the upgrade steps already said.
 
-**Still open:** a handle from before the snapshot. The server's state and the request equal those of an execution without the revert, so only a
-call to another server for each read could tell them apart. Write layouts have no number, because Linux identifies a mirror by its handle, and a reverted
-server that takes enough writes reaches any number. `ds/reverted-vm-answers-write-layout` is the expected failure, and failed 2 of 2 runs.
+## Reads under a write layout
+
+A writer read the bytes from before its own saved overwrite, because its handle was older than the snapshot. Each READ reply already names the
+object's last write. The Go client now compares that with its latest commit under the layout, and asks for a new layout if it is older. Its write handles also carry the sequence
+number, for a layout under which it has saved nothing yet. Neither costs a request. Its readers were safe, because they get a new layout whenever they learn of a change.
+`ds/reverted-vm-answers-write-layout` failed 3 of 3 runs before, and passed 3 of 3 after.
+
+**Still open:** a Linux host with a write layout or a handle from before the snapshot. It checks no reply, and the server's state, clocks and request equal those of an
+execution without the revert. Only a call to another server for each READ could tell them apart, which was not built. A reverted server that
+takes enough other writes before the MDS notices also reaches any sequence number.

@@ -124,6 +124,11 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 				return err
 			}
 			length = cmp.Or(sizeLimit, nfs4.LengthToEOF)
+			if !isLinux {
+				for index, location := range grant.Mirrors {
+					grant.Mirrors[index].MinimumSequence = m.Registry.GetSequence(location.Store, location.Boot)
+				}
+			}
 			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
 			if grant.IsWriteOnly {
 				body.Flags = nfs4.FlexFilesNoReadIO
@@ -282,13 +287,13 @@ func (m *Manager) signFileHandle(location recovery.Location, epoch object.Epoch,
 	if location.IsPartial && access == filehandle.AccessReadWrite {
 		access = filehandle.AccessPartial
 	}
-	boot := location.Boot
+	sequence := location.MinimumSequence
 	// A repeated write grant must keep its handles, by which Linux identifies the statistics of a mirror.
 	if access == filehandle.AccessRead {
-		boot = filehandle.RequireSequence(boot, m.Registry.GetSequence(location.Store, boot))
+		sequence = m.Registry.GetSequence(location.Store, location.Boot)
 	}
 	return m.Signer.Sign(location.Store, filehandle.Handle{
-		Object: location.Object, Epoch: epoch, Boot: boot, MinimumLength: location.MinimumLength,
+		Object: location.Object, Epoch: epoch, Boot: filehandle.RequireSequence(location.Boot, sequence), MinimumLength: location.MinimumLength,
 		FileSize: fileSize, Access: access,
 	})
 }

@@ -110,5 +110,7 @@ type Location struct {
 	Object object.ID
 	// MinimumLength is the length that the object is known to have reached.
 	MinimumLength uint64
-	IsPartial     bool
+	// MinimumSequence is a sequence number that the store must have reached to accept a write handle.
+	MinimumSequence uint64
+	IsPartial       bool
 }
