@@ -1,9 +1,19 @@
-# A deletion destroys a file that a client with an expired lease has open (open)
+# A deletion destroyed a file that a client with an expired lease had open
 
-The review of the manual's limits listed it. A client is cut off for longer than its lease, another deletes a file that it
-has open, and its next read gives `ESTALE`.
+- **Found by** the review of the manual's limits.
+- **Symptom:** a client was cut off for longer than its lease, another deleted a file that it had open, and its next read gave `ESTALE`.
+- **Cause:** the end of the lease released the opens together with the locks, although a plain open blocks nobody.
 
-The MDS cannot tell that client from a dead one, and releases its opens. Keeping them for longer only moves the limit, and a
-dead host would hold the space and quota of deleted files meanwhile. Nothing was changed. `lease-period` sets the limit.
+**Fix.** The MDS remembers the files that such a client had open, and postpones their deletion, so that it can open them again. The first analysis
+rejected that, because a dead host would hold space and quota. It holds neither: the files leave their quota, and are deleted as soon as a server is low on space or a
+writer lacks it, before any trash is purged. Otherwise they stay for an hour, or for one lease period after a client with the same name has connected.
 
-Expected failure: `TestOpenFileSurvivesDeletionAfterLeaseExpiry`.
+**Cost:** `df` shows a dead host's deleted files for that hour, and a writer that needs their space waits about 2 s.
+
+**Tests:** `TestOpenFileSurvivesDeletionAfterLeaseExpiry` was the expected failure, and passed 3 of 3 runs, as did `TestFileOfExpiredLeaseYieldsItsSpace`.
+
+## What remains
+
+No fix covers a cutoff of any length. The MDS cannot tell that client from a dead one, whose deleted files must free their space in the end.
+The list is also lost in an MDS restart, like every plain open, so the client must return within that grace period. A durable list was not built.
+Expected failure: `TestDeletedFileSurvivesLeaseExpiryAndRestart`.

@@ -8,7 +8,7 @@ The MDS now queues denied blocking requests and sends CB_NOTIFY_LOCK (RFC 8881 Â
 | Option | Why not |
 |---|---|
 | Hold the LOCK request until it can be granted | Each waiter occupies a session slot, and cannot be canceled. |
-| Strict order: yield to every earlier waiter that conflicts | A holder that extends its lock would wait for its own waiter, forever. A request yields only to a waiter that could be granted now. Overlapping readers can thus delay a writer, as on a local disk. |
+| Strict order: yield to every earlier waiter that conflicts | A holder that extends its lock would wait for its own waiter, forever. A request yields only to a waiter that could be granted now. Overlapping readers could thus starve a writer, until [a later fix](readers-starve-write-lock.md). |
 | Requests that do not block yield too | A waiter that has given up would cause `EAGAIN` on a free lock. |
 | Expire abandoned waiters when they reach the head | Sixty timed-out `flock -w` calls would idle the lock for a minute. They are notified, and expire, together. |
 

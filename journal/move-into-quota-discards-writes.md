@@ -11,8 +11,6 @@
 a new and a lowered limit too. A recall before the rename would not suffice, because a writer can return its layout with
 unsaved writes.
 
-**Limit.** A client that is cut off until its grant is revoked loses its reservation. Other writers may then fill the quota,
-and honoring both would exceed it. No rule avoids that. The MDS cannot tell that client from a dead one, whose bytes others must be able
-to use in the end. A longer timeout would only move the limit. `TestCutOffWriterKeepsAcceptedWritesInQuota` is the expected failure.
+A client that is cut off has [its own entry](cutoff-loses-quota-reservation.md).
 
 **Tests.** `access/move-into-quota-discards-writes` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.

@@ -22,17 +22,23 @@ override the operator's setting where it does no harm. Cost: a dead client behin
 `TestWriterBehindSilentFollowerSurvivesShortRecallTimeout` got `ErrDataLost` in 3 of 3 runs before the change.
 Both tests passed 14 of 14 runs afterwards.
 
-## Writes that conflict with nothing (fixed between Go and FUSE clients)
+## Writes that conflict with nothing (fixed within the lease)
 
 After a longer cutoff, another client's write discarded the unsaved overwrites, even if the ranges were disjoint. Grant epochs cover
 whole files, so neither the MDS nor the client knew the other writer's ranges.
 
 After a recall timeout, the file's record now keeps up to 16 ranges that later commits cover. The returning client names the range of its
 overwrites in LAYOUTGET, and gets a consecutive grant if none overlaps it. The client's rules are unchanged. Any grant whose commits may
-not cover its writes ends the record: one to Linux or the MDS, or one that is revoked or interrupted.
+not cover its writes ends the record: one to Linux, or one that is revoked or interrupted.
 
 Cost: 8 bytes in each file's record, and up to 276 more after such a revocation. `TestCutOffWriterKeepsOverwriteThatConflictsWithNothing` was
 the expected failure, and passed 4 of 4 runs, now also with a restart and with conflicts. The simulation resumed 59 writers in 20,000 schedules.
 
-Still open: writes that extend the file, an expired lease, and the grants above. Linux overwrites without a commit, so the data servers
-would have to keep the byte ranges of each epoch. `TestCutOffWriterKeepsOverwriteAfterLinuxWriter` is the expected failure.
+**Linux writers and extensions** were added later. Linux overwrites without a commit, so it seemed that data servers would have to keep the
+byte ranges of each epoch. But a Linux host writes a contended file through the MDS. Such a file now counts as contended while the absent writer has it open, and the MDS
+records each range before its write. Unsaved writes that extend the file stand too, unless another client has written beyond the old size.
+
+Cost: that Linux host writes more slowly. `TestCutOffWriterKeepsOverwriteAfterLinuxWriter` was the expected failure, and passed 3 of 3 runs, now also
+with conflicts. `TestLinuxHostGetsNoWriteLayoutBesideAbsentWriter` covers the layout.
+
+Still open: an expired lease, an interrupted grant of the other writer, and more than 16 ranges. `TestOverwriteOfOtherBytesSurvivesLeaseExpiry` is the expected failure.

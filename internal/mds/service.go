@@ -105,7 +105,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	}
 	s.trash = trash.NewCollector(trash.Config{
 		Leader: leader, Namespace: s.namespace, Registry: s.registry,
-		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile,
+		ReleaseFile: s.nfs.ReleaseUnlinkedFile, ReleaseClosedFile: s.nfs.ReleaseClosedFile, ExpiredOpens: s.nfs,
 		Confirmed: s.confirmed, GraceEnded: s.sessions.GraceEnded(), Logger: logger,
 	})
 	s.operator = newOperatorServer(s)

@@ -9,43 +9,46 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
-	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 // Each test in this file is an expected failure. It requires the symptom of a known issue, and then skips.
 
 const changedIssueMessage = "the known issue has changed; update this test and the README"
 
-// See journal/short-cutoff-discards-writes.md.
-func TestCutOffWriterKeepsOverwriteAfterLinuxWriter(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
-	writer.saveString("....")
-	writer.Block(c.MDSAddresses()...)
-	other := c.NewScriptedLinuxClient("other").OpenFile("log")
-	harness.WaitUntil(t, "the Linux host has written", func() bool { return other.TryWriteThroughMDS(0, []byte("B")) == nil })
-	other.CommitThroughMDS()
-	other.Close()
-	_, err := writer.WriteAt([]byte("A"), 3)
-	require.NoError(t, err)
-	writer.Restore(c.MDSAddresses()...)
-	require.ErrorIs(t, writer.Close(), syscall.EIO, changedIssueMessage)
-	require.Equal(t, "B...", readLogFile(t, c))
-	t.Skip("known issue: an accepted overwrite is discarded after a Linux host has written other bytes")
+// expireLeaseWithUnsavedWrite cuts writer off from every server, and lets it accept one byte at offset.
+func (c *cluster) expireLeaseWithUnsavedWrite(writer *logWriter, offset int64) (restore func()) {
+	addresses := append(c.MDSAddresses(), c.getServerStatus("ds0").NFSAddress, c.getServerStatus("ds1").NFSAddress)
+	writer.Block(addresses...)
+	_, err := writer.WriteAt([]byte("A"), offset)
+	require.NoError(c.t, err)
+	c.expireLease(writer)
+	return func() { writer.Restore(addresses...) }
 }
 
-// See journal/move-into-quota-discards-writes.md.
-func TestCutOffWriterKeepsAcceptedWritesInQuota(t *testing.T) {
+// See journal/short-cutoff-discards-writes.md.
+func TestOverwriteOfOtherBytesSurvivesLeaseExpiry(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("....")
+	restore := c.expireLeaseWithUnsavedWrite(writer, 3)
+	c.overwriteLog(c.client, "B", 0)
+	restore()
+	require.ErrorIs(t, writer.Close(), syscall.EIO, changedIssueMessage)
+	require.Equal(t, "B...", readLogFile(t, c))
+	t.Skip("known issue: an accepted overwrite is discarded after its lease has expired and another client has written other bytes")
+}
+
+// See journal/cutoff-loses-quota-reservation.md.
+func TestAcceptedWriteKeepsItsQuotaAfterLeaseExpiry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
 	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
 	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
 	writer.saveString("saved")
-	writer.Block(c.MDSAddresses()...)
+	restore := c.expireLeaseWithUnsavedWrite(writer, int64(len("saved")))
 	c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len("saved"))})
-	writer.writeString("A")
-	writer.Restore(c.MDSAddresses()...)
+	restore()
 	require.ErrorIs(t, writer.Close(), syscall.EDQUOT, changedIssueMessage)
 	require.Equal(t, "saved", readLogFile(t, c))
 	t.Skip("known issue: an accepted write gets EDQUOT after another client has used its reserved bytes")
@@ -69,17 +72,14 @@ func TestOverwriteThatWasReadIsNotUndone(t *testing.T) {
 }
 
 // See journal/expired-lease-loses-deleted-file.md.
-func TestOpenFileSurvivesDeletionAfterLeaseExpiry(t *testing.T) {
+func TestDeletedFileSurvivesLeaseExpiryAndRestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
-	c.saveFiles(contentByPath{"log": []byte("saved")})
-	reader := newLogWriter(t, c, "reader", os.O_RDONLY)
-	reader.Block(c.MDSAddresses()...)
-	harness.WaitUntil(t, "the reader's lease has expired", func() bool { return c.GetStatus().ClientCount <= 1 })
-	require.NoError(t, c.client.Remove(c.newContext(), "log"))
+	reader := c.removeFileOfExpiredReader(t, []byte("saved"))
+	c.RestartMDS()
 	c.waitForObjectCount("ds0", 0)
 	reader.Restore(c.MDSAddresses()...)
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
 	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
-	t.Skip("known issue: a deletion destroys a file that a client with an expired lease has open")
+	t.Skip("known issue: an MDS restart destroys a deleted file that a client with an expired lease has open")
 }

@@ -41,10 +41,10 @@ func (s *State) HasEndedGrant(epoch object.Epoch) bool {
 	return s.phase == phaseNoGrant && epoch == s.epoch
 }
 
-// GetOverwrittenRange returns the smallest range that covers all records, unless one of them extends the file
-// or is superseded. The server makes the next grant consecutive if no other client has changed that range.
+// GetOverwrittenRange returns the smallest range that covers all records, unless one of them
+// is superseded. The server makes the next grant consecutive if no other client has changed that range.
 func (s *State) GetOverwrittenRange() object.Range {
-	if s.phase != phaseNoGrant || s.hasSupersededPrefix() || slices.ContainsFunc(s.records, func(r record) bool { return r.growsFile || r.isAppend }) {
+	if s.phase != phaseNoGrant || s.hasSupersededPrefix() {
 		return object.Range{}
 	}
 	start := s.end

@@ -154,6 +154,7 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	layout.HasWrite, layout.CancelWrite = true, cancel
 	defer m.returnModes(entry, writer, nfs4.IOModeAny)
 
+	file.RecordChangedRange(offset, offset+uint64(len(data)))
 	m.Scheduler.Schedule(entry)
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {
 		return err

@@ -51,6 +51,9 @@ func (m *Manager) scheduleTask(entry *filestate.Entry, delay time.Duration, task
 // isContended reports whether the Linux host client should get no write layout. It may unlock entry meanwhile.
 func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bool {
 	file := entry.File
+	if file.AbsentWriter.Client != 0 && m.Sessions.HasClient(file.AbsentWriter.Client) {
+		m.recordContention(entry) // Only a write through the metadata server has a known range.
+	}
 	hasOtherWriter := !entry.ContentionTime.IsZero() && m.hasOtherWriter(entry, client)
 	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
 		return false

@@ -91,8 +91,14 @@ func (m *Manager) runQuotaRecalls() {
 	}
 }
 
-// endCurrentGrant waits for the file as a truncate does, so a writer that ignores the recall is revoked.
+// endCurrentGrant recalls a layout with a size limit. It sets no timeout, because until the end of its lease the
+// holder may accept writes that need the reservation. In any other case it waits for the file as a truncate does.
 func (m *Manager) endCurrentGrant(entry *filestate.Entry) {
+	intent := entry.File.Intent
+	if layout := entry.Layouts[intent.Client]; intent.UsesWriteBack && layout != nil && layout.HasWrite {
+		m.startRecall(entry, intent.Client, layout)
+		return
+	}
 	epoch := entry.File.GrantEpoch
 	// After a timeout, the next attempt of the request that needs the bytes starts another wait.
 	_ = m.awaitGrant(m.ctx, entry, recovery.AttributeWaiter, func() error {

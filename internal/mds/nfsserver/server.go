@@ -120,6 +120,7 @@ func (s *Server) Run(ctx context.Context) {
 		runPeriodically(ctx, replayRetention, func() { s.logFailure("sweep replay records", sweeper.sweepRecords(s)) })
 	})
 	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.removeExpiredCreates) })
+	tasks.Go(func() { runPeriodically(ctx, expiredOpenSweepInterval, s.sweepExpiredOpens) })
 	tasks.Go(func() { runPeriodically(ctx, cachelease.SweepInterval, s.cacheLeases.RemoveExpired) })
 	tasks.Go(func() { runPeriodically(ctx, accounting.SweepInterval, s.ledger.RemoveFormerClients) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })

@@ -11,15 +11,17 @@ import (
 const (
 	// lockClaimTimeout is how long a notified waiter keeps its position without repeating its request.
 	lockClaimTimeout = time.Second
+	// queueCheckInterval is the longest time between two calls of notifyWaiters while a waiter is grantable.
+	queueCheckInterval = 3 * lockClaimTimeout / 2
 	// maxLockWaiterCount limits the queue of one file. Further requests poll without a position.
 	maxLockWaiterCount = 4096
 )
 
 // lockWaiter is a blocking request that was denied (RFC 8881 section 9.6).
 //
-// A later blocking request yields to it only while no held lock conflicts with it, which is as if
-// it had been granted. The queue therefore adds no deadlock. A request that does not block ignores
-// the queue, so that a waiter that has given up never causes a false conflict.
+// A later blocking request yields to it while no held lock conflicts with it, which is as if it had been
+// granted, and otherwise only for a limited time. The queue therefore adds no deadlock. A request that does
+// not block ignores the queue, so that a waiter that has given up never causes a false conflict.
 //
 // The queue is not durable. After a restart, the waiters take new positions when they poll.
 type lockWaiter struct {
@@ -29,7 +31,8 @@ type lockWaiter struct {
 	// requestTime is that of its latest request.
 	requestTime time.Time
 	// expiry runs from a notification until the next request, and is otherwise nil.
-	expiry *time.Timer
+	expiry     *time.Timer
+	precedence precedence
 }
 
 func (f *file) isGrantable(waiter *lockWaiter) bool {
@@ -46,10 +49,12 @@ func (f *file) findWaiter(request LockRequest, owner string) int {
 	return len(f.waiters)
 }
 
-// checkQueue returns a *ConflictError if a waiter before position has precedence over lock.
-func (f *file) checkQueue(position int, lock rangelock.Lock) error {
+// checkQueue returns a *ConflictError if waiter must yield to one before position. The owner
+// of a lock yields only to a grantable one, because any other may be waiting for that lock.
+func (f *file) checkQueue(position int, waiter *lockWaiter) error {
+	isHolder := f.holdsLock(waiter.client, waiter.owner)
 	for _, earlier := range f.waiters[:position] {
-		if earlier.lock.ConflictsWith(lock) && f.isGrantable(earlier) {
+		if earlier.lock.ConflictsWith(waiter.lock) && (!isHolder && earlier.precedence.isActive() || f.isGrantable(earlier)) {
 			return &ConflictError{Client: earlier.client, Owner: earlier.owner, Lock: earlier.lock}
 		}
 	}
@@ -62,15 +67,19 @@ func (t *Table) admitLock(f *file, request LockRequest, owner string) error {
 	position := f.findWaiter(request, owner)
 	err := f.checkLock(request.Client, owner, request.Lock)
 	isBlocking := request.IsBlocking && !request.IsReclaim
+	waiter := &lockWaiter{client: request.Client, owner: owner, lock: request.Lock, requestTime: time.Now()}
+	if position < len(f.waiters) {
+		waiter.precedence = f.waiters[position].precedence
+	}
 	if err == nil && isBlocking {
-		err = f.checkQueue(position, request.Lock)
+		err = f.checkQueue(position, waiter)
 	}
 	if err == nil && !request.IsReclaim {
 		err = t.observer.CheckExclusion(f.id)
 	}
 	var replacement []*lockWaiter
 	if err != nil && isBlocking && position < maxLockWaiterCount {
-		replacement = append(replacement, &lockWaiter{client: request.Client, owner: owner, lock: request.Lock, requestTime: time.Now()})
+		replacement = append(replacement, waiter)
 	}
 	if position < len(f.waiters) && f.waiters[position].expiry != nil {
 		f.waiters[position].expiry.Stop()
@@ -80,14 +89,20 @@ func (t *Table) admitLock(f *file, request LockRequest, owner string) error {
 }
 
 // notifyWaiters must follow every change of the locks or the queue of f. It notifies the waiters
-// whose request would succeed. It also notifies those behind them that have not polled recently,
-// so that many abandoned requests expire together and not one after the other.
+// whose request would succeed. While only the queue delays a waiter, it also notifies those before it that
+// have not polled recently, so that abandoned requests expire together and not one after the other.
 func (t *Table) notifyWaiters(f *file) {
+	lastGrantable := -1
 	for position, waiter := range f.waiters {
-		if waiter.expiry != nil || !f.isGrantable(waiter) {
+		if f.updatePrecedence(waiter); f.isGrantable(waiter) {
+			lastGrantable = position
+		}
+	}
+	for position, waiter := range f.waiters[:lastGrantable+1] {
+		if waiter.expiry != nil {
 			continue
 		}
-		if time.Since(waiter.requestTime) > lockClaimTimeout || f.checkQueue(position, waiter.lock) == nil {
+		if time.Since(waiter.requestTime) > lockClaimTimeout || f.isGrantable(waiter) && f.checkQueue(position, waiter) == nil {
 			// A request that is told to wait can hold up the others of its client, so their silence shows nothing.
 			isDelayed := t.observer.CheckExclusion(f.id) != nil
 			waiter.expiry = time.AfterFunc(lockClaimTimeout, func() {
@@ -99,5 +114,15 @@ func (t *Table) notifyWaiters(f *file) {
 			})
 			t.observer.NotifyLock(waiter.client, f.id, waiter.owner)
 		}
+	}
+	// No request announces the end of a precedence or of a silent waiter, and Linux polls only every 30 s.
+	if lastGrantable >= 0 && !f.isQueueCheckScheduled {
+		f.isQueueCheckScheduled = true
+		time.AfterFunc(queueCheckInterval, func() {
+			f := t.lockFile(f.id)
+			defer t.unlockFile(f)
+			f.isQueueCheckScheduled = false
+			t.notifyWaiters(f)
+		})
 	}
 }

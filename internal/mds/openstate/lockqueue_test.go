@@ -20,15 +20,26 @@ type queueFixture struct {
 	notified []clientstate.Key
 }
 
+func newQueueFixture(t *testing.T) *queueFixture {
+	f := &queueFixture{t: t}
+	var err error
+	f.table, err = New(metastoretest.NewLeader(t), f, f, f)
+	require.NoError(t, err)
+	return f
+}
+
 func (f *queueFixture) NotifyLock(client clientstate.Key, _ object.FileID, _ string) {
 	f.notified = append(f.notified, client)
 }
 
 // tryLock reports whether client is granted an exclusive lock of the bytes from 0 to last.
 func (f *queueFixture) tryLock(client clientstate.Key, last uint64, isBlocking bool) bool {
+	return f.requestLock(client, rangelock.Lock{Range: rangelock.Range{Last: last}, IsExclusive: true}, isBlocking)
+}
+
+func (f *queueFixture) requestLock(client clientstate.Key, lock rangelock.Lock, isBlocking bool) bool {
 	stateID, err := f.table.Open(OpenRequest{Client: client, File: testFile, Access: ShareBoth})
 	require.NoError(f.t, err)
-	lock := rangelock.Lock{Range: rangelock.Range{Last: last}, IsExclusive: true}
 	_, err = f.table.Lock(LockRequest{Client: client, File: testFile, Lock: lock, StateID: stateID, IsNewOwner: true, IsBlocking: isBlocking})
 	return err == nil
 }
@@ -71,10 +82,7 @@ func TestLockQueue(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := &queueFixture{t: t}
-				var err error
-				f.table, err = New(metastoretest.NewLeader(t), f, f, f)
-				require.NoError(t, err)
+				f := newQueueFixture(t)
 				for client := clientstate.Key(1); client <= 4; client++ {
 					require.Equal(t, client == 1, f.tryLock(client, 0, true))
 				}

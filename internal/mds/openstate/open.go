@@ -53,7 +53,7 @@ func (t *Table) Open(request OpenRequest) (nfs4.StateID, error) {
 	if err := t.checkOpen(f, request); err != nil {
 		return nfs4.StateID{}, err
 	}
-	if f.openCount == 0 && f.id < t.firstNewFile {
+	if f.openCount == 0 && (f.id < t.firstNewFile || t.expired.isKept(f.id)) {
 		if err := t.inodes.RechargeOrphan(f.id); err != nil {
 			return nfs4.StateID{}, err
 		}

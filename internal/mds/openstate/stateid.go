@@ -194,6 +194,7 @@ func (t *Table) removeLockOwners(h *holder, matches func(*lockOwner) bool) {
 			return false
 		}
 		t.releaseStateID(h.client, owner.stateID)
+		owner.locks = nil // A precedence may still list it.
 		return true
 	})
 }

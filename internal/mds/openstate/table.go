@@ -85,6 +85,7 @@ type Table struct {
 	firstNewFile  object.FileID
 	shards        [shardCount]shard
 	indexByClient sync.Map // clientstate.Key to *clientIndex
+	expired       expiredOpens
 }
 
 type shard struct {
@@ -107,7 +108,8 @@ type file struct {
 	recorded  []*holder
 	openCount int
 	// waiters is in the order of arrival. Each belongs to a holder with an open.
-	waiters []*lockWaiter
+	waiters               []*lockWaiter
+	isQueueCheckScheduled bool
 	// hadWriter spares a file that is only read the searches of ListOtherWriters and HasOtherReadWriter.
 	hadWriter bool
 }
@@ -141,6 +143,7 @@ func New(leader *metastore.Leader, clients Clients, inodes Inodes, observer Obse
 		inodes:       inodes,
 		observer:     observer,
 		firstNewFile: object.FileID(leader.AllocateID()),
+		expired:      expiredOpens{countByFile: map[object.FileID]int{}, keptFiles: map[object.FileID]struct{}{}},
 	}
 	for index := range table.shards {
 		table.shards[index].fileByID = make(map[object.FileID]*file)
@@ -233,6 +236,9 @@ func (t *Table) ReleaseClient(client clientstate.Key) error {
 		f := t.lockFile(id)
 		h := f.holderByClient[client]
 		f.openCount -= len(h.opens)
+		for _, owner := range h.lockOwners {
+			owner.locks = nil // A precedence may still list it.
+		}
 		h.opens, h.lockOwners = nil, nil
 		t.saveRecord(f, h)
 		f.removeHolderIfEmpty(h)
@@ -277,7 +283,7 @@ func (t *Table) mayHaveUnreclaimedOpen(f *file) bool {
 	return f.id < t.firstNewFile && t.clients.IsGraceActive()
 }
 
-// isUnused reports whether f has no link and no open, reclaimed or not. Once
+// isUnused reports whether f has no link and no open, not even an unreclaimed or expired one. Once
 // true it stays true, unless the trash restores f: no client can link an orphan,
 // Open refuses an unused file, and grace does not resume.
 func (t *Table) isUnused(f *file) (bool, error) {
@@ -288,7 +294,7 @@ func (t *Table) isUnused(f *file) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return inode.LinkCount == 0 && !t.mayHaveUnreclaimedOpen(f), nil
+	return inode.LinkCount == 0 && !t.mayHaveUnreclaimedOpen(f) && !t.expired.keepFile(f.id), nil
 }
 
 // CheckInUse returns nfs4.ErrStale for a file that has no link and no open.
@@ -309,7 +315,7 @@ func (t *Table) deleteIfUnused(f *file) error {
 	}
 	if isUnused {
 		t.observer.DeleteFile(f.id)
-	} else if f.openCount == 0 && t.mayHaveUnreclaimedOpen(f) {
+	} else if f.openCount == 0 && (t.mayHaveUnreclaimedOpen(f) || t.expired.isKept(f.id)) {
 		return t.inodes.UnchargeOrphan(f.id)
 	}
 	return nil

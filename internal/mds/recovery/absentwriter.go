@@ -12,8 +12,9 @@ const maxChangedRangeCount = 16
 // AbsentWriter is a client with Intent.UsesWriteBack that was revoked because it ignored a recall. Its next
 // grant counts as consecutive if its unsaved writes commute with those of the writers in between.
 //
-// Invariant: ChangedRanges covers every byte below Size that another client has written since, apart from
+// Invariant: ChangedRanges covers every byte that another client has written since, apart from
 // the current holder's uncommitted writes. A grant whose commits may not cover its writes ends the record.
+// All bytes from Size on count as one, because a longer file would hide the removal of the absent writer's tail.
 type AbsentWriter struct {
 	// Client is zero if there is none.
 	Client clientstate.Key
@@ -31,12 +32,18 @@ func (f *File) recordAbsentWriter() {
 	}
 }
 
+// clampRange maps the bytes from Size on to the one at Size. The range from start to end must not be empty.
+func (w *AbsentWriter) clampRange(start, end uint64) (clampedStart, clampedEnd uint64) {
+	return min(start, w.Size), min(end, w.Size+1)
+}
+
 // RecordChangedRange records that a commit of the holder covers writes from the offset start up to end.
+// For ServerWriter, the record must be durable before the write.
 func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
-	end = min(end, f.AbsentWriter.Size)
-	if start >= end {
+	if f.AbsentWriter.Client == 0 || start >= end {
 		return false
 	}
+	start, end = f.AbsentWriter.clampRange(start, end)
 	var ranges []object.Range
 	for _, other := range f.AbsentWriter.ChangedRanges {
 		switch {
@@ -57,16 +64,17 @@ func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
 }
 
 // ResumeOverwrites follows GrantWrite, and returns the grant for a holder whose unsaved writes
-// are all overwrites within unsaved. That range is empty if they are not.
+// are all within unsaved. That range is empty if it cannot repeat them.
 func (f *File) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
 	absent := f.AbsentWriter
 	if !f.IsHeldBy(absent.Client) {
 		return grant
 	}
+	start, end := absent.clampRange(unsaved.Offset, unsaved.GetEnd())
 	hasConflict := slices.ContainsFunc(absent.ChangedRanges, func(changed object.Range) bool {
-		return changed.Offset < unsaved.GetEnd() && unsaved.Offset < changed.GetEnd()
+		return changed.Offset < end && start < changed.GetEnd()
 	})
-	if unsaved.Length > 0 && unsaved.GetEnd() <= absent.Size && !hasConflict {
+	if unsaved.Length > 0 && !hasConflict {
 		f.Succession.OtherWriterEpoch = absent.OtherWriterEpoch
 	}
 	f.AbsentWriter, grant.succession = AbsentWriter{}, f.Succession

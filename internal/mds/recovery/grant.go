@@ -96,7 +96,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	}
 	f.MayHaveSavedTail = f.MayHaveSavedTail || !intent.UsesWriteBack
 	f.recordWriter(intent.Client, previousEpoch)
-	if !intent.UsesWriteBack {
+	if !intent.UsesWriteBack && intent.Client != ServerWriter {
 		f.AbsentWriter = AbsentWriter{}
 	}
 	f.IsUnverified, f.extendedHold = true, 0

@@ -86,6 +86,7 @@ func (m *Manager) Tick(now time.Time) {
 		case c.key == 0:
 			m.removeUnconfirmedClient(c)
 		default:
+			m.afterUnlock = append(m.afterUnlock, func() { m.keeper.RecordExpiry(c.key, c.owner) })
 			m.revokeClient(c, "lease expired")
 		}
 	}

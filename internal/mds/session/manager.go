@@ -70,6 +70,8 @@ type Config struct {
 type StateKeeper interface {
 	// HasState reports whether client holds state. It must not call the Manager.
 	HasState(client clientstate.Key) bool
+	// RecordExpiry precedes the ReleaseClient of a client whose lease has expired. It may return with ownerID.
+	RecordExpiry(client clientstate.Key, ownerID string)
 	// ReleaseClient discards the state of client. It is called once, without a
 	// lock of the Manager, after the removal of the client's record was
 	// submitted and its last request has ended.
@@ -233,6 +235,13 @@ func (m *Manager) EvictClient(name string) error {
 		}
 	}
 	return fmt.Errorf("client name %q: %w", name, ErrUnknownClient)
+}
+
+// HasOwner reports whether a confirmed client has ownerID.
+func (m *Manager) HasOwner(ownerID string) bool {
+	m.mutex.Lock()
+	defer m.unlock()
+	return m.confirmedByOwner[ownerID] != nil
 }
 
 // Status describes the clients for operators.

@@ -75,6 +75,8 @@ func loadFixture(t testing.TB, leader *metastore.Leader, config Config) *fixture
 
 func (f *fixture) HasState(clientstate.Key) bool { return f.hasState }
 
+func (*fixture) RecordExpiry(clientstate.Key, string) {}
+
 func (f *fixture) ReleaseClient(clientstate.Key) { f.releaseCount.Add(1) }
 
 func (f *fixture) advanceTime(duration time.Duration) {

@@ -31,6 +31,7 @@ type Config struct {
 	ReleaseFile func(object.FileID)
 	// ReleaseClosedFile destroys one that no client can reclaim.
 	ReleaseClosedFile func(object.FileID)
+	ExpiredOpens      ExpiredOpens
 	// Confirmed is closed once the metadata is known to be current.
 	Confirmed <-chan struct{}
 	// GraceEnded is closed once ReleaseFile can free space. An earlier purge of a file that may be open would have no effect.
@@ -48,6 +49,8 @@ type Collector struct {
 	waits     waitTable
 	// isGraceSpaceReported is set reportDelay after the end of grace.
 	isGraceSpaceReported atomic.Bool
+	// needsKeptFiles means that a writer waits for freeKeptFiles.
+	needsKeptFiles, isFreeingKeptFiles atomic.Bool
 
 	// Only Run uses the remaining fields. cursorByStore is the deletion time up to which no entry has data on a store.
 	cursorByStore      map[object.StoreID]int64
@@ -72,6 +75,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	for ctx.Err() == nil {
+		c.freeKeptFiles(ctx)
 		if err := c.freeSpace(ctx); err != nil {
 			return err
 		}

@@ -33,6 +33,10 @@ type census struct {
 
 // requestSpace is called instead of returning ENOSPC. It reports whether the writer should wait.
 func (c *Collector) requestSpace(shortage recovery.Shortage) bool {
+	if c.mayFreeKeptFiles() {
+		c.needsKeptFiles.Store(true)
+		return true
+	}
 	wait := c.waits.joinWait(shortage)
 	// Steady deletions on other servers keep the upper bound below from ever refusing.
 	if wait.isRefused.Load() {

@@ -30,7 +30,7 @@ func DecodeGrantEpochs(grant object.Epoch, stateID StateID) object.GrantEpochs {
 	}
 }
 
-// SetOverwrittenRange states that all unsaved writes of the Go client are overwrites within unsaved, unless that is empty.
+// SetOverwrittenRange states that all unsaved writes of the Go client are within unsaved, unless that is empty.
 // The offset holds the end of the range, so that it differs from the 0 of every other request.
 func (v *LayoutGetArgs) SetOverwrittenRange(unsaved object.Range) {
 	if unsaved.Length > 0 {

@@ -1,0 +1,120 @@
+package openstate
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// expiredOpenLifetime is how long a client may stay away after the end of its lease, and still find its unlinked files.
+const expiredOpenLifetime = time.Hour
+
+// expiredOpens lists the files that clients had open when their leases expired. Such an open conflicts
+// with nothing, and counts in no quota. It only postpones the deletion of an unlinked file.
+type expiredOpens struct {
+	mutex       sync.Mutex
+	clients     []*expiredClient
+	countByFile map[object.FileID]int
+	// keptFiles is the set of files whose deletion has been postponed.
+	keptFiles map[object.FileID]struct{}
+}
+
+type expiredClient struct {
+	ownerID string
+	files   []object.FileID
+	endTime time.Time
+}
+
+// RecordExpiry precedes the ReleaseClient of a client that may return with ownerID.
+func (t *Table) RecordExpiry(client clientstate.Key, ownerID string) {
+	index := t.findIndex(client)
+	if index == nil {
+		return
+	}
+	expired := &expiredClient{ownerID: ownerID, endTime: time.Now().Add(expiredOpenLifetime)}
+	files := index.collectFiles()
+	t.expired.mutex.Lock()
+	defer t.expired.mutex.Unlock()
+	for id := range files {
+		expired.files = append(expired.files, id)
+		t.expired.countByFile[id]++
+	}
+	t.expired.clients = append(t.expired.clients, expired)
+}
+
+// keepFile reports whether an expired open postpones the deletion of a file.
+func (e *expiredOpens) keepFile(id object.FileID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.countByFile[id] > 0 {
+		e.keptFiles[id] = struct{}{}
+	}
+	return e.countByFile[id] > 0
+}
+
+func (e *expiredOpens) isKept(id object.FileID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	_, isKept := e.keptFiles[id]
+	return isKept
+}
+
+// HasKeptFiles reports whether ReleaseExpiredOpens may free space. It takes no lock of a file.
+func (t *Table) HasKeptFiles() bool {
+	t.expired.mutex.Lock()
+	defer t.expired.mutex.Unlock()
+	return len(t.expired.keptFiles) > 0
+}
+
+// ReleaseExpiredOpens ends all expired opens.
+func (t *Table) ReleaseExpiredOpens() error {
+	return t.removeExpiredClients(func(*expiredClient) bool { return true })
+}
+
+// SweepExpiredOpens ends the expired opens that are too old, or whose client has had reopenTimeout since its return.
+// It must not run concurrently with itself.
+func (t *Table) SweepExpiredOpens(isConnected func(ownerID string) bool, reopenTimeout time.Duration) error {
+	t.expired.mutex.Lock()
+	clients := slices.Clone(t.expired.clients)
+	t.expired.mutex.Unlock()
+	for _, client := range clients {
+		if time.Until(client.endTime) > reopenTimeout && isConnected(client.ownerID) {
+			client.endTime = time.Now().Add(reopenTimeout)
+		}
+	}
+	return t.removeExpiredClients(func(client *expiredClient) bool { return time.Now().After(client.endTime) })
+}
+
+func (t *Table) removeExpiredClients(isRemoved func(*expiredClient) bool) (err error) {
+	for _, id := range t.expired.removeClients(isRemoved) {
+		err = errors.Join(err, t.ReleaseUnlinkedFile(id))
+	}
+	return err
+}
+
+// removeClients returns the files that only the removed clients have kept.
+func (e *expiredOpens) removeClients(isRemoved func(*expiredClient) bool) (released []object.FileID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.clients = slices.DeleteFunc(e.clients, func(client *expiredClient) bool {
+		if !isRemoved(client) {
+			return false
+		}
+		for _, id := range client.files {
+			if e.countByFile[id]--; e.countByFile[id] > 0 {
+				continue
+			}
+			if _, isKept := e.keptFiles[id]; isKept {
+				released = append(released, id)
+			}
+			delete(e.countByFile, id)
+			delete(e.keptFiles, id)
+		}
+		return true
+	})
+	return released
+}

@@ -1,0 +1,50 @@
+package scenarios
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// expireLease cuts file's client off until its lease has expired. Only c.client may be connected besides.
+func (c *cluster) expireLease(file *logWriter) {
+	file.Block(c.MDSAddresses()...)
+	harness.WaitUntil(c.t, "the lease has expired", func() bool { return c.GetStatus().ClientCount <= 1 })
+}
+
+// removeFileOfExpiredReader saves content as "log", and removes it after the lease of its reader has expired.
+func (c *cluster) removeFileOfExpiredReader(t *testing.T, content []byte) *logWriter {
+	c.saveFiles(contentByPath{"log": content})
+	reader := newLogWriter(t, c, "reader", os.O_RDONLY)
+	c.expireLease(reader)
+	require.NoError(c.t, c.client.Remove(c.newContext(), "log"))
+	return reader
+}
+
+func TestOpenFileSurvivesDeletionAfterLeaseExpiry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
+	reader := c.removeFileOfExpiredReader(t, []byte("saved"))
+	c.saveFiles(contentByPath{"other": generateData(1, kibibyte)})
+	reader.Restore(c.MDSAddresses()...)
+	content, err := io.ReadAll(reader.File)
+	require.NoError(t, err)
+	require.Equal(t, "saved", string(content))
+	require.NoError(t, reader.Close())
+	c.waitForObjectCount("ds0", 1)
+}
+
+func TestFileOfExpiredLeaseYieldsItsSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, DataServerCapacityBytes: 64 * mebibyte})
+	reader := c.removeFileOfExpiredReader(t, generateData(1, 40*mebibyte))
+	defer reader.Restore(c.MDSAddresses()...)
+	c.saveFiles(contentByPath{"other": generateData(2, 40*mebibyte)})
+}
