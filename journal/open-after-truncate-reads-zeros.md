@@ -20,11 +20,9 @@ the earlier one was `test`, which had to be on `PATH`.
 | `truncate-stalls-appender-and-followers` | An append held the inode's lock, and waited for the page of a READ that waited for the child. | After 100 ms the READ accepts that `stat`. A traced read's GETATTR waits without a bound. |
 | `seek-beside-rename-deadlocks-mount` | The child of an `lseek` waited for the root's lock, whose holder waited for the `lseek`. | It uses the caller's descriptor in `/proc`, and has 2 s. |
 
-**What remains, by reading.** A read that overlaps the truncate, or an untraced one behind an append that takes over 2 s, can still get zeros if that append raises the size again.
-
 **Cost.** One child process for each such truncate.
 
 **Test.** `history/open-after-truncate-reads-zeros` failed 27 of its 30 rounds before, and passed 3 of 3 runs after.
 
-**Open.** `client/truncate-stalls-appender-and-followers` still failed in 3 of 24 runs, 12 at a time, and once in CI: one truncate of ten stalled
-a call for 2.1 s, which matches `inodeLockTimeout`. No read gave zeros. The stall is an intermittent expected failure, and its lock cycle has not been traced.
+**[Fixed later](read-beside-truncate-gives-zeros.md),** with zeros in a read that overlaps the truncate. `client/truncate-stalls-appender-and-followers` still failed in 3 of 24 runs, 12 at a time, and once in CI: one truncate of ten stalled
+a call for 2.1 s, which matches `inodeLockTimeout`.

@@ -240,31 +240,45 @@ func (fs *fileSystem) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buffer 
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
 	// The kernel names a lock owner only in a read that bypasses the page cache.
-	isFill, filledCount := in.ReadFlags&fuse.READ_LOCKOWNER == 0, -1
+	isFill := in.ReadFlags&fuse.READ_LOCKOWNER == 0
+	var count int
+	var err error
 	if isFill {
-		requested := newByteRange(in.Offset, int(in.Size))
-		open.node.wasFetched.Store(true)
-		minSize := open.node.pages.beginFill(requested, open.file.GetRemoteChange())
-		defer func() { open.node.pages.endFill(requested, filledCount, minSize) }()
-		fs.updateMappableCount(open.node)
+		count, err = fs.fillPages(ctx, open, in, buffer[:in.Size])
+	} else if count, err = open.readAvailable(ctx, buffer[:in.Size], in.Offset); err == nil {
+		err = fs.storeInMappedBuffers(ctx, in, open.node, buffer[:count])
 	}
-	count, err := open.file.ReadAtContext(ctx, buffer[:in.Size], int64(in.Offset))
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil {
 		return nil, fs.toStatus(err)
 	}
-	if filledCount = count; count < int(in.Size) {
+	if count < int(in.Size) {
 		// Few writers follow their file, so they start the poll only at its end.
 		fs.startSizePoll(open)
-		if isFill {
-			fs.lowerSizeForFill(ctx, open.node, in.Pid)
-		}
-	}
-	if !isFill {
-		if err := fs.storeInMappedBuffers(ctx, in, open.node, buffer[:count]); err != nil {
-			return nil, fs.toStatus(err)
-		}
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK
+}
+
+// readAvailable gives no error at the end of the file.
+func (f *openFile) readAvailable(ctx context.Context, buffer []byte, offset uint64) (int, error) {
+	count, err := f.file.ReadAtContext(ctx, buffer, int64(offset))
+	if errors.Is(err, io.EOF) {
+		return count, nil
+	}
+	return count, err
+}
+
+// fillPages serves a READ into the page cache.
+func (fs *fileSystem) fillPages(ctx context.Context, open *openFile, in *fuse.ReadIn, buffer []byte) (int, error) {
+	n, requested := open.node, newByteRange(in.Offset, len(buffer))
+	n.wasFetched.Store(true)
+	minSize := n.pages.beginFill(requested, open.file.GetRemoteChange())
+	fs.updateMappableCount(n)
+	count, err := fs.readForFill(ctx, open, in, buffer)
+	if err != nil {
+		count = -1
+	}
+	n.pages.endFill(requested, count, minSize)
+	return count, err
 }
 
 func (fs *fileSystem) Fsync(interrupted <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

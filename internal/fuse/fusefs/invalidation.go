@@ -12,10 +12,14 @@ import (
 
 // prepareReply is prepareAttributes for a LOOKUP or GETATTR, whose reply a notification can void.
 func (fs *fileSystem) prepareReply(ctx context.Context, threadID uint32, attributes *client.Attributes) error {
+	n := fs.nodes.get(attributes.FileID)
+	// After a smaller size, the kernel would zero the rest of the last page, even if an append has extended it meanwhile.
+	leavesSizeToChild := n != nil && n.readerCount.Load() > 0 && n.mayHaveExcessSize() && n.hasAppender() &&
+		!fs.tryLowerKernelSize(ctx, n, threadID, appendTimeout)
 	if err := fs.prepareAttributes(ctx, attributes); err != nil {
 		return err
 	}
-	if n := fs.nodes.get(attributes.FileID); n != nil && (n.mustKeepPages(attributes) || n.isUnlinkPending(threadID)) {
+	if n != nil && (leavesSizeToChild || n.mustKeepPages(attributes) || n.isUnlinkPending(threadID)) {
 		return fs.voidReplies(n)
 	}
 	return nil
@@ -138,10 +142,11 @@ func (fs *fileSystem) publishSize(n *node) error {
 		return err
 	}
 	fs.announceSize(n, sizes)
-	if err := translateNotificationError(n, fs.connection.RaiseSize(n.id, sizes.observed)); err != nil {
+	if isRaised, err := fs.raiseKernelSize(n, sizes); err != nil {
 		return err
+	} else if !isRaised {
+		return fs.publishSize(n)
 	}
-	n.pages.raiseMinSize(sizes, sizes.observed)
 	// A page that was filled in between has been beyond the kernel's size.
 	if err := dropPadding(); err != nil {
 		return err

@@ -22,9 +22,7 @@ import (
 
 const (
 	// inodeLockTimeout bounds the wait for that child if the request's own caller may keep it from the lock.
-	inodeLockTimeout = 2 * time.Second
-	// appendTimeout is the time after which a READ assumes that an append waits for its page.
-	appendTimeout        = 100 * time.Millisecond
+	inodeLockTimeout     = 2 * time.Second
 	sizeReadBackInterval = time.Millisecond
 )
 
@@ -68,16 +66,6 @@ func (fs *fileSystem) tryLowerKernelSize(ctx context.Context, n *node, threadID 
 	return fs.lowerKernelSize(ctx, n, threadID) == nil
 }
 
-// lowerSizeForFill precedes the reply to a short READ, whose end the kernel can ignore. An append that waits for one of
-// its pages keeps the child from the inode's lock. The child's GETATTR has then lowered the size until that append ends.
-func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID uint32) {
-	for start := time.Now(); !fs.tryLowerKernelSize(ctx, n, threadID, appendTimeout) && ctx.Err() == nil && time.Since(start) < inodeLockTimeout; {
-		if sizes, _ := n.observeSize(); fs.isKernelSizeAtMost(n, threadID, sizes.observed) {
-			return
-		}
-	}
-}
-
 // lowerSizeForDescriptor precedes the reply to the GETATTR of a cached read or of SEEK_END. The latter
 // holds the inode's lock. That excludes appends too, so there the reply to another GETATTR will do.
 func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile, threadID uint32) error {
@@ -93,11 +81,7 @@ func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile
 		return nil
 	}
 	sizes, _ := n.observeSize()
-	path, found := fs.findDescriptorPath(n, threadID)
-	if !found {
-		// Its lookup needs the lock of the root, whose holder can be waiting for the inode's.
-		path = fs.getPrivatePath(n)
-	}
+	path := fs.findNodePath(n, threadID)
 	callCtx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
 	defer cancel()
 	refreshSize := func() error { return fs.pathCalls.RunCall(callCtx, pathcall.RefreshSize, path, nil) }
@@ -113,7 +97,11 @@ func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile
 func (fs *fileSystem) startSizeRequest(n *node) <-chan singleflight.Result {
 	return n.sizeRequest.DoChan("", func() (any, error) {
 		sizes, _ := n.observeSize()
-		err := errors.Join(fs.voidReplies(n), fs.pathCalls.RunCall(context.Background(), pathcall.ForceSize, fs.getPrivatePath(n), nil))
+		call := pathcall.ForceSize
+		if n.hasAppender() {
+			call = pathcall.SendSetAttr // An append would overlap the effects of a GETATTR.
+		}
+		err := errors.Join(fs.voidReplies(n), fs.pathCalls.RunCall(context.Background(), call, fs.getPrivatePath(n), nil))
 		if err != nil && n.isOpen() {
 			// After a lazy unmount, no path leads to the file.
 			fs.logger.Warn("the kernel's size of a file cannot be confirmed", "file", n.id, "error", err)
@@ -155,6 +143,15 @@ func (fs *fileSystem) isKernelSizeAtMost(n *node, threadID uint32, limit uint64)
 	path, _ := fs.findDescriptorPath(n, threadID)
 	size, isNode := fs.readKernelSize(path, n)
 	return isNode && size <= limit
+}
+
+// findNodePath prefers a descriptor of the thread. The lookup of the private
+// path needs the lock of the root, whose holder can be waiting for the inode's.
+func (fs *fileSystem) findNodePath(n *node, threadID uint32) string {
+	if path, found := fs.findDescriptorPath(n, threadID); found {
+		return path
+	}
+	return fs.getPrivatePath(n)
 }
 
 // findDescriptorPath returns the link in /proc of a descriptor that the thread has open for n.

@@ -41,6 +41,8 @@ type node struct {
 	// pendingUnlink is set by recordUnlink.
 	pendingUnlink atomic.Pointer[watchedReply]
 	sizeRequest   singleflight.Group
+	// refreshCount counts the children of lowerSizeForFill.
+	refreshCount atomic.Int32
 
 	// mutex guards attributes, which the kernel was last given, and the fields up to opensMutex.
 	mutex           sync.Mutex

@@ -26,6 +26,11 @@ type pageContents struct {
 	sizes sizeBounds
 	// forced is nil unless the kernel may still apply that reply.
 	forced *forcedSize
+	// writeRaise belongs to the latest WRITE, and notifiedRaises to the notifications in progress.
+	writeRaise     pendingRaise
+	notifiedRaises []*pendingRaise
+	// hasShortFill means that a fill has had padding since endWrite last dropped pages.
+	hasShortFill bool
 	// wasCached is false as long as the kernel has never had data of the file in a page.
 	wasCached bool
 	// isMappable means that fileSystem.mappableCount includes the file.

@@ -96,6 +96,7 @@ func (p *pageContents) lowerMaxSize(observation sizeBounds) {
 	defer p.mutex.Unlock()
 	if s := &p.sizes; s.shrinkCount == observation.shrinkCount && s.raiseCount == observation.raiseCount {
 		s.max, s.unreported = min(s.max, s.observed), min(s.unreported, s.observed)
+		p.includeNotifiedRaises()
 	}
 }
 
@@ -118,14 +119,6 @@ func (p *pageContents) raiseValidSize(observation sizeBounds) {
 	}
 }
 
-// recordWriteEnd ends a WRITE, whose request ends at end. The kernel holds the inode's lock, so it begins no append before the reply.
-func (p *pageContents) recordWriteEnd(end uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.raiseMaxSize(end)
-	p.sizes.minAppendOffset = p.sizes.min
-}
-
 // recordTruncate precedes the reply to this host's truncate. The kernel never ignores
 // that size, and drops all pages if its own differs. It requires the mutex.
 func (p *pageContents) recordTruncate(observation sizeBounds, size uint64) {
@@ -136,6 +129,7 @@ func (p *pageContents) recordTruncate(observation sizeBounds, size uint64) {
 		p.recordShrink(size)
 	}
 	p.sizes.min, p.sizes.max, p.sizes.unreported = size, size, size
+	p.includeNotifiedRaises()
 }
 
 // recordTruncatingOpen precedes the reply to an open with O_TRUNC.

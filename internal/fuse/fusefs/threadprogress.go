@@ -83,6 +83,11 @@ func (r *watchedReply) hasSleptOrFinished() bool {
 	return progress.state == "D" || progress.hasConsumedReply(r.getFirstProgress())
 }
 
+// hasUpdatedSize is hasSleptOrFinished, except that a sent reply must suffice without /proc.
+func (r *watchedReply) hasUpdatedSize() bool {
+	return r.hasSleptOrFinished() || isClosed(r.sent) && r.readProgress().state == ""
+}
+
 func isClosed(signal <-chan struct{}) bool {
 	select {
 	case <-signal:

@@ -29,9 +29,6 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	if in.Flags&syscall.O_APPEND != 0 || count > 0 && written.start != in.Offset {
 		open.isAppender.Store(true)
 	}
-	if count > 0 {
-		defer n.pages.recordWriteEnd(in.Offset + uint64(count))
-	}
 	switch {
 	case !bypassesPageCache(in):
 		fs.updateMappableCount(n)
@@ -45,6 +42,9 @@ func (fs *fileSystem) Write(interrupted <-chan struct{}, in *fuse.WriteIn, data 
 	// The kernel follows a synchronous write with FSYNC only if the open is cached.
 	if err == nil && open.isDirect && in.Flags&syscall.O_DSYNC != 0 {
 		err = open.file.SyncContext(ctx)
+	}
+	if count > 0 {
+		err = errors.Join(err, fs.endWrite(in, n, in.Offset+uint64(count)))
 	}
 	return uint32(count), fs.toStatus(err)
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -25,8 +26,11 @@ const (
 	LookUp Call = "look-up"
 	// RefreshSize requests the attributes until the kernel has taken a size that is not too large.
 	RefreshSize Call = "refresh-size"
-	// ForceSize is RefreshSize and then, on a writable mount, an empty SETATTR under the inode's lock.
+	// SendSetAttr sends an empty SETATTR, under the inode's lock.
+	SendSetAttr Call = "send-setattr"
+	// ForceSize is RefreshSize and then, on a writable mount, SendSetAttr.
 	ForceSize Call = "force-size"
+	checkSize Call = "check-size"
 )
 
 const (
@@ -39,13 +43,13 @@ const (
 
 // During init, the thread ID is the process ID.
 func init() {
-	if len(os.Args) == 3 && os.Args[0] == childName {
-		errno, _ := errors.AsType[syscall.Errno](makeCall(Call(os.Args[1]), os.Args[2]))
+	if len(os.Args) >= 3 && os.Args[0] == childName {
+		errno, _ := errors.AsType[syscall.Errno](makeCall(Call(os.Args[1]), os.Args[2], os.Args[3:]))
 		syscall.Exit(int(errno))
 	}
 }
 
-func makeCall(call Call, path string) error {
+func makeCall(call Call, path string, arguments []string) error {
 	flags := unix.O_PATH
 	if call == LookUp {
 		flags |= unix.O_NOFOLLOW
@@ -57,13 +61,30 @@ func makeCall(call Call, path string) error {
 	if err != nil || call == LookUp {
 		return err
 	}
-	refreshErr := refreshSize(descriptor)
-	if call == ForceSize {
+	if call == checkSize {
+		return checkCachedSize(descriptor, arguments[0])
+	}
+	var refreshErr error
+	if call != SendSetAttr {
+		refreshErr = refreshSize(descriptor)
+	}
+	if call != RefreshSize {
 		if err := unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH); !errors.Is(err, unix.EROFS) {
 			return err
 		}
 	}
 	return refreshErr
+}
+
+func checkCachedSize(descriptor int, encodedLimit string) error {
+	var cached unix.Statx_t
+	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached); err != nil {
+		return err
+	}
+	if limit, err := strconv.ParseUint(encodedLimit, 10, 64); err != nil || cached.Size > limit {
+		return syscall.EFBIG
+	}
+	return nil
 }
 
 func refreshSize(descriptor int) error {
@@ -86,8 +107,8 @@ type Runner struct {
 }
 
 // RunCall returns the syscall.Errno of a failed call. A nil user is that of the process.
-func (r *Runner) RunCall(ctx context.Context, call Call, path string, user *syscall.Credential) error {
-	child := exec.CommandContext(ctx, "/proc/self/exe", string(call), path)
+func (r *Runner) RunCall(ctx context.Context, call Call, path string, user *syscall.Credential, arguments ...string) error {
+	child := exec.CommandContext(ctx, "/proc/self/exe", append([]string{string(call), path}, arguments...)...)
 	child.Args[0], child.SysProcAttr = childName, &syscall.SysProcAttr{Credential: user}
 	// The environment can hold secrets that user may not read.
 	child.Env = []string{"GOMAXPROCS=1"}
@@ -108,6 +129,11 @@ func (r *Runner) RunCall(ctx context.Context, call Call, path string, user *sysc
 		return fmt.Errorf("child process for %s %s: %w", call, path, err)
 	}
 	return nil
+}
+
+// CheckSize returns EFBIG if the size that the kernel has cached for path exceeds limit. It waits for no page.
+func (r *Runner) CheckSize(ctx context.Context, path string, limit uint64) error {
+	return r.RunCall(ctx, checkSize, path, nil, strconv.FormatUint(limit, 10))
 }
 
 // IsChild reports whether a FUSE request comes from RunCall.

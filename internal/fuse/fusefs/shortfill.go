@@ -1,0 +1,198 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
+)
+
+// The kernel pads a short READ with zeros, and a cached read returns them up to the kernel's size. So a fill is
+// answered only while that size is at most the end of its data, and its pages are dropped before a write raises it.
+
+const (
+	// appendTimeout is the time after which a READ stops relying on the inode's lock, whose holder may wait for its pages.
+	appendTimeout = 100 * time.Millisecond
+	// shortFillTimeout ends a deadlock with EIO.
+	shortFillTimeout = time.Minute
+)
+
+// pendingRaise is a reply to a WRITE, or a notification, that raises the kernel's size.
+type pendingRaise struct {
+	size      uint64
+	isApplied func() bool
+}
+
+// readForFill reads again after a wait, during which the kernel can be given the size of a newer append.
+func (fs *fileSystem) readForFill(ctx context.Context, open *openFile, in *fuse.ReadIn, buffer []byte) (count int, err error) {
+	n := open.node
+	for lowered := (*sizeBounds)(nil); ; {
+		before, _ := n.observeSize()
+		count, err = open.readAvailable(ctx, buffer, in.Offset)
+		if count == len(buffer) || err != nil {
+			return count, err
+		}
+		n.observeSize()
+		if (lowered != nil || !n.pages.isLoweringPending()) && n.pages.acceptShortFill(before, lowered, in.Offset+uint64(count)) {
+			return count, nil
+		}
+		if lowered, err = fs.lowerSizeForFill(ctx, n, in.Pid); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// acceptShortFill reports whether the kernel's size is at most the end of a read that followed the
+// observation beforeRead. lowered is nil, or the result of lowerSizeForFill before that read.
+func (p *pageContents) acceptShortFill(beforeRead sizeBounds, lowered *sizeBounds, end uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	s := &p.sizes
+	// A later raise within the file's size first drops the padding, and so waits for this fill.
+	limit := end
+	if s.shrinkCount == beforeRead.shrinkCount && end >= beforeRead.observed {
+		limit = max(end, s.observed)
+	}
+	isAccepted := s.max <= limit
+	if lowered != nil {
+		isAccepted = end >= lowered.observed && s.shrinkCount == lowered.shrinkCount && s.raiseCount == lowered.raiseCount
+	}
+	p.hasShortFill = p.hasShortFill || isAccepted
+	return isAccepted
+}
+
+// hasPendingRaise reports whether the kernel's size can still rise beyond size without a new request or notification.
+func (p *pageContents) hasPendingRaise(size uint64) bool {
+	p.mutex.Lock()
+	raises := append(slices.Clone(p.notifiedRaises), new(p.writeRaise))
+	if p.forced != nil {
+		raises = append(raises, &pendingRaise{p.forced.size, p.forced.hasUpdatedSize})
+	}
+	p.mutex.Unlock()
+	return slices.ContainsFunc(raises, func(raise *pendingRaise) bool { return raise.size > size && !raise.isApplied() })
+}
+
+// includeNotifiedRaises keeps sizeBounds.max above the notifications in progress. It requires the mutex.
+func (p *pageContents) includeNotifiedRaises() {
+	for _, raise := range p.notifiedRaises {
+		p.sizes.max = max(p.sizes.max, raise.size)
+	}
+}
+
+// lowerSizeForFill returns nil once sizeBounds.max is lowered. A write that holds the inode's lock can prevent that by
+// waiting for a page of the fill. A child's GETATTR then lowers the size to the returned observation, until that write ends.
+func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID uint32) (*sizeBounds, error) {
+	for deadline := time.Now().Add(shortFillTimeout); !fs.tryLowerKernelSize(ctx, n, threadID, appendTimeout); {
+		// An outage delays the children too, and must not count as a deadlock.
+		requestStart := time.Now()
+		if _, err := fs.client.GetAttributes(ctx, n.handle); err != nil || ctx.Err() != nil {
+			return nil, errors.Join(err, ctx.Err())
+		}
+		deadline = deadline.Add(time.Since(requestStart))
+		sizes, _ := n.observeSize()
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("the kernel's size of file %d stays above %d: %w", n.id, sizes.observed, syscall.EIO)
+		}
+		if n.pages.hasPendingRaise(sizes.observed) {
+			continue
+		}
+		// Until it is voided, an older reply can restore the larger size.
+		if fs.voidReplies(n) == nil && fs.checkKernelSize(ctx, n, threadID, sizes.observed) {
+			return &sizes, nil
+		}
+		// An earlier child can be waiting for the fill's pages, so each raise and truncate needs another.
+		n.sizeRequest.DoChan(fmt.Sprint(sizes.raiseCount, sizes.shrinkCount), func() (any, error) {
+			n.refreshCount.Add(1)
+			defer n.refreshCount.Add(-1)
+			return nil, fs.pathCalls.RunCall(context.Background(), pathcall.RefreshSize, fs.findNodePath(n, threadID), nil)
+		})
+	}
+	return nil, nil
+}
+
+// awaitRefreshes precedes a raise. A child of lowerSizeForFill zeroes the last page beyond its
+// size some time after it has set that size. Its lookup can be waiting for the caller.
+func (fs *fileSystem) awaitRefreshes(n *node) {
+	for waited := time.Duration(0); n.refreshCount.Load() > 0 && waited < inodeLockTimeout; waited += sizeReadBackInterval {
+		fs.connection.ReleaseReader()
+		time.Sleep(sizeReadBackInterval)
+	}
+}
+
+// checkKernelSize is isKernelSizeAtMost for any thread.
+func (fs *fileSystem) checkKernelSize(ctx context.Context, n *node, threadID uint32, limit uint64) bool {
+	if _, found := fs.findDescriptorPath(n, threadID); found {
+		return fs.isKernelSizeAtMost(n, threadID, limit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, shortFillTimeout)
+	defer cancel()
+	return runUntilDone(ctx, func() error { return fs.pathCalls.CheckSize(ctx, fs.getPrivatePath(n), limit) }) == nil
+}
+
+// endWrite precedes the reply to a WRITE, after which the kernel raises its size to end. That is beyond
+// the end of the file if the kernel has chosen the offset of an append before another host's truncate.
+func (fs *fileSystem) endWrite(in *fuse.WriteIn, n *node, end uint64) (err error) {
+	raise, dropEnd := pendingRaise{end, fs.watchReply(&in.InHeader).hasUpdatedSize}, end
+	if !bypassesPageCache(in) {
+		dropEnd &^= pageSize - 1 // The last page can be locked until the reply; see dropCopiedPages.
+	}
+	for {
+		if bypassesPageCache(in) {
+			fs.awaitRefreshes(n)
+		}
+		fileSize, isEnded := n.pages.tryEndWrite(raise)
+		if isEnded {
+			return err
+		}
+		err = errors.Join(err, fs.dropPages(n, byteRange{fileSize, dropEnd}))
+	}
+}
+
+// tryEndWrite is false if the pages from fileSize on must be dropped first. The
+// kernel holds the inode's lock, so it begins no append before the reply.
+func (p *pageContents) tryEndWrite(raise pendingRaise) (fileSize uint64, isEnded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if raise.size > p.sizes.observed && p.hasShortFill {
+		p.hasShortFill = false
+		return p.sizes.observed, false
+	}
+	p.raiseMaxSize(raise.size)
+	p.writeRaise, p.sizes.minAppendOffset = raise, p.sizes.min
+	return p.sizes.observed, true
+}
+
+// raiseKernelSize sends no notification if the file has shrunk since observation.
+func (fs *fileSystem) raiseKernelSize(n *node, observation sizeBounds) (isRaised bool, err error) {
+	fs.awaitRefreshes(n)
+	// The notification raises the size, and can then sleep for a page of a fill.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	threadID, p := uint32(syscall.Gettid()), &n.pages
+	raise := &pendingRaise{observation.observed, func() bool {
+		state := readThreadProgress(threadID).state
+		return state == "D" || state == ""
+	}}
+	p.mutex.Lock()
+	if p.sizes.shrinkCount != observation.shrinkCount {
+		p.mutex.Unlock()
+		return false, nil
+	}
+	p.notifiedRaises = append(p.notifiedRaises, raise)
+	p.includeNotifiedRaises()
+	p.mutex.Unlock()
+	if err = translateNotificationError(n, fs.connection.RaiseSize(n.id, raise.size)); err == nil {
+		p.raiseMinSize(observation, raise.size)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.notifiedRaises = slices.DeleteFunc(p.notifiedRaises, func(other *pendingRaise) bool { return other == raise })
+	return true, err
+}
