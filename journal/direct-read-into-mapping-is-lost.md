@@ -18,8 +18,14 @@ to that file and drops the pages before the reply, so nothing depends on the pin
 **Cost.** Each `O_RDWR` open reads one file in `/proc`. While any file with such an open has cached pages, each direct read inspects its caller.
 The first version read the whole of `maps`, which its independent test measured at over 30 times a read's cost with 3,000 mappings. `pagemap` now rules out anonymous buffers first.
 
-**Still open: io_uring.** No register holds its buffer, and the program may reuse the ring's entry. The same holds for overlapping reads in one `io_submit`.
-`EAGAIN` does not make io_uring repeat a request; see [the appends](vector-append-is-torn.md). `client/io-uring-read-into-mapping-is-lost` is the expected failure.
+**io_uring: fixed for a process with one ring.** No register holds the buffer, so the mount reads the entries of the submission ring. It also finds completed
+requests there, and must not write to their buffers. A ring reuses its entries in order, so a single match is the request itself, or a read of the same
+range that was submitted during it. That costs a read of `maps` and of the ring for each inspected request.
+`client/io-uring-read-into-mapping-is-lost` failed 1 of 1 runs before, and passed 3 of 3 after.
+
+**Still open.** With a second ring, a registered descriptor, a vector or the file's position, an old entry can be the only match, so the mount uses none. A reused entry
+is gone, and overlapping reads are ambiguous, also in one `io_submit`. In each case, a read into anonymous memory looks the same.
+`EAGAIN` does not make io_uring repeat a request; see [the appends](vector-append-is-torn.md). `client/read-beside-second-ring-is-lost` is the expected failure.
 
 **Tests.** Before the fix, `client/second-mapping-loses-read-data` lost 59 of 2,000 blocks, `client/unlock-drops-direct-read-into-mapping` 2 of 600,
 and `client/each-read-call-fills-mapping` failed 9 of its 12 cases. Each passed 3 of 3 runs with it.

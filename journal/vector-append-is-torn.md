@@ -13,6 +13,11 @@ An untraced append that happens to end at a page boundary can delay another host
 **`RWF_APPEND` by AIO: fixed.** `fuse_write_flags` sends only the descriptor's flags. Direct AIO is synchronous on this mount, so the caller is still in `io_submit`,
 and the mount reads its control blocks. `client/asynchronous-append-overwrites` failed 1 of 1 runs before, and passed 3 of 3 after.
 
-**`RWF_APPEND` by io_uring or an untraced caller: open.** The request equals that of a plain write at the kernel's size, as from hosts that fill disjoint ranges in order.
-The flags of io_uring are in a ring that the program may already have reused. **Tried:** raising the kernel's size and answering `EAGAIN`, so that io_uring would choose
-the offset again. On 7.3 the program got that error, with and without `IOSQE_ASYNC`. `client/io-uring-append-overwrites` is the expected failure; `O_APPEND` is safe.
+**`RWF_APPEND` by io_uring: fixed while the ring has its entry.** The mount reads the caller's rings, and accepts such an entry only if its buffer holds the request's
+data, because old entries stay there. It does so only for a write at or beyond the kernel's size that is not at the file's end, whose data it now copies once more.
+`client/io-uring-append-overwrites` failed 1 of 1 runs before, and passed 3 of 3 after. **Tried first:** raising the kernel's size and answering `EAGAIN`, so that
+io_uring would choose the offset again. On 7.3 the program got that error, with and without `IOSQE_ASYNC`.
+
+**`RWF_APPEND` by an untraced caller, a reused entry or a registered descriptor: open.** The request equals that of a plain write at the kernel's size, as from hosts
+that fill disjoint ranges in order, which must not be moved. For the first two, nothing else that the mount can read differs, so no fix exists.
+`client/untraced-append-overwrites` is the expected failure; `O_APPEND` is safe.

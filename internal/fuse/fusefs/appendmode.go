@@ -71,7 +71,7 @@ func (fs *fileSystem) placeWrite(ctx context.Context, open *openFile, in *fuse.W
 			return written, outdated, err
 		}
 	}
-	call := fs.inspectWriteCall(in, n)
+	call := fs.inspectWriteCall(in, n, data)
 	if mayBeFirstPart && call.isAppend && call.length != uint64(len(data)) {
 		isDeferred = true
 		open.file.SetRecallDeferral(true)
@@ -86,10 +86,16 @@ func (fs *fileSystem) placeWrite(ctx context.Context, open *openFile, in *fuse.W
 
 // inspectWriteCall relies on the descriptor's O_APPEND unless it can identify the write. It must not
 // hold node.writeLock, for which the holder of the caller's mmap_lock can be waiting.
-func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node) writeCall {
+func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) writeCall {
 	fs.connection.PrepareToWait(in.Unique)
 	hasAppendFlag, threadID, found := in.Flags&syscall.O_APPEND != 0, in.Pid, make(chan []transfer, 1)
-	go func() { found <- fs.findTransfers(threadID, n, true) }()
+	// The inspection can outlast the request's buffer.
+	data = slices.Clone(data)
+	go func() {
+		found <- slices.DeleteFunc(fs.findTransfers(threadID, n, true), func(requested transfer) bool {
+			return requested.isRingEntry && requested.flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 && !requested.mayCarryData(threadID, data)
+		})
+	}()
 	var transfers []transfer
 	select {
 	case transfers = <-found:

@@ -52,9 +52,12 @@ func readSystemCall(threadID uint32) systemCall {
 		fields = append(fields, &call.arguments[index])
 	}
 	var stackPointer uint64
-	// A worker of io_uring has no stack, and shows the registers of the thread that created it.
-	if _, err := fmt.Sscan(line, append(fields, &stackPointer)...); err != nil || stackPointer == 0 {
+	if _, err := fmt.Sscan(line, append(fields, &stackPointer)...); err != nil {
 		return systemCall{number: -1}
+	}
+	// A worker of io_uring has no stack, and shows the registers of the thread that created it.
+	if stackPointer == 0 {
+		return systemCall{threadID: threadID, number: unix.SYS_IO_URING_ENTER}
 	}
 	return call
 }
@@ -102,6 +105,8 @@ type transfer struct {
 	buffers []byteRange
 	// flags holds the RWF_* bits.
 	flags uint32
+	// isRingEntry means that it can have completed, or not have begun.
+	isRingEntry bool
 }
 
 func (t transfer) getLength() (length uint64) {
@@ -116,7 +121,7 @@ func (t transfer) coversRequest(offset uint64, size uint32) bool {
 	return start <= offset && offset-start+uint64(size) <= t.getLength()
 }
 
-// listTransfers returns none for an unknown call, and several only for io_submit. It can wait for the caller's mmap_lock.
+// listTransfers returns none for an unknown call, and several only for io_submit and io_uring. It can wait for the caller's mmap_lock.
 func (c systemCall) listTransfers() []transfer {
 	requested := transfer{descriptor: uint32(c.arguments[0]), offset: int64(c.arguments[3])}
 	isVector := true
@@ -132,6 +137,8 @@ func (c systemCall) listTransfers() []transfer {
 		requested.flags = uint32(c.arguments[5])
 	case unix.SYS_IO_SUBMIT:
 		return c.listSubmissions()
+	case unix.SYS_IO_URING_ENTER:
+		return c.listRingTransfers()
 	default:
 		return nil
 	}
@@ -197,8 +204,11 @@ func readThreadMemory[T any](threadID uint32, address, count uint64) []T {
 
 // findTransfers returns the reads or the writes of n that a thread's system call has requested.
 func (fs *fileSystem) findTransfers(threadID uint32, n *node, isWrite bool) []transfer {
+	isNodeByDescriptor := make(map[uint32]bool)
 	return slices.DeleteFunc(readSystemCall(threadID).listTransfers(), func(requested transfer) bool {
-		_, isNode := fs.readKernelSize(fmt.Sprintf("/proc/%d/fd/%d", threadID, requested.descriptor), n)
-		return requested.isWrite != isWrite || !isNode
+		if _, isKnown := isNodeByDescriptor[requested.descriptor]; !isKnown {
+			_, isNodeByDescriptor[requested.descriptor] = fs.readKernelSize(fmt.Sprintf("/proc/%d/fd/%d", threadID, requested.descriptor), n)
+		}
+		return requested.isWrite != isWrite || !isNodeByDescriptor[requested.descriptor]
 	})
 }

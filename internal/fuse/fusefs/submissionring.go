@@ -1,0 +1,103 @@
+package fusefs
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"unsafe"
+)
+
+// No register holds the arguments of an io_uring request. Its entry stays in the submission ring until the program
+// reuses it, beside those of completed requests, so a caller must accept only an unambiguous match.
+
+// The constants of linux/io_uring.h.
+const (
+	ringVectorRead      = 1
+	ringVectorWrite     = 2
+	ringFixedRead       = 4
+	ringFixedWrite      = 5
+	ringRead            = 22
+	ringWrite           = 23
+	ringSplice          = 30
+	ringFixedVectorRead = 60
+
+	ringFixedFileFlag    = 1 << 0
+	ringBufferSelectFlag = 1 << 5
+	ringEntriesOffset    = 0x10000000
+	// maxRingEntryCount is IORING_MAX_ENTRIES, doubled for entries of 128 bytes.
+	maxRingEntryCount = 1 << 16
+)
+
+// ringEntry is struct io_uring_sqe.
+type ringEntry struct {
+	Opcode, Flags        uint8
+	_                    uint16
+	Descriptor           uint32
+	Offset               int64
+	Address              uint64
+	Count, TransferFlags uint32
+	_                    [4]uint64
+}
+
+// readRings returns the entries of each ring that the thread's process has mapped.
+func readRings(threadID uint32) (rings [][]ringEntry) {
+	for line := range strings.Lines(readThreadFile(threadID, "maps")) {
+		if !strings.HasSuffix(line, " anon_inode:[io_uring]\n") {
+			continue
+		}
+		var start, end, offset uint64
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x", &start, &end, new(string), &offset); err == nil && offset == ringEntriesOffset {
+			entryCount := min((end-start)/uint64(unsafe.Sizeof(ringEntry{})), maxRingEntryCount)
+			rings = append(rings, readThreadMemory[ringEntry](threadID, start, entryCount))
+		}
+	}
+	return rings
+}
+
+// isOpaqueRead reports whether the entry can be a read whose file, offset or buffer it does
+// not show. A program may reuse an array of struct iovec as soon as it has submitted it.
+func (e ringEntry) isOpaqueRead() bool {
+	switch e.Opcode {
+	case ringRead, ringFixedRead:
+		return e.Flags&(ringFixedFileFlag|ringBufferSelectFlag) != 0 || e.Offset < 0
+	default:
+		return e.Opcode == ringVectorRead || e.Opcode == ringSplice || e.Opcode >= ringFixedVectorRead
+	}
+}
+
+// listRingTransfers omits all reads if one that completed earlier could be the only match
+// of a request. In a single ring, earlier entries are reused before that of the request.
+func (c systemCall) listRingTransfers() (transfers []transfer) {
+	rings := readRings(c.threadID)
+	includesReads := len(rings) == 1 && !slices.ContainsFunc(rings[0], ringEntry.isOpaqueRead)
+	isListed := make(map[ringEntry]bool)
+	for _, entry := range slices.Concat(rings...) {
+		isRead := entry.Opcode == ringRead || entry.Opcode == ringFixedRead
+		isWrite := entry.Opcode == ringWrite || entry.Opcode == ringFixedWrite || entry.Opcode == ringVectorWrite
+		if (isRead && includesReads || isWrite) && entry.Flags&ringFixedFileFlag == 0 && !isListed[entry] {
+			isListed[entry] = true
+			transfers = append(transfers, transfer{
+				isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags, isRingEntry: true,
+				buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
+			})
+		}
+	}
+	return transfers
+}
+
+// mayCarryData reports whether data can be the first, a middle or the last WRITE of the transfer.
+func (t transfer) mayCarryData(threadID uint32, data []byte) bool {
+	length, dataLength := t.getLength(), uint64(len(data))
+	if length < dataLength {
+		return false
+	}
+	hasDataAt := func(position uint64) bool {
+		var content []byte
+		for _, buffer := range sliceBuffers(t.buffers, newByteRange(position, len(data))) {
+			content = append(content, readThreadMemory[byte](threadID, buffer.start, buffer.end-buffer.start)...)
+		}
+		return bytes.Equal(content, data)
+	}
+	return hasDataAt(0) || length > dataLength && (dataLength >= maxRequestSize-pageSize || length > maxRequestSize-pageSize && hasDataAt(length-dataLength))
+}
