@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -20,6 +21,10 @@ import (
 
 // requestOverhead bounds the size of the headers of a WRITE, in bytes.
 const requestOverhead = 4096
+
+// inlineTimeout covers the waits that a handler cannot foresee. A read of /proc
+// can need a lock of a process that is waiting for another request.
+const inlineTimeout = 20 * time.Millisecond
 
 // CapabilitySyncFS is FUSE_HAS_SYNCFS of protocol 7.47. Without it, syncfs(2) sends no request.
 const CapabilitySyncFS = 1 << 44
@@ -32,26 +37,34 @@ type Syncer interface {
 	SyncFS(header *fuse.InHeader) fuse.Status
 }
 
+// KillDetector is a file system that knows whether a fatal signal is ending a thread that waits for a change.
+type KillDetector interface {
+	IsBeingKilled(threadID uint32) bool
+}
+
 // Connection serves one mount.
 //
 // Invariant: exactly one worker is the reader. It passes each request to another
 // worker, except those that usually need no wait; see request.startsInline. It serves
 // them inline. If one does wait, the file system must call PrepareToWait, which
-// passes the reader's role on.
+// passes the reader's role on. Otherwise that happens after inlineTimeout.
 type Connection struct {
 	device   *os.File
 	raw      syscall.RawConn
 	reader   deviceReader
 	protocol *fuse.ProtocolServer
-	// refresher and syncer may be nil.
-	refresher CredentialRefresher
-	syncer    Syncer
-	logger    *log.Logger
+	// killDetector, refresher and syncer may be nil.
+	killDetector KillDetector
+	refresher    CredentialRefresher
+	syncer       Syncer
+	logger       *log.Logger
 	// readBuffers holds *[]byte. The kernel requires each to fit the largest request.
 	readBuffers sync.Pool
 	// inlineID is the ID of the request that the reader is serving, or 0.
-	inlineID   atomic.Uint64
-	writeBacks writeBackOrder
+	inlineID atomic.Uint64
+	// hasInlineTimer means that ReleaseReader will be called within inlineTimeout.
+	hasInlineTimer atomic.Bool
+	writeBacks     writeBackOrder
 	// sentByRequest holds the channel of each call of WatchReply.
 	sentByRequest sync.Map
 	// markerByID holds a chan requestOrder for each call of AwaitWriteBacks.
@@ -80,6 +93,7 @@ func Mount(fileSystem fuse.RawFileSystem, mountPoint string, options *fuse.Mount
 		logger: options.Logger, ended: make(chan error, 1),
 	}
 	c.refresher, _ = fileSystem.(CredentialRefresher)
+	c.killDetector, _ = fileSystem.(KillDetector)
 	c.syncer, _ = fileSystem.(Syncer)
 	c.readBuffers.New = func() any { return new(make([]byte, options.MaxWrite+requestOverhead)) }
 	if c.raw, err = c.device.SyscallConn(); err == nil {
@@ -144,5 +158,15 @@ func (c *Connection) PrepareToWait(requestID uint64) {
 
 // ReleaseReader is PrepareToWait for a caller that does not know the ID of its request.
 func (c *Connection) ReleaseReader() { c.PrepareToWait(c.inlineID.Load()) }
+
+func (c *Connection) beginInlineRequest(requestID uint64) {
+	c.inlineID.Store(requestID)
+	if !c.hasInlineTimer.Swap(true) {
+		time.AfterFunc(inlineTimeout, func() {
+			c.hasInlineTimer.Store(false)
+			c.ReleaseReader()
+		})
+	}
+}
 
 func (c *Connection) startReader() { c.takeWorker().tasks <- nil }

@@ -20,6 +20,7 @@ import (
 type waitingFileSystem struct {
 	fuse.RawFileSystem
 	connection         *Connection
+	announcesWait      bool
 	isWaiting, mayStop chan struct{}
 }
 
@@ -27,7 +28,9 @@ func (fs *waitingFileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, na
 	if name != "waiting" {
 		return fuse.ENOENT
 	}
-	fs.connection.PrepareToWait(header.Unique)
+	if fs.announcesWait {
+		fs.connection.PrepareToWait(header.Unique)
+	}
 	close(fs.isWaiting)
 	<-fs.mayStop
 	return fuse.EACCES
@@ -47,8 +50,14 @@ func requireFUSE(t *testing.T) {
 
 func TestRequestsAreServedWhileInlineRequestWaits(t *testing.T) {
 	requireFUSE(t)
+	t.Run("announced", func(t *testing.T) { checkLookupBesideWait(t, true) })
+	t.Run("unforeseen", func(t *testing.T) { checkLookupBesideWait(t, false) })
+}
+
+func checkLookupBesideWait(t *testing.T, announcesWait bool) {
+	t.Helper()
 	directory := t.TempDir()
-	fs := &waitingFileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), isWaiting: make(chan struct{}), mayStop: make(chan struct{})}
+	fs := &waitingFileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), announcesWait: announcesWait, isWaiting: make(chan struct{}), mayStop: make(chan struct{})}
 	var err error
 	fs.connection, err = Mount(fs, directory, &fuse.MountOptions{Name: "test", FsName: "test", MaxWrite: 1 << 20, Logger: log.New(io.Discard, "", 0)})
 	require.NoError(t, err)

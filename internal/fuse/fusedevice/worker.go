@@ -22,6 +22,8 @@ type worker struct {
 	tasks chan request
 	// order belongs to the request in tasks.
 	order requestOrder
+	// isAbandoned means that the caller of that request was killed before its start.
+	isAbandoned bool
 	// readBuffer holds the current request, or is nil if copiedRequest does.
 	readBuffer    *[]byte
 	copiedRequest [maxCopiedRequestSize]byte
@@ -47,8 +49,9 @@ func (w *worker) run() {
 		if current == nil {
 			w.readRequests()
 		} else {
-			w.order.awaitStart()
+			w.isAbandoned = !w.order.awaitStart(func() bool { return w.killDetector != nil && w.killDetector.IsBeingKilled(current.getThreadID()) })
 			w.serveRequest(current)
+			w.isAbandoned = false
 			w.order.markDone()
 		}
 		if !w.becomeIdle() {
@@ -90,7 +93,7 @@ func (w *worker) readRequests() {
 		}
 		// No request that the kernel sends has the ID 0.
 		id := current.getID()
-		w.inlineID.Store(id)
+		w.beginInlineRequest(id)
 		w.serveRequest(w.adoptRequest(current, w))
 		if !w.inlineID.CompareAndSwap(id, 0) {
 			return
@@ -149,7 +152,9 @@ func (w *worker) serveRequest(current request) {
 // buildReply fills replyHeader and body. It returns their total size, or 0 if the request has no reply.
 func (w *worker) buildReply(current request, body []byte) (size int) {
 	var status fuse.Status
-	if current.hasStaleNode() {
+	if w.isAbandoned {
+		status = fuse.EINTR
+	} else if current.hasStaleNode() {
 		status = fuse.Status(syscall.ESTALE)
 	} else if current.getOpcode() == opSyncFS && w.syncer != nil {
 		var header fuse.InHeader

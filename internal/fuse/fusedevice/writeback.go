@@ -1,6 +1,13 @@
 package fusedevice
 
-import "github.com/hanwen/go-fuse/v2/fuse"
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// KillPollInterval is how often a blocked request checks whether its caller was killed.
+const KillPollInterval = 200 * time.Millisecond
 
 // waitingWriteBackMinorVersion is the protocol version of Linux 6.16, the first in
 // which munmap and exit wait for the replies to the write-back of a mapping.
@@ -39,10 +46,20 @@ func (o *writeBackOrder) addRequest(added request) requestOrder {
 	return order
 }
 
-// awaitStart lets write-backs run in parallel.
-func (o requestOrder) awaitStart() {
-	if o.done == nil {
-		o.awaitPrevious()
+// awaitStart lets write-backs run in parallel. It returns false once isKilled is true.
+func (o requestOrder) awaitStart(isKilled func() bool) (mayStart bool) {
+	if o.done != nil || o.previousDone == nil {
+		return true
+	}
+	for {
+		select {
+		case <-o.previousDone:
+			return true
+		case <-time.After(KillPollInterval):
+			if isKilled() {
+				return false
+			}
+		}
 	}
 }
 

@@ -26,13 +26,14 @@ func TestChangeWaitsForAllEarlierWriteBacks(t *testing.T) {
 		require.Zero(t, order.addRequest(encodeRequest(t, opRead, 0)))
 		var hasStarted atomic.Bool
 		go func() {
-			create.awaitStart()
+			create.awaitStart(func() bool { return false })
 			hasStarted.Store(true)
 		}()
-		second.awaitStart()
+		second.awaitStart(func() bool { return false })
 		go second.markDone()
 		synctest.Wait()
 		require.False(t, hasStarted.Load())
+		require.False(t, create.awaitStart(func() bool { return true }), "a killed caller stops waiting")
 		first.markDone()
 		synctest.Wait()
 		require.True(t, hasStarted.Load())

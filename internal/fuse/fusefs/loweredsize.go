@@ -73,6 +73,7 @@ func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile
 	if !n.mayHaveExcessSize() && !n.pages.isLoweringPending() {
 		return nil
 	}
+	fs.connection.ReleaseReader() // listTransfers needs the caller's mmap_lock.
 	isSeek := open.isSeeking(threadID)
 	if !isSeek && len(readSystemCall(threadID).listTransfers()) > 0 {
 		return fs.lowerKernelSize(ctx, n, threadID)

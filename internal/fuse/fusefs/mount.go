@@ -81,7 +81,10 @@ type fileSystem struct {
 	privatePrefix string
 }
 
-var _ fusedevice.Syncer = (*fileSystem)(nil)
+var (
+	_ fusedevice.Syncer       = (*fileSystem)(nil)
+	_ fusedevice.KillDetector = (*fileSystem)(nil)
+)
 
 // Serve mounts files at mountPoint, and serves it until it is unmounted or ctx
 // ends. In the latter case it unmounts, lazily if the mount is busy. The caller

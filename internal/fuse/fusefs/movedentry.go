@@ -82,6 +82,9 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 		n.isMovePending.Store(true)
 	}
 	isMovePending := n != nil && n.isMovePending.Load() && !fs.pathCalls.IsChild(header.Pid)
+	if isMovePending {
+		fs.connection.PrepareToWait(header.Unique) // changesEntry needs the caller's mmap_lock.
+	}
 	// Such a call holds locks that can keep the kernel from moving the dentry, and mkdir is not repeated.
 	needsPlaceholder := isMovePending && readSystemCall(header.Pid).changesEntry(name)
 	previous := fs.threadWalks.updateWalk(header.Pid, func(walk *threadWalk) {

@@ -12,9 +12,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
 
-// killPollInterval is how often a blocked request checks whether its caller was killed.
-const killPollInterval = 200 * time.Millisecond
-
 // beginRequest returns a context with the caller's credentials. Call end before replying.
 //
 // The context ends only if the caller is being killed, as on a hard NFS mount. The
@@ -66,9 +63,9 @@ func (r *requestContext) getCurrent() context.Context {
 func (r *requestContext) prepareToWait() {
 	r.connection.PrepareToWait(r.requestID)
 	ctx, cancel := context.WithCancel(r.Context)
-	r.wait.Store(&requestWait{ctx, cancel, time.AfterFunc(killPollInterval, func() {
+	r.wait.Store(&requestWait{ctx, cancel, time.AfterFunc(fusedevice.KillPollInterval, func() {
 		for ctx.Err() == nil && !isBeingKilled(r.threadID, r.interrupted) {
-			time.Sleep(killPollInterval)
+			time.Sleep(fusedevice.KillPollInterval)
 		}
 		cancel()
 	})})

@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// isBeingKilled reports whether a fatal signal is ending a thread. The kernel turns
+// isBeingKilled reports whether a fatal signal is ending a thread. The kernel usually turns
 // one into a pending SIGKILL, and interrupts the request. A thread that has begun to
 // exit accepts no more signals, not even SIGKILL, so its exit status decides.
 func isBeingKilled(threadID uint32, interrupted <-chan struct{}) bool {
@@ -19,12 +19,24 @@ func isBeingKilled(threadID uint32, interrupted <-chan struct{}) bool {
 		}
 	default:
 	}
-	return status.hasKillSignal("ShdPnd") || isExitingBySignal(readThreadFile(threadID, "stat"))
+	if status.hasKillSignal("ShdPnd") {
+		return true
+	}
+	if exitStatus, isExiting := parseExitStatus(readThreadFile(threadID, "stat")); isExiting {
+		return exitStatus.Signaled()
+	}
+	return status.hasUnhandledSignal()
 }
 
-// isExitingBySignal takes the content of /proc/ID/stat. The flag PF_SIGNALED would not
+// IsBeingKilled needs no interrupt, because an exiting thread sends no change.
+func (*fileSystem) IsBeingKilled(threadID uint32) bool {
+	status := readThreadStatus(threadID)
+	return status.hasKillSignal("SigPnd") || status.hasUnhandledSignal()
+}
+
+// parseExitStatus takes the content of /proc/ID/stat. The flag PF_SIGNALED would not
 // do, because a normal exit ends the other threads of the process with a signal.
-func isExitingBySignal(stat string) bool {
+func parseExitStatus(stat string) (status syscall.WaitStatus, isExiting bool) {
 	const (
 		flagsIndex      = 6
 		exitStatusIndex = 49
@@ -32,12 +44,12 @@ func isExitingBySignal(stat string) bool {
 	)
 	fields := splitThreadStat(stat)
 	if len(fields) <= exitStatusIndex {
-		return false
+		return 0, false
 	}
 	// A field that is not a number counts as 0.
 	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
 	exitStatus, _ := strconv.ParseUint(fields[exitStatusIndex], 10, 32)
-	return flags&exitingFlag != 0 && syscall.WaitStatus(exitStatus).Signaled()
+	return syscall.WaitStatus(exitStatus), flags&exitingFlag != 0
 }
 
 // splitThreadStat returns the fields of /proc/ID/stat after the command name, which can contain spaces.
@@ -68,9 +80,29 @@ func (s threadStatus) getField(name string) string {
 	return strings.TrimSpace(value)
 }
 
+// getSignals returns 0 for a missing field.
+func (s threadStatus) getSignals(fieldName string) uint64 {
+	mask, _ := strconv.ParseUint(s.getField(fieldName), 16, 64)
+	return mask
+}
+
+func encodeSignals(signals ...syscall.Signal) (mask uint64) {
+	for _, signal := range signals {
+		mask |= 1 << (signal - 1)
+	}
+	return mask
+}
+
 func (s threadStatus) hasKillSignal(fieldName string) bool {
-	mask, err := strconv.ParseUint(s.getField(fieldName), 16, 64)
-	return err == nil && mask&(1<<(syscall.SIGKILL-1)) != 0
+	return s.getSignals(fieldName)&encodeSignals(syscall.SIGKILL) != 0
+}
+
+// hasUnhandledSignal reports whether another signal than SIGKILL will end the thread when its call returns. complete_signal
+// adds no SIGKILL for one that dumps core, or that follows a handled one. A tracer can suppress it.
+func (s threadStatus) hasUnhandledSignal() bool {
+	excluded := s.getSignals("SigBlk") | s.getSignals("SigIgn") | s.getSignals("SigCgt") | encodeSignals(syscall.SIGKILL,
+		syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGURG, syscall.SIGWINCH, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU)
+	return (s.getSignals("SigPnd")|s.getSignals("ShdPnd"))&^excluded != 0 && s.getField("TracerPid") == "0"
 }
 
 func (s threadStatus) getGroups() (groups []uint32) {
