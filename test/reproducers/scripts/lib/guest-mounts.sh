@@ -19,13 +19,16 @@ run_guest_program() {
   local address
   address=$(mirrorfs node list --cluster "$cluster_directory" | awk '$1 == "mds0" { print $4 }')
   # shellcheck disable=SC2016
-  test/kernel/guest/run-guest --kernel "$FUSE_KERNEL" --timeout 600 --cpus 4 --console-log "$console_log" \
-    env CONTROL="${CONTROL:-}" PATH="$PATH:/usr/sbin:/sbin" bash -ec '
+  test/kernel/guest/run-guest --kernel "$FUSE_KERNEL" --timeout 630 --cpus 4 --console-log "$console_log" \
+    env DEADLINE=$((EPOCHSECONDS + 600)) CONTROL="${CONTROL:-}" PATH="$PATH:/usr/sbin:/sbin" bash -ec '
       modprobe fuse
       for mount_point in "$1"/mount/*; do
-        mirrorfs mount --connect-timeout 60s --mds-address "$0" "$mount_point" 2>/dev/null &
+        mirrorfs mount --connect-timeout 60s --mds-address "$0" "$mount_point" 2>"/run/mount${mount_point##*/}.log" &
+        mount_pids+=($!)
         until grep -qF " $mount_point fuse" /proc/self/mounts; do kill -0 $!; sleep 0.2; done
       done
+      # After 600 s, the program stops and the mounts print their goroutines.
+      ( (set +e; sleep $((DEADLINE - EPOCHSECONDS)); kill -STOP $$; kill -QUIT "${mount_pids[@]}"; sleep 5; cat /run/mount*.log) &)
       shift
       echo "<0>guest program starts" >/dev/kmsg
       exec /usr/bin/python3 "$@"' "$address" "$cluster_directory" "$scratch_directory/guest-program.py" "$@" 2>&1
