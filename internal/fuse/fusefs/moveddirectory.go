@@ -41,6 +41,16 @@ func (fs *fileSystem) checkParent(ctx context.Context, threadID uint32, director
 	}
 }
 
+// moveChildDentries precedes the reply to an anonymous caller's GETATTR. Any of them can belong to a repeated call that is about to look such a child up.
+func (fs *fileSystem) moveChildDentries(ctx context.Context, parent *node) {
+	for id := range parent.movedChildIDs.Range {
+		if child := fs.nodes.get(id.(uint64)); child != nil && child.isMovePending.Load() {
+			_ = fs.moveDirectoryDentry(ctx, child, parentCheckTimeout) // The caller's own LOOKUP tries again.
+		}
+		parent.movedChildIDs.Delete(id)
+	}
+}
+
 // moveDirectoryDentry looks the directory up until the kernel has got the rename mutex for that, or timeout has passed.
 func (fs *fileSystem) moveDirectoryDentry(ctx context.Context, directory *node, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -63,7 +63,9 @@ func (w *threadWalks) updateWalk(threadID uint32, change func(*threadWalk)) thre
 // recordPermissionCheck precedes each GETATTR without a descriptor.
 func (fs *fileSystem) recordPermissionCheck(ctx context.Context, threadID uint32, checked *node) {
 	walk := fs.threadWalks.updateWalk(threadID, func(walk *threadWalk) { walk.source, walk.movedDirectoryID = foundEntry{}, 0 })
-	if directory := fs.nodes.get(walk.movedDirectoryID); directory == checked {
+	if threadID == anonymousThreadID {
+		fs.moveChildDentries(ctx, checked)
+	} else if directory := fs.nodes.get(walk.movedDirectoryID); directory == checked {
 		// The walk has reached it, so the kernel has moved it.
 		directory.isMovePending.Store(false)
 	} else if directory != nil && directory.isMovePending.Load() {
@@ -84,6 +86,9 @@ func (fs *fileSystem) checkMovedEntry(ctx context.Context, header *fuse.InHeader
 	isMovePending := n != nil && n.isMovePending.Load() && !fs.pathCalls.IsChild(header.Pid)
 	if isMovePending {
 		fs.connection.PrepareToWait(header.Unique) // changesEntry needs the caller's mmap_lock.
+		if header.Pid == anonymousThreadID {
+			fs.nodes.get(found.parentID).movedChildIDs.Store(n.id, nil)
+		}
 	}
 	// Such a call holds locks that can keep the kernel from moving the dentry, and mkdir is not repeated.
 	needsPlaceholder := isMovePending && readSystemCall(header.Pid).changesEntry(name)

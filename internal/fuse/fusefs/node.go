@@ -32,6 +32,8 @@ type node struct {
 
 	// isMovePending means that the kernel may still have a directory's dentry under an earlier parent.
 	isMovePending atomic.Bool
+	// movedChildIDs holds the subdirectories that an anonymous caller has found with isMovePending.
+	movedChildIDs sync.Map
 	// unreachableParentID is a parent to which no path walk of the mount has led.
 	unreachableParentID atomic.Uint64
 	// moveMutex lets one of several callers move that dentry.
