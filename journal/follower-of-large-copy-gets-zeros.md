@@ -37,3 +37,7 @@ periodic write-back resumes in the middle of a file. Take two programs on a new 
 Every server receives the same requests until the next write-back. A reader must get 128 KiB in the second case, so it gets zeros in the first,
 unless each sparse write blocks all readers for the write-back's 80 s. Those bytes are not saved yet, and `sync` avoids the case.
 `linux/partial-write-back-shows-zeros` is an expected failure.
+
+**A failed attempt** built that wait, by keeping a [pending hole](linux-concurrent-append-holes.md) for 80 s. The script passed, and so did one run of the checker through mounts.
+But after one sparse write on a mount with `sync`, another host's `ls -l` of the directory took 80 s, and each further hole would start such a wait. That stall needs no fault and
+affects the documented options, while the zeros replace only unsaved bytes of a mount without `sync`. It was therefore undone.

@@ -28,7 +28,7 @@ The MDS remembers which names each file has lost, and which names and directorie
 
 - Four threads that read a file while it was replaced about 20 times a second made 3,552 opens in 25 s, against 5,271 before. 25 took over 1 s, against 1, and none failed.
 - An open through `/proc` just after the removal takes 2 s. It can fail with `ESTALE` if the host resolves the old name meanwhile.
-- The history is in memory, and a rename counts for 60 s. Below a renamed directory only a host's first open is checked, because a relative path sends the same requests.
+- For readers the history is in memory, and a rename counts for 60 s. Writers have a [stricter rule](truncating-open-escapes-name-history.md). Below a renamed directory only a host's first open is checked, because a relative path sends the same requests.
 
 **Tests:** `linux/truncating-open-destroys-renamed-file` and `linux/open-beside-descriptor-gets-replaced-file` passed 3 of 3 runs, one of them on 6.1.
 So did `linux/concurrent-opens-write-to-removed-file`, which now also requires every open to succeed. `linux/truncating-open-follows-renamed-directory` and

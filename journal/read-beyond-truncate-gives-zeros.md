@@ -11,11 +11,21 @@
 - **Tests:** `TestLinuxReaderOpensAFileAgainAfterATruncate`, `linux/read-beyond-truncate-gives-zeros`, `linux/writer-reads-zeros-beyond-truncate` and `linux/reader-of-truncated-file-keeps-its-state`.
 - **What has no fix:** `nfs_update_inode` accepts a smaller size only while `nfs_have_writebacks` is false, and no callback writes a dirty page.
   `linux/dirty-page-hides-truncate` is an expected failure. It needs a mount without `sync`.
+- **A failed attempt for that:** the MDS held such a writer's read for 80 s, until the write-back, and only then forced the recovery. The script passed. With `actimeo=1` and a read 2 s after
+  the truncate it still gave zeros, because the host had fetched the size and ignored it. A READ across the end of the file is the same whether the host has accepted the size or not.
+  Every writer's read of the last page would thus have to wait for 80 s after any truncate, also with `sync`.
 
 ## The wait that this fix causes (open)
 
 The independent attempt to break it polled a file that another host rewrote every 10 s. Each recovery renewed the marks, so an append to an unrelated log never ended.
 A recovery now needs a size below one that the host may have cached, and `linux/truncate-of-read-file-blocks-other-file` passes. A file that stays shorter still
-causes the wait, so `linux/shortened-file-blocks-other-file` is an expected failure. The alternatives are the zeros, or the old sizes of the failed attempt.
+causes the wait, so `linux/shortened-file-blocks-other-file` is an expected failure. The alternatives are the zeros, or the old sizes of the failed attempt:
+
+1. A buffered read ends only at the cached size. `nfs_read_completion` fills a reply with EOF with zeros, and `nfs_readpage_retry` turns an empty one without EOF into `EIO`.
+2. So the server must cause a request with attributes during that read. Only a state recovery or the return of a delegation has one, and both run the state manager.
+3. Every flush waits for that manager, in `nfs4_client_recover_expired_lease` at the top of `pnfs_update_layout`. An exiting process gives up there, before any request.
+4. The host then sends the same requests whether a job has exited with dirty pages or still runs with none. In the first case other hosts must wait.
+
+The script reads with `O_DIRECT`, which needs no recovery, but its LAYOUTGET equals that of a buffered read.
 
 That comparison at first missed the size from a host's own writes, which `linux/second-rewrite-gives-writer-zeros` shows. A host with the file open for writing now always recovers.

@@ -78,6 +78,8 @@ type Inode struct {
 	// that link is removed, so it is always set only for a directory.
 	Parent object.FileID
 	cookie uint64
+	// NameRemovalCount counts the names that were removed, replaced or renamed.
+	NameRemovalCount uint32
 	// entryCount is the number of entries of a directory.
 	entryCount uint64
 	// xattrCount is the number of extended attributes, and xattrBytes the sum of their value lengths.
@@ -93,12 +95,13 @@ type Inode struct {
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite and holeBytes.
+// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite, holeBytes and NameRemovalCount.
 const (
 	hasQuotaFlag          FileType = 1 << 31
 	hasTrashFlag          FileType = 1 << 30
 	hasCommittedWriteFlag FileType = 1 << 29
 	hasHolesFlag          FileType = 1 << 28
+	hasNameRemovalsFlag   FileType = 1 << 27
 )
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
@@ -115,8 +118,12 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if r.holeBytes != 0 {
 		storedType |= hasHolesFlag
 	}
+	if r.NameRemovalCount != 0 {
+		storedType |= hasNameRemovalsFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag)
+		r.NameRemovalCount = 0
 		r.holeBytes = 0
 		r.quota = quotaCharge{}
 		r.trashCount = 0
@@ -131,6 +138,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	}
 	if storedType&hasHolesFlag != 0 {
 		xdr.Uint64(c, &r.holeBytes)
+	}
+	if storedType&hasNameRemovalsFlag != 0 {
+		xdr.Uint32(c, &r.NameRemovalCount)
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)

@@ -147,6 +147,7 @@ func (t *transaction) removeEntry(r *resolution) {
 // detachFile reverts the counts and the back reference that setEntry recorded.
 func (t *transaction) detachFile(directory, file *Inode, cookie uint64) {
 	directory.entryCount--
+	file.NameRemovalCount++
 	if file.Type == TypeDirectory {
 		directory.LinkCount--
 	}

@@ -65,7 +65,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 	if err != nil {
 		return nil, toDirectoryError(err)
 	}
-	c.recordObservation(location)
+	c.recordNewName(location)
 	c.setCurrentNamedFile(&inode)
 	return &nfs4.CreateResult{ChangeInfo: toChangeInfo(change), AttributesSet: args.Attributes.Mask}, nil
 }
@@ -86,7 +86,7 @@ func (c *compound) createRegularFile(
 	if err != nil {
 		return inode, change, attributesSet, err
 	}
-	c.recordObservation(location)
+	c.recordNewName(location)
 	return inode, toChangeInfo(directoryChange), attributes.Mask, nil
 }
 
@@ -121,7 +121,7 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.recordObservation(location)
+	c.recordNewName(location)
 	c.saved.named = c.describeRemovedFile(file, namespace.TypeRegular)
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
 }
@@ -192,7 +192,7 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 	}
 	c.recordRemoval(source, result.Moved)
 	c.recordRemoval(target, result.Replaced)
-	c.recordObservation(target)
+	c.recordNewName(target)
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}

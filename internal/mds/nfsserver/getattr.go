@@ -66,6 +66,9 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 	*attributes = constantAttributes
 	attributes.SupportedAttributes = c.getSupportedAttributes()
 	attributes.Mask = requested.Intersect(attributes.SupportedAttributes)
+	if requested.Has(nfs4.AttrSupportedAttributes) && c.sessions.IsLinuxClient(c.client) {
+		attributes.SupportedAttributes.Set(attrMDSThreshold)
+	}
 	if requested.Has(nfs4.AttrLeaseTime) {
 		// Rounding down makes clients renew early, never late.
 		attributes.LeaseTime = uint32(max(c.sessions.GetLeasePeriod()/time.Second, 1))

@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"slices"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -16,12 +17,20 @@ const (
 	lookupPollInterval = 5 * time.Millisecond
 	// maxPathDepth is the highest number of components within PATH_MAX.
 	maxPathDepth = 2048
+	// attrMDSThreshold is mdsthreshold (RFC 8881 section 5.12.6). It is listed as supported for Linux, but never returned.
+	attrMDSThreshold = 68
 )
 
 func (c *compound) recordObservation(location namespace.Location) {
 	if c.sessions.IsLinuxClient(c.client) {
 		c.nameHistory.recordObservation(time.Now(), c.client, location)
 	}
+}
+
+// recordNewName follows the creation of the name at location.
+func (c *compound) recordNewName(location namespace.Location) {
+	c.nameHistory.recordObservation(c.startTime, nameCreator, location)
+	c.recordObservation(location)
 }
 
 func (c *compound) recordRemoval(location namespace.Location, file namespace.TypedID) {
@@ -56,9 +65,15 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if isUnlinked && heldAccess == 0 {
 		return true
 	}
+	if o.isStateRecovery() {
+		return false
+	}
 	attempt := openAttempt{
 		client: o.client, file: inode.ID, arrivalTime: o.startTime,
-		isWrite: o.request.Access&openstate.ShareWrite != 0, isUnlinked: isUnlinked,
+		isWrite: o.request.Access&openstate.ShareWrite != 0, isUnlinked: isUnlinked, isOpen: heldAccess != 0,
+	}
+	if attempt.isWrite && !isUnlinked {
+		o.nameHistory.addForgottenRemovals(inode)
 	}
 	verdict := o.awaitVerdict(attempt)
 	if verdict == verdictUnknown && isUnlinked {
@@ -67,15 +82,25 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	return verdict == verdictRefuse || o.isCachedPathStale(inode.Parent, refusalByHandle)
 }
 
+// isStateRecovery reports whether a Linux host restores an open that it has lost, as with its lease. A refusal would
+// be final for its descriptors. Linux asks for attrMDSThreshold only in the OPEN of a system call.
+func (o *opening) isStateRecovery() bool {
+	return slices.ContainsFunc(o.operations[o.nextIndex:], func(following operation) bool {
+		args, isGetAttr := following.args.(*nfs4.GetAttrArgs)
+		return isGetAttr && !args.Mask.Has(attrMDSThreshold)
+	})
+}
+
 // isCachedPathStale reports whether a Linux host may be opening a file for writing through a former name of directory or an ancestor.
 func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (isStale bool) {
 	if o.request.Access&openstate.ShareWrite == 0 || !o.sessions.IsLinuxClient(o.client) {
 		return false
 	}
 	for depth := 0; directory != 0 && directory != namespace.RootID && depth < maxPathDepth; depth++ {
+		inode, _ := o.namespace.GetInode(directory) // A removed directory has no parent.
+		o.nameHistory.addForgottenRemovals(&inode)
 		attempt := openAttempt{client: o.client, file: directory, isWrite: true, arrivalTime: o.startTime}
 		isStale = o.nameHistory.refusePath(attempt, step) || isStale
-		inode, _ := o.namespace.GetInode(directory) // A removed directory has no parent.
 		directory = inode.Parent
 	}
 	return isStale
@@ -83,7 +108,7 @@ func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (
 
 func (s *Server) awaitVerdict(attempt openAttempt) openVerdict {
 	for {
-		if verdict := s.nameHistory.judgeOpen(time.Now(), attempt); verdict != verdictWait {
+		if verdict := s.nameHistory.judgeOpen(time.Now(), &attempt); verdict != verdictWait {
 			return verdict
 		}
 		time.Sleep(lookupPollInterval)

@@ -118,7 +118,7 @@ func (c *compound) lookUpName(directory object.FileID, name string) (namespace.I
 	for awaited := (*sillyRename)(nil); ; {
 		inode, err := c.view.Lookup(c.credentials, directory, name)
 		if err == nil && c.isCachedByLinux(&inode) {
-			c.nameHistory.recordObservation(c.startTime, c.client, namespace.Location{Directory: inode.ID})
+			c.nameHistory.recordLookup(c.startTime, c.client, inode.ID)
 		}
 		if !errors.Is(err, syscall.ENOENT) {
 			return inode, err

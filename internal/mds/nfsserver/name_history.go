@@ -22,7 +22,12 @@ const (
 	pathWalkTimeout = 2 * time.Second
 	// listingName is the name in the observation of a READDIR.
 	listingName = "/"
+	// nameCreator is the client in the observation that records the creation of a name.
+	nameCreator clientstate.Key = 0
 )
+
+// firstObservation is the location under which the time of a client's first observation is stored.
+var firstObservation = namespace.Location{Name: listingName}
 
 // nameHistory decides which names a Linux host may still have cached after their removal. It is safe for concurrent use.
 type nameHistory struct {
@@ -34,17 +39,33 @@ type nameHistory struct {
 }
 
 // nameRemoval says that client has removed, replaced or renamed the file at location.
+// Without a client and a location, it stands for forgotten removals up to time.
 type nameRemoval struct {
 	client   clientstate.Key
 	location namespace.Location
 	time     time.Time
 }
 
+func (r nameRemoval) isForgotten() bool { return r.client == 0 }
+
+// refusalRound is the refusal of one OPEN by filehandle, with the OPENs that wait for its outcome.
+type refusalRound struct {
+	deadline time.Time
+	// removalCount is that of the fileHistory at the start of the round.
+	removalCount uint32
+	// expiryTime is when the host's last call with a removed name has arrived. It is zero while that is unknown.
+	expiryTime time.Time
+	// hasLookup means that the host has reached the file by a name since, which ends the first refused call.
+	hasLookup, hasWaiter, hasRefusedWaiter bool
+}
+
 // fileHistory holds the recent removals of a file's names.
 type fileHistory struct {
 	removals []nameRemoval
-	// deadlineByClient holds the times after which no call can be using one of those names.
-	deadlineByClient map[clientstate.Key]time.Time
+	// removalCount is the part of the inode's NameRemovalCount that removals covers.
+	removalCount uint32
+	// roundByClient holds each host's latest round.
+	roundByClient map[clientstate.Key]*refusalRound
 	// refusalByClient is used for a directory instead.
 	refusalByClient map[clientstate.Key]pathRefusal
 }
@@ -83,17 +104,54 @@ func (h *nameHistory) recordRemoval(removal nameRemoval, file namespace.TypedID)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	putRecent(h.selectRemovals(file.Type == namespace.TypeDirectory), removal.location, removal)
-	history := &fileHistory{removals: []nameRemoval{removal}}
-	if old, found := h.historyByFile.Get(file.ID); found {
-		history.removals = append(history.removals, old.removals[:min(len(old.removals), maxRemovalCount-1)]...)
+	h.addRemovals(file.ID, removal, 1)
+}
+
+// addRemovals adds removal, which stands for count removals, to the history of file.
+func (h *nameHistory) addRemovals(file object.FileID, removal nameRemoval, count uint32) {
+	history := &fileHistory{removals: []nameRemoval{removal}, removalCount: count, roundByClient: map[clientstate.Key]*refusalRound{}}
+	if old, found := h.historyByFile.Get(file); found {
+		history.removals = append(history.removals, old.removals...)
+		history.removalCount += old.removalCount
+		history.roundByClient = old.roundByClient
 	}
-	putRecent(h.historyByFile, file.ID, history)
+	if len(history.removals) > maxRemovalCount {
+		latest := slices.MaxFunc(history.removals[maxRemovalCount-1:], func(a, b nameRemoval) int { return a.time.Compare(b.time) })
+		history.removals = append(history.removals[:maxRemovalCount-1], nameRemoval{time: latest.time})
+	}
+	putRecent(h.historyByFile, file, history)
+}
+
+// addForgottenRemovals completes the history of inode after a restart or an eviction.
+func (h *nameHistory) addForgottenRemovals(inode *namespace.Inode) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var knownCount uint32
+	if history, found := h.historyByFile.Get(inode.ID); found {
+		knownCount = history.removalCount
+	}
+	if knownCount < inode.NameRemovalCount {
+		h.addRemovals(inode.ID, nameRemoval{time: time.Unix(0, inode.ChangeTime)}, inode.NameRemovalCount-knownCount)
+	}
+}
+
+// recordLookup records that client has reached the regular file by a name.
+func (h *nameHistory) recordLookup(now time.Time, client clientstate.Key, file object.FileID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	putRecent(h.observationTimes, observation{client, namespace.Location{Directory: file}}, now)
+	if history, found := h.historyByFile.Get(file); found && history.roundByClient[client] != nil {
+		history.roundByClient[client].hasLookup = true
+	}
 }
 
 func (h *nameHistory) recordObservation(now time.Time, client clientstate.Key, location namespace.Location) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	putRecent(h.observationTimes, observation{client, location}, now)
+	if h.getObservationTime(client, firstObservation).IsZero() {
+		putRecent(h.observationTimes, observation{client, firstObservation}, now)
+	}
 }
 
 func (h *nameHistory) getObservationTime(client clientstate.Key, location namespace.Location) time.Time {
@@ -101,9 +159,18 @@ func (h *nameHistory) getObservationTime(client clientstate.Key, location namesp
 	return observationTime
 }
 
-func (h *nameHistory) hasSeenName(client clientstate.Key, location namespace.Location) bool {
+// getResolutionTime returns when client last began to resolve location or to list its directory.
+func (h *nameHistory) getResolutionTime(client clientstate.Key, location namespace.Location) time.Time {
 	listing := namespace.Location{Directory: location.Directory, Name: listingName}
-	return !h.getObservationTime(client, location).IsZero() || !h.getObservationTime(client, listing).IsZero()
+	return slices.MaxFunc([]time.Time{h.getObservationTime(client, location), h.getObservationTime(client, listing)}, time.Time.Compare)
+}
+
+// hasNeverSeenName reports whether the observations of client cover the whole lifetime of a removed name, and none is of that name.
+func (h *nameHistory) hasNeverSeenName(client clientstate.Key, removal nameRemoval) bool {
+	// No later observation is evicted before that of the creation.
+	creationTime, firstTime := h.observationTimes.Peek(observation{nameCreator, removal.location}), h.getObservationTime(client, firstObservation)
+	isComplete := !firstTime.IsZero() && firstTime.Before(creationTime) && creationTime.Before(removal.time)
+	return isComplete && h.getResolutionTime(client, removal.location).Before(creationTime.Add(-pathWalkTimeout))
 }
 
 // mayExpectOtherType reports whether client may take a file of fileType at location for a directory, or the reverse.
@@ -126,46 +193,78 @@ const (
 
 // openAttempt is an OPEN by filehandle.
 type openAttempt struct {
-	client              clientstate.Key
-	file                object.FileID
-	isWrite, isUnlinked bool
-	arrivalTime         time.Time
+	client clientstate.Key
+	file   object.FileID
+	// isOpen means that the client already has the file open.
+	isWrite, isUnlinked, isOpen bool
+	arrivalTime                 time.Time
+	// round is the one for which the OPEN waits, or nil.
+	round *refusalRound
 }
 
-// judgeOpen refuses an OPEN that may come from a removed name. Linux then discards that name and resolves it again.
-// A call that used /proc repeats the OPEN instead, which looks like that of a concurrent call. Further OPENs therefore
-// wait for pathWalkTimeout, and are refused only if the host has resolved a name. Their repetitions then succeed.
-func (h *nameHistory) judgeOpen(now time.Time, attempt openAttempt) openVerdict {
+// judgeOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
+//
+// Invariant: OPENs for writing are refused until the host is known to have discarded every removed name. A refusal
+// does not show that, because the call may have used a valid name. The only exemption is the time in which refused waiters repeat their OPEN.
+func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	history, found := h.historyByFile.Get(attempt.file)
-	if !found {
+	switch {
+	case !found:
 		return verdictUnknown
+	case !h.mayUseAnyName(*attempt, history):
+		return verdictAccept
+	case attempt.round != nil:
+		return h.judgeWaiter(now, *attempt, history)
 	}
-	client := attempt.client
-	deadline, hasDeadline := history.deadlineByClient[client]
-	if hasDeadline && attempt.arrivalTime.After(deadline) || !h.mayUseAnyName(attempt, history) {
+	switch round := history.roundByClient[attempt.client]; {
+	case round == nil:
+	case now.Before(round.deadline):
+		if !round.hasLookup || round.hasWaiter || !attempt.isWrite {
+			attempt.round, round.hasWaiter = round, true
+			return verdictWait
+		}
+	case !attempt.isWrite && round.removalCount == history.removalCount:
+		return verdictAccept
+	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout:
+		return verdictAccept // A third refusal would fail the call.
+	}
+	return h.startRound(now, attempt, history)
+}
+
+func (h *nameHistory) startRound(now time.Time, attempt *openAttempt, history *fileHistory) openVerdict {
+	round := &refusalRound{deadline: now.Add(pathWalkTimeout), removalCount: history.removalCount}
+	mayBeCached := func(removal nameRemoval) bool {
+		return h.mayUseName(*attempt, removal) && now.Sub(removal.time) < cachedNameTimeout && !h.hasObservedRemoval(attempt.client, removal, now)
+	}
+	if previous := history.roundByClient[attempt.client]; previous != nil && previous.removalCount == round.removalCount && !previous.expiryTime.IsZero() {
+		if round.expiryTime = previous.expiryTime; attempt.arrivalTime.After(round.expiryTime) {
+			return verdictAccept
+		}
+	} else if !slices.ContainsFunc(history.removals, mayBeCached) {
+		round.expiryTime = round.deadline
+	}
+	history.roundByClient[attempt.client] = round
+	return verdictRefuse
+}
+
+// judgeWaiter decides an OPEN that has followed a refusal. A call that used /proc repeats its OPEN at once, which looks
+// like that of a concurrent call. It therefore waits, and is refused only if the host has resolved a name meanwhile.
+func (h *nameHistory) judgeWaiter(now time.Time, attempt openAttempt, history *fileHistory) openVerdict {
+	round := attempt.round
+	if now.Before(round.deadline) {
+		return verdictWait
+	}
+	mayHaveResolved := slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
+		return h.getObservationTime(attempt.client, removal.location).After(removal.time) || removal.isForgotten() && !attempt.isOpen
+	})
+	lookupTime := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file})
+	if !mayHaveResolved && !lookupTime.After(round.deadline.Add(-pathWalkTimeout)) {
 		return verdictAccept
 	}
-	hasResolved := slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
-		return h.getObservationTime(client, removal.location).After(removal.time)
-	})
-	if !hasDeadline {
-		if history.deadlineByClient == nil {
-			history.deadlineByClient = map[clientstate.Key]time.Time{}
-		}
-		deadline = now.Add(pathWalkTimeout)
-		history.deadlineByClient[client] = deadline
-	}
-	switch {
-	case !hasDeadline && !hasResolved:
-		return verdictRefuse
-	case now.Before(deadline):
-		return verdictWait
-	case hasResolved || h.getObservationTime(client, namespace.Location{Directory: attempt.file}).After(deadline.Add(-pathWalkTimeout)):
-		return verdictRefuse
-	}
-	return verdictAccept
+	round.hasRefusedWaiter = true
+	return verdictRefuse
 }
 
 // pathRefusal is a step towards a new walk of a path. After the refusal of an OPEN by filehandle, Linux opens
@@ -197,16 +296,26 @@ func (h *nameHistory) mayUseAnyName(attempt openAttempt, history *fileHistory) b
 }
 
 func (h *nameHistory) mayUseName(attempt openAttempt, removal nameRemoval) bool {
-	if removal.client == attempt.client || !attempt.isUnlinked && attempt.arrivalTime.Sub(removal.time) > cachedNameTimeout+pathWalkTimeout {
+	if removal.client == attempt.client || h.hasNeverSeenName(attempt.client, removal) || !attempt.isWrite && h.isUnlikelyName(attempt, removal) {
 		return false
 	}
-	// Concurrent calls with a valid name can be refused twice, and then fail. Only a possible loss of data justifies that.
-	namedTime := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file})
-	if !attempt.isWrite && namedTime.After(removal.time) || !namedTime.IsZero() && !h.hasSeenName(attempt.client, removal.location) {
-		return false
+	return !h.hasObservedRemoval(attempt.client, removal, attempt.arrivalTime.Add(-pathWalkTimeout))
+}
+
+// isUnlikelyName exempts an OPEN for reading. After a refusal, /proc shows the other opens
+// of a valid name as deleted. Only a possible loss of data justifies that.
+func (h *nameHistory) isUnlikelyName(attempt openAttempt, removal nameRemoval) bool {
+	if removal.isForgotten() || !attempt.isUnlinked && attempt.arrivalTime.Sub(removal.time) > cachedNameTimeout+pathWalkTimeout {
+		return true
 	}
-	return !slices.ContainsFunc([]namespace.Location{removal.location, {Directory: removal.location.Directory}}, func(location namespace.Location) bool {
-		observationTime := h.getObservationTime(attempt.client, location)
-		return observationTime.After(removal.time) && attempt.arrivalTime.Sub(observationTime) > pathWalkTimeout
+	lookupTime := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file})
+	return lookupTime.After(removal.time) || !lookupTime.IsZero() && h.getResolutionTime(attempt.client, removal.location).IsZero()
+}
+
+// hasObservedRemoval reports whether client last resolved the name, or got its directory's attributes, between removal and endTime.
+func (h *nameHistory) hasObservedRemoval(client clientstate.Key, removal nameRemoval, endTime time.Time) bool {
+	return slices.ContainsFunc([]namespace.Location{removal.location, {Directory: removal.location.Directory}}, func(location namespace.Location) bool {
+		observationTime := h.getObservationTime(client, location)
+		return observationTime.After(removal.time) && observationTime.Before(endTime)
 	})
 }

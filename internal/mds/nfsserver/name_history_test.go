@@ -9,32 +9,63 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 )
 
-func TestOpenOfARenamedFileIsAcceptedOnlyIfNoLookupFollowsItsRefusal(t *testing.T) {
-	const renamer, host, file = 1, 2, 3
-	history, now := newNameHistory(), time.Now()
-	location := namespace.Location{Directory: namespace.RootID, Name: "result"}
-	history.recordRemoval(nameRemoval{renamer, location, now}, namespace.TypedID{ID: file, Type: namespace.TypeRegular})
-	judgeAfter := func(delay time.Duration) openVerdict {
-		now = now.Add(delay)
-		return history.judgeOpen(now, openAttempt{client: host, file: file, isWrite: true, arrivalTime: now})
-	}
-	require.Equal(t, verdictAccept, history.judgeOpen(now, openAttempt{client: renamer, file: file, arrivalTime: now}))
-	require.Equal(t, verdictRefuse, judgeAfter(time.Millisecond))
-	require.Equal(t, verdictWait, judgeAfter(time.Millisecond))
-	waiting := openAttempt{client: host, file: file, isWrite: true, arrivalTime: now}
-	require.Equal(t, verdictAccept, history.judgeOpen(now.Add(pathWalkTimeout), waiting))
-	history.recordObservation(now, host, location)
-	for range 2 {
-		require.Equal(t, verdictRefuse, history.judgeOpen(now.Add(pathWalkTimeout), waiting))
-	}
-	require.Equal(t, verdictAccept, judgeAfter(pathWalkTimeout))
+// renamedFile is a file that another client has renamed, as one Linux host opens it.
+type renamedFile struct {
+	history *nameHistory
+	now     time.Time
 }
 
-func TestHostThatKnowsOnlyTheNewNameIsNotRefused(t *testing.T) {
-	const renamer, host, file = 1, 2, 3
-	history, now := newNameHistory(), time.Now()
-	removal := nameRemoval{renamer, namespace.Location{Directory: namespace.RootID, Name: "staged"}, now.Add(-time.Millisecond)}
-	history.recordRemoval(removal, namespace.TypedID{ID: file, Type: namespace.TypeRegular})
-	history.recordObservation(now, host, namespace.Location{Directory: file})
-	require.Equal(t, verdictAccept, history.judgeOpen(now, openAttempt{client: host, file: file, isWrite: true, arrivalTime: now}))
+const renamingClient, openingHost, renamedFileID = 1, 2, 3
+
+var formerLocation = namespace.Location{Directory: namespace.RootID, Name: "result"}
+
+func newRenamedFile() *renamedFile {
+	f := &renamedFile{newNameHistory(), time.Now()}
+	f.history.recordRemoval(nameRemoval{renamingClient, formerLocation, f.now}, namespace.TypedID{ID: renamedFileID, Type: namespace.TypeRegular})
+	return f
+}
+
+func (f *renamedFile) requireVerdict(t *testing.T, delay time.Duration, isWrite bool, expected openVerdict) *openAttempt {
+	t.Helper()
+	f.now = f.now.Add(delay)
+	attempt := &openAttempt{client: openingHost, file: renamedFileID, isWrite: isWrite, arrivalTime: f.now}
+	require.Equal(t, expected, f.history.judgeOpen(f.now, attempt))
+	return attempt
+}
+
+func TestOpenOfARenamedFileIsAcceptedOnlyIfNoLookupFollowsItsRefusal(t *testing.T) {
+	f := newRenamedFile()
+	require.Equal(t, verdictAccept, f.history.judgeOpen(f.now, &openAttempt{client: renamingClient, file: renamedFileID, arrivalTime: f.now}))
+	f.requireVerdict(t, time.Millisecond, true, verdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	require.Equal(t, verdictAccept, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	f.history.recordObservation(f.now, openingHost, formerLocation)
+	for range 2 {
+		require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	}
+	f.requireVerdict(t, pathWalkTimeout, true, verdictAccept)
+}
+
+func TestReaderThatKnowsOnlyTheNewNameIsNotRefused(t *testing.T) {
+	f := newRenamedFile()
+	f.history.recordLookup(f.now, openingHost, renamedFileID)
+	f.requireVerdict(t, time.Millisecond, false, verdictAccept)
+}
+
+func TestWriterIsRefusedUntilItHasDiscardedTheFormerName(t *testing.T) {
+	f := newRenamedFile()
+	for _, delay := range []time.Duration{time.Millisecond, time.Millisecond, 2 * pathWalkTimeout} {
+		f.requireVerdict(t, delay, true, verdictRefuse)
+		f.history.recordLookup(f.now, openingHost, renamedFileID)
+	}
+	f.history.recordObservation(f.now, openingHost, namespace.Location{Directory: formerLocation.Directory})
+	f.requireVerdict(t, 2*pathWalkTimeout, true, verdictAccept)
+}
+
+func TestWriterIsRefusedForARemovalThatTheHistoryLacks(t *testing.T) {
+	f := &renamedFile{newNameHistory(), time.Now()}
+	f.history.addForgottenRemovals(&namespace.Inode{ID: renamedFileID, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
+	f.requireVerdict(t, time.Hour, false, verdictAccept)
+	f.requireVerdict(t, 0, true, verdictRefuse)
+	f.requireVerdict(t, 2*pathWalkTimeout, true, verdictAccept)
 }

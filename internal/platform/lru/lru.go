@@ -43,6 +43,14 @@ func (m *Map[K, V]) Get(key K) (value V, found bool) {
 	return n.value, true
 }
 
+// Peek returns the value of key, or the zero value. It does not count as a use.
+func (m *Map[K, V]) Peek(key K) (value V) {
+	if n := m.nodeByKey[key]; n != nil {
+		value = n.value
+	}
+	return value
+}
+
 // Put sets the value and the size of key, and counts as a use.
 func (m *Map[K, V]) Put(key K, value V, size int) {
 	n := m.nodeByKey[key]
