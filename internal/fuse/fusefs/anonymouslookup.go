@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 // Callers outside the mount's PID namespace share one thread ID, so the order of their requests identifies no rename.
 // But a rename holds the lock of its source's directory from the first LOOKUP on. Any name that such a caller has
-// found therefore counts as a source, until it is used or another request is sent under that lock. Meanwhile, the LOOKUP
+// found therefore counts as a source, until another request is sent under that lock. Meanwhile, the LOOKUP
 // of the node's new name gets a placeholder. That is another inode, so the kernel sends the RENAME.
 
 const (
@@ -27,8 +26,6 @@ type possibleSource struct {
 	entryName
 	// lockCount is that of its directory at the time.
 	lockCount uint64
-	// unusedCount counts its lookups that no call of recordUse has followed.
-	unusedCount atomic.Int32
 }
 
 // recordDirectoryLock belongs to a request that is sent under the lock of a directory, other than the LOOKUP of a rename.
@@ -40,26 +37,8 @@ func (fs *fileSystem) recordPossibleSource(n *node, entry entryName) {
 	added := &possibleSource{entryName: entry, lockCount: fs.nodes.get(entry.parentID).lockCount.Load()}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	added.unusedCount.Store(1)
-	for _, source := range n.possibleSources {
-		if source.entryName == entry && source.lockCount == added.lockCount {
-			added.unusedCount.Add(source.unusedCount.Load())
-		}
-	}
 	sources := append(slices.DeleteFunc(n.possibleSources, func(source *possibleSource) bool { return source.entryName == entry }), added)
 	n.possibleSources = sources[max(0, len(sources)-maxPossibleSourceCount):]
-}
-
-// recordUse belongs to a GETATTR, which a rename does not send between its lookups. That of an open file or a directory needs no LOOKUP.
-func (n *node) recordUse(threadID uint32) {
-	if threadID != anonymousThreadID || n.isOpen() || new(n.getAttributes()).IsDir() {
-		return
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if count := len(n.possibleSources); count > 0 && n.possibleSources[count-1].unusedCount.Load() > 0 {
-		n.possibleSources[count-1].unusedCount.Add(-1)
-	}
 }
 
 // releaseSources reports whether no rename can have found n under another name than entry. It waits for up to timeout.
@@ -75,7 +54,7 @@ func (fs *fileSystem) releaseSources(ctx context.Context, n *node, entry entryNa
 			if !attributes.IsDir() && attributes.LinkCount > 1 && fs.isEntryOf(ctx, source.entryName, n.id) {
 				continue
 			}
-			if timeout == 0 || source.unusedCount.Load() > 0 && !fs.probeDirectoryLock(ctx, timeout, directory, fs.nodes.get(entry.parentID)) {
+			if timeout == 0 || !fs.probeDirectoryLock(ctx, timeout, directory, fs.nodes.get(entry.parentID)) {
 				return false
 			}
 		}

@@ -67,7 +67,6 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 		open = getOpen[openFile](fs, in.Fh())
 		open.confirmForcedSizeAtSeek(in.Pid)
 	} else {
-		n.recordUse(in.Pid)
 		fs.recordPermissionCheck(ctx, in.Pid, n)
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
