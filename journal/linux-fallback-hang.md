@@ -36,11 +36,23 @@ That layout is now an [indirect](linux-indirect-layouts.md) one, which works, so
 **Failed attempt:** an indirect layout at a quota too. `TestQuotaErrorsReachApplications` then got `EIO` in place of `EDQUOT` on all four client versions.
 A flush that fails in any case therefore still gets the layout on no device.
 
-## What no reply prevents
+## A new mirror that the host cannot reach
 
-Linux also falls back by itself if it cannot connect to a mirror. By the source that hangs only if a recall has met the first page of a flush,
-and the next layout names a new server that the host cannot reach. No test has hung that way. `FF_FLAGS_NO_IO_THRU_MDS` would prevent it,
-but patches for later kernels keep that flag for the life of the inode, which would break every later refusal.
+Linux also falls back by itself if it cannot connect to a mirror. `linux/unreachable-new-mirror-hangs-flush` kills one mirror while a flush connects to the other, and lets
+the replacement refuse the host. On 6.12 that `fsync` was blocked in 3 of 3 runs. The two that looked found it waiting for a page with no pending call.
+
+**Fix.** If the return of a recalled layout shows neither a WRITE nor an error, its flush was connecting. That flush gets an indirect layout, whose single mirror makes it start
+again before it connects to anything. The script then passed 3 of 3 runs, one of them on 6.1. The cost is that the rest of that open is indirect.
+
+**What remains.** By the source, a layout can also end in the microseconds between the two mirrors of a later page. `linux/unreachable-new-mirror-hangs-large-flush` aims at that with
+thousands of scattered pages. It has not hung in 17 runs, with 1, 2 and 4 CPUs and with full preemption. A trace showed the fallback in mid-flush, and one run was still retrying a
+delayed request when it was ended after 50 s. It is marked as an intermittent failure. No remedy was built:
+
+| Remedy | Why it would be worse |
+|---|---|
+| An indirect layout after every interrupted flush | One failed data server would send all of its streaming writers through the MDS. |
+| The layout on no device | It gives `EAGAIN` to a program after an ordinary fault. |
+| `FF_FLAGS_NO_IO_THRU_MDS` | Later kernels keep that flag for the life of the inode, which would break every later refusal. |
 
 ## Test
 

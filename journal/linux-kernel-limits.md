@@ -9,14 +9,17 @@ Each has a script in `test/reproducers/scripts/linux` that is expected to fail, 
 | `direct-write-returns-zero-on-linux-6-1` | On 6.1, `nfs_direct_write_reschedule_io` does not queue the failed requests again. The upstream fix, b11243f720ee, was reverted in that series. A dead DS cannot avoid the error, and a LAYOUTGET does not tell `O_DIRECT`. |
 | `close-without-sync-loses-data` | The pages were [never sent](linux-sync-option.md). The mirror is dead, and `close` [waits for no reply of the MDS](linux-close.md#the-kernel-path), so no running server can delay or fail it. |
 
+For the last two, a 6.1 guest was run with the MDS and all data servers killed. Its `close` of dirty pages succeeded, and its `O_DIRECT` write returned 0.
+No server takes part in either result, so only a design without write layouts could avoid them.
+
 Four more need to know whether a host has dirty pages, which only CB_GETATTR under a write delegation tells.
 [That attempt failed](linux-mark-outlasted.md#failed-attempt-a-write-delegation).
 
 | Script | Alternatives |
 |---|---|
-| `exit-during-reclaim-skips-flush` | `pnfs_update_layout` fails in its wait for the state manager, before any request. The host then sends exactly what it would send if the job were still running. Delaying every `open` and `stat` of all reclaimed files for 80 s would hide it, but a restart must delay only the files with evidence. |
-| `second-marked-host-undoes-saved-write` | One of the two hosts must write first, and a write-back is the same WRITE whether or not a program has changed its page since. If the first job had written those bytes itself, the requests would be equal, and the second host's data would have to stay. |
-| `late-write-back-follows-later-write` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. |
+| `exit-during-reclaim-skips-flush` | `pnfs_update_layout` fails in its wait for the state manager, before any request. The host then sends exactly what it would send if the job were still running. A build that delayed every `open` and `stat` of all reclaimed files passed the script in its one run. But another host's `cat` of a synced log on a mount with `sync` then took 80 s after a restart. That would stop every listing and follower of a running job, to hide a window of milliseconds on mounts without `sync`, so it was not kept. |
+| `two-interrupted-flushes-undo-saved-write` | A write-back is the same WRITE whether or not a program has changed its page since. In the script, the servers get the same requests for six files, of which three must keep one host's data and three the other's. It failed 1 of 1 runs, and a version with two files passed its only run. |
+| `late-write-back-follows-later-write` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. If no mirror has received the canceled WRITE, nobody knows its offset: the statistics have none, and `ff_layout_io_track_ds_error` ignores `EAGAIN`. The later write then looks like the repetition of an interrupted `fsync`. In the script one mirror has received it, so comparing the ranges would fix that case alone. That was not built. |
 | `truncate-waits-after-data-server-pause` | The requests of a successful `fsync` and a truncate equal those of a truncate whose own flush was interrupted and partly continued. The rule that [ends a mark at a later truncate](linux-unmarked-recall.md#fix) therefore excludes marks with a visible interruption. |
 
 ## A revoked writer's data

@@ -225,7 +225,7 @@ The independent tests of each group of fixes read its changes to existing tests.
 | The simulation accepts unconfirmed mirrors for the operator | **Looser**: it hides a wait with intact disks, in 7 of 4,000 schedules | `TestIntactDisksNeedNoOperator` is the strict form, as an expected failure. |
 | Six tests gained a server or changed their order, and the confirmation tests need more servers | **Narrower**: a change now needs two failure domains | `mds/unplanned-outage-blocks-directory-reads` is an expected failure. |
 | `TestWorkingFilesStayInTheTrash` | **Narrower**: outputs beside an older, growing log are now held back on purpose | Unchanged |
-| `TestRecalledLinuxFlushIsRestartedBeforeItIsRefused` | **Narrower**: it lost the return with unfinished bytes | Unchanged |
+| `TestRecalledLinuxFlushIsRestartedBeforeItIsRefused` | **Narrower**: it lost the return with unfinished bytes | Restored |
 | The restore's test of damaged objects | It replaces the comparison of blocks, so no test made that find a difference. | `TestComparisonFindsDifferentBlocksAndHoles` does, and fails without either of the two checks. |
 | `linux/late-write-back-outlasts-mark` | It no longer checked the size. | Restored |
 | The checker's trash rule after a full server | It accepted any later purge. | Narrowed, and not reviewed again |

@@ -12,7 +12,7 @@ import (
 )
 
 // recallIdleLinuxWriter returns a file whose Linux writer has answered a recall with statistics that show no interruption.
-func recallIdleLinuxWriter(t *testing.T) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
+func recallIdleLinuxWriter(t *testing.T, completedBytes uint64) (c *harness.Cluster, writer, other *harness.ScriptedFile) {
 	t.Parallel()
 	c = harness.Start(t, clustertest.Options{RecallTimeout: time.Minute})
 	writer, other = openBesideLinuxWriter(c, c.NewScriptedLinuxClient("writer"), c.NewScriptedClient("other"), "output")
@@ -24,12 +24,12 @@ func recallIdleLinuxWriter(t *testing.T) (c *harness.Cluster, writer, other *har
 		require.Error(t, other.TryGetLayout())
 		return writer.IsLayoutRecalled()
 	})
-	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
+	writer.ReturnLayoutWithStatistics(flushBytes, completedBytes)
 	return c, writer, other
 }
 
 func TestRecallOfUsedLinuxLayoutDelaysOthersUntilClose(t *testing.T) {
-	_, writer, other := recallIdleLinuxWriter(t)
+	_, writer, other := recallIdleLinuxWriter(t, flushBytes)
 	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay)
 	require.ErrorIs(t, other.TryGetLayout(), nfs4.ErrLayoutTryLater)
 	writer.Close()
@@ -37,7 +37,7 @@ func TestRecallOfUsedLinuxLayoutDelaysOthersUntilClose(t *testing.T) {
 }
 
 func TestLaterTruncateEndsTheMarkOfARecall(t *testing.T) {
-	c, writer, other := recallIdleLinuxWriter(t)
+	c, writer, other := recallIdleLinuxWriter(t, flushBytes)
 	// This request takes longer than the flush that a recall cancels.
 	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay)
 	require.NoError(t, writer.TrySetSize(1))
@@ -59,7 +59,12 @@ func TestSizeOmitsHolesOfALinuxFlushThroughTheMDS(t *testing.T) {
 
 // The statistics of a return do not show a flush that has queued its first page.
 func TestRecalledLinuxFlushIsRestartedBeforeItIsRefused(t *testing.T) {
-	c, writer, _ := recallIdleLinuxWriter(t)
+	t.Run("complete writes", func(t *testing.T) { requireRestartBeforeRefusal(t, flushBytes) })
+	t.Run("unfinished writes", func(t *testing.T) { requireRestartBeforeRefusal(t, 0) })
+}
+
+func requireRestartBeforeRefusal(t *testing.T, completedBytes uint64) {
+	c, writer, _ := recallIdleLinuxWriter(t, completedBytes)
 	writer.GetFlushLayout()
 	require.Len(t, writer.Mirrors, 1)
 	flushAsLinux(t, c, writer, 0, "x")

@@ -83,6 +83,8 @@ type Layout struct {
 	LinuxGrant *flushbarrier.Grant
 	// MayBeShared means that a Linux host has asked for the layout again as if it had none, as a second mount does.
 	MayBeShared bool
+	// RefusedGrantCount is the GrantCount at which a Linux host was told to discard the layout, or zero.
+	RefusedGrantCount uint64
 	// IsFlushExcluded means that the holder's own truncate has preceded the recall. Linux blocks writes during that call.
 	IsFlushExcluded bool
 	// IsRecallDeferred means that a goroutine waits for the moment to recall LinuxGrant.

@@ -35,7 +35,7 @@ type clientState struct {
 	isUndecided    atomic.Bool
 	fileByLayout   map[uint64]object.FileID
 	delayedFlushes flushbarrier.DelayedFlushes
-	// continuedFlushes is the set of open files whose flush may have outlived a mirrored layout.
+	// continuedFlushes has the open files whose flush may have outlived a mirrored layout. The value is that of isFlushConnecting.
 	continuedFlushes sync.Map
 	// layoutRecords maps the object.FileID of each layout of a Linux host to its layoutRecord.
 	layoutRecords    sync.Map
@@ -115,7 +115,7 @@ func (c *clientState) hasDelayedFlush() bool {
 
 func (c *clientState) setFlushContinuation(file object.FileID, isPossible bool) {
 	if isPossible {
-		c.continuedFlushes.Store(file, nil)
+		c.continuedFlushes.Store(file, false)
 	} else {
 		c.continuedFlushes.Delete(file)
 	}
@@ -124,6 +124,14 @@ func (c *clientState) setFlushContinuation(file object.FileID, isPossible bool) 
 func (c *clientState) mayContinueFlush(file object.FileID) bool {
 	_, isPossible := c.continuedFlushes.Load(file)
 	return isPossible
+}
+
+func (c *clientState) recordConnectingFlush(file object.FileID) { c.continuedFlushes.Store(file, true) }
+
+// isFlushConnecting reports whether a recall has met a flush of file while that was connecting to its mirrors.
+func (c *clientState) isFlushConnecting(file object.FileID) bool {
+	value, _ := c.continuedFlushes.Load(file)
+	return value == true
 }
 
 func (c *clientState) hasReachedLayoutLimit() bool {

@@ -95,6 +95,14 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
 		isFlushing := isLinux && !isInLinuxOpen
+		if isFlushing && m.discardReadLayout(entry, client, hasLayoutStateID) {
+			return nil, nfs4.ErrBadStateID
+		}
+		if isFlushing && m.getClient(client).isFlushConnecting(file) && findLayoutGrant(entry, client) == nil {
+			// One mirror makes the flush start again before it connects to any.
+			m.recordFlushResult(entry, client, nil)
+			return m.grantIndirectLayout(ctx, entry, client)
+		}
 		if isLinux && m.isContended(entry, client) {
 			if isFlushing {
 				return m.divertFlush(ctx, entry, client)

@@ -48,11 +48,15 @@ type inheritedLayouts struct {
 	byFile map[object.FileID]layoutRecord
 }
 
+func (m *Manager) getLayoutRecord(client clientstate.Key, file object.FileID) layoutRecord {
+	value, _ := m.getClient(client).layoutRecords.Load(file)
+	record, _ := value.(layoutRecord)
+	return record
+}
+
 // storeLayout adds a grant with body to the record of the layout with id.
 func (m *Manager) storeLayout(client clientstate.Key, file object.FileID, id uint64, mode nfs4.IOMode, body *nfs4.FlexFilesLayout) {
-	stored := &m.getClient(client).layoutRecords
-	value, _ := stored.Load(file)
-	previous, _ := value.(layoutRecord)
+	previous := m.getLayoutRecord(client, file)
 	record := layoutRecord{id, previous.hasWrite || mode == nfs4.IOModeReadWrite, previous.stores}
 	for _, mirror := range body.Mirrors {
 		if store, _ := parseDeviceID(mirror.DataServers[0].DeviceID); store != 0 && !slices.Contains(record.stores, store) {
@@ -60,7 +64,7 @@ func (m *Manager) storeLayout(client clientstate.Key, file object.FileID, id uin
 		}
 	}
 	if record.hasWrite != previous.hasWrite || len(record.stores) != len(previous.stores) {
-		stored.Store(file, record)
+		m.getClient(client).layoutRecords.Store(file, record)
 		var batch metastore.Batch
 		records.SetValue(&batch, makeLayoutKey(client, file), &record)
 		m.Leader.Submit(&batch)

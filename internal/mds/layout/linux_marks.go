@@ -155,6 +155,9 @@ func (m *Manager) examineReturn(entry *filestate.Entry, client clientstate.Key, 
 	case grant.WasInterrupted(&args.FlexFiles, wasRecalled):
 		m.addMark(entry, client, nil)
 		m.examineDirtyPages(entry, client, grant, &args.FlexFiles)
+		if wasRecalled && grant.WasRecalledWhileConnecting(&args.FlexFiles) {
+			m.getClient(client).recordConnectingFlush(entry.File.ID)
+		}
 	case wasRecalled && !layout.IsFlushExcluded && !grant.HasReportedFailure(&args.FlexFiles):
 		m.markPossibleInterruption(entry, client)
 	}
