@@ -188,9 +188,12 @@ func (c *copier) copyChunks(ctx context.Context, input io.Reader, output File, m
 		}
 	}
 	if endsInHole {
-		return size, output.Truncate(size)
+		// Unlike a truncate, a write gives the size to the objects, from which a restore of the metadata takes it.
+		if _, err = output.Seek(size-1, io.SeekStart); err == nil {
+			_, err = output.Write(zeroBlock[:1])
+		}
 	}
-	return size, nil
+	return size, err
 }
 
 // writeSparseChunk writes chunk at offset, without the blocks of zeros at its ends. Every hole of chunkSize reaches one.

@@ -97,7 +97,7 @@ func (t *Table) Flush(entry *Entry) {
 				inode.SetSize(effects.TruncatedSize, 0)
 				inode.ModifyTime = t.namespace.Now()
 			}
-			inode.Size = max(inode.Size, effects.MinimumSize)
+			inode.RaiseDataEnd(effects.MinimumSize)
 			recoverTimes(inode, effects.LastWrite, t.namespace.Now)
 			return nil
 		})

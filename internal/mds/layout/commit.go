@@ -109,6 +109,7 @@ func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeT
 	_, err = m.Namespace.Update(file.ID, nil, func(inode *namespace.Inode) error {
 		hasGrown = end > inode.Size
 		inode.SetSize(max(inode.Size, end), byteCount)
+		inode.RaiseDataEnd(end)
 		if body.LastWrite.Compare(inode.CommittedWrite) > 0 {
 			inode.CommittedWrite = body.LastWrite
 		}

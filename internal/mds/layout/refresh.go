@@ -190,7 +190,7 @@ func (m *Manager) recordUncommittedWrites(entry *filestate.Entry, length uint64,
 	hasGrown := false
 	_, err := m.Files.UpdateInode(entry, nil, func(inode *namespace.Inode) error {
 		hasGrown = length > inode.Size
-		inode.Size = max(inode.Size, length)
+		inode.RaiseDataEnd(length)
 		// An mtime in the future was set explicitly, which precedes the grant.
 		if writeTime != 0 && (writeTime > inode.ModifyTime || inode.ModifyTime > m.Namespace.Now()) {
 			inode.ModifyTime, inode.ChangeTime = writeTime, max(inode.ChangeTime, writeTime)

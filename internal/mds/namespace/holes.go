@@ -24,7 +24,17 @@ func (i *Inode) GetSpaceUsed() uint64 {
 // truncate removed holes first.
 func (i *Inode) SetSize(size, writtenBytes uint64) {
 	i.holeBytes = size - min(size, i.getDataBytes()+min(writtenBytes, size))
+	i.trailingHoleBytes = size - min(size, i.GetDataEnd())
 	i.Size = size
+}
+
+// GetDataEnd returns an offset after which the file has no committed write.
+func (i *Inode) GetDataEnd() uint64 { return i.Size - min(i.Size, i.trailingHoleBytes) }
+
+// RaiseDataEnd accounts for committed writes that end at end.
+func (i *Inode) RaiseDataEnd(end uint64) {
+	i.Size = max(i.Size, end)
+	i.trailingHoleBytes = min(i.trailingHoleBytes, i.Size-end)
 }
 
 // RecordDataBytes replaces the estimate of file id, which has no writer, by the count of its verified mirrors.

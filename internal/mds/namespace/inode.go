@@ -90,18 +90,21 @@ type Inode struct {
 	trashCount uint32
 	// holeBytes estimates the part of Size that is holes; see GetSpaceUsed.
 	holeBytes uint64
+	// trailingHoleBytes is the part of Size that is known to follow all committed writes.
+	trailingHoleBytes uint64
 }
 
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite, holeBytes and NameRemovalCount.
+// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite, holeBytes, NameRemovalCount and trailingHoleBytes.
 const (
 	hasQuotaFlag          FileType = 1 << 31
 	hasTrashFlag          FileType = 1 << 30
 	hasCommittedWriteFlag FileType = 1 << 29
 	hasHolesFlag          FileType = 1 << 28
 	hasNameRemovalsFlag   FileType = 1 << 27
+	hasTrailingHoleFlag   FileType = 1 << 26
 )
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
@@ -121,10 +124,13 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if r.NameRemovalCount != 0 {
 		storedType |= hasNameRemovalsFlag
 	}
+	if r.trailingHoleBytes != 0 {
+		storedType |= hasTrailingHoleFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag)
 		r.NameRemovalCount = 0
-		r.holeBytes = 0
+		r.holeBytes, r.trailingHoleBytes = 0, 0
 		r.quota = quotaCharge{}
 		r.trashCount = 0
 		r.CommittedWrite = object.WritePosition{}
@@ -141,6 +147,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	}
 	if storedType&hasNameRemovalsFlag != 0 {
 		xdr.Uint32(c, &r.NameRemovalCount)
+	}
+	if storedType&hasTrailingHoleFlag != 0 {
+		xdr.Uint64(c, &r.trailingHoleBytes)
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)

@@ -140,7 +140,11 @@ func wasComplete(mirror *recovery.Mirror) bool {
 // chooseSize returns the size of a file with the content of source. No object records
 // a trailing hole, so that of the backup stays unless source shows a truncate.
 func (f *backupFile) chooseSize(source foundObject) uint64 {
-	if _, isListed := f.findMirror(source); isListed && !f.record.IsUnverified && source.status.Length >= f.record.Length {
+	length := f.record.Length
+	if f.record.IsUnverified {
+		length = f.inode.GetDataEnd()
+	}
+	if _, isListed := f.findMirror(source); isListed && !f.record.HasIntent() && source.status.Length >= length {
 		return max(source.status.Length, f.inode.Size)
 	}
 	return source.status.Length
@@ -292,7 +296,8 @@ func (f *backupFile) mayHaveChanged(source foundObject) bool {
 	last := f.findLastWrite(source)
 	// The writer of the backup's time goes on under the same grant.
 	hasUncommittedWrite := f.record.HasIntent() && last.Epoch == f.record.GrantEpoch && last.Compare(f.inode.CommittedWrite) > 0
-	return !f.record.IsUnverified || last.Epoch > f.record.GrantEpoch || hasUncommittedWrite || source.status.Length != f.inode.Size
+	return !f.record.IsUnverified || last.Epoch > f.record.GrantEpoch || hasUncommittedWrite || source.status.Length != f.inode.GetDataEnd() ||
+		f.chooseSize(source) != f.inode.Size
 }
 
 // findPendingTruncate returns the length of a truncate from before the backup that has reached

@@ -134,6 +134,9 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 	if err != nil {
 		return Summary{}, err
 	}
+	if err := names.RaiseChangeAttributes(ctx, uint64(getRestoreEpoch(term))); err != nil {
+		return Summary{}, err
+	}
 	walk := fileWalk{
 		leader: leader, names: names, servers: servers, stored: stored, reportFile: config.ReportFile,
 		isPurged: map[object.FileID]bool{}, reportByTrashedFile: map[object.FileID]FileReport{},

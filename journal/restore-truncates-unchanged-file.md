@@ -1,0 +1,13 @@
+# A restore cut the trailing hole of an unchanged file
+
+**Found by.** The independent test of the operator's tools.
+
+**Symptom.** Preallocated files that were closed within about 200 ms before the backup shrank to their data.
+
+**Cause.** Until a file is verified, the backup lacked the length of its objects. A short object could then mean a hole or a later truncate.
+
+**Fix.** The inode records the length of its trailing hole.
+
+**Cost.** Such an inode has 8 more bytes, in namespace format 7.
+
+**Tests.** `operator/restore-truncates-unchanged-file` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
