@@ -24,6 +24,7 @@ timeouts of `mkdir` then kept recalls from arriving, and 11 to 14 of 40 connecte
 
 **What remains.** A change that has left the host can be held by the network or by a forwarder. It is refused once the client has
 reached the MDS by any route. A forwarder that is cut off together with its client drops it after `forwardTimeout`, 5 s.
+Such a change [now expires](paused-gateway-delivers-change.md).
 
 **Cost.** A canceled change returns one round trip later, or 500 ms later in an outage.
 

@@ -4,14 +4,30 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
 // A change whose caller has left must not arrive later: by then the caller's successor on another host
 // may have saved data that the change would destroy. An abandoned change is therefore transmitted
 // again only to fetch its reply, once the server can no longer execute it.
 
-// deliveryTimeout bounds the delay of an abandoned change's return.
-const deliveryTimeout = 500 * time.Millisecond
+const (
+	// deliveryTimeout is the time in which a change must reach the server. It bounds the delay of an abandoned change's return.
+	deliveryTimeout = 500 * time.Millisecond
+	// maxDeliveryTimeout limits its extension after a slow refusal.
+	maxDeliveryTimeout = 30 * time.Second
+	// The clocks of a client and the server drift apart by less than 1/clockDriftDivisor.
+	clockDriftDivisor = 1000
+)
+
+// setExpiry makes the server refuse a change that a forwarder or the network has held back.
+func (e *exchange) setExpiry(sendTime time.Time) {
+	e.expiryTime = sendTime.Add(min(deliveryTimeout+2*e.slot.refusalLatency, maxDeliveryTimeout))
+	delay := e.expiryTime.Sub(e.slot.replyTime)
+	e.compound.Tag = nfs4.FormatExpiryTag(delay - delay/clockDriftDivisor)
+}
 
 // confirmDelivery reports whether all earlier calls have left this host. A working connection must
 // stay open, because frequent replacements would keep recalls from arriving.
@@ -27,9 +43,12 @@ func (e *exchange) isChange() bool {
 
 // abandon takes over an exchange whose context has ended, and releases its slot.
 func (e *exchange) abandon() {
-	if e.isChange() && e.connection != nil && !e.connection.confirmDelivery(e.session.lifetime) {
-		// This discards what the kernel has not delivered. Other requests move to the next connection.
-		e.connection.Close()
+	if e.isChange() && (e.connection == nil || !e.connection.confirmDelivery(e.session.lifetime)) {
+		if e.connection != nil {
+			// This discards what the kernel has not delivered. Other requests move to the next connection.
+			e.connection.Close()
+		}
+		contexttime.Sleep(e.session.lifetime, time.Until(e.expiryTime))
 	}
 	if e.request.WaitsWhenAbandoned {
 		e.completeAbandoned()

@@ -69,11 +69,7 @@ func (c *Compound) SelectResults(start, end int) Results {
 	return Results{c.Operations[start:end], end - start, nfs4.OK}
 }
 
-// needsReplayRecord reports whether only the server's record keeps operation from running again on a new session.
-func needsReplayRecord(operation nfs4.Operation) bool {
-	open, isOpen := operation.Args.(*nfs4.OpenArgs)
-	return isOpen && open.Create || operation.Args.Opcode().HasReplayRecord()
-}
+func needsReplayRecord(operation nfs4.Operation) bool { return nfs4.NeedsReplayRecord(operation.Args) }
 
 // isUnrepeatable reports whether a second execution of operation could differ from one.
 func isUnrepeatable(operation nfs4.Operation) bool {
@@ -182,6 +178,8 @@ type exchange struct {
 	// connection carried the latest transmission. The connections of earlier ones have ended.
 	connection     *connection
 	isSlotReleased bool
+	// expiryTime is when the server stops accepting the latest transmission of a change.
+	expiryTime time.Time
 }
 
 func (e *exchange) build() {
@@ -216,7 +214,7 @@ func (e *exchange) completeAfter(ctx context.Context, transmitErr error) error {
 		case transmitErr != nil:
 			return transmitErr
 		case e.isReplyUncached():
-			e.slot.sequenceID++
+			e.slot.recordReply()
 			return errReplyNotCached
 		case c.SuccessCount > 0:
 			e.apply()
@@ -245,12 +243,20 @@ func (e *exchange) getCredential() *rpc.Credential {
 }
 
 func (e *exchange) transmit(ctx context.Context) (err error) {
+	sendTime := time.Now()
+	if e.isChange() {
+		e.setExpiry(sendTime)
+	}
 	e.connection, err = e.session.transmit(ctx, e.getCredential(), &e.compound.Compound)
+	e.slot.refusalLatency = 0
+	if err == nil && e.compound.Status == nfs4.ErrDelay && e.isChange() {
+		e.slot.refusalLatency = time.Since(sendTime)
+	}
 	return err
 }
 
 func (e *exchange) apply() {
-	e.slot.sequenceID++
+	e.slot.recordReply()
 	e.session.renewedAt.Store(int64(e.sentAt))
 	e.session.renewedWallTime.Store(e.sentWallTime)
 	const backchannelFlags = nfs4.SequenceCallbackPathDown | nfs4.SequenceCallbackPathDownSession

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -27,10 +28,19 @@ func isSessionLost(status nfs4.Status) bool {
 // slot orders the requests that use it (RFC 8881 section 2.10.6).
 type slot struct {
 	id, sequenceID uint32
+	// replyTime is the arrival of the latest reply, or that of the session.
+	replyTime time.Time
+	// refusalLatency is the round trip of the latest request, if that was a change that must be repeated.
+	refusalLatency time.Duration
 	// tokens is the semaphore through which the slot was acquired.
 	tokens chan struct{}
 	// userTokens is the semaphore of its user, or nil for an urgent request.
 	userTokens chan struct{}
+}
+
+func (s *slot) recordReply() {
+	s.sequenceID++
+	s.replyTime = time.Now()
 }
 
 // slotTable is the fore channel of one NFS session.
@@ -40,6 +50,7 @@ type slotTable struct {
 	root          nfs4.FileHandle
 	slotCount     uint32
 	tasksPerBatch int
+	creationTime  time.Time
 	// lost ends when the server no longer knows the session, or the Session is closed.
 	lost     context.Context
 	markLost context.CancelFunc
@@ -59,6 +70,7 @@ func newSlotTable(ctx context.Context, clientID nfs4.ClientID, result *nfs4.Crea
 	t := &slotTable{
 		sessionID:      result.SessionID,
 		clientID:       clientID,
+		creationTime:   time.Now(),
 		slotCount:      min(limits.MaxRequests, requestedSlotCount),
 		tasksPerBatch:  int(limits.MaxOperations-1-batchExtensionOperations) / MaxTaskOperations,
 		urgentTokens:   make(chan struct{}, reservedSlotCount),
@@ -132,7 +144,7 @@ func (t *slotTable) takeSlot(tokens chan struct{}) (*slot, error) {
 	}
 	if len(t.free) == 0 {
 		t.usedCount++
-		return &slot{id: t.usedCount - 1, sequenceID: 1, tokens: tokens}, nil
+		return &slot{id: t.usedCount - 1, sequenceID: 1, replyTime: t.creationTime, tokens: tokens}, nil
 	}
 	acquired := t.free[len(t.free)-1]
 	t.free, acquired.tokens = t.free[:len(t.free)-1], tokens

@@ -16,6 +16,9 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 	if err := c.checkLogWitnesses(args); err != nil {
 		return nil, err
 	}
+	if c.hasRequest && nfs4.NeedsReplayRecord(args) && c.request.IsExpired(c.decoder.Tag) {
+		return nil, nfs4.ErrDelay
+	}
 	c.watchSubjects(args)
 	return c.dispatchOperation(args)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -96,6 +97,10 @@ func newSession(caller Caller, args *nfs4.CreateSessionArgs) (*session, *nfs4.Cr
 	s := &session{limits: limitChannel(fore, MaxSlotCount)}
 	rand.Read(s.id[:])
 	s.slots = make([]slot, s.limits.MaxRequests)
+	creationTime := time.Now()
+	for index := range s.slots {
+		s.slots[index].replyTime = creationTime
+	}
 	s.referenceCount.Store(1)
 	s.bindings.Store(new([]binding))
 	result := &nfs4.CreateSessionResult{

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,6 +31,8 @@ type slot struct {
 	sequenceID  uint32
 	isUsed      bool
 	fingerprint uint64
+	// replyTime is the end of the latest new request, or the creation of the session.
+	replyTime time.Time
 	// reply is empty if the last reply was not cached.
 	reply []byte
 	// layoutFile is the file of the last LAYOUTGET in the request layoutSequenceID, or
@@ -135,6 +138,7 @@ func (r *Request) occupySlot(sequenceID uint32, fingerprint uint64) error {
 // EndRequest caches a copy of reply, renews the lease and frees the slot.
 func (m *Manager) EndRequest(request *Request, reply []byte) {
 	if slot := request.slot; !request.IsRetry {
+		slot.replyTime = time.Now()
 		previousBytes := slot.getLargeReplyBytes()
 		if cap(slot.reply) > alwaysCachedReplySize {
 			slot.reply = nil // One large reply must not keep its memory forever.
@@ -177,6 +181,11 @@ func (r *Request) GetReplyLimit() (int, nfs4.Status) {
 		return int(limits.MaxResponseSizeCached) - rpcReplyHeaderSize, nfs4.ErrRepTooBigToCache
 	}
 	return int(limits.MaxResponseSize) - rpcReplyHeaderSize, nfs4.ErrRepTooBig
+}
+
+// IsExpired reports whether the caller of a new request with tag may have left; see nfs4.FormatExpiryTag.
+func (r *Request) IsExpired(tag string) bool {
+	return nfs4.IsTagExpired(tag, time.Since(r.slot.replyTime))
 }
 
 // GetClient returns the key of the client that sent the request.
