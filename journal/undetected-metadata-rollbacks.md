@@ -19,7 +19,8 @@ An exact rule had been given up because [held replies blocked reads](log-witness
 - Held replies take at most half of a session's slots. A further change gets `NFS4ERR_DELAY` before it runs.
 - Once the quorum is known to be lost, the SEQUENCE of a held request gets `NFS4ERR_DELAY`, which acknowledges nothing and keeps the request's identity.
   The Go client then lets other batches pass it. After a restart it recovers its session while it keeps asking on the old one.
-- That wait stops no lease and no grace period. It extends the recalls of the waiting client, which would otherwise lose its unsaved writes.
+- That wait extends the lease, grace, recalls and reserved grants of the waiting client alone, and only while it keeps asking. The first version extended only
+  recalls. The checker then found discarded writes after the loss of a domain, in 1 of 4 runs. `TestWithheldReplyExtendsReservation` covers the inferred cause.
 
 `TestUnacknowledgedCommitsBlockNoReadAndCauseNoError` and the three scripts `mds/held-*` cover them, and `TestChangeReachesThreeOfFourDomains` the third domain.
 

@@ -3,8 +3,10 @@ package nfsserver
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -86,11 +88,24 @@ func (c *compound) sendHeldReply(err error) {
 	switch {
 	case !errors.Is(err, serverregistry.ErrNoQuorum):
 		c.sendReply(err)
-	case c.sessions.IsLinuxClient(c.client) || c.replayed != nil && c.replayed.isFromLinux:
+	case c.replayed != nil && c.replayed.isFromLinux:
+		go c.holdLinuxReplay()
+	case c.sessions.IsLinuxClient(c.client):
 		c.logWitnesses.RunWhenAcknowledgeable(nil, c.sendReply)
 	default:
 		c.sessions.RecordReplyDelay(c.client)
 		c.reply.ReplaceResults(c.decoder.Tag, nfs4.OpSequence, nfs4.ErrDelay)
 		c.sendReply(nil)
 	}
+}
+
+// holdLinuxReplay keeps the grace of a host for as long as it stays connected, because it reclaims only after this reply.
+func (c *compound) holdLinuxReplay() {
+	result := make(chan error, 1)
+	c.logWitnesses.RunWhenAcknowledgeable(nil, func(err error) { result <- err })
+	for len(result) == 0 && !c.connection.IsClosed() {
+		c.sessions.RecordReplyDelay(c.client)
+		time.Sleep(session.TickInterval)
+	}
+	c.sendReply(<-result)
 }

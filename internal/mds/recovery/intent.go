@@ -270,10 +270,7 @@ func (f *File) planRecall() Action {
 		f.holder, f.holderTime = holderRecalled, now.Add(f.getRecallTimeout())
 		f.effects.RecalledWriter = f.Intent.Client
 	case holderRecalled:
-		// The holder returns its layout only after the reply to its commit.
-		if deadline := f.timing.GetReplyDelayTime(f.Intent.Client).Add(f.getRecallTimeout()); deadline.After(f.holderTime) {
-			f.holderTime = deadline
-		}
+		f.holderTime = f.extendByReplyDelay(f.holderTime, f.Intent.Client, f.getRecallTimeout())
 		if !now.Before(f.holderTime) {
 			f.revokeIntent(EvidenceRecallTimeout)
 			// A holder that answers is connected. A failover may have delayed the recall or

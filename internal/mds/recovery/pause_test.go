@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -37,4 +38,16 @@ func TestWaitingWriterRaisesCopyPriority(t *testing.T) {
 	require.Equal(t, object.CopyInBackground, f.planPastFences().Copy.GetPriority())
 	f.AddWaiter(writer)
 	require.Equal(t, object.CopyInPause, f.planPastFences().Copy.GetPriority())
+}
+
+func TestWithheldReplyExtendsReservation(t *testing.T) {
+	f := newFileRestartedInReservedGrant(t)
+	f.Plan()
+	f.now = f.now.Add(time.Minute)
+	timing, delayTime := *f.timing, f.now
+	timing.GetReplyDelayTime = func(clientstate.Key) time.Time { return delayTime }
+	f.timing = &timing
+	require.Equal(t, delayTime.Add(timing.ReservationTimeout), f.Plan().Until)
+	f.requireNoGrant(otherWriter)
+	f.requireGrant(writer)
 }

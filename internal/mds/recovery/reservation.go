@@ -133,6 +133,15 @@ func (f *File) getReservationTimeout() time.Duration {
 	return f.timing.ReservationTimeout
 }
 
+// extendByReplyDelay starts a timeout again while client waits for a withheld reply. It returns
+// its layout only after the reply to its commit, and asks for the next only after that to its return.
+func (f *File) extendByReplyDelay(deadline time.Time, client clientstate.Key, timeout time.Duration) time.Time {
+	if extended := f.timing.GetReplyDelayTime(client).Add(timeout); extended.After(deadline) {
+		return extended
+	}
+	return deadline
+}
+
 // planReservationTimeout ends an unclaimed reservation after getReservationTimeout.
 // action is the plan apart from that.
 //
@@ -141,6 +150,7 @@ func (f *File) getReservationTimeout() time.Duration {
 func (f *File) planReservationTimeout(action Action) Action {
 	now := f.environment.Now()
 	deadline := cmp.Or(f.reservation.deadline, now.Add(f.getReservationTimeout()))
+	deadline = f.extendByReplyDelay(deadline, f.InterruptedWriter, f.getReservationTimeout())
 	// A writer in grace may not have found the new leader yet, so its timeout has not started.
 	if !f.timing.IsInGrace(f.InterruptedWriter) {
 		f.reservation.deadline = deadline

@@ -68,7 +68,10 @@ func (m *Manager) Tick(now time.Time) {
 		}
 	}
 	for _, key := range m.grace.ListExpiredClients(m.toServiceTime(now)) {
-		m.revokeClient(m.findClient(key), "grace period expired")
+		// A client may be unable to reclaim until it has the reply to a request of its lost session.
+		if now.Sub(m.GetReplyDelayTime(key)) > m.leasePeriod {
+			m.revokeClient(m.findClient(key), "grace period expired")
+		}
 	}
 	m.saveAbsentTimes(m.toServiceTime(now))
 	for _, c := range m.clientByID {

@@ -9,6 +9,7 @@ import (
 // RecordReplyDelay records that a client has asked for the reply to an executed request, and has not received it.
 func (m *Manager) RecordReplyDelay(key clientstate.Key) {
 	if c := m.findClient(key); c != nil {
+		c.renewLease()
 		c.replyDelayTime.Store(new(time.Now()))
 	}
 }
