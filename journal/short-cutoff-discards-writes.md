@@ -22,6 +22,12 @@ override the operator's setting where it does no harm. Cost: a dead client behin
 `TestWriterBehindSilentFollowerSurvivesShortRecallTimeout` got `ErrDataLost` in 3 of 3 runs before the change.
 Both tests passed 14 of 14 runs afterwards.
 
+## The inferred causes of three checker failures
+
+Each [inferred](write-back.md) mechanism has a test: `TestWriterThatAnswersRecallKeepsNextGrantAfterRecallTimeout` for seed 9374,
+`TestReservationTimeoutStartsAfterGraceOfItsWriter` for 11333, and the test of the silent follower above for 11416. Each seed passed one run with 30 clients for 60 s.
+That load is smaller than the original, and a seed does not fix the timing, so the causes remain inferred.
+
 ## Writes that conflict with nothing (fixed within the lease)
 
 After a longer cutoff, another client's write discarded the unsaved overwrites, even if the ranges were disjoint. Grant epochs cover
@@ -39,6 +45,7 @@ byte ranges of each epoch. But a Linux host writes a contended file through the 
 records each range before its write. Unsaved writes that extend the file stand too, unless another client has written beyond the old size.
 
 Cost: that Linux host writes more slowly. `TestCutOffWriterKeepsOverwriteAfterLinuxWriter` was the expected failure, and passed 3 of 3 runs, now also
-with conflicts. `TestLinuxHostGetsNoWriteLayoutBesideAbsentWriter` covers the layout.
+with conflicts. `TestLinuxHostGetsNoWriteLayoutBesideAbsentWriter` covers the layout. With extensions, the simulation's tests of hosts and
+revoked writers passed with `-schedules 40000 -first-seed 70000001`.
 
 Still open: an expired lease, an interrupted grant of the other writer, and more than 16 ranges. `TestOverwriteOfOtherBytesSurvivesLeaseExpiry` is the expected failure.

@@ -24,7 +24,8 @@ The same mistake was looked for wherever a dead block disappears: the removal of
 The undo also held all its blocks in memory, and refused to run in a full store.
 
 **Cost:** one new call from a data server to the operator port. While the MDS is unreachable, the entries take up to about 100 MB by
-calculation, overwritten blocks are not freed, and Linux writers wait at the limit. The speed was not measured.
+calculation, overwritten blocks are not freed, and Linux writers wait at the limit.
+Random overwrites of a 190 MiB file on stores of 256 MiB, for 40 s with an MDS outage of 5 s, wrote 651 and 846 MiB. At `497de14`, concurrent runs on the same busy machine wrote 725 and 966 MiB.
 
 ## Tests
 
