@@ -21,13 +21,3 @@ Four more need to know whether a host has dirty pages, which only CB_GETATTR und
 | `two-interrupted-flushes-undo-saved-write` | A write-back is the same WRITE whether or not a program has changed its page since. In the script, the servers get the same requests for six files, of which three must keep one host's data and three the other's. It failed 1 of 1 runs, and a version with two files passed its only run. |
 | `late-write-back-follows-later-write` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. If no mirror has received the canceled WRITE, nobody knows its offset: the statistics have none, and `ff_layout_io_track_ds_error` ignores `EAGAIN`. The later write then looks like the repetition of an interrupted `fsync`. In the script one mirror has received it, so comparing the ranges would fix that case alone. That was not built. |
 | `truncate-waits-after-data-server-pause` | The requests of a successful `fsync` and a truncate equal those of a truncate whose own flush was interrupted and partly continued. The rule that [ends a mark at a later truncate](linux-unmarked-recall.md#fix) therefore excludes marks with a visible interruption. |
-
-## A revoked writer's data
-
-A Linux host that is cut off from the MDS can read a revoked writer's data from a mirror that the MDS could not fence. Simulation seed 30679001 of
-workload 0 shows that, and so does `TestLinuxReadReturnsNoWriteOfARevokedWriter`, which is expected to fail. Neither option was built.
-
-| Option | Drawback |
-|---|---|
-| A data server serves an object under write only with a lease from the MDS. | Linux could no longer save data during an MDS outage, unless the lease covered only reads. Its end must then wait for the fence. |
-| A data server refuses a Linux read layout that is older than the last write's grant, and Linux reads through the MDS while another client has the intent. | Exact. But one host's open for writing would send all readers of a reference file through the MDS. |

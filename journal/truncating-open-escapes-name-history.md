@@ -23,7 +23,9 @@ A further removal used to discard the record of the refused calls, which were th
 - Such an open takes one more round trip, and `/proc` shows the host's earlier descriptors of the file as deleted. That also happens after an MDS restart, for any file that was ever renamed.
 - Concurrent opens wait for 2 s of every 4 s, and each open through `/proc` for 2 s.
 - **Still open:** Linux fails a call at its third refusal, and a repetition equals a new OPEN. After the refusal of concurrent calls, all OPENs are therefore accepted for 2 s, also one by the former
-  name. With `actimeo=1`, that name has expired by then. `linux/concurrent-opens-let-former-name-pass` is an expected failure.
+  name. With `actimeo=1`, that name has expired by then. A truncate by name in that time is refused once, which makes Linux resolve its path.
+  `linux/concurrent-opens-let-former-name-pass` failed 3 of 3 runs without that, and passed 3 of 3 with it. A write without `O_TRUNC` still reaches the renamed file
+  (`linux/concurrent-opens-let-former-name-write`).
 
 ## Failed attempts
 

@@ -82,6 +82,11 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	return verdict == verdictRefuse || o.isCachedPathStale(inode.Parent, refusalByHandle)
 }
 
+// isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.
+func (c *compound) isLinuxTruncateByName(inode *namespace.Inode, mask nfs4.Bitmap) bool {
+	return mask == nfs4.NewBitmap(nfs4.AttrSize) && c.isCachedByLinux(inode)
+}
+
 // isStateRecovery reports whether a Linux host restores an open that it has lost, as with its lease. A refusal would
 // be final for its descriptors. Linux asks for attrMDSThreshold only in the OPEN of a system call.
 func (o *opening) isStateRecovery() bool {

@@ -57,6 +57,10 @@ type refusalRound struct {
 	expiryTime time.Time
 	// hasLookup means that the host has reached the file by a name since, which ends the first refused call.
 	hasLookup, hasWaiter, hasRefusedWaiter bool
+	// exemptionTime is that of the latest OPEN that was accepted as a possible repetition.
+	exemptionTime time.Time
+	// These count the refused truncates that await a lookup, and those that await their repetition after it.
+	refusedTruncateCount, verifiedTruncateCount int
 }
 
 // fileHistory holds the recent removals of a file's names.
@@ -140,8 +144,12 @@ func (h *nameHistory) recordLookup(now time.Time, client clientstate.Key, file o
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	putRecent(h.observationTimes, observation{client, namespace.Location{Directory: file}}, now)
-	if history, found := h.historyByFile.Get(file); found && history.roundByClient[client] != nil {
-		history.roundByClient[client].hasLookup = true
+	if round := h.findRound(client, file); round != nil {
+		round.hasLookup = true
+		if round.refusedTruncateCount > 0 {
+			round.refusedTruncateCount--
+			round.verifiedTruncateCount++
+		}
 	}
 }
 
@@ -227,7 +235,9 @@ func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict
 		}
 	case !attempt.isWrite && round.removalCount == history.removalCount:
 		return verdictAccept
-	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout:
+	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
+		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:
+		round.exemptionTime = now
 		return verdictAccept // A third refusal would fail the call.
 	}
 	return h.startRound(now, attempt, history)
@@ -265,6 +275,35 @@ func (h *nameHistory) judgeWaiter(now time.Time, attempt openAttempt, history *f
 	}
 	round.hasRefusedWaiter = true
 	return verdictRefuse
+}
+
+// refuseTruncate reports whether a truncate may belong to an exempt OPEN of a removed name. After
+// that refusal, Linux looks up every component of the path, and repeats the call once.
+func (h *nameHistory) refuseTruncate(now time.Time, client clientstate.Key, file object.FileID) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	round := h.findRound(client, file)
+	if round == nil || now.Sub(round.exemptionTime) >= pathWalkTimeout || round.verifiedTruncateCount > 0 {
+		return false
+	}
+	round.refusedTruncateCount++
+	return true
+}
+
+// recordTruncate follows the success of a truncate that refuseTruncate has accepted.
+func (h *nameHistory) recordTruncate(client clientstate.Key, file object.FileID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if round := h.findRound(client, file); round != nil && round.verifiedTruncateCount > 0 {
+		round.verifiedTruncateCount--
+	}
+}
+
+func (h *nameHistory) findRound(client clientstate.Key, file object.FileID) *refusalRound {
+	if history, found := h.historyByFile.Get(file); found {
+		return history.roundByClient[client]
+	}
+	return nil
 }
 
 // pathRefusal is a step towards a new walk of a path. After the refusal of an OPEN by filehandle, Linux opens

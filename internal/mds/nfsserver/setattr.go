@@ -89,6 +89,10 @@ func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
+	isTruncateByName := c.isLinuxTruncateByName(&inode, args.Attributes.Mask)
+	if isTruncateByName && c.nameHistory.refuseTruncate(time.Now(), c.client, inode.ID) {
+		return nil, nfs4.ErrStale
+	}
 	if decoded.size != nil && inode.Type == namespace.TypeRegular {
 		if decoded.changes.HasWriteOpen, err = c.checkWriteStateID(inode.ID, args.StateID); err != nil {
 			return nil, err
@@ -98,6 +102,9 @@ func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, 
 		if err := c.setAttributes(inode.ID, decoded.size, decoded.changes); err != nil {
 			return nil, err
 		}
+	}
+	if isTruncateByName {
+		c.nameHistory.recordTruncate(c.client, inode.ID)
 	}
 	return &nfs4.SetAttrResult{AttributesSet: args.Attributes.Mask}, nil
 }
