@@ -143,6 +143,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	// Connections wait for their commits, which may need witnesses or members that no longer answer.
+	defer context.AfterFunc(ctx, store.Stop)()
 	n := &node{config: config, store: store}
 	n.nfsPort = newNFSPort(config.Exports, config.MaxHostConnectionCount, config.Logger)
 	n.nfsPort.dialLeader = proxy.NewStreamDialer(config.Key, proxy.MemberProtocol)

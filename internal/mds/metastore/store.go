@@ -189,7 +189,7 @@ func (s *Store) Err() error { return context.Cause(s.supervisor.ctx) }
 // returned may be lost. Further calls return the same result.
 func (s *Store) Close() error {
 	s.closeOnce.Do(func() {
-		s.supervisor.stop(ErrClosed)
+		s.Stop()
 		if s.config.Listener != nil {
 			_ = s.config.Listener.Close() // The transport may have closed it already.
 		}
@@ -206,3 +206,6 @@ func (s *Store) Close() error {
 	})
 	return s.closeErr
 }
+
+// Stop ends the leadership and every wait for a commit, as a failure of the store does. Close must still follow.
+func (s *Store) Stop() { s.supervisor.stop(ErrClosed) }
