@@ -23,6 +23,8 @@ const (
 	// if another descriptor of the same open remains.
 	releaseTimeout       = 250 * time.Millisecond
 	releaseRetryInterval = 2 * time.Millisecond
+	// lastAttemptTimeout bounds the request that follows a signal, which an outage would block.
+	lastAttemptTimeout = 3 * time.Second
 )
 
 // lockOwners records who may hold locks on one file through this mount.
@@ -185,7 +187,9 @@ func (fs *fileSystem) acquireLock(ctx context.Context, interrupted <-chan struct
 		return err
 	}
 	// A last attempt leaves the queue, and keeps a signal from failing the request for a free lock.
-	if err := open.tryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) {
+	ctx, cancel := context.WithTimeout(ctx, lastAttemptTimeout)
+	defer cancel()
+	if err := open.tryLock(ctx, lock); !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	return syscall.EINTR
