@@ -231,6 +231,8 @@ func (fs *fileSystem) finishOpen(ctx context.Context, open *openFile, out *fuse.
 	out.Fh, out.OpenFlags = fs.registerOpen(open), fuse.FOPEN_KEEP_CACHE
 	if open.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	} else {
+		fs.confirmUnmarkedReply(open.node)
 	}
 	return nil
 }

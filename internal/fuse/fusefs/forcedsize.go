@@ -20,6 +20,8 @@ type forcedSize struct {
 	size uint64
 	*watchedReply
 	isOfChild bool
+	// marker is nil unless the caller is anonymous.
+	marker *replyMarker
 	// mayChangeSize means that the thread can sleep before it has dropped the pages beyond size.
 	mayChangeSize bool
 	// isLowering means that the kernel may still have a larger size.
@@ -38,6 +40,9 @@ func (fs *fileSystem) prepareForcedAttributes(ctx context.Context, header *fuse.
 		}
 	}
 	forced := &forcedSize{size: attributes.Size, watchedReply: fs.watchReply(header), isOfChild: fs.pathCalls.IsChild(header.Pid)}
+	if header.Pid == anonymousThreadID {
+		forced.marker = addReplyMarker(attributes)
+	}
 	n.opensMutex.Lock()
 	defer n.opensMutex.Unlock()
 	observation, isOpen := n.observeSizeLocked()
@@ -113,6 +118,9 @@ func (fs *fileSystem) announceSize(n *node, observation sizeBounds) {
 		return
 	}
 	<-forced.sent
+	if forced.marker != nil && p.releaseForcedSize(forced, fs.isMarkerCached(n, forced.marker)) {
+		return
+	}
 	progress := forced.readProgress()
 	if progress.state == "" {
 		// That request needs the inode's lock, and so confirms the reply without /proc.

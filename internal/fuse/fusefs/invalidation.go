@@ -19,7 +19,7 @@ func (fs *fileSystem) prepareReply(ctx context.Context, threadID uint32, attribu
 	if err := fs.prepareAttributes(ctx, attributes); err != nil {
 		return err
 	}
-	if n != nil && (leavesSizeToChild || n.mustKeepPages(attributes) || n.isUnlinkPending(threadID)) {
+	if n != nil && (leavesSizeToChild || n.mustKeepMarker(attributes) || n.mustKeepPages(attributes) || n.isUnlinkPending(threadID)) {
 		return fs.voidReplies(n)
 	}
 	return nil

@@ -29,8 +29,9 @@ const (
 	// SendSetAttr sends an empty SETATTR, under the inode's lock.
 	SendSetAttr Call = "send-setattr"
 	// ForceSize is RefreshSize and then, on a writable mount, SendSetAttr.
-	ForceSize Call = "force-size"
-	checkSize Call = "check-size"
+	ForceSize       Call = "force-size"
+	checkSize       Call = "check-size"
+	checkAccessTime Call = "check-access-time"
 )
 
 const (
@@ -61,8 +62,8 @@ func makeCall(call Call, path string, arguments []string) error {
 	if err != nil || call == LookUp {
 		return err
 	}
-	if call == checkSize {
-		return checkCachedSize(descriptor, arguments[0])
+	if call == checkSize || call == checkAccessTime {
+		return checkCachedAttribute(call, descriptor, arguments[0])
 	}
 	var refreshErr error
 	if call != SendSetAttr {
@@ -76,13 +77,14 @@ func makeCall(call Call, path string, arguments []string) error {
 	return refreshErr
 }
 
-func checkCachedSize(descriptor int, encodedLimit string) error {
+func checkCachedAttribute(call Call, descriptor int, argument string) error {
 	var cached unix.Statx_t
-	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached); err != nil {
+	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE|unix.STATX_ATIME, &cached); err != nil {
 		return err
 	}
-	if limit, err := strconv.ParseUint(encodedLimit, 10, 64); err != nil || cached.Size > limit {
-		return syscall.EFBIG
+	expected, err := strconv.ParseUint(argument, 10, 64)
+	if err != nil || call == checkSize && cached.Size > expected || call == checkAccessTime && uint64(cached.Atime.Nsec) != expected {
+		return syscall.ERANGE
 	}
 	return nil
 }
@@ -131,9 +133,14 @@ func (r *Runner) RunCall(ctx context.Context, call Call, path string, user *sysc
 	return nil
 }
 
-// CheckSize returns EFBIG if the size that the kernel has cached for path exceeds limit. It waits for no page.
+// CheckSize returns ERANGE if the size that the kernel has cached for path exceeds limit. It waits for no page.
 func (r *Runner) CheckSize(ctx context.Context, path string, limit uint64) error {
 	return r.RunCall(ctx, checkSize, path, nil, strconv.FormatUint(limit, 10))
+}
+
+// CheckAccessTime returns ERANGE unless the atime that the kernel has cached for path has these nanoseconds.
+func (r *Runner) CheckAccessTime(ctx context.Context, path string, nanoseconds uint32) error {
+	return r.RunCall(ctx, checkAccessTime, path, nil, strconv.FormatUint(uint64(nanoseconds), 10))
 }
 
 // IsChild reports whether a FUSE request comes from RunCall.
