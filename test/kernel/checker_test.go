@@ -1,7 +1,13 @@
 package kernel
 
 import (
+	"errors"
 	"flag"
+	"fmt"
+	"net"
+	"net/rpc"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +22,8 @@ import (
 var (
 	checkerSeed     = flag.Uint64("checker-seed", 1, "seed of the checker's load and faults")
 	checkerDuration = flag.Duration("checker-duration", 20*time.Second, "duration of the checker's faults")
+	// O_DSYNC has the effect of the mount option sync. Without it, an exit during a reclaim is a known issue.
+	checkerBuffersJobs = flag.Bool("checker-buffers-jobs", false, "let the checker's jobs append without O_DSYNC")
 )
 
 // alternatingSyncFile uses fdatasync, which sends no LAYOUTCOMMIT, for odd descriptors.
@@ -28,8 +36,69 @@ func (f alternatingSyncFile) Sync() error {
 	return f.guestFile.Sync()
 }
 
-// The checker runs on the host with all its faults. Two guests and a Go client share its files.
+func (g *guest) openCheckedFile(path string, flag int) (load.Descriptor, error) {
+	reply, err := g.call("Open", Request{Path: path, Flags: flag})
+	return alternatingSyncFile{guestFile{guest: g, descriptor: reply.Descriptor}}, err
+}
+
+// startProcess starts a further process in the guest, which exit ends without a close.
+// g must have no open file on a mount, because the new process would flush it.
+func (g *guest) startProcess() (process *guest, exit func() error, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, nil, err
+	}
+	exited := make(chan error, 1)
+	go func() {
+		defer listener.Close()
+		_, err := g.runScript("/", fmt.Sprintf("%s=%s exec /proc/$PPID/exe %s", hostAddressVariable, listener.Addr(), processArgument))
+		exited <- err
+	}()
+	connection, err := listener.Accept()
+	if err != nil {
+		return nil, nil, errors.Join(err, <-exited)
+	}
+	process = &guest{systemCalls: rpc.NewClient(connection)}
+	return process, func() error { return errors.Join(process.systemCalls.Close(), <-exited) }, nil
+}
+
+// jobFile is the only file of its process.
+type jobFile struct {
+	guestFile
+	exit func() error
+}
+
+func (f jobFile) Sync() error  { return f.SyncData() }
+func (f jobFile) Close() error { return f.exit() }
+
 func TestCheckerPassesThroughMounts(t *testing.T) {
+	runChecker(t, func(g *guest) load.Mount { return load.Mount{OpenFile: g.openCheckedFile} })
+}
+
+// Each appender is a process of its own, which exits without a close.
+func TestCheckerPassesWithLinuxJobs(t *testing.T) {
+	runChecker(t, func(g *guest) load.Mount {
+		sharedProcess, _, err := g.startProcess()
+		require.NoError(t, err)
+		return load.Mount{RunsJobs: true, OpenFile: func(path string, flag int) (load.Descriptor, error) {
+			if flag&os.O_APPEND == 0 {
+				return sharedProcess.openCheckedFile(path, flag)
+			}
+			process, exit, err := g.startProcess()
+			if err != nil {
+				return nil, err
+			}
+			if !*checkerBuffersJobs {
+				flag |= syscall.O_DSYNC
+			}
+			reply, err := process.call("Open", Request{Path: path, Flags: flag})
+			return jobFile{guestFile{guest: process, descriptor: reply.Descriptor}, exit}, err
+		}}
+	})
+}
+
+// runChecker runs the checker on the host with all its faults. Two guests and a Go client share its files.
+func runChecker(t *testing.T, newMount func(*guest) load.Mount) {
 	requireKernelTests(t)
 	guests := []*guest{startGuest(t, linux612V42), startGuest(t, linux61V41)}
 	options := clustertest.Options{MDSMemberCount: 3, DataServerCount: 4, LeasePeriod: shortLeaseOptions.LeasePeriod, GracePeriod: shortLeaseOptions.LeasePeriod}
@@ -38,10 +107,9 @@ func TestCheckerPassesThroughMounts(t *testing.T) {
 	var mounts []load.Mount
 	for index, g := range guests {
 		directory := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[index], defaultMountOptions).directory
-		mounts = append(mounts, load.Mount{Directory: directory, IsNFS: true, OpenFile: func(path string, flag int) (load.Descriptor, error) {
-			reply, err := g.call("Open", Request{Path: path, Flags: flag})
-			return alternatingSyncFile{guestFile{guest: g, descriptor: reply.Descriptor}}, err
-		}})
+		mount := newMount(g)
+		mount.Directory, mount.IsNFS = directory, true
+		mounts = append(mounts, mount)
 	}
 	report, err := checker.Run(t.Context(), checker.Config{
 		Cluster: cluster.Cluster, LosesDisks: true, Mounts: mounts,

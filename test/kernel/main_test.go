@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 )
 
@@ -10,6 +11,8 @@ const (
 	enableVariable = "MIRRORFS_KERNEL_TESTS"
 	// hostAddressVariable makes the test binary serve system calls inside a guest.
 	hostAddressVariable = "MIRRORFS_GUEST_HOST_ADDRESS"
+	// processArgument makes it skip the preparation of the guest.
+	processArgument = "process"
 )
 
 func TestMain(m *testing.M) {
@@ -19,7 +22,11 @@ func TestMain(m *testing.M) {
 	}
 	// A child process that runs this binary must run tests.
 	os.Unsetenv(hostAddressVariable)
-	if err := serveSystemCalls(hostAddress); err != nil {
+	serve := serveSystemCalls
+	if slices.Contains(os.Args, processArgument) {
+		serve = serveConnection
+	}
+	if err := serve(hostAddress); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

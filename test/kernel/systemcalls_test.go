@@ -48,6 +48,10 @@ func serveSystemCalls(hostAddress string) error {
 	if err := enableTracepoints(); err != nil {
 		return err
 	}
+	return serveConnection(hostAddress)
+}
+
+func serveConnection(hostAddress string) error {
 	connection, err := net.Dial("tcp", hostAddress)
 	if err != nil {
 		return err

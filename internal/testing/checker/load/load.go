@@ -94,6 +94,7 @@ func New(config Config) *Load {
 			l.addWorker(kind, index)
 		}
 	}
+	l.addJobWorkers()
 	for _, kind := range faultyKinds {
 		for index := range min(config.FaultyWorkerCount, kind.maxWorkerCount) {
 			w := l.newWorker(fmt.Sprintf("%s%d", kind.name, index), kind)

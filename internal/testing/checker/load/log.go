@@ -35,8 +35,8 @@ func runLogTestCase(ctx context.Context, e *testCase) {
 	})
 }
 
-// runLog lets all actors read one log, and run use on a session that appends to it.
-func (e *testCase) runLog(ctx context.Context, use func(context.Context, *session) error) {
+// createLog returns nil after a failure.
+func (e *testCase) createLog(ctx context.Context) *trackedFile {
 	log := &model.Log{RecordsOffset: headerSize}
 	if e.random.IntN(2) == 0 {
 		// One of the first records then crosses a multiple of transferSize.
@@ -45,6 +45,15 @@ func (e *testCase) runLog(ctx context.Context, use func(context.Context, *sessio
 	log.HeaderOffset = log.RecordsOffset - headerSize
 	tracked := &trackedFile{name: "log", log: log}
 	if !e.createFile(ctx, e.actors[0], tracked, func(ctx context.Context, s *session) error { return s.writeRange(ctx, log.HeaderOffset, headerSize) }) {
+		return nil
+	}
+	return tracked
+}
+
+// runLog lets all actors read one log, and run use on a session that appends to it.
+func (e *testCase) runLog(ctx context.Context, use func(context.Context, *session) error) {
+	tracked := e.createLog(ctx)
+	if tracked == nil {
 		return
 	}
 	// A third writer would nearly always save something between two revocations.
@@ -69,6 +78,12 @@ func (e *testCase) runLog(ctx context.Context, use func(context.Context, *sessio
 	// Once one more append is saved, every unsaved one is either in the file or gone.
 	appendLast := func(ctx context.Context, s *session) error { return s.appendRecord(ctx, model.MinimumAppendLength) }
 	isFinal := e.useFile(ctx, e.actors[0], tracked, os.O_WRONLY|os.O_APPEND, appendLast) && e.useFile(ctx, e.actors[1], tracked, os.O_RDONLY, readLog)
+	e.checkLog(tracked, isFinal)
+}
+
+// checkLog checks the reads of a log. isFinal means that the last one has shown the outcome of every append.
+func (e *testCase) checkLog(tracked *trackedFile, isFinal bool) {
+	log := tracked.log
 	violations := log.CheckReads(tracked.history)
 	e.addViolations(tracked.name, violations...)
 	if isFinal && len(violations) == 0 {

@@ -19,6 +19,8 @@ import (
 type Mount struct {
 	Directory string
 	IsNFS     bool
+	// RunsJobs adds the test case "jobs" on this mount.
+	RunsJobs bool
 	// OpenFile makes the system call. If IsNFS is set, no other call takes a path, so the mount can be in another machine.
 	OpenFile func(path string, flag int) (Descriptor, error)
 }
