@@ -17,6 +17,8 @@ func TestSizeChangeDoesNotRecallLinuxWriterThatHasReadFirst(t *testing.T) {
 	writer.GetReadLayout()
 	_, err := writer.OvertakeLayoutReturn()
 	require.ErrorIs(t, err, nfs4.ErrBadStateID)
+	_, err = writer.OvertakeLayoutReturn()
+	require.ErrorIs(t, err, nfs4.ErrOldStateID)
 	_, err = writer.TryGetFlushLayout()
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the file is extended", func() bool { return other.TrySetSize(1) == nil })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
@@ -36,4 +37,12 @@ func TestCheckpointOfEarlierReleaseDecodes(t *testing.T) {
 	var decoded Checkpoint
 	require.NoError(t, xdr.Unmarshal(encoded[:len(encoded)-newFieldBytes], &decoded))
 	require.Equal(t, InitialCheckpoint, decoded)
+}
+
+func TestOnlyWrittenMirrorsShowDirtyPages(t *testing.T) {
+	var saved, unsaved, onlyRead nfs4.IOStatistics
+	saved.Update.Write = nfs4.IOLatency{BytesRequested: 1, BytesCompleted: 1}
+	unsaved.Update.Write = nfs4.IOLatency{BytesRequested: 1}
+	require.True(t, ShowsDirtyPages(&nfs4.FlexFilesReturn{IOStatistics: []nfs4.IOStatistics{saved, unsaved}}))
+	require.False(t, ShowsDirtyPages(&nfs4.FlexFilesReturn{IOStatistics: []nfs4.IOStatistics{saved, saved, onlyRead}}))
 }

@@ -60,6 +60,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, err
 	}
 	defer m.unlock(entry)
+	if err := m.discardReadLayout(entry, client, args); err != nil {
+		return nil, err
+	}
 	hasLayoutStateID := parseStateID(args.StateID) != 0
 	// Only a request with the layout's own stateid tells the client that the layout has ended.
 	if hasLayoutStateID && isRecallStalled(findLayout(entry, client, args.StateID)) {
@@ -95,9 +98,6 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	}
 	if args.IOMode == nfs4.IOModeReadWrite {
 		isFlushing := isLinux && !isInLinuxOpen
-		if isFlushing && m.discardReadLayout(entry, client, hasLayoutStateID) {
-			return nil, nfs4.ErrBadStateID
-		}
 		if isFlushing && m.getClient(client).isFlushConnecting(file) && findLayoutGrant(entry, client) == nil {
 			// One mirror makes the flush start again before it connects to any.
 			m.recordFlushResult(entry, client, nil)

@@ -31,6 +31,9 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 		grant = layout.LinuxGrant
 	}
 	grant.IsRepeated = findLayoutGrant(entry, client) != nil
+	if grant.IsRepeated && entry.Layouts[client].HasRead {
+		m.markPossibleInterruption(entry, client) // Only a read layout lets two flushes of one mount ask at once.
+	}
 	m.expediteSuspect(entry, client)
 	grant.Time = time.Now()
 	grant.IsForFlush = grant.IsForFlush || isForFlush

@@ -2,40 +2,54 @@ package layout
 
 import (
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// Every change of the size recalls the read layouts, and a recall beside a write layout leaves a mark.
-// A Linux host therefore gives up its read layout before it gets a write layout, which also serves reads.
+// A Linux host gives up its read layout before it gets a write layout, which also serves reads. Otherwise every
+// change of the size would recall both, and concurrent flushes would each get a grant that cancels the other's writes.
 // NFS4ERR_BAD_STATEID makes it do so without a LAYOUTRETURN, for which an exiting process would not wait.
 
-// discardReadLayout precedes the LAYOUTGET of a flush, and reports whether that must get NFS4ERR_BAD_STATEID.
-// The layout ends with the host's next attempt, which has no layout stateid. It may unlock entry meanwhile.
-func (m *Manager) discardReadLayout(entry *filestate.Entry, client clientstate.Key, hasLayoutStateID bool) bool {
-	layout := entry.Layouts[client]
-	isDiscardable := func() bool {
-		return layout != nil && layout.HasRead && findLayoutGrant(entry, client) == nil && layout.Returned == nil && !layout.MayBeShared
+// discardReadLayout precedes every LAYOUTGET, and returns any status with which Linux must repeat it.
+// The layout ends with the first attempt that has no layout stateid. It may unlock entry meanwhile.
+func (m *Manager) discardReadLayout(entry *filestate.Entry, client clientstate.Key, args *nfs4.LayoutGetArgs) error {
+	if !m.Sessions.IsLinuxClient(client) || args.Length == nfs4.LengthToEOF {
+		return nil
 	}
-	if !isDiscardable() {
-		return false
-	}
-	if !hasLayoutStateID {
-		if layout.RefusedGrantCount == layout.GrantCount {
-			m.removeLayout(entry, client)
+	id, discarded := parseStateID(args.StateID), &m.getClient(client).discardedLayouts
+	if layout := findDiscardableLayout(entry, client); layout != nil && id == 0 && layout.RefusedGrantCount == layout.GrantCount {
+		m.removeLayout(entry, client)
+	} else if layout != nil && id == layout.ID && args.IOMode == nfs4.IOModeReadWrite && m.probeLayoutServers(entry, client) && findDiscardableLayout(entry, client) == layout {
+		if _, isRefused := discarded.LoadOrStore(id, nil); !isRefused {
+			time.AfterFunc(holdTimeout, func() { discarded.Delete(id) })
+			layout.RefusedGrantCount = layout.GrantCount
+			return nfs4.ErrBadStateID
 		}
-		return false
 	}
-	// No recall could cancel a read at a hung server afterwards.
+	if _, isRefused := discarded.Load(id); isRefused {
+		// A second NFS4ERR_BAD_STATEID would run the host's state manager, during which exiting processes skip their flushes.
+		return nfs4.ErrOldStateID
+	}
+	return nil
+}
+
+func findDiscardableLayout(entry *filestate.Entry, client clientstate.Key) *filestate.Layout {
+	layout := entry.Layouts[client]
+	if layout == nil || !layout.HasRead || findLayoutGrant(entry, client) != nil || layout.Returned != nil || layout.MayBeShared {
+		return nil
+	}
+	return layout
+}
+
+// probeLayoutServers reports whether every server of the layout of client answers. No recall
+// could cancel a read of a discarded layout at a hung server. It unlocks entry meanwhile.
+func (m *Manager) probeLayoutServers(entry *filestate.Entry, client clientstate.Key) bool {
 	record := m.getLayoutRecord(client, entry.File.ID)
 	m.Files.Suspend(entry)
-	hasHungServer := slices.ContainsFunc(record.stores, func(store object.StoreID) bool { return !m.probeServer(store) })
-	m.Files.Resume(entry)
-	if entry.Layouts[client] == layout && (hasHungServer || !isDiscardable()) {
-		return false
-	}
-	layout.RefusedGrantCount = layout.GrantCount
-	return true
+	defer m.Files.Resume(entry)
+	return !slices.ContainsFunc(record.stores, func(store object.StoreID) bool { return !m.probeServer(store) })
 }
