@@ -7,3 +7,15 @@
 - **Fix:** both leave together with the domain's last running server, which stores the position of all those entries first.
 - **Cost:** none beyond that of any maintenance. Dead and replaced stores, the other states of a disk, are never witnesses.
 - **Tests:** `mds/consecutive-stops-prevent-witness-handover` and `mds/drained-disk-prevents-witness-handover` each failed 1 of 1 runs before, and passed 2 of 2 after.
+
+## Quorums during maintenance
+
+The same test found two more waits. Each script failed 1 of 1 runs before, and passed 2 of 2 after.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `mds/maintenance-lets-one-disk-block-start` | Any one disk of the remaining domain took a change, so a start needed them all. | A change needs two servers, of which one may be in maintenance. |
+| `mds/second-domain-in-maintenance-cancels-handover` | With both domains in maintenance, both were needed again. | Any one server then takes a change, and a start needs all. |
+
+**Cost.** Changes wait if one host is stopped for maintenance and the other then loses one of only two disks. A start still needs the only disk outside
+maintenance, and every disk if all are in it: each of those may have taken a change alone. `TestChangeNeedsTwoServersBesideDomainInMaintenance` has the quorum.

@@ -63,7 +63,7 @@ func TestHungWitnessIsReplacedByAnother(t *testing.T) {
 }
 
 func TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows(t *testing.T) {
-	registry, _ := startFakeDataServer(t)
+	registry, first := startFakeDataServer(t)
 	leaving := announceFakeDataServer(t, registry, 2, "b")
 	waitForRole(t, registry, 2, roleWitness)
 	leaving.isDiskFailing.Store(true)
@@ -72,13 +72,32 @@ func TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows(t *testing.T) {
 	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded)
 
 	leaving.isDiskFailing.Store(false)
-	waitForRole(t, registry, 2, roleExcluded)
+	waitForRole(t, registry, 2, roleOptional)
 	leaving.isDiskFailing.Store(true)
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 
 	require.NoError(t, registry.SetPolicy("ds1", PolicyMaintenance))
+	waitForRole(t, registry, 1, roleOptional)
+	first.isDiskFailing.Store(true)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded)
+	leaving.isDiskFailing.Store(false)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
+func TestChangeNeedsTwoServersBesideDomainInMaintenance(t *testing.T) {
+	registry, first := startFakeDataServer(t)
+	announceFakeDataServer(t, registry, 2, "a")
 	waitForRole(t, registry, 2, roleWitness)
-	require.Equal(t, roleWitness, registry.GetView(1).witnessRole)
+	optional := announceFakeDataServer(t, registry, 3, "b")
+	waitForRole(t, registry, 3, roleWitness)
+	require.NoError(t, registry.SetPolicy("ds3", PolicyMaintenance))
+	waitForRole(t, registry, 3, roleOptional)
+	first.isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+	optional.isDiskFailing.Store(true)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded)
+	first.isDiskFailing.Store(false)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 }
 
 func TestChangeReachesThreeOfFourDomains(t *testing.T) {

@@ -48,6 +48,7 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 		}
 	}
 	witnesses, missing := domainSet{}, domainSet{}
+	var allCounts, missingCounts witnessCounts
 	for _, vote := range votes {
 		record, hasConfirmed := &vote.record, vote.contact != nil
 		role := record.getWitnessRole()
@@ -57,12 +58,21 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 		if role == roleWitness {
 			witnesses[record.FailureDomain] = true
 		}
+		if role == roleWitness || role == roleOptional {
+			allCounts.addServer(role)
+		}
 		if !hasConfirmed {
+			missingCounts.addServer(role)
+		}
+		if !hasConfirmed && role != roleOptional {
 			if vote.isConnecting {
 				return false
 			}
 			missing[record.FailureDomain] = true
 		}
+	}
+	if len(witnesses) < quorumDomainCount && allCounts.optional > 0 {
+		return !missingCounts.isQuorumOf(allCounts)
 	}
 	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount)
 }

@@ -15,13 +15,15 @@ import (
 
 func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	// makeVotes has a server for each state, in the domain with the same index. Upper case means that it has answered.
-	// The states are r for a witness, l for excluded, j for joining, d for declared dead, o for an old disk and n for a new store.
+	// The states are r for a witness, l for excluded, m for optional, j for joining, d for declared dead, o for an old disk and n for a new store.
 	makeVotes := func(states, domains string) (votes []confirmationVote) {
 		for index, state := range states {
 			record := serverRecord{Name: fmt.Sprint(index), FailureDomain: domains[index:][:1], Boot: 1}
 			switch state {
 			case 'l', 'L':
 				record.WitnessRole = roleExcluded
+			case 'm', 'M':
+				record.WitnessRole = roleOptional
 			case 'j':
 				record.WitnessRole = roleJoining
 			case 'd':
@@ -47,6 +49,10 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	require.False(t, hasConfirmationQuorum(makeVotes("RRrr", "aabc")), "one host of three has answered")
 	require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb")), "one disk of four has answered")
 	require.False(t, hasConfirmationQuorum(makeVotes("RrRr", "aabb")), "each host has lost one disk of two")
+
+	for states, expected := range map[string]bool{"mmRR": true, "MMRr": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false} {
+		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "aabb")), states)
+	}
 
 	untried := makeVotes("RRr", "abc")
 	untried[2].isConnecting = true

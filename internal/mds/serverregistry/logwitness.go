@@ -28,6 +28,8 @@ const (
 	roleJoining
 	// roleLeaving is still in quorums, but its confirmation no longer replaces that of another domain.
 	roleLeaving
+	// roleOptional has left for maintenance; see maintenance.go.
+	roleOptional
 	// roleUnknown is that of a record from before the roles, until it is loaded.
 	roleUnknown
 )
@@ -77,6 +79,9 @@ func (r *Registry) countWitnessDomains(limit int, isMatch func(*View) bool) int 
 func matchAll(*View) bool { return true }
 
 func (r *Registry) hasQuorum(isMatch func(*View) bool) bool {
+	if r.countsServers() {
+		return r.countWitnessServers(isMatch).isQuorumOf(r.countWitnessServers(matchAll))
+	}
 	return r.countWitnessDomains(quorumDomainCount, isMatch) >= r.countWitnessDomains(quorumDomainCount, matchAll)
 }
 
@@ -156,41 +161,10 @@ func (s *server) finishRoleChange(pendingRole witnessRole) {
 		case pendingRole == roleJoining:
 			record.WitnessRole = roleWitness
 		default:
-			record.WitnessRole = roleExcluded
+			record.WitnessRole = roleOptional
 		}
 	})
 	s.isRolePending.Store(false)
-}
-
-// getFinalRole returns the role of a server that is up. If it is in maintenance and only one other domain has
-// witnesses, it leaves while it can still learn that. Changes then continue when it stops.
-func (r *Registry) getFinalRole(view *View) witnessRole {
-	isInOtherDomain := func(other *View) bool { return other.FailureDomain != view.FailureDomain }
-	isStaying := func(other *View) bool {
-		return other.witnessRole == roleWitness && other.State != recovery.ServerDown && other.State != recovery.ServerDead && !r.isAboutToStop(other)
-	}
-	isLeaving := r.isAboutToStop(view) && r.countWitnessDomains(quorumDomainCount, isInOtherDomain) == 1 &&
-		r.countWitnessDomains(quorumDomainCount, isStaying) == 1 &&
-		r.countWitnessDomains(1, func(other *View) bool { return isStaying(other) && isInOtherDomain(other) }) == 1
-	if isLeaving || view.Policy == PolicyDead {
-		return roleExcluded
-	}
-	return roleWitness
-}
-
-// isAboutToStop includes the draining disks of a host in maintenance, which keep their own policy.
-func (r *Registry) isAboutToStop(view *View) bool {
-	return view.Policy == PolicyMaintenance || view.Policy == PolicyDraining && slices.ContainsFunc(r.servers.Load().list, func(s *server) bool {
-		other := s.view.Load()
-		return other.Policy == PolicyMaintenance && !other.IsReplaced && other.FailureDomain == view.FailureDomain
-	})
-}
-
-// isDomainLeaving reports whether a witness of domain is up, and can thus learn that the whole domain leaves the quorums.
-func (r *Registry) isDomainLeaving(domain string) bool {
-	return r.countWitnessDomains(1, func(view *View) bool {
-		return view.FailureDomain == domain && view.State == recovery.ServerUp && r.getFinalRole(view) == roleExcluded
-	}) > 0
 }
 
 // selectWitnessRole needs s.mutex.
@@ -206,7 +180,8 @@ func (s *server) selectWitnessRole() witnessRole {
 	case role == roleWitness:
 		return roleLeaving
 	case r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&
-		r.countWitnessDomains(1, func(other *View) bool { return other.FailureDomain == view.FailureDomain }) == 0:
+		r.countWitnessDomains(1, func(other *View) bool { return other.FailureDomain == view.FailureDomain }) == 0 &&
+		(role == roleOptional || !r.countsServers()):
 		return roleWitness
 	}
 	return roleJoining
@@ -219,6 +194,9 @@ func (s *server) isDispensableWitness() bool {
 	isUp := func(other *View) bool { return other.State == recovery.ServerUp }
 	if s.downTime.IsZero() || time.Since(s.downTime) <= exclusionDelay || !r.hasQuorum(isUp) {
 		return false
+	}
+	if r.countsServers() {
+		return r.countWitnessServers(isUp).required >= quorumServerCount
 	}
 	return view.IsEvacuated() ||
 		r.countWitnessDomains(quorumDomainCount+1, func(other *View) bool { return other.Store != view.Store }) > quorumDomainCount ||

@@ -1,0 +1,74 @@
+package serverregistry
+
+import (
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
+
+// One of two failure domains that enters maintenance becomes optional while it can still learn that, so changes continue
+// when it stops. Quorums then count servers instead of domains, so that a start still tolerates one missing disk.
+
+const quorumServerCount = 2
+
+// witnessCounts has the numbers of the servers with roleOptional, and of the other log witnesses.
+type witnessCounts struct{ required, optional int }
+
+func (c *witnessCounts) addServer(role witnessRole) {
+	if role == roleOptional {
+		c.optional++
+	} else {
+		c.required++
+	}
+}
+
+// isQuorumOf requires two servers, of which one is not optional. A sole such server suffices, and without one any server does.
+func (c witnessCounts) isQuorumOf(all witnessCounts) bool {
+	return c.required >= min(1, all.required) && c.required+c.optional >= min(max(1, all.required), quorumServerCount)
+}
+
+// countsServers reports whether isQuorumOf defines the quorums.
+func (r *Registry) countsServers() bool {
+	return r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount && r.countWitnessServers(matchAll).optional > 0
+}
+
+func (r *Registry) countWitnessServers(isMatch func(*View) bool) (counts witnessCounts) {
+	for _, s := range r.servers.Load().list {
+		if view := s.view.Load(); (view.witnessRole.isInQuorums() || view.witnessRole == roleOptional) && isMatch(view) {
+			counts.addServer(view.witnessRole)
+		}
+	}
+	return counts
+}
+
+// getFinalRole returns the role of a server that is up. No domain starts to leave while the other is down.
+func (r *Registry) getFinalRole(view *View) witnessRole {
+	isInOtherDomain := func(other *View) bool { return other.FailureDomain != view.FailureDomain }
+	staysInDomain := func(other *View) bool {
+		return !isInOtherDomain(other) && other.witnessRole == roleWitness && !r.isAboutToStop(other) &&
+			other.State != recovery.ServerDown && other.State != recovery.ServerDead
+	}
+	switch {
+	case view.Policy == PolicyDead:
+		return roleExcluded
+	case !r.isAboutToStop(view), r.countWitnessDomains(quorumDomainCount, isInOtherDomain) == quorumDomainCount,
+		r.countWitnessDomains(1, staysInDomain) > 0, view.witnessRole == roleWitness && !r.AcceptsChanges():
+		return roleWitness
+	}
+	return roleOptional
+}
+
+// isAboutToStop includes the draining disks of a host in maintenance, which keep their own policy.
+func (r *Registry) isAboutToStop(view *View) bool {
+	return view.Policy == PolicyMaintenance || view.Policy == PolicyDraining && slices.ContainsFunc(r.servers.Load().list, func(s *server) bool {
+		other := s.view.Load()
+		return other.Policy == PolicyMaintenance && !other.IsReplaced && other.FailureDomain == view.FailureDomain
+	})
+}
+
+// isDomainLeaving reports whether a witness of domain is up, and can thus learn that the whole domain leaves the quorums.
+func (r *Registry) isDomainLeaving(domain string) bool {
+	return r.countWitnessDomains(1, func(view *View) bool {
+		return view.FailureDomain == domain && view.State == recovery.ServerUp && r.getFinalRole(view) == roleOptional
+	}) > 0
+}
