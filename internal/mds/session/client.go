@@ -195,6 +195,7 @@ func (m *Manager) confirmClient(c *client) {
 	previous := m.confirmedByOwner[c.owner]
 	if previous != nil && previous.id == 0 && previous.identity == c.identity {
 		c.key, c.recordedLease = previous.key, previous.recordedLease
+		c.replyDelayTime.Store(previous.replyDelayTime.Load())
 		c.isInGrace.Store(true)
 		if c.host.As16() != previous.host.As16() || previous.absentTime != 0 {
 			c.recordedLease = 0 // The record is out of date.

@@ -50,3 +50,16 @@ func TestLinuxHostGetsAWholeGracePeriodAfterEachRestart(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.False(t, f.HasClient(key))
 }
+
+func TestWithheldReplyExtendsGraceAcrossReconnection(t *testing.T) {
+	f := newFixture(t)
+	_, key := f.connectAndComplete(original)
+	f = f.restartAndRun(clientstate.DefaultGracePeriod - time.Second)
+	f.findClient(key).replyDelayTime.Store(new(f.now))
+	f.advanceTime(time.Minute)
+	f.connect(original)
+	f.advanceTime(time.Second)
+	require.True(t, f.IsInGrace(key))
+	f.advanceTime(time.Minute)
+	require.False(t, f.HasClient(key))
+}
