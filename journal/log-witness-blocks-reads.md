@@ -20,3 +20,7 @@ While one of two domains is in maintenance, an MDS that starts without the other
 
 **What remains.** After an unplanned failure, a waiting change still blocks its directory on its host (`mds/unplanned-outage-blocks-directory-reads`).
 The alternatives are an error for a restart of a server, or the wrong answer that the witnesses prevent.
+
+The lookups cannot be served meanwhile. The kernel holds the directory's inode lock until the change returns, and `lookup_slow` in `fs/namei.c` takes
+that lock before it calls the file system. Only a reply releases it. After `ESTALE` the kernel would repeat the call, and the mount could hold the repetition's
+path walk instead. But `retry_estale` allows one repetition, and a FUSE request does not say whether it is that one, so programs could get the error. That was not built.

@@ -21,6 +21,7 @@ An exact rule had been given up because [held replies blocked reads](log-witness
   The Go client then lets other batches pass it. After a restart it recovers its session while it keeps asking on the old one.
 - That wait extends the lease, grace, recalls and reserved grants of the waiting client alone, and only while it keeps asking. The first version extended only
   recalls. The checker then found discarded writes after the loss of a domain, in 1 of 4 runs. `TestWithheldReplyExtendsReservation` covers the inferred cause.
+  A Linux host also lost its locks, and then still did in 3 of 10 runs because its reconnection dropped the extension (`TestWithheldReplyExtendsGraceAcrossReconnection`).
 
 `TestUnacknowledgedCommitsBlockNoReadAndCauseNoError` and the three scripts `mds/held-*` cover them, and `TestChangeReachesThreeOfFourDomains` the third domain.
 

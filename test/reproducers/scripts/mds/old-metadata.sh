@@ -21,10 +21,12 @@ restore_images() {
 require_refusal_of_old_metadata() {
   local name stat_output
   for name; do timeout 5 mirrorfs node start --cluster "$cluster_directory" "$name" &>/dev/null & done
-  stat_output=$(timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved 2>&1)
+  local deadline=$((SECONDS + 120))
+  until grep -qs "older than the data servers" "$cluster_directory"/logs/mds*.log; do
+    ((SECONDS < deadline)) || fail "no member has reported its old disk"
+    stat_output=$(timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved 2>&1)
+    [[ $stat_output == *"no such file"* ]] && { wait; fail "the old metadata was served: $stat_output"; }
+  done
   wait
-  [[ $stat_output == *"no such file"* ]] && fail "the old metadata was served: $stat_output"
-  timeout 60 bash -c 'until grep -qs "older than the data servers" "$0"/logs/mds*.log; do sleep 0.2; done' "$cluster_directory" ||
-    fail "no member has reported its old disk"
   echo "the old metadata was not served"
 }
