@@ -15,4 +15,7 @@ has found, and its repetition protects none.
 **Failed attempt.** The mount's own lookup can succeed on another directory that has taken the path. Repeating it until it finds the right one
 gave 12 errors in 146,405 calls, and was withdrawn.
 
+**Failed attempt.** A placeholder for every directory that has ever been moved gave no error in 243,593 calls. Without it, one `opendir` failed in 94,008.
+But the kernel detaches a dentry whose name gets a placeholder. A later `mkdir` of that existing name took 0.5 s, and unmounted a file system below it.
+
 **Test.** `history/concurrent-directory-moves-give-estale` is an expected failure.

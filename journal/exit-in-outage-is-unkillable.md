@@ -6,3 +6,4 @@
 
 **No fix exists.** The discarded SIGKILL interrupts no request and changes nothing in `/proc`, so the mount sees the same with and without it.
 Answering FLUSH early in both cases would let a job exit with status 0 and unsaved output.
+[Saving within each write](sync-and-munmap-return-before-save.md) passed the script, but made other writers of the file unkillable instead.
