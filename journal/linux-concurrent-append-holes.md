@@ -5,7 +5,7 @@
 - **Fix:** a hole that an extending write leaves is *pending* until it is filled, or for 2 s after that write is synced. Every reply that gives another client a size waits
   until no hole below that size is pending. The mirrors track the holes of direct writes, and the MDS those of all others. Later writes cannot prolong a wait.
 - **Cost:** other hosts' `stat`, `open` and listings wait for up to 2 s after a synced sparse extension. Each new size takes one more call to each mirror.
-- **Tests:** `linux/reader-of-concurrent-appends-gets-zeros` and `TestSizeWaitsForTheHoleBelowASyncedLinuxWrite`. The script is intermittent: it passed the one run made just before the fix, and 3 of 3 with it.
+- **Tests:** `linux/reader-of-concurrent-appends-gets-zeros` and `TestSizeWaitsForTheHoleBelowASyncedLinuxWrite`. The script is intermittent: it passed the one run made just before the fix, and 4 of 4 with it, one of them on 6.1.
 
 ## Why there is a timeout
 

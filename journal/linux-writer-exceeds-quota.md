@@ -25,4 +25,4 @@ waits during an MDS outage. When the unreserved bytes run out, flushes in progre
 
 ## Tests
 
-`linux/linux-writer-exceeds-quota` failed its one run before the fix. It passed one with it, and `linux/concurrent-writers-exceed-quota` 4 of 4, two on each kernel.
+`linux/linux-writer-exceeds-quota` failed its one run before the fix. It passed 3 of 3 with it, and `linux/concurrent-writers-exceed-quota` 5 of 5, each on both kernels.

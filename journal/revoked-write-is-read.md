@@ -34,7 +34,7 @@ erases the write time, which counted as late for all handles. It now does so onl
 `TestLinuxReadReturnsNoWriteOfARevokedWriter` was the expected failure, and passed 6 of 6 runs. It uses a scripted Linux client. The seed
 has the same schedule up to the read, and passes. The oracle's exemption for a Go client with an expired lease is removed.
 `TestOnlyReadsOfNewWritesNeedTheMetadataServer` covers the outage.
-`linux/cut-off-reader-gets-revoked-write` has a real kernel as the reader and as the writer. At 573aadc it read the revoked write. It passes now, in one run each.
+`linux/cut-off-reader-gets-revoked-write` has a real kernel as the reader and as the writer. At 573aadc it read the revoked write, and with the fix it passed 3 of 3 runs, one of them on 6.1.
 
 The lease at first hid the mutant without the Go client's confirmation. `TestReadReturnsNoWriteOfARevokedWriter` now gives the servers
 leases that never end, so it tests that confirmation alone again.
