@@ -44,13 +44,14 @@ the replacement refuse the host. On 6.12 that `fsync` was blocked in 3 of 3 runs
 **Fix.** If the return of a recalled layout shows neither a WRITE nor an error, its flush was connecting. That flush gets an indirect layout, whose single mirror makes it start
 again before it connects to anything. The script then passed 3 of 3 runs, one of them on 6.1. The cost is that the rest of that open is indirect.
 
-**What remains.** By the source, a layout can also end in the microseconds between the two mirrors of a later page. `linux/unreachable-new-mirror-hangs-large-flush` aims at that with
-thousands of scattered pages. It has not hung in 17 runs, with 1, 2 and 4 CPUs and with full preemption. A trace showed the fallback in mid-flush, and one run was still retrying a
+**What remains.** A layout can also end in the microseconds between the two mirrors of a later page. `linux/unreachable-new-mirror-hangs-large-flush` aims at that with
+thousands of scattered pages. It hung in 1 of 18 runs, which had 1, 2 or 4 CPUs. A trace showed the fallback in mid-flush, and one run was still retrying a
 delayed request when it was ended after 50 s. It is marked as an intermittent failure. No remedy was built:
 
-| Remedy | Why it would be worse |
+| Remedy | Drawback |
 |---|---|
 | An indirect layout after every interrupted flush | One failed data server would send all of its streaming writers through the MDS. |
+| The same, only if the return shows unequal requests to the mirrors | A canceled request is not counted, so it can miss the case. It is the next one to try. |
 | The layout on no device | It gives `EAGAIN` to a program after an ordinary fault. |
 | `FF_FLAGS_NO_IO_THRU_MDS` | Later kernels keep that flag for the life of the inode, which would break every later refusal. |
 
