@@ -230,3 +230,18 @@ The independent tests of each group of fixes read its changes to existing tests.
 | `linux/late-write-back-outlasts-mark` | It no longer checked the size. | Restored |
 | The checker's trash rule after a full server | It accepted any later purge. | Narrowed, and not reviewed again |
 | `writeConcurrently`, `TestGroupsAfterTheSixteenthGrantAndDenyAccess` | See the table above. | The first now forbids every late fallback, and the second covers other clients. Not reviewed again |
+
+## Changes with the exact log and sequence witnesses
+
+Their author lists them for review.
+
+| Test | Change | Reason |
+|---|---|---|
+| The simulation | Its operator acts only after the loss of a disk, as at 573aadc. Every run has a witness. | [That is now true](unconfirmed-intact-disks.md) of the servers. `TestLostSequenceWitnessesKeepInvariants` keeps unconfirmed runs. |
+| `TestTruncateReachesAMirrorThatWasOffline` | It also runs with its original two servers, after `maintenance`. | Stricter |
+| `TestHoleIsReadableWithoutDataServers` | The creating client reads too. | Stricter. It and three other tests made a change with no data server online, which [no safe rule allows](change-without-log-witness.md#what-is-possible). Their assertions are unchanged, and all mirrors are still down. |
+| The checker's `mds_restart_one_down` | Every second run no longer waits for a lagging peer, and excludes faults of data servers. | It restores that case. |
+| `runOutage` in `test/kernel` | Four data servers instead of three | It needs a flush without the MDS and one server, which three servers no longer acknowledge. |
+| `TestLinuxFlushNeedsOnlyOneOfTwoWitnesses`, `TestOldDiskOverwritesNoSyncedWriteInSmallCluster` | The first is replaced. The second keeps the MDS with two servers, and pauses it with three. | The same rule |
+| `TestOnlyEnoughLogWitnessesConfirmMetadata`, `TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows` | Three members have no weaker rule, and both domains can be in maintenance. | New rules |
+| `TestRetransmissionBackoffCausesNoTimeout` | Real sockets instead of a simulated clock | The fix reads the kernel's timer. |

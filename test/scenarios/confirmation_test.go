@@ -1,9 +1,11 @@
 package scenarios
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -134,6 +136,32 @@ func TestRollbackByOneChangeStopsTheMDS(t *testing.T) {
 	c.applyToNodes(c.KillNode, "mds0", "ds0", "ds1")
 	c.client.Abort()
 	c.restoreDisk("mds0", image)
+	c.requireRefusalOfOldMetadata()
+}
+
+// The log takes a damaged last frame for a torn write, and drops it.
+func TestDamageToLastChangeStopsTheMDS(t *testing.T) {
+	t.Parallel()
+	const name = "8fKq2ZxW7p"
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	require.NoError(t, c.client.Mkdir(c.newContext(), name, 0o755))
+	c.applyToNodes(c.KillNode, "mds0", "ds0", "ds1")
+	c.client.Abort()
+	paths, err := filepath.Glob(filepath.Join(c.getNode("mds0").Directory, "log", "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, []byte(name)); offset >= 0 {
+			clear(content[offset:])
+			require.NoError(t, os.WriteFile(path, content, 0))
+		}
+	}
+	c.requireRefusalOfOldMetadata()
+}
+
+func (c *cluster) requireRefusalOfOldMetadata() {
+	t := c.t
 	c.applyToNodes(c.StartNode, "mds0", "ds1")
 	harness.WaitUntil(t, "the MDS stops", func() bool { return c.isStopped("mds0") })
 	require.Contains(t, c.getNode("mds0").ReadLogTail(5), "older than the data servers")
