@@ -24,9 +24,22 @@ const (
 
 // setExpiry makes the server refuse a change that a forwarder or the network has held back.
 func (e *exchange) setExpiry(sendTime time.Time) {
-	e.expiryTime = sendTime.Add(min(deliveryTimeout+2*e.slot.refusalLatency, maxDeliveryTimeout))
+	e.expiryTime = sendTime.Add(min(deliveryTimeout+2*e.getRefusalLatency(), maxDeliveryTimeout))
 	delay := e.expiryTime.Sub(e.slot.replyTime)
 	e.compound.Tag = nfs4.FormatExpiryTag(delay - delay/clockDriftDivisor)
+}
+
+// getRefusalLatency returns the lowest round trip of the user's changes, from the latest refused one on.
+func (e *exchange) getRefusalLatency() time.Duration {
+	value, _ := e.session.refusalLatencyByUser.Load(e.getCredential().UID)
+	latency, _ := value.(time.Duration)
+	return latency
+}
+
+func (e *exchange) recordLatency(latency time.Duration) {
+	if e.compound.Status == nfs4.ErrDelay || latency < e.getRefusalLatency() {
+		e.session.refusalLatencyByUser.Store(e.getCredential().UID, latency)
+	}
 }
 
 // confirmDelivery reports whether all earlier calls have left this host. A working connection must

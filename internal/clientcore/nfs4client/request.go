@@ -248,9 +248,8 @@ func (e *exchange) transmit(ctx context.Context) (err error) {
 		e.setExpiry(sendTime)
 	}
 	e.connection, err = e.session.transmit(ctx, e.getCredential(), &e.compound.Compound)
-	e.slot.refusalLatency = 0
-	if err == nil && e.compound.Status == nfs4.ErrDelay && e.isChange() {
-		e.slot.refusalLatency = time.Since(sendTime)
+	if err == nil && e.isChange() {
+		e.recordLatency(time.Since(sendTime))
 	}
 	return err
 }

@@ -67,6 +67,8 @@ type Session struct {
 	batcher, unprivilegedBatcher batcher
 	// deferralCount counts the callers between DeferTasks and SendDeferredTasks.
 	deferralCount atomic.Int32
+	// refusalLatencyByUser has a time.Duration for each user ID, because the server queues each user separately.
+	refusalLatencyByUser sync.Map
 	// identity belongs to the goroutine that runs maintain.
 	identity identity
 	// isServerOlder is the result of IsServerOlder.

@@ -30,8 +30,6 @@ type slot struct {
 	id, sequenceID uint32
 	// replyTime is the arrival of the latest reply, or that of the session.
 	replyTime time.Time
-	// refusalLatency is the round trip of the latest request, if that was a change that must be repeated.
-	refusalLatency time.Duration
 	// tokens is the semaphore through which the slot was acquired.
 	tokens chan struct{}
 	// userTokens is the semaphore of its user, or nil for an urgent request.
