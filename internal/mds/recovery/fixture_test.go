@@ -62,7 +62,8 @@ func (f *fixture) ListStores() []object.StoreID {
 func (f *fixture) GetRegistryVersion() uint64 { return f.registryVersion }
 
 func (f *fixture) IsRunConfirmed(store object.StoreID, boot object.BootID) bool {
-	return boot == f.confirmedBoots[store] && boot == f.servers[store].PreviousBoot
+	isLatestRun := boot == f.servers[store].PreviousBoot
+	return isLatestRun && boot == f.confirmedBoots[store]
 }
 
 func (f *fixture) RequestSpace(shortage Shortage) bool {
