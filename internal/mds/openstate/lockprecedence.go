@@ -7,18 +7,30 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
-// minPrecedenceDuration is the length of a waiter's first precedence.
-const minPrecedenceDuration = 10 * time.Second
+const (
+	// minPrecedenceDuration is the length of a waiter's first precedence.
+	minPrecedenceDuration = 10 * time.Second
+	// measuredGenerationCount covers the holders that have outlasted a precedence, and the requests that it has delayed.
+	measuredGenerationCount = 2
+	// initialPeriodCount is the number of periods whose length does not depend on the holders.
+	initialPeriodCount = 3
+	// maxInitialGenerationCount shortens the interval before an initial period if the holders are fast.
+	maxInitialGenerationCount = 16
+)
 
 // precedence is a period in which later requests yield to a waiter although held locks conflict with it.
 //
-// It must end, because a holder may be waiting for one of those requests. The next one starts once all
-// blockers have unlocked, and is twice as long. A waiter therefore succeeds if holders unlock within any bounded time.
+// It must end, because a holder may be waiting for one of those requests. The next one follows an interval in
+// which they make progress. The initial periods double, for holders whose wait has a timeout. Later ones follow the time
+// that holders take outside a period, so they outlast slow holders, but do not grow through their own delay.
 type precedence struct {
 	endTime  time.Time
 	duration time.Duration
-	// blockers have held a conflicting lock since the start of the period.
+	// blockers is the rest of one generation: the holders of a conflicting lock at the end of the previous generation.
 	blockers []*lockOwner
+	// generationCount counts the generations that have ended since endTime.
+	generationCount int
+	periodCount     int
 }
 
 // updatePrecedence must follow every change of the locks of f.
@@ -38,9 +50,25 @@ func (f *file) updatePrecedence(waiter *lockWaiter) {
 		}
 	}
 	if len(p.blockers) > 0 && !p.isActive() {
-		p.duration = max(2*p.duration, minPrecedenceDuration)
-		p.endTime = time.Now().Add(p.duration)
+		p.startGeneration()
 	}
+}
+
+// startGeneration starts the next period if it is due. p must not be active.
+func (p *precedence) startGeneration() {
+	elapsed, isInitial := time.Since(p.endTime), p.periodCount < initialPeriodCount
+	if p.generationCount++; p.generationCount == measuredGenerationCount && !isInitial {
+		p.duration = max(minPrecedenceDuration, 2*min(p.duration, elapsed))
+	}
+	isDue := p.generationCount >= measuredGenerationCount && elapsed >= p.duration || isInitial && p.generationCount >= maxInitialGenerationCount
+	if p.periodCount > 0 && !isDue {
+		return
+	}
+	if isInitial {
+		p.duration = minPrecedenceDuration << p.periodCount
+	}
+	p.endTime, p.generationCount = time.Now().Add(p.duration), 0
+	p.periodCount++
 }
 
 func (p *precedence) isActive() bool { return time.Now().Before(p.endTime) }

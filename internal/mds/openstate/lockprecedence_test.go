@@ -47,8 +47,11 @@ func TestWaitingWriterPrecedesLaterReaders(t *testing.T) {
 			pollAsWriter(f, minPrecedenceDuration)
 			require.True(t, f.requestLock(2, shared, true))
 			require.NoError(t, f.table.ReleaseClient(1))
+			pollAsWriter(f, 2*minPrecedenceDuration)
+			require.True(t, f.requestLock(3, shared, true))
+			require.NoError(t, f.table.ReleaseClient(2))
 			pollAsWriter(f, 2*minPrecedenceDuration-time.Second)
-			require.False(t, f.requestLock(3, shared, true))
+			require.False(t, f.requestLock(4, shared, true))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,6 +62,27 @@ func TestWaitingWriterPrecedesLaterReaders(t *testing.T) {
 				require.False(t, f.requestLock(2, shared, true))
 				check(t, f)
 			})
+		})
+	}
+}
+
+func TestPrecedenceGrowsOnlyWithHoldTime(t *testing.T) {
+	for holdTime, expectedSeconds := range map[time.Duration][]float64{
+		time.Second: {10, 20, 40, 10, 10, 10},
+		time.Minute: {10, 20, 40, 80, 160, 240, 240},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var p precedence
+			for _, expected := range expectedSeconds {
+				previousEndTime := p.endTime
+				for !p.isActive() {
+					time.Sleep(holdTime)
+					p.startGeneration()
+				}
+				require.GreaterOrEqual(t, time.Since(previousEndTime), minPrecedenceDuration)
+				require.Equal(t, time.Duration(expected)*time.Second, time.Until(p.endTime))
+				time.Sleep(p.duration)
+			}
 		})
 	}
 }
