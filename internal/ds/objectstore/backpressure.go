@@ -83,6 +83,12 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 			return false, err
 		}
 	}
+	if totals := s.space.getTotals(); totals.isFull() && totals.freedSegmentCount == before.freedSegmentCount && !hasMoreWork && confirmationError == nil {
+		s.planHolesAroundPins(ctx)
+		if err := s.writeCheckpointIf(s.hasFreeableSpace); err != nil {
+			return false, err
+		}
+	}
 	after := s.space.getTotals()
 	hasProgress := hasMoreWork || after.freedSegmentCount != before.freedSegmentCount
 	isStalled := before.isFull() && after.isFull() && !hasProgress

@@ -43,7 +43,7 @@ func (s *Store) planHoles(segment segmentID) bool {
 	if s.space.getHeaderCount(segment)*minHoleBlocks > usage.blockCount {
 		return false
 	}
-	holes, deadCount, err := s.findHoles(segment, usage)
+	holes, deadCount, err := s.findHoles(segment, usage, minHoleBlocks)
 	// After an error the segment is cleaned, which reports or tolerates it.
 	addedCount := int(holes.countBlocks()) - int(usage.holeCount)
 	if err != nil || addedCount <= 0 || 2*addedCount < deadCount-int(usage.holeCount) {
@@ -52,9 +52,9 @@ func (s *Store) planHoles(segment segmentID) bool {
 	return s.space.setPlannedHoles(segment, holes)
 }
 
-// findHoles returns the long runs of dead data blocks, and the number of all dead data blocks. It examines
+// findHoles returns the runs of at least minRunLength dead data blocks, and the number of all dead data blocks. It examines
 // every page that a frame names, and omits a frame with a damaged header, so it relies on no page list.
-func (s *Store) findHoles(segment segmentID, usage segmentUsage) (holes holeList, deadCount int, err error) {
+func (s *Store) findHoles(segment segmentID, usage segmentUsage, minRunLength int) (holes holeList, deadCount int, err error) {
 	var pages pageList
 	var frames []span
 	err = scanFrameHeaders(s.files, makeLocation(segment, 0), s.superblock.salt, func(header *frameHeader) {
@@ -77,13 +77,19 @@ func (s *Store) findHoles(segment segmentID, usage segmentUsage) (holes holeList
 			isLive[block.pointer.getOccupiedLocation().getBlock()] = true
 		}
 	}
+	// A block gets its undoEntry before it dies, so this order misses none.
+	for _, block := range s.listPinnedBlocks(segment) {
+		if block < uint64(len(isLive)) {
+			isLive[block] = true
+		}
+	}
 	for _, frame := range frames {
 		for start := frame.start; start < frame.end; {
 			runLength := slices.Index(isLive[start:frame.end], true)
 			if runLength < 0 {
 				runLength = int(frame.end - start)
 			}
-			if runLength >= minHoleBlocks {
+			if runLength >= minRunLength {
 				holes = append(holes, span{start, start + uint64(runLength)})
 			}
 			deadCount += runLength

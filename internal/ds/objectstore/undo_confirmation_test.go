@@ -79,3 +79,26 @@ func TestOnlyTheBusyObjectWaitsAtTheLimitOfUnconfirmedWrites(t *testing.T) {
 	isReachable.Store(true)
 	require.Eventually(t, func() bool { return overwriteUntilRefused(store, blockSize, 8, 100) == nil }, time.Minute, time.Millisecond)
 }
+
+func TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks(t *testing.T) {
+	const blockCount, chunkSize, capacityBytes = 44, 1 << 20, 64 << 20
+	config := makeConfig(vfs.Default)
+	config.Directory, config.CapacityBytes = t.TempDir(), capacityBytes
+	config.ConfirmWrites = func(_ context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+		return make([]object.WritePosition, len(queries)), nil
+	}
+	store, content := openStore(t, config), generateData(0, blockCount*blockSize)
+	for index := range blockCount {
+		writeStable(t, store, unfencedMirror, uint64(index*blockSize), getBlockAt(content, index))
+		writeStable(t, store, fencedMirror, uint64(index*chunkSize), generateData(1, chunkSize))
+	}
+	baseline := getStatus(t, store, unfencedMirror)
+	writeStable(t, store, unfencedMirror, 0, generateData(2, len(content)))
+	deleteObject(t, store, fencedMirror)
+	for index := range uint64(blockCount) {
+		writeStable(t, store, object.ID{File: 2, Serial: 1}, index*chunkSize, generateData(3, chunkSize))
+	}
+	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
+	require.NoError(t, err)
+	requireContent(t, store, unfencedMirror, 0, content)
+}

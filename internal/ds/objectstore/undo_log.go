@@ -227,7 +227,7 @@ type undoReferences struct {
 	newestWrite location
 }
 
-// isPinned reports whether the segment may be neither removed nor punched.
+// isPinned reports whether the segment must stay. Only planHolesAroundPins may punch it.
 func (r undoReferences) isPinned() bool { return r.unconfirmedCount > 0 }
 
 func (m *spaceMap) addUndoReferences(entry undoEntry, confirmedDelta, unconfirmedDelta int) {

@@ -1,0 +1,78 @@
+package objectstore
+
+import "context"
+
+// planHolesAroundPins lets the next checkpoint free the dead blocks of pinned segments that no undoEntry needs. It is
+// for a full store that can free nothing else, because a dead writer's entries stay unconfirmed until its lease ends.
+func (s *Store) planHolesAroundPins(ctx context.Context) {
+	plannedCount := 0
+	for _, segment := range s.space.listPinnedSegments(location(s.log.writtenEnd.Load()).getSegment()) {
+		if plannedCount == maxSegmentsPerRound || s.hasPunchFailed.Load() || ctx.Err() != nil {
+			return
+		}
+		if s.planPinnedSegmentHoles(segment) {
+			plannedCount++
+		}
+	}
+}
+
+func (s *Store) planPinnedSegmentHoles(segment segmentID) (isPlanned bool) {
+	// A running checkpoint may be removing the segment, if its last pin has ended.
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	usage, isFound := s.space.getUsage(segment)
+	if !isFound {
+		return false
+	}
+	holes, _, err := s.findHoles(segment, usage, 1)
+	if err != nil || holes.countBlocks() < usage.holeCount+minHoleBlocks {
+		return false
+	}
+	s.space.mutex.Lock()
+	defer s.space.mutex.Unlock()
+	s.space.plannedHoles[segment] = holes
+	return true
+}
+
+// listPinnedBlocks returns the blocks of segment to which any undoEntry points, if segment is pinned.
+func (s *Store) listPinnedBlocks(segment segmentID) (blocks []uint64) {
+	s.undo.mutex.Lock()
+	defer s.undo.mutex.Unlock()
+	if !s.space.isSegmentPinned(segment) {
+		return nil
+	}
+	addBlocks := func(entry undoEntry) {
+		for _, block := range entry.blocks {
+			if segment.containsBlock(block.pointer.location) {
+				blocks = append(blocks, block.pointer.location.getBlock())
+			}
+		}
+	}
+	for _, queue := range s.undo.unconfirmedByObject {
+		for _, entry := range queue.entries {
+			addBlocks(entry)
+		}
+	}
+	for element := s.undo.entries.Front(); element != nil; element = element.Next() {
+		addBlocks(element.Value.(undoEntry))
+	}
+	return blocks
+}
+
+func (m *spaceMap) isSegmentPinned(segment segmentID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.undoBySegment[segment].isPinned()
+}
+
+// listPinnedSegments returns the pinned segments before end.
+func (m *spaceMap) listPinnedSegments(end segmentID) (pinned []segmentID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for segment, references := range m.undoBySegment {
+		if segment < end && references.isPinned() {
+			pinned = append(pinned, segment)
+		}
+	}
+	return pinned
+}

@@ -1,0 +1,10 @@
+# A dead writer's appends kept the space of a deleted file
+
+- **Found by** the independent test of [the pinned undo entries](undo-log-drops-needed-entries.md), which caused it.
+- **Symptom:** a host died when 60 small appends had reached one mirror. After a deletion, a writer got `ENOSPC` at 128 MiB, with 249 MiB free in `df`.
+- **Cause:** one unconfirmed block pinned its whole segment, until the dead host's lease ended.
+- **Fix:** a full store that can free nothing else punches holes around the blocks that the undo log needs. That also covers pinned segments with live blocks or small frames.
+  A delay in place of `ENOSPC` would have lasted for the lease, and two full mirrors could have waited for each other.
+- **Cost:** such a store reads the frame headers of its pinned segments in each round, and small holes fragment its disk. Without hole punching in the file system, the space returns only after the lease.
+- **Tests:** `ds/dead-writer-pins-deleted-space` failed 1 of 1 runs before, and passed 3 of 3 after. `TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks`
+  failed before too, and also checks the undo.
