@@ -34,6 +34,13 @@ the revocation, and passed 8 of 8 runs. A first version failed 3 of 4, because i
 `TestOnlyWritesOnEveryMirrorAreConfirmed` checks the MDS's answers, and
 `TestUnconfirmedOverwritesAreUndoneAfterFullStoreAndCrash` the space.
 
+## Reordered writes
+
+The search covered only the 32 writes around the baseline's last one. Two linear searches now follow it: for one overwrite that is early or late
+by any distance, and for one run of whole blocks in the last 256 MiB that the baseline has as a hole, because a later append overtook them. The digest still decides.
+They cost nothing outside such a fence. All three cases of `TestSavedDataSurvivesReorderedWrites` failed before, and pass.
+A first version failed one case, because it searched for a remainder from which it had already subtracted the newest writes.
+
 ## What remains
 
 If the lost mirror A had an unsaved write that B lacks, no undo gives A's digest, and the file waits for the operator. Let w reach B after the
@@ -41,5 +48,7 @@ revocation. In one execution A had w before its fence, so Linux has saved it. In
 and A's write count are the same in both, and A's digest includes data that exists nowhere. Keeping w is wrong in one, and undoing it in the other.
 Expected failure: `TestSavedDataSurvivesDifferentOverwritesOnBothMirrors`.
 
-The same wait follows if the mirrors applied the last writes over 16 positions apart, or appends in another order, or if other data has
-filled the disk's reserve. If B has no more writes than the baseline and none from after the revocation, it is used without the operator.
+The same wait follows if several overwrites are over 16 positions apart, or the baseline lacks several runs of appends or an unaligned one.
+Expected failure: `TestSavedDataSurvivesArbitraryWriteOrder`. With one digest that is a subset-sum problem. The baseline would have to list the source's
+unconfirmed writes, and every append would need an entry, which was not built. The file also waits if other data has filled the disk's reserve.
+If B has no more writes than the baseline and none from after the revocation, it is used without the operator.

@@ -28,6 +28,8 @@ type unsavedWrites struct {
 	isEarly bool
 	// fencedData overwrites the end of the other mirror.
 	fencedData []byte
+	// writeEarly sends further writes before the revocation, unless it is nil.
+	writeEarly func(fenced, unfenced []harness.Mirror)
 }
 
 // loseFencedMirror saves content as "file". Its writer is revoked while the MDS cannot fence one mirror. The other is then lost.
@@ -50,6 +52,9 @@ func (c *cluster) loseFencedMirror(content []byte, unsaved unsavedWrites) {
 
 	if len(unsaved.fencedData) > 0 {
 		c.WriteMirrors(file.Mirrors[1-unfencedIndex:][:1], uint64(len(content)-len(unsaved.fencedData)), unsaved.fencedData)
+	}
+	if unsaved.writeEarly != nil {
+		unsaved.writeEarly(file.Mirrors[1-unfencedIndex:][:1], file.Mirrors[unfencedIndex:][:1])
 	}
 	if unsaved.isEarly {
 		writeUnsaved()
@@ -126,11 +131,15 @@ func TestOnlyWritesOnEveryMirrorAreConfirmed(t *testing.T) {
 func (c *cluster) blockRepairByRevokedWrite(content []byte) (unsaved []byte) {
 	unsaved = generateData(2, 8*kibibyte)
 	c.loseFencedMirror(content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved")})
+	c.requireBlockedByRevokedWrites()
+	return unsaved
+}
+
+func (c *cluster) requireBlockedByRevokedWrites() {
 	harness.WaitUntil(c.t, "the repair has ended or is blocked", func() bool {
 		return c.isBlockedByRevokedWrites() || c.ExplainFile("file").State == "clean"
 	})
 	require.True(c.t, c.isBlockedByRevokedWrites(), changedIssueMessage)
-	return unsaved
 }
 
 // Expected failure: see journal/undo-log-drops-needed-entries.md.

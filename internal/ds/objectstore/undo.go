@@ -68,7 +68,7 @@ func (s undoSearch) findReplacedBlocks() (map[uint64]blockPointer, error) {
 	}
 	pointerByBlock, changes, err := s.simulateUndo(selectUndoneEntries(entries[:len(changes)], changes, difference, s.baseline.GetLastWrite()))
 	if err == nil && sumSummaries(changes).digest != difference.digest {
-		err = errBaselineUnreachable
+		return s.findMissingAppends(difference)
 	}
 	return pointerByBlock, err
 }
@@ -155,10 +155,10 @@ func selectUndoneEntries(entries []undoEntry, changes []summary, difference summ
 	}
 	// A meet-in-the-middle search for a subset of the entries around lastWrite.
 	start, end := max(0, laterCount-reorderWindow), min(len(entries), laterCount+reorderWindow)
-	difference = difference.subtract(sumSummaries(changes[:start]))
+	remainder = difference.subtract(sumSummaries(changes[:start]))
 	laterMaskByRemainder := map[object.Digest]int{}
 	for mask, sum := range sumSubsets(changes[start:laterCount]) {
-		laterMaskByRemainder[difference.subtract(sum).digest] = mask
+		laterMaskByRemainder[remainder.subtract(sum).digest] = mask
 	}
 	for earlierMask, sum := range sumSubsets(changes[laterCount:end]) {
 		if laterMask, isFound := laterMaskByRemainder[sum.digest]; isFound {
@@ -169,7 +169,7 @@ func selectUndoneEntries(entries []undoEntry, changes []summary, difference summ
 			return selected
 		}
 	}
-	return nil
+	return selectWithDisplacedEntry(entries, changes, difference)
 }
 
 func sumSummaries(summaries []summary) (total summary) {
