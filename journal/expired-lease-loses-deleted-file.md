@@ -12,8 +12,12 @@ writer lacks it, before any trash is purged. Otherwise they stay for an hour, or
 
 **Tests:** `TestOpenFileSurvivesDeletionAfterLeaseExpiry` was the expected failure, and passed 3 of 3 runs, as did `TestFileOfExpiredLeaseYieldsItsSpace`.
 
+The list was at first lost in an MDS restart. It is now stored, which costs one record for each expiry. `TestDeletedFileSurvivesLeaseExpiryAndRestart` fails if that record is not loaded.
+
 ## What remains
 
 No fix covers a cutoff of any length. The MDS cannot tell that client from a dead one, whose deleted files must free their space in the end.
-The list is also lost in an MDS restart, like every plain open, so the client must return within that grace period. A durable list was not built.
-Expected failure: `TestDeletedFileSurvivesLeaseExpiryAndRestart`.
+Expected failure: `TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage`.
+
+If the MDS restarts before the lease has expired, it never learns of that client's plain opens, so the client must return within its grace period. That needs a
+commit for each open, or keeping every deleted file for an hour after any missed grace period. Neither was built. Expected failure: `TestDeletedFileSurvivesGraceExpiry`.

@@ -28,7 +28,7 @@ Each [inferred](write-back.md) mechanism has a test: `TestWriterThatAnswersRecal
 `TestReservationTimeoutStartsAfterGraceOfItsWriter` for 11333, and the test of the silent follower above for 11416. Each seed passed one run with 30 clients for 60 s.
 That load is smaller than the original, and a seed does not fix the timing, so the causes remain inferred.
 
-## Writes that conflict with nothing (fixed within the lease)
+## Writes that conflict with nothing (partly fixed)
 
 After a longer cutoff, another client's write discarded the unsaved overwrites, even if the ranges were disjoint. Grant epochs cover
 whole files, so neither the MDS nor the client knew the other writer's ranges.
@@ -48,4 +48,9 @@ Cost: that Linux host writes more slowly. `TestCutOffWriterKeepsOverwriteAfterLi
 with conflicts. `TestLinuxHostGetsNoWriteLayoutBesideAbsentWriter` covers the layout. With extensions, the simulation's tests of hosts and
 revoked writers passed with `-schedules 40000 -first-seed 70000001`.
 
-Still open: an expired lease, an interrupted grant of the other writer, and more than 16 ranges. `TestOverwriteOfOtherBytesSurvivesLeaseExpiry` is the expected failure.
+**An expired lease** now starts the record too. The client returns with a new key, but needs no identity: the record holds the revoked grant's epoch, and any holder whose range
+overlaps no later write is told that no other writer followed that epoch. A client with an older grant still sees a conflict. That costs 8 more bytes in the record, which a dead writer leaves behind.
+`TestOverwriteOfOtherBytesSurvivesLeaseExpiry` failed before, and passes. `TestExpiredWriterDoesNotOverwriteLaterExpiredWriter` covers the older grant.
+
+Still open: an interrupted grant of the other writer, more than 16 ranges, and a Linux writer after the lease. For that one, Linux would have to write
+a dead host's files through the MDS without end. `TestOverwriteSurvivesLeaseExpiryAndLinuxWriteLayout` is the expected failure.

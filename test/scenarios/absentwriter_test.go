@@ -115,3 +115,48 @@ func TestCutOffWriterKeepsAcceptedWritesInQuota(t *testing.T) {
 	require.Equal(t, "savedA", readLogFile(t, c))
 	require.ErrorIs(t, <-otherResult, syscall.EDQUOT)
 }
+
+func TestOverwriteOfOtherBytesSurvivesLeaseExpiry(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		otherOffset, offset int64
+		expectedContent     string
+		expectedError       error
+	}{
+		"other bytes":    {otherOffset: 0, offset: 3, expectedContent: "B..A"},
+		"same byte":      {otherOffset: 3, offset: 3, expectedContent: "...B", expectedError: client.ErrDataLost},
+		"one extension":  {otherOffset: 3, offset: 4, expectedContent: "...BA"},
+		"two extensions": {otherOffset: 4, offset: 4, expectedContent: "....B", expectedError: client.ErrDataLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+			writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+			writer.saveString("....")
+			restore := c.expireLeaseWithUnsavedWrite(writer, test.offset)
+			c.overwriteLog(c.client, "B", test.otherOffset)
+			c.WaitUntilVerified()
+			c.RestartMDS()
+			restore()
+			require.ErrorIs(t, writer.Close(), test.expectedError)
+			require.Equal(t, test.expectedContent, readLogFile(t, c))
+		})
+	}
+}
+
+// The ranges that the MDS records for the second writer omit that writer's own saved byte.
+func TestExpiredWriterDoesNotOverwriteLaterExpiredWriter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	first := newLogWriter(t, c, "first", os.O_WRONLY|os.O_CREATE)
+	first.saveString("....")
+	restoreFirst := c.expireLeaseWithUnsavedWrite(first, 0)
+	second := newLogWriter(t, c, "second", os.O_WRONLY)
+	second.saveString("B")
+	second.Block(c.MDSAddresses()...)
+	defer second.Restore(c.MDSAddresses()...)
+	c.expireLease(second)
+	restoreFirst()
+	require.ErrorIs(t, first.Close(), client.ErrDataLost)
+	require.Equal(t, "B...", readLogFile(t, c))
+}

@@ -48,3 +48,19 @@ func TestFileOfExpiredLeaseYieldsItsSpace(t *testing.T) {
 	defer reader.Restore(c.MDSAddresses()...)
 	c.saveFiles(contentByPath{"other": generateData(2, 40*mebibyte)})
 }
+
+func TestDeletedFileSurvivesLeaseExpiryAndRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
+	reader := c.removeFileOfExpiredReader(t, []byte("saved"))
+	c.RestartMDS()
+	c.saveFiles(contentByPath{"other": generateData(1, kibibyte)})
+	harness.WaitUntil(t, "the grace period has ended", func() bool { return !c.GetStatus().Grace.IsActive })
+	reader.Restore(c.MDSAddresses()...)
+	content, err := io.ReadAll(reader.File)
+	require.NoError(t, err)
+	require.Equal(t, "saved", string(content))
+	require.NoError(t, reader.Close())
+	c.waitForObjectCount("ds0", 1)
+}

@@ -26,17 +26,22 @@ func (c *cluster) expireLeaseWithUnsavedWrite(writer *logWriter, offset int64) (
 }
 
 // See journal/short-cutoff-discards-writes.md.
-func TestOverwriteOfOtherBytesSurvivesLeaseExpiry(t *testing.T) {
+func TestOverwriteSurvivesLeaseExpiryAndLinuxWriteLayout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
 	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
 	writer.saveString("....")
 	restore := c.expireLeaseWithUnsavedWrite(writer, 3)
-	c.overwriteLog(c.client, "B", 0)
+	c.WaitUntilVerified()
+	other := c.NewScriptedLinuxClient("other").OpenFile("log")
+	other.GetLayout()
+	c.WriteMirrors(other.Mirrors, 0, []byte("B"))
+	other.ReturnLayout()
+	other.Close()
 	restore()
 	require.ErrorIs(t, writer.Close(), syscall.EIO, changedIssueMessage)
 	require.Equal(t, "B...", readLogFile(t, c))
-	t.Skip("known issue: an accepted overwrite is discarded after its lease has expired and another client has written other bytes")
+	t.Skip("known issue: an accepted overwrite is discarded after its lease has expired and a Linux host has written other bytes")
 }
 
 // See journal/cutoff-loses-quota-reservation.md.
@@ -72,14 +77,31 @@ func TestOverwriteThatWasReadIsNotUndone(t *testing.T) {
 }
 
 // See journal/expired-lease-loses-deleted-file.md.
-func TestDeletedFileSurvivesLeaseExpiryAndRestart(t *testing.T) {
+func TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
-	reader := c.removeFileOfExpiredReader(t, []byte("saved"))
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, DataServerCapacityBytes: 64 * mebibyte})
+	reader := c.removeFileOfExpiredReader(t, generateData(1, 40*mebibyte))
 	c.RestartMDS()
+	c.saveFiles(contentByPath{"other": generateData(2, 40*mebibyte)})
+	reader.Restore(c.MDSAddresses()...)
+	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
+	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
+	t.Skip("known issue: a space shortage destroys a deleted file that a client with an expired lease has open")
+}
+
+// See journal/expired-lease-loses-deleted-file.md.
+func TestDeletedFileSurvivesGraceExpiry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, GracePeriod: shortLeasePeriod})
+	c.saveFiles(contentByPath{"log": []byte("saved")})
+	reader := newLogWriter(t, c, "reader", os.O_RDONLY)
+	c.applyToNodes(c.KillNode, "mds0")
+	reader.Block(c.MDSAddresses()...)
+	c.startNodes("mds0")
+	require.NoError(t, c.client.Remove(c.newContext(), "log"))
 	c.waitForObjectCount("ds0", 0)
 	reader.Restore(c.MDSAddresses()...)
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
 	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
-	t.Skip("known issue: an MDS restart destroys a deleted file that a client with an expired lease has open")
+	t.Skip("known issue: a deletion destroys the open file of a client that has missed its grace period")
 }

@@ -2,19 +2,24 @@ package openstate
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // expiredOpenLifetime is how long a client may stay away after the end of its lease, and still find its unlinked files.
 const expiredOpenLifetime = time.Hour
 
 // expiredOpens lists the files that clients had open when their leases expired. Such an open conflicts
-// with nothing, and counts in no quota. It only postpones the deletion of an unlinked file.
+// with nothing, and counts in no quota. It only postpones the deletion of an unlinked file. The list is durable.
 type expiredOpens struct {
 	mutex       sync.Mutex
 	clients     []*expiredClient
@@ -24,9 +29,27 @@ type expiredOpens struct {
 }
 
 type expiredClient struct {
-	ownerID string
-	files   []object.FileID
-	endTime time.Time
+	recordKey []byte
+	ownerID   string
+	files     []object.FileID
+	endTime   time.Time
+}
+
+func (e *expiredClient) CodeXDR(c *xdr.Codec) {
+	xdr.String(c, &e.ownerID, nfs4.MaxOpaqueLength)
+	xdr.SliceFunc(c, &e.files, MaxStateIDCount, xdr.Uint64[object.FileID])
+	endSeconds := e.endTime.Unix()
+	if xdr.Int64(c, &endSeconds); c.IsDecoding() {
+		// The clock of the previous leader may have been ahead.
+		e.endTime = time.Now().Add(min(time.Until(time.Unix(endSeconds, 0)), expiredOpenLifetime))
+	}
+}
+
+func (t *Table) loadExpiredOpens() error {
+	return records.ScanValues(t.leader, records.MakeKey(records.PrefixExpiredOpens), func(key []byte, expired *expiredClient) {
+		expired.recordKey = slices.Clone(key)
+		t.expired.addClient(expired)
+	})
 }
 
 // RecordExpiry precedes the ReleaseClient of a client that may return with ownerID.
@@ -35,15 +58,25 @@ func (t *Table) RecordExpiry(client clientstate.Key, ownerID string) {
 	if index == nil {
 		return
 	}
-	expired := &expiredClient{ownerID: ownerID, endTime: time.Now().Add(expiredOpenLifetime)}
-	files := index.collectFiles()
-	t.expired.mutex.Lock()
-	defer t.expired.mutex.Unlock()
-	for id := range files {
-		expired.files = append(expired.files, id)
-		t.expired.countByFile[id]++
+	expired := &expiredClient{
+		recordKey: records.MakeKey(records.PrefixExpiredOpens, uint64(client)),
+		ownerID:   ownerID,
+		files:     slices.Collect(maps.Keys(index.collectFiles())),
+		endTime:   time.Now().Add(expiredOpenLifetime),
 	}
-	t.expired.clients = append(t.expired.clients, expired)
+	var batch metastore.Batch
+	records.SetValue(&batch, expired.recordKey, expired)
+	t.leader.Submit(&batch)
+	t.expired.addClient(expired)
+}
+
+func (e *expiredOpens) addClient(client *expiredClient) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, id := range client.files {
+		e.countByFile[id]++
+	}
+	e.clients = append(e.clients, client)
 }
 
 // keepFile reports whether an expired open postpones the deletion of a file.
@@ -90,14 +123,18 @@ func (t *Table) SweepExpiredOpens(isConnected func(ownerID string) bool, reopenT
 }
 
 func (t *Table) removeExpiredClients(isRemoved func(*expiredClient) bool) (err error) {
-	for _, id := range t.expired.removeClients(isRemoved) {
+	removed, released := t.expired.removeClients(isRemoved)
+	for _, client := range removed {
+		records.Delete(t.leader, client.recordKey)
+	}
+	for _, id := range released {
 		err = errors.Join(err, t.ReleaseUnlinkedFile(id))
 	}
 	return err
 }
 
-// removeClients returns the files that only the removed clients have kept.
-func (e *expiredOpens) removeClients(isRemoved func(*expiredClient) bool) (released []object.FileID) {
+// removeClients returns the removed clients, and the files that only they have kept.
+func (e *expiredOpens) removeClients(isRemoved func(*expiredClient) bool) (removed []*expiredClient, released []object.FileID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.clients = slices.DeleteFunc(e.clients, func(client *expiredClient) bool {
@@ -114,7 +151,8 @@ func (e *expiredOpens) removeClients(isRemoved func(*expiredClient) bool) (relea
 			delete(e.countByFile, id)
 			delete(e.keptFiles, id)
 		}
+		removed = append(removed, client)
 		return true
 	})
-	return released
+	return removed, released
 }

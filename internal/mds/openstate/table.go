@@ -151,6 +151,9 @@ func New(leader *metastore.Leader, clients Clients, inodes Inodes, observer Obse
 	if err := records.Scan(leader, recordPrefix, recordKeyLength, table.loadRecord); err != nil {
 		return nil, fmt.Errorf("load locks and share denials: %w", err)
 	}
+	if err := table.loadExpiredOpens(); err != nil {
+		return nil, fmt.Errorf("load expired opens: %w", err)
+	}
 	return table, nil
 }
 

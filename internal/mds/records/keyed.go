@@ -35,6 +35,7 @@ const (
 	PrefixLostFlush         Prefix = 'G' // file: a Linux host could not repeat a flush
 	PrefixLinuxLayout       Prefix = 'Y' // client, file: a layout of a Linux host
 	PrefixHiddenTail        Prefix = 'H' // file: a Linux host's flush through the metadata server has left holes
+	PrefixExpiredOpens      Prefix = 'O' // client: the files that it had open when its lease expired
 )
 
 // The records of NFS clients, whose packages define their keys.

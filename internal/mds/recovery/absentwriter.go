@@ -9,7 +9,7 @@ import (
 
 const maxChangedRangeCount = 16
 
-// AbsentWriter is a client with Intent.UsesWriteBack that was revoked because it ignored a recall. Its next
+// AbsentWriter is a client with Intent.UsesWriteBack that was revoked because it ignored a recall or lost its lease. Its next
 // grant counts as consecutive if its unsaved writes commute with those of the writers in between.
 //
 // Invariant: ChangedRanges covers every byte that another client has written since, apart from
@@ -22,13 +22,17 @@ type AbsentWriter struct {
 	OtherWriterEpoch object.Epoch
 	Size             uint64
 	ChangedRanges    []object.Range
+	// GrantEpoch is that of the revoked grant, or zero if it is unknown.
+	GrantEpoch object.Epoch
 }
 
 // recordAbsentWriter precedes the release of a revoked intent.
 func (f *File) recordAbsentWriter() {
 	f.AbsentWriter = AbsentWriter{}
-	if f.Intent.UsesWriteBack && f.Evidence&EvidenceRecallTimeout != 0 {
-		f.AbsentWriter = AbsentWriter{Client: f.Intent.Client, OtherWriterEpoch: f.Succession.OtherWriterEpoch, Size: f.round.recordedSize}
+	if f.Intent.UsesWriteBack && f.Evidence&(EvidenceRecallTimeout|EvidenceClientLost|EvidenceMissingReclaim) != 0 {
+		f.AbsentWriter = AbsentWriter{
+			Client: f.Intent.Client, OtherWriterEpoch: f.Succession.OtherWriterEpoch, Size: f.round.recordedSize, GrantEpoch: f.GrantEpoch,
+		}
 	}
 }
 
@@ -67,17 +71,25 @@ func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
 // are all within unsaved. That range is empty if it cannot repeat them.
 func (f *File) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
 	absent := f.AbsentWriter
-	if !f.IsHeldBy(absent.Client) {
+	if absent.Client == 0 {
 		return grant
 	}
 	start, end := absent.clampRange(unsaved.Offset, unsaved.GetEnd())
 	hasConflict := slices.ContainsFunc(absent.ChangedRanges, func(changed object.Range) bool {
 		return changed.Offset < end && start < changed.GetEnd()
 	})
-	if unsaved.Length > 0 && !hasConflict {
-		f.Succession.OtherWriterEpoch = absent.OtherWriterEpoch
+	switch canResume := unsaved.Length > 0 && !hasConflict; {
+	case f.IsHeldBy(absent.Client):
+		if f.AbsentWriter = (AbsentWriter{}); canResume {
+			f.Succession.OtherWriterEpoch = absent.OtherWriterEpoch
+		}
+	case canResume && absent.GrantEpoch != 0:
+		// After a lease expiry the writer has a new key. No grant after GrantEpoch conflicts with unsaved, whoever the holder is.
+		f.Succession.OtherWriterEpoch = min(f.Succession.OtherWriterEpoch, absent.GrantEpoch)
+	default:
+		return grant
 	}
-	f.AbsentWriter, grant.succession = AbsentWriter{}, f.Succession
+	grant.succession = f.Succession
 	f.markChanged()
 	return grant
 }

@@ -23,6 +23,9 @@ const currentBlocksVersion = 7
 // absentWriterVersion is the first one whose records have an AbsentWriter.
 const absentWriterVersion = 7
 
+// absentGrantVersion is the first one whose AbsentWriter has a GrantEpoch.
+const absentGrantVersion = 8
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -108,6 +111,9 @@ func (w *AbsentWriter) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &changed.Offset)
 		xdr.Uint64(c, &changed.Length)
 	})
+	if c.FormatVersion == 0 || c.FormatVersion >= absentGrantVersion {
+		xdr.Uint64(c, &w.GrantEpoch)
+	}
 }
 
 // CodeXDR implements xdr.Value.
