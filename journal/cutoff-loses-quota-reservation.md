@@ -6,7 +6,7 @@
 - **Fix:** such a request only recalls the layout. The reservation lasts until the return or the end of the lease, as a lock does.
 - **Cost:** a request that needs a dead writer's reserved bytes waits for its lease, 90 s, instead of 5 s. `mirrorfs evict` ends that wait.
 - **Tests:** `TestCutOffWriterKeepsAcceptedWritesInQuota` failed without the change, and passed 3 of 3 runs with it. `TestIdleAndDeadWritersHoldNoQuota`
-  passes unchanged, but now takes 91 s.
+  now waits for a lease, so its cluster has one of 10 s.
 
 ## What remains
 

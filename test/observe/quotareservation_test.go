@@ -114,7 +114,7 @@ func TestWriteBeyondQuotaStoresNothingAndKeepsFileUsable(t *testing.T) {
 
 func TestIdleAndDeadWritersHoldNoQuota(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, clustertest.Options{})
+	cluster := harness.Start(t, clustertest.Options{LeasePeriod: 10 * time.Second})
 	setByteLimit(t, cluster)
 	require.Zero(t, getUsedBytes(t, cluster))
 	var dialer harness.Dialer
