@@ -29,4 +29,4 @@ number, for a layout under which it has saved nothing yet. Neither costs a reque
 **Still open:** a Linux host with a write layout or a handle from before the snapshot. It checks no reply, and the server's state, clocks and request equal those of an
 execution without the revert. Only a call to another server for each READ could tell them apart, which was not built. A reverted server that
 takes enough other writes before the MDS notices also reaches any sequence number.
-Expected failure: `ds/reverted-vm-answers-linux-writer`.
+`ds/reverted-vm-answers-linux-writer` shows it: 3 and 2 of 20 reads were old in its first two runs, so it is marked as intermittent.
