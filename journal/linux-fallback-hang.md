@@ -46,11 +46,11 @@ again before it connects to anything. The script then passed 3 of 3 runs, one of
 
 **What remains.** A layout can also end in the microseconds between the two mirrors of a later page. `linux/unreachable-new-mirror-hangs-large-flush` aims at that with
 thousands of scattered pages. It hung in 1 of 18 runs, which had 1, 2 or 4 CPUs. A trace showed the fallback in mid-flush, and one run was still retrying a
-delayed request when it was ended after 50 s. It is marked as an intermittent failure. No remedy was built:
+delayed request when it was ended after 50 s. It is marked as an intermittent failure. No remedy was kept:
 
 | Remedy | Drawback |
 |---|---|
-| An indirect layout after every interrupted flush | One failed data server would send all of its streaming writers through the MDS. |
+| An indirect layout after every interrupted flush | It was built, and passed one run of the script and of three kernel tests with data server faults. But one failed server would send all of its active writers through the MDS until they close, to prevent a hang that needs a second fault. |
 | The same, only if the return shows unequal requests to the mirrors | A canceled request is not counted, so it can miss the case. It is the next one to try. |
 | The layout on no device | It gives `EAGAIN` to a program after an ordinary fault. |
 | `FF_FLAGS_NO_IO_THRU_MDS` | Later kernels keep that flag for the life of the inode, which would break every later refusal. |
