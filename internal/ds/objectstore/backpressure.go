@@ -20,7 +20,7 @@ type backpressure struct {
 	// isExhausted is true if the last round found the store full and could
 	// free nothing, or if reclamation has ended.
 	isExhausted atomic.Bool
-	// lacksConfirmation replaces isExhausted if the metadata server could not be asked about pinned segments.
+	// lacksConfirmation replaces isExhausted if pinned blocks hold the space of a frame, or the metadata server could not be asked about them.
 	lacksConfirmation atomic.Bool
 }
 
@@ -64,7 +64,7 @@ func (s *Store) isDelayingWrites() bool {
 // reclaimForWriters is reclaimSpace, and tells waiting writes the result. Only a
 // round that starts and ends with a full store, and frees nothing, refuses them.
 func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMoreWork bool, err error) {
-	before := s.space.getTotals()
+	before, pinnedBytesBefore := s.space.getTotals(), s.space.countPinnedBytes()
 	if before.isFull() {
 		// The cleaner only sees the segments that are written.
 		if err := s.Sync(); err != nil {
@@ -79,6 +79,8 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 		confirmationCtx, cancel := context.WithTimeout(ctx, spaceConfirmationTimeout)
 		defer cancel()
 		confirmationError = s.confirmWrites(confirmationCtx)
+		// The cleaner may have skipped segments that are no longer pinned.
+		hasMoreWork = hasMoreWork || s.space.countPinnedBytes() != pinnedBytesBefore
 		if err := s.writeCheckpointIf(s.hasFreeableSpace); err != nil {
 			return false, err
 		}
@@ -92,7 +94,8 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 	after := s.space.getTotals()
 	hasProgress := hasMoreWork || after.freedSegmentCount != before.freedSegmentCount
 	isStalled := before.isFull() && after.isFull() && !hasProgress
-	s.backpressure.lacksConfirmation.Store(isStalled && confirmationError != nil)
-	s.backpressure.wakeWriters(isStalled && confirmationError == nil)
+	lacksConfirmation := confirmationError != nil || pinnedBytesBefore >= maxFrameBytes
+	s.backpressure.lacksConfirmation.Store(isStalled && lacksConfirmation)
+	s.backpressure.wakeWriters(isStalled && !lacksConfirmation)
 	return hasMoreWork, nil
 }

@@ -81,7 +81,7 @@ func (s *Store) listWriteQueries() (queries []object.WriteQuery) {
 	}
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
-	needsAll := s.undo.unconfirmedCost > confirmationThresholdCost || s.undo.isAboveLimit(s.space, 2)
+	needsAll := s.undo.unconfirmedCost > confirmationThresholdCost || s.undo.isAboveLimit(s.space, 2) || s.space.getTotals().isFull()
 	for id, queue := range s.undo.unconfirmedByObject {
 		if needsAll || len(isNeededSegment) > 0 && slices.ContainsFunc(queue.entries, pinsNeededSegment) {
 			queries = append(queries, object.WriteQuery{Object: id, LastWrite: queue.entries[len(queue.entries)-1].position})

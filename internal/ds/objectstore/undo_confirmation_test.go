@@ -84,9 +84,7 @@ func TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks(t *testing.T) {
 	const blockCount, chunkSize, capacityBytes = 44, 1 << 20, 64 << 20
 	config := makeConfig(vfs.Default)
 	config.Directory, config.CapacityBytes = t.TempDir(), capacityBytes
-	config.ConfirmWrites = func(_ context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
-		return make([]object.WritePosition, len(queries)), nil
-	}
+	config.ConfirmWrites = confirmNoWrites
 	store, content := openStore(t, config), generateData(0, blockCount*blockSize)
 	for index := range blockCount {
 		writeStable(t, store, unfencedMirror, uint64(index*blockSize), getBlockAt(content, index))
@@ -101,4 +99,14 @@ func TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks(t *testing.T) {
 	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
 	require.NoError(t, err)
 	requireContent(t, store, unfencedMirror, 0, content)
+}
+
+func TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites(t *testing.T) {
+	config := makeConfig(vfs.NewMem())
+	config.CapacityBytes, config.ConfirmWrites = 32<<20, confirmNoWrites
+	require.ErrorIs(t, overwriteUntilRefused(openStore(t, config), 16<<20, 1<<20, 100), ErrUnconfirmed)
+}
+
+func confirmNoWrites(_ context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+	return make([]object.WritePosition, len(queries)), nil
 }

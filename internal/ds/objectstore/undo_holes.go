@@ -2,7 +2,7 @@ package objectstore
 
 import "context"
 
-// planHolesAroundPins lets the next checkpoint free the dead blocks of pinned segments that no undoEntry needs. It is
+// planHolesAroundPins lets the next checkpoint free the dead blocks of pinned segments that are not pinned. It is
 // for a full store that can free nothing else, because a dead writer's entries stay unconfirmed until its lease ends.
 func (s *Store) planHolesAroundPins(ctx context.Context) {
 	plannedCount := 0
@@ -25,7 +25,7 @@ func (s *Store) planPinnedSegmentHoles(segment segmentID) (isPlanned bool) {
 		return false
 	}
 	holes, _, err := s.findHoles(segment, usage, 1)
-	if err != nil || holes.countBlocks() < usage.holeCount+minHoleBlocks {
+	if err != nil || holes.countBlocks() <= usage.holeCount {
 		return false
 	}
 	s.space.mutex.Lock()
@@ -34,35 +34,32 @@ func (s *Store) planPinnedSegmentHoles(segment segmentID) (isPlanned bool) {
 	return true
 }
 
-// listPinnedBlocks returns the blocks of segment to which any undoEntry points, if segment is pinned.
+// listPinnedBlocks returns the blocks of segment to which an unconfirmed undoEntry points.
 func (s *Store) listPinnedBlocks(segment segmentID) (blocks []uint64) {
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
-	if !s.space.isSegmentPinned(segment) {
-		return nil
-	}
-	addBlocks := func(entry undoEntry) {
-		for _, block := range entry.blocks {
-			if segment.containsBlock(block.pointer.location) {
-				blocks = append(blocks, block.pointer.location.getBlock())
-			}
-		}
-	}
 	for _, queue := range s.undo.unconfirmedByObject {
 		for _, entry := range queue.entries {
-			addBlocks(entry)
+			for _, block := range entry.blocks {
+				if segment.containsBlock(block.pointer.location) {
+					blocks = append(blocks, block.pointer.location.getBlock())
+				}
+			}
 		}
-	}
-	for element := s.undo.entries.Front(); element != nil; element = element.Next() {
-		addBlocks(element.Value.(undoEntry))
 	}
 	return blocks
 }
 
-func (m *spaceMap) isSegmentPinned(segment segmentID) bool {
+// countPinnedBytes returns the disk space of the blocks that unconfirmed entries need.
+func (m *spaceMap) countPinnedBytes() (byteCount uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.undoBySegment[segment].isPinned()
+	for segment, references := range m.undoBySegment {
+		if !segment.containsBlock(holeLocation) {
+			byteCount += uint64(references.unconfirmedCount) * blockSize
+		}
+	}
+	return byteCount
 }
 
 // listPinnedSegments returns the pinned segments before end.
