@@ -238,7 +238,7 @@ Their author lists them for review.
 | Test | Change | Reason |
 |---|---|---|
 | The simulation | Its operator acts only after the loss of a disk, as at 573aadc. Every run has a witness. | [That is now true](unconfirmed-intact-disks.md) of the servers. `TestLostSequenceWitnessesKeepInvariants` keeps unconfirmed runs. |
-| `TestTruncateReachesAMirrorThatWasOffline` | It also runs with its original two servers, after `maintenance`. | Stricter |
+| `TestTruncateReachesAMirrorThatWasOffline`, `TestWriteOfRevokedWriterStaysWithinQuota` | Each also runs with its original two servers, after `maintenance`. | Stricter |
 | `TestHoleIsReadableWithoutDataServers` | The creating client reads too. | Stricter. It and three other tests made a change with no data server online, which [no safe rule allows](change-without-log-witness.md#what-is-possible). Their assertions are unchanged, and all mirrors are still down. |
 | The checker's `mds_restart_one_down` | Every second run no longer waits for a lagging peer, and excludes faults of data servers. | It restores that case. |
 | `runOutage` in `test/kernel` | Four data servers instead of three | It needs a flush without the MDS and one server, which three servers no longer acknowledge. |

@@ -148,12 +148,17 @@ func TestAcceptedWriteKeepsItsQuotaAcrossRestart(t *testing.T) {
 // One mirror is down, so the size does not cover the evicted writer's last write. The repair could still add it.
 func TestWriteOfRevokedWriterStaysWithinQuota(t *testing.T) {
 	t.Parallel()
-	for name, restartsMDS := range map[string]bool{"one term": false, "restart": true} {
+	type testCase struct{ restartsMDS, isPlanned bool }
+	for name, test := range map[string]testCase{"one term": {}, "restart": {true, false}, "maintenance": {false, true}, "restart in maintenance": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, clustertest.Options{DataServerCount: 3})
-			// This server is only a log witness.
-			require.NoError(t, cluster.Admin().SetServerState(harness.NewContext(t), "ds2", admin.ServerDraining))
+			// Without maintenance, the truncate needs a third server as a log witness.
+			serverCount, server, state := 3, "ds2", admin.ServerDraining
+			if test.isPlanned {
+				serverCount, server, state = 2, "ds1", admin.ServerMaintenance
+			}
+			cluster := harness.Start(t, clustertest.Options{DataServerCount: serverCount})
+			require.NoError(t, cluster.Admin().SetServerState(harness.NewContext(t), server, state))
 			setByteLimit(t, cluster)
 			require.Zero(t, getUsedBytes(t, cluster))
 			first := cluster.NewScriptedClient("first").CreateFile("first", []byte{1})
@@ -165,7 +170,7 @@ func TestWriteOfRevokedWriterStaysWithinQuota(t *testing.T) {
 			harness.WaitUntil(t, "the repair has chosen a source", func() bool {
 				return slices.ContainsFunc(cluster.ExplainFile("first").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
 			})
-			if restartsMDS {
+			if test.restartsMDS {
 				cluster.RestartMDS()
 			}
 
