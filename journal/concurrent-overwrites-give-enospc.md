@@ -7,7 +7,10 @@
 **Fix.** A full store asks about all entries, and tries again if the pinned blocks have changed. Its [holes](dead-writer-pins-deleted-space.md) now spare only the blocks of unconfirmed
 entries. While those take 1 MiB or more, it delays writes and reports no `ENOSPC`, because it is only ahead of another mirror.
 
-**Cost:** if that writer is dead, the delay lasts until its lease ends. Two mirrors that are each full of writes that the other lacks would wait until the next fence.
-On a busy machine, the slowest sync took 7.5 s with 40 jobs, and 20.6 s with 110 jobs and 11% free.
+That alone let two mirrors fill with writes that the other lacked. With 72 or 110 jobs and writes of 1 MiB, all stalled for 35 s at a time.
+A full store therefore drops its pins once the MDS has answered for 2 s without any progress. The longest such stall was then 3 s, in one run of each load.
+
+**Cost:** the dropped writes cannot be undone. If that mirror then misses its fence and the other is lost, the file waits for the operator. Pins stay while the MDS is unreachable.
+Keeping them would need space that every mirror reserves before a write, which was not built. Expected failure: `TestUndoSurvivesStoreFullOfUnconfirmedWrites`.
 
 **Tests:** `ds/concurrent-overwrites-give-enospc` failed 2 of 2 runs before, and passed 3 of 3 after. `TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites` failed before too.

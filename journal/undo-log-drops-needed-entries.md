@@ -50,5 +50,6 @@ Expected failure: `TestSavedDataSurvivesDifferentOverwritesOnBothMirrors`.
 
 The same wait follows if several overwrites are over 16 positions apart, or the baseline lacks several runs of appends or an unaligned one.
 Expected failure: `TestSavedDataSurvivesArbitraryWriteOrder`. With one digest that is a subset-sum problem. The baseline would have to list the source's
-unconfirmed writes, and every append would need an entry, which was not built. The file also waits if other data has filled the disk's reserve.
+unconfirmed writes, and every append would need an entry, which was not built. The file also waits if other data has filled the disk's reserve,
+or [a full store has dropped its pins](concurrent-overwrites-give-enospc.md).
 If B has no more writes than the baseline and none from after the revocation, it is used without the operator.

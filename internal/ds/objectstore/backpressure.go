@@ -22,6 +22,8 @@ type backpressure struct {
 	isExhausted atomic.Bool
 	// lacksConfirmation replaces isExhausted if pinned blocks hold the space of a frame, or the metadata server could not be asked about them.
 	lacksConfirmation atomic.Bool
+	// pinStallTime is when reclamation began to wait only for other mirrors, or zero. Only reclamation uses it.
+	pinStallTime time.Time
 }
 
 func newBackpressure() *backpressure {
@@ -97,5 +99,6 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 	lacksConfirmation := confirmationError != nil || pinnedBytesBefore >= maxFrameBytes
 	s.backpressure.lacksConfirmation.Store(isStalled && lacksConfirmation)
 	s.backpressure.wakeWriters(isStalled && !lacksConfirmation)
+	s.releaseStalledPins(isStalled && lacksConfirmation && confirmationError == nil)
 	return hasMoreWork, nil
 }

@@ -11,6 +11,7 @@ import (
 
 // Invariant: an undoEntry and the blocks to which it points stay until its object is fenced, or
 // Config.ConfirmWrites has confirmed its write. At a limit the store refuses further writes instead.
+// The only exception is releaseStalledPins.
 
 // ErrUnconfirmed means that a write has changed nothing, and can succeed once earlier ones are confirmed or undone.
 var ErrUnconfirmed = errors.New("too many overwrites are unconfirmed")
@@ -23,6 +24,8 @@ const (
 	exemptUndoCost = maxRecordBlocks
 	// An undo writes the blocks again, so they may fill only one in undoSpaceDivisor free bytes of the disk.
 	undoSpaceDivisor = 4
+	// pinStallTimeout is how long a full store waits for any progress of the other mirrors.
+	pinStallTimeout = 2 * time.Second
 )
 
 // isAboveLimit reports whether factor times the unconfirmed entries would exceed a limit. It requires l.mutex.
@@ -72,6 +75,21 @@ func (s *Store) confirmWrites(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// releaseStalledPins treats all entries as confirmed once isStalled has been true for pinStallTimeout. Two full
+// mirrors would otherwise wait for each other. isStalled must be false while the metadata server is unreachable.
+func (s *Store) releaseStalledPins(isStalled bool) {
+	switch stallTime := &s.backpressure.pinStallTime; {
+	case !isStalled:
+		*stallTime = time.Time{}
+	case stallTime.IsZero():
+		*stallTime = time.Now()
+	case time.Since(*stallTime) >= pinStallTimeout:
+		for _, query := range s.listWriteQueries() {
+			s.confirmUndoEntries(query.Object, query.LastWrite)
+		}
+	}
 }
 
 func (s *Store) listWriteQueries() (queries []object.WriteQuery) {

@@ -101,10 +101,29 @@ func TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks(t *testing.T) {
 	requireContent(t, store, unfencedMirror, 0, content)
 }
 
-func TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites(t *testing.T) {
+// overwriteBeyondCapacity fills a store with unconfirmed writes, and requires that it delays and then accepts the next one.
+func overwriteBeyondCapacity(t *testing.T) (store *Store, baseline object.Status) {
 	config := makeConfig(vfs.NewMem())
 	config.CapacityBytes, config.ConfirmWrites = 32<<20, confirmNoWrites
-	require.ErrorIs(t, overwriteUntilRefused(openStore(t, config), 16<<20, 1<<20, 100), ErrUnconfirmed)
+	store = openStore(t, config)
+	writeStable(t, store, unfencedMirror, 0, generateData(0, 16<<20))
+	baseline = getStatus(t, store, unfencedMirror)
+	require.ErrorIs(t, overwriteUntilRefused(store, 16<<20, 1<<20, 100), ErrUnconfirmed)
+	require.Eventually(t, func() bool { return overwriteUntilRefused(store, 16<<20, 1<<20, 1) == nil }, time.Minute, time.Millisecond)
+	return store, baseline
+}
+
+func TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites(t *testing.T) {
+	overwriteBeyondCapacity(t)
+}
+
+// Expected failure: see journal/concurrent-overwrites-give-enospc.md.
+func TestUndoSurvivesStoreFullOfUnconfirmedWrites(t *testing.T) {
+	store, baseline := overwriteBeyondCapacity(t)
+	infos, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
+	require.NoError(t, err)
+	require.False(t, infos[0].Status.HasSameContent(baseline), "the known issue has changed; update this test and the README")
+	t.Skip("known issue: a store that unconfirmed writes have filled cannot undo them")
 }
 
 func confirmNoWrites(_ context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
