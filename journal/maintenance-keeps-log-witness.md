@@ -19,3 +19,10 @@ The same test found two more waits. Each script failed 1 of 1 runs before, and p
 
 **Cost.** Changes wait if one host is stopped for maintenance and the other then loses one of only two disks. A start still needs the only disk outside
 maintenance, and every disk if all are in it: each of those may have taken a change alone. `TestChangeNeedsTwoServersBesideDomainInMaintenance` has the quorum.
+
+The independent test of those quorums found three more cases:
+
+- A start did not try a server in maintenance, which could have revealed an old image (`mds/start-ignores-optional-witness`). It now tries every server that is not dead.
+- A stopped disk of the remaining host stayed required (`mds/drained-disk-stays-witness-in-maintenance`). It now becomes optional, once a quorum has stored that.
+- With every disk in maintenance, a start waits for all: `mds/full-maintenance-lets-one-disk-block-start` is an expected failure. Quorums of two would help hosts
+  with several disks, but need another rule for the end of maintenance. That was not built for lack of time.

@@ -35,7 +35,9 @@ None of it was timed.
 - A Linux host with over 32 changes in flight repeats the further ones after 100 ms, and a Go client with over 64 after about 1 ms.
 - Linux recovers from a restart only when all its slots are free (`nfs4_begin_drain_session`). Every reply that frees the slot either acknowledges
   the change or makes Linux run it again. So a host with such a change waits for the other domain if the MDS restarts too:
-  `linux/held-reply-blocks-linux-after-restart` is an expected failure. By the code, so does a Go client whose change of attributes shares a request with a commit.
+  `linux/held-reply-blocks-linux-after-restart` is an expected failure.
+- So did a FUSE mount whose SETATTR shared a request with a commit, as the independent test of this fix showed (`mds/held-attribute-change-blocks-fuse-mount`).
+  With only two domains the MDS now makes it send the SETATTR alone, which takes one more round trip and sync.
 
 ## What no rule can detect
 

@@ -13,6 +13,7 @@ import (
 // LogWitnesses are the servers that reveal a rollback of the metadata. See serverregistry.Registry.
 type LogWitnesses interface {
 	AcceptsChanges() bool
+	HasSpareDomain() bool
 	RunWhenAcknowledgeable(commitErr error, run func(error))
 	RunWhenAcknowledgeableOrBlocked(commitErr error, run func(error))
 }
@@ -42,6 +43,10 @@ func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
 	acceptsChanges := c.logWitnesses.AcceptsChanges()
 	isAllowed := hasSlot && acceptsChanges
 	switch arguments.(type) {
+	case *nfs4.SetAttrArgs:
+		// The Go client then sends it alone. It could not recover from a restart while the replay of both is withheld.
+		isLayoutUpdate := func(op operation) bool { return op.opcode == nfs4.OpLayoutCommit || op.opcode == nfs4.OpLayoutReturn }
+		isAllowed = isAllowed && (!slices.ContainsFunc(c.operations, isLayoutUpdate) || c.logWitnesses.HasSpareDomain())
 	case *nfs4.LayoutGetArgs:
 		isAllowed = hasSlot // It has its own wait for the mirrors.
 	case *nfs4.LayoutCommitArgs, *nfs4.WriteArgs:

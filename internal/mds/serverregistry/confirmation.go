@@ -39,7 +39,7 @@ type confirmationVote struct {
 type domainSet map[string]bool
 
 // hasConfirmationQuorum requires an answer from every quorum of log witnesses. It ignores the servers that can never confirm.
-// A witness's disk may have been rolled back with the metadata, so every other one must have been tried as well.
+// A witness's disk may have been rolled back with the metadata, so every server that may have become one must have been tried.
 func hasConfirmationQuorum(votes []confirmationVote) bool {
 	contactedNames := map[string]bool{}
 	for _, vote := range votes {
@@ -51,6 +51,9 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 	var allCounts, missingCounts witnessCounts
 	for _, vote := range votes {
 		record, hasConfirmed := &vote.record, vote.contact != nil
+		if !hasConfirmed && vote.isConnecting && record.isExpectedBack() {
+			return false
+		}
 		role := record.getWitnessRole()
 		if role == roleExcluded || hasConfirmed && vote.contact.hasOldDisk || !hasConfirmed && contactedNames[record.Name] {
 			continue
@@ -65,9 +68,6 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 			missingCounts.addServer(role)
 		}
 		if !hasConfirmed && role != roleOptional {
-			if vote.isConnecting {
-				return false
-			}
 			missing[record.FailureDomain] = true
 		}
 	}

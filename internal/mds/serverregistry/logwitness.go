@@ -43,9 +43,13 @@ const (
 
 func (r witnessRole) isInQuorums() bool { return r == roleWitness || r == roleLeaving }
 
+func (r *serverRecord) isExpectedBack() bool {
+	return r.Boot != 0 && !r.IsReplaced && r.Policy != PolicyDead
+}
+
 // getWitnessRole excludes a store that is not expected to return.
 func (r *serverRecord) getWitnessRole() witnessRole {
-	if r.Boot == 0 || r.IsReplaced || r.Policy == PolicyDead {
+	if !r.isExpectedBack() {
 		return roleExcluded
 	}
 	return r.WitnessRole
@@ -90,6 +94,11 @@ func (r *Registry) AcceptsChanges() bool {
 	return r.hasQuorum(func(view *View) bool {
 		return view.State == recovery.ServerUp || view.State == recovery.ServerConnecting
 	})
+}
+
+// HasSpareDomain reports whether a quorum of log witnesses survives the loss of any one failure domain.
+func (r *Registry) HasSpareDomain() bool {
+	return r.countWitnessDomains(quorumDomainCount+1, matchAll) > quorumDomainCount
 }
 
 // AwaitLogWitnesses briefly waits until the servers that are up have their final roles. Whoever
@@ -173,7 +182,8 @@ func (s *server) selectWitnessRole() witnessRole {
 	switch role := s.record.WitnessRole; {
 	case role == roleWitness && (view.witnessRole == roleExcluded || s.isDispensableWitness()):
 		return roleExcluded
-	case role == roleWitness && !s.downTime.IsZero() && !s.isRolePending.Load() && r.isDomainLeaving(view.FailureDomain):
+	case role == roleWitness && !s.downTime.IsZero() && !s.isRolePending.Load() &&
+		(r.isDomainLeaving(view.FailureDomain) || r.countsServers() && time.Since(s.downTime) > exclusionDelay && r.AcceptsChanges()):
 		return roleLeaving
 	case role == roleJoining, role == roleLeaving, s.isRolePending.Load(), view.State != recovery.ServerUp, role == r.getFinalRole(view):
 		return role
