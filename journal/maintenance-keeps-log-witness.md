@@ -26,3 +26,5 @@ The independent test of those quorums found three more cases:
 - A stopped disk of the remaining host stayed required (`mds/drained-disk-stays-witness-in-maintenance`). It now becomes optional, once a quorum has stored that.
 - With every disk in maintenance, a start waits for all: `mds/full-maintenance-lets-one-disk-block-start` is an expected failure. Quorums of two would help hosts
   with several disks, but need another rule for the end of maintenance. That was not built for lack of time.
+
+A server that is stopped in maintenance while the MDS is upgraded has never stored that it is optional, so changes wait for it. The upgrade steps now say that all must be online.

@@ -42,7 +42,7 @@ type Request struct {
 	isUrgent bool
 	// onDelay, if not nil, runs each time that the server withholds the reply.
 	onDelay func()
-	// changeTime is when an attempt first held an operation that needsReplayRecord, or zero.
+	// changeTime is when an unanswered attempt first held an operation that needsReplayRecord, or zero.
 	changeTime time.Time
 }
 
@@ -125,11 +125,13 @@ func (s *Session) send(ctx context.Context, request *Request) (*Compound, error)
 		if !request.changeTime.IsZero() && time.Since(request.changeTime) >= nfs4.ReplayRetention {
 			return nil, ErrOutcomeUnknown
 		}
+		earlierChangeTime := request.changeTime
 		compound, err := s.sendOn(ctx, table, request)
 		switch {
 		case err != nil && s.lifetime.Err() != nil:
 			return nil, ErrClosed
 		case !errors.Is(err, errSessionLost):
+			request.changeTime = earlierChangeTime
 			return compound, err
 		}
 	}

@@ -24,11 +24,24 @@ func (badSessionReply) CodeXDR(c *xdr.Codec) {
 	}
 }
 
-func dialServerWithoutSessions(context.Context, string, string) (net.Conn, error) {
-	local, remote := net.Pipe()
-	handler := func(_ context.Context, request *rpc.Request) { request.Reply(badSessionReply{}) }
-	rpc.Start(remote, rpc.Config{Programs: []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}}})
-	return local, nil
+// startSession connects to a server that answers every call with reply.
+func startSession(t *testing.T, reply xdr.Value) *Session {
+	dialServer := func(context.Context, string, string) (net.Conn, error) {
+		local, remote := net.Pipe()
+		handler := func(_ context.Context, request *rpc.Request) { request.Reply(reply) }
+		rpc.Start(remote, rpc.Config{Programs: []rpc.Program{{Number: nfs4.Program, Version: nfs4.Version, Handler: handler}}})
+		return local, nil
+	}
+	s := NewSession(Config{
+		Addresses: []string{"mds"}, Credential: &rpc.Credential{Flavor: rpc.AuthSys}, DialContext: dialServer, Logger: slog.New(slog.DiscardHandler),
+	})
+	t.Cleanup(func() {
+		s.Close()
+		time.Sleep(time.Minute) // Idle RPC workers end.
+	})
+	go s.connector.maintain(s.lifetime)
+	installTable(s)
+	return s
 }
 
 func installTable(s *Session) {
@@ -52,14 +65,7 @@ func TestChangeIsNotRepeatedOnceTheServerMayHaveForgottenIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := NewSession(Config{
-					Addresses: []string{"mds"}, Credential: &rpc.Credential{Flavor: rpc.AuthSys},
-					DialContext: dialServerWithoutSessions, Logger: slog.New(slog.DiscardHandler),
-				})
-				defer time.Sleep(time.Minute) // Idle RPC workers end.
-				defer s.Close()
-				go s.connector.maintain(s.lifetime)
-				installTable(s)
+				s := startSession(t, badSessionReply{})
 				time.AfterFunc(test.outage, func() { installTable(s) })
 
 				ctx, cancel := context.WithTimeout(t.Context(), test.outage+time.Second)
@@ -78,4 +84,18 @@ func TestChangeIsNotRepeatedOnceTheServerMayHaveForgottenIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRefusedChangeWaitsBeyondReplayRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSession(t, xdr.Func(func(c *xdr.Codec) {
+			reply := nfs4.BeginReply(c, "")
+			reply.AppendResult(nfs4.OpSequence, nfs4.OK, new(nfs4.SequenceResult))
+			reply.AppendResult(nfs4.OpRemove, nfs4.ErrDelay, nil)
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), nfs4.ReplayRetention+time.Minute)
+		defer cancel()
+		err := s.Call(ctx, Request{Build: func(compound *Compound) { compound.Add(&nfs4.RemoveArgs{}, nil) }})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 }
