@@ -18,6 +18,9 @@ The other places that raise the size are replies with attributes, which `recordR
 zeros in 5 of 630 rounds. `fuse_change_attributes` sets a smaller size, and only later zeroes the last page beyond it, which an append can have extended by then.
 Beside an appender, the size is now lowered by SETATTR where possible, and a raise waits for the READ's child.
 
+**New bug,** found by its independent test. A cached append whose first part ended at a page boundary dropped its own locked page, and deadlocked.
+Both drops now share one rule for that page. `client/append-after-truncate-deadlocks` failed 1 of 1 runs before, and passed 2 of 2 after.
+
 **What remains, by reading.** As on a local disk, a smaller size within a page zeroes its rest while a read may be copying it. Before Linux 6.6, a cached write
 does not wait for the READ's child, which may need its locked page. `filemap_read` takes a page before it reads the size, so a reader that is preempted in between
 can still see that page's padding after a raise. None of these was observed.

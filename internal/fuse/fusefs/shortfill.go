@@ -140,8 +140,8 @@ func (fs *fileSystem) checkKernelSize(ctx context.Context, n *node, threadID uin
 // the end of the file if the kernel has chosen the offset of an append before another host's truncate.
 func (fs *fileSystem) endWrite(in *fuse.WriteIn, n *node, end uint64) (err error) {
 	raise, dropEnd := pendingRaise{end, fs.watchReply(&in.InHeader).hasUpdatedSize}, end
-	if !bypassesPageCache(in) {
-		dropEnd &^= pageSize - 1 // The last page can be locked until the reply; see dropCopiedPages.
+	if lastPage, mayBeLocked := findLastPage(byteRange{in.Offset, end}); mayBeLocked && !bypassesPageCache(in) {
+		dropEnd = lastPage.start
 	}
 	for {
 		if bypassesPageCache(in) {

@@ -124,6 +124,12 @@ func (f *openFile) writeData(ctx context.Context, in *fuse.WriteIn, data []byte,
 	return written, outdated, err
 }
 
+// findLastPage takes the range of a cached write. Unless that covers the page whole, the kernel can keep it locked until the reply.
+func findLastPage(copied byteRange) (page byteRange, mayBeLocked bool) {
+	page = byteRange{copied.end - 1, copied.end}.expandToPages()
+	return page, copied.start > page.start || copied.end < page.end
+}
+
 // dropCopiedPages follows a write through the page cache, as bypassesCache permits. The kernel has copied
 // the data to copied, but has unlocked those pages, so a READ may have filled them with the old data since.
 // The exception is an incomplete last page that held no data: that one stays locked until the reply.
@@ -136,8 +142,8 @@ func (fs *fileSystem) dropCopiedPages(n *node, copied, written, outdated byteRan
 			outdated = outdated.extendTo(byteRange{sizes.min, end})
 		}
 	}
-	lastPage := byteRange{copied.end - 1, copied.end}.expandToPages()
-	if copied.start <= lastPage.start && copied.end == lastPage.end {
+	lastPage, mayBeLocked := findLastPage(copied)
+	if !mayBeLocked {
 		return fs.dropPages(n, outdated)
 	}
 	err := errors.Join(fs.dropPages(n, byteRange{outdated.start, lastPage.start}), fs.dropPages(n, byteRange{lastPage.end, outdated.end}))
