@@ -21,7 +21,8 @@ const deletionRetention = time.Hour
 // deletionQueue caches a server's durable deletion records.
 type deletionQueue struct {
 	// wake is signaled by every probe, which batches the deletions in between.
-	wake chan struct{}
+	wake    chan struct{}
+	removed releasedSpace
 
 	mutex   sync.Mutex
 	objects []object.ID
@@ -31,6 +32,8 @@ type deletionQueue struct {
 	isIncomplete bool
 	// isDiscarded means that no deletion has been queued since discardDeletions.
 	isDiscarded bool
+	// completeTime precedes every deletion that is not finished.
+	completeTime time.Time
 }
 
 func makeDeletionKey(store object.StoreID, id object.ID) []byte {
@@ -68,6 +71,14 @@ func (r *Registry) CountPendingDeletions() (count int) {
 	return count
 }
 
+// HasFinishedDeletions reports whether store is known to have run all deletions that were scheduled before scheduleTime.
+func (r *Registry) HasFinishedDeletions(store object.StoreID, scheduleTime time.Time) bool {
+	queue := &r.findServer(store).deletions
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return !queue.completeTime.Before(scheduleTime)
+}
+
 func (s *server) sendDeletions() {
 	for {
 		select {
@@ -76,6 +87,7 @@ func (s *server) sendDeletions() {
 			return
 		}
 		for {
+			startTime := time.Now()
 			objects, err := s.takeDeletions()
 			if err == nil && len(objects) > 0 {
 				err = s.deleteObjects(objects)
@@ -83,6 +95,9 @@ func (s *server) sendDeletions() {
 			s.deletions.mutex.Lock()
 			s.deletions.sendingCount = 0
 			s.deletions.isIncomplete = s.deletions.isIncomplete || err != nil
+			if !s.deletions.isIncomplete && len(objects) < control.MaxFenceCount {
+				s.deletions.completeTime = startTime
+			}
 			s.deletions.mutex.Unlock()
 			if err != nil || len(objects) < control.MaxFenceCount {
 				break

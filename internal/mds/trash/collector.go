@@ -54,6 +54,7 @@ type Collector struct {
 
 	// Only Run uses the remaining fields. cursorByStore is the deletion time up to which no entry has data on a store.
 	cursorByStore      map[object.StoreID]int64
+	purgeTimesByStore  map[object.StoreID]purgeTimes
 	previousAddedBytes uint64
 	// hasReleasedFile describes the latest purge for space.
 	hasReleasedFile bool
@@ -61,7 +62,7 @@ type Collector struct {
 
 // NewCollector returns a Collector that makes writers wait instead of fail while the trash holds the space that they lack.
 func NewCollector(config Config) *Collector {
-	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, shortages: make(chan request, maxShortageCount)}
+	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, purgeTimesByStore: map[object.StoreID]purgeTimes{}, shortages: make(chan request, maxShortageCount)}
 	c.census.Store(&census{})
 	config.Registry.SetSpaceSource(c.requestSpace)
 	return c

@@ -21,14 +21,33 @@ const (
 	reportDelay = 2 * time.Second
 )
 
+// purgeTimes describes the latest purge on one server.
+type purgeTimes struct {
+	// scheduleTime follows the scheduling of its deletions, and reportTime the report of their space.
+	scheduleTime, reportTime time.Time
+}
+
+// isPurgePending reports whether the free space of store may not include the latest purge yet.
+func (c *Collector) isPurgePending(store object.StoreID) bool {
+	times := c.purgeTimesByStore[store]
+	if !c.Registry.HasFinishedDeletions(store, times.scheduleTime) {
+		times.reportTime = time.Now().Add(reportDelay)
+		c.purgeTimesByStore[store] = times
+	}
+	return time.Now().Before(times.reportTime)
+}
+
 // findDeficits returns the bytes to free on each server, given those that waiting writers lack.
 func (c *Collector) findDeficits(writerDeficitByStore map[object.StoreID]uint64) map[object.StoreID]int64 {
 	deficitByStore := map[object.StoreID]int64{}
 	for _, view := range c.Registry.ListViews() {
+		if c.isPurgePending(view.Store) {
+			continue
+		}
 		// The capacity can include what other programs use of the disk, which no purge frees.
 		freeBytes := int64(view.Health.FreeBytes)
 		percentBytes := (freeBytes + int64(view.Health.LiveBytes)) / 100
-		if view.State == recovery.ServerUp && !view.IsDraining && freeBytes < minFreePercent*percentBytes {
+		if view.State == recovery.ServerUp && !view.IsDraining && freeBytes+int64(c.Registry.GetRemovedBytes(view.Store)) < minFreePercent*percentBytes {
 			deficitByStore[view.Store] = goalFreePercent*percentBytes - freeBytes
 		}
 		if missingBytes, isRequested := writerDeficitByStore[view.Store]; isRequested {
@@ -111,6 +130,7 @@ func (c *Collector) purgeIfNeeded(entry *namespace.TrashEntry, deficitByStore ma
 	byteCount := max(entry.Inode.GetSpaceUsed(), object.BlockSize)
 	for _, store := range stores {
 		c.Registry.RecordReleasedSpace(store, byteCount)
+		c.purgeTimesByStore[store] = purgeTimes{scheduleTime: time.Now().Add(reportDelay / 2)}
 		deficitByStore[store] -= int64(byteCount)
 		if deficitByStore[store] <= 0 {
 			delete(deficitByStore, store)

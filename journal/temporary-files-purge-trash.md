@@ -1,0 +1,14 @@
+# Temporary files caused a purge of the trash
+
+**Found by.** The independent test of the fixes to the operator's tools.
+
+**Symptom.** A job that kept rewriting one file purged half of the trash on servers that were at most 65% full.
+
+**Cause.** The threshold used the reported free space, which lags behind deletions.
+
+**Fix.** The deletions of the last 6 s count as free. The first attempt reused the count for waiting writers, and failed 4 of 4 runs,
+because that includes only full servers. The second failed 4 of 4 because a deleted file's size was read only for those.
+
+**Cost.** Under steady deletions, the purge at 10% starts later. A waiting writer still causes one.
+
+**Tests.** `operator/temporary-files-purge-trash` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
