@@ -4,10 +4,12 @@ package undelete
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
@@ -154,7 +156,11 @@ func (r *restorer) considerEntry(ctx context.Context, entry admin.TrashEntry, is
 		return nil
 	case !r.IncludesWorkingFiles && !hasChildren && string(entry.Path) != r.Path:
 		reason, err := r.detector.findReason(ctx, entry, r.getTargetPath(entry))
-		if err != nil {
+		if errors.Is(err, syscall.EEXIST) {
+			r.summary.ErrorCount++
+			r.ReportError(fmt.Errorf("restore %q: %w", r.getTargetPath(entry), err))
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if reason != "" {

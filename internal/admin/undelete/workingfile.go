@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -104,11 +105,16 @@ func (d *workingFileDetector) sortRecentFiles() {
 }
 
 // findReason returns why entry seems to be a working file, or "". It needs the entries in the order of their paths.
+// It returns EEXIST for a file whose target exists.
 func (d *workingFileDetector) findReason(ctx context.Context, entry admin.TrashEntry, targetPath string) (string, error) {
 	reason := d.findReasonInTrash(entry)
 	directory, err := d.getDirectory(ctx, path.Dir(targetPath))
-	if _, exists := directory.fileByName[path.Base(targetPath)]; exists || err != nil {
-		return "", err // The restore reports the conflict.
+	if err != nil {
+		return "", err
+	}
+	// A program may remove its current file of that name before the restore arrives.
+	if _, exists := directory.fileByName[path.Base(targetPath)]; exists && !entry.IsDirectory {
+		return "", syscall.EEXIST
 	}
 	return cmp.Or(directory.findReason(entry), reason), nil
 }

@@ -1,0 +1,15 @@
+# A restored hard link stayed in another quota
+
+**Found by.** The independent test of the fixes to the operator's tools.
+
+**Symptom.** A name was restored while the file had another in a second quota. After the removal of that one, the empty directory gave
+`EDQUOT`, and the file escaped its own limit.
+
+**Cause.** A restore did not apply the rule that links cross no quota boundary.
+
+**Fix.** It refuses such a link, whose entry stays in the trash. The charge cannot move at the removal instead, because an inode does not
+know its other names.
+
+**Cost.** The link can be restored only within the other quota, or after the other name is gone.
+
+**Tests.** `operator/restored-link-keeps-former-quota` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
