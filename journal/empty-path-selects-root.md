@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `operator/empty-path-selects-root` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+
+**Second fix.** The independent test of that fix purged the whole trash with `"mirrorfs:$UNSET"`. Only `cp` now accepts the bare prefix.
+`operator/bare-prefix-selects-root` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.

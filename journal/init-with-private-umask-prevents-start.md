@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `operator/init-with-private-umask-prevents-start` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+
+**Second fix.** Without the package, the directory was private too, so `init` now uses umask 022 instead.
+`operator/init-creates-private-directory` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.

@@ -11,3 +11,6 @@
 **Cost.** Such an inode has 8 more bytes, in namespace format 7.
 
 **Tests.** `operator/restore-truncates-unchanged-file` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+
+**Second fix.** The independent test of that fix showed the same cut for a file with an idle descriptor. Its hole now stays unless it got
+more data. `operator/restore-truncates-unchanged-open-file` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.

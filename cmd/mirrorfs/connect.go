@@ -68,7 +68,7 @@ func applyToPaths(ctx context.Context, arguments []string, apply func(path strin
 			return context.Cause(ctx)
 		}
 		err := errEmptyPath
-		if argument != "" {
+		if !isEmptyPath(argument) {
 			err = apply(toRemotePath(argument))
 		}
 		if err != nil {
@@ -83,10 +83,12 @@ func applyToPaths(ctx context.Context, arguments []string, apply func(path strin
 
 var errEmptyPath = errors.New("a path is empty; the root directory is /")
 
+func isEmptyPath(argument string) bool { return argument == "" || argument == remotePrefix }
+
 // requirePathArguments accepts count arguments, of which the first is a path.
 func requirePathArguments(count int) cobra.PositionalArgs {
 	return cobra.MatchAll(cobra.ExactArgs(count), func(_ *cobra.Command, arguments []string) error {
-		if arguments[0] == "" {
+		if isEmptyPath(arguments[0]) {
 			return errEmptyPath
 		}
 		return nil

@@ -148,7 +148,7 @@ func newMoveCommand(global *globalFlags) *cobra.Command {
 		RunE: global.runWithClient(func(command *cobra.Command, files *client.Client, arguments []string) error {
 			ctx := command.Context()
 			sources, destinationArgument := arguments[:len(arguments)-1], arguments[len(arguments)-1]
-			if destinationArgument == "" {
+			if isEmptyPath(destinationArgument) {
 				return errEmptyPath
 			}
 			sourcePaths := make([]string, len(sources))

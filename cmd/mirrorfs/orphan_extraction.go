@@ -58,6 +58,8 @@ func (r *orphanReader) writeFile(ctx context.Context, path string, read func(con
 			err := read(ctx, offset, chunk)
 			if err == nil && slices.Max(chunk) != 0 {
 				_, err = file.WriteAt(chunk, int64(offset))
+			} else if err == nil {
+				offset = r.findLastEmptyChunk(ctx, offset)
 			}
 			if err != nil {
 				return fmt.Errorf("offset %d: %w", offset, err)
@@ -67,10 +69,23 @@ func (r *orphanReader) writeFile(ctx context.Context, path string, read func(con
 	})
 }
 
+// findLastEmptyChunk returns the offset of the last chunk before further data, given that of a chunk of zeros.
+func (r *orphanReader) findLastEmptyChunk(ctx context.Context, offset uint64) uint64 {
+	dataOffset, isAnswered := r.pool.SeekContent(ctx, []mirrorio.Mirror{r.getMirror()}, offset, false)
+	if !isAnswered || dataOffset < offset+extractionChunkSize {
+		return offset
+	}
+	return (dataOffset/extractionChunkSize - 1) * extractionChunkSize
+}
+
+func (r *orphanReader) getMirror() mirrorio.Mirror {
+	return mirrorio.Mirror{Address: r.orphan.NFSAddress, Handle: r.orphan.Handle}
+}
+
 func (r *orphanReader) readChunk(ctx context.Context, offset uint64, chunk []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, extractionTimeout)
 	defer cancel()
-	count, err := r.pool.ReadMirror(ctx, mirrorio.Mirror{Address: r.orphan.NFSAddress, Handle: r.orphan.Handle}, offset, chunk)
+	count, err := r.pool.ReadMirror(ctx, r.getMirror(), offset, chunk)
 	if err == nil && count < len(chunk) {
 		return io.ErrUnexpectedEOF
 	}

@@ -75,7 +75,7 @@ func formatRetention(retention time.Duration) string {
 func (g *globalFlags) runWithTrashPath(run func(*cobra.Command, *admin.Client, string) error) func(*cobra.Command, []string) error {
 	return g.runWithAdmin(func(command *cobra.Command, operator *admin.Client, arguments []string) error {
 		argument := append(arguments, "/")[0]
-		if argument == "" {
+		if isEmptyPath(argument) {
 			return errEmptyPath
 		}
 		return run(command, operator, path.Clean(toRemotePath(argument)))

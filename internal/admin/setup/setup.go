@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"text/template"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,16 +64,15 @@ func (c Cluster) Create(directory string) error {
 			return fmt.Errorf("%s belongs to an existing cluster: %w", path, fs.ErrExist)
 		}
 	}
+	// The servers' user must read the configuration, which holds no secret.
+	defer syscall.Umask(syscall.Umask(0o022))
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	if err := clusterkey.Generate().Save(keyPath); err != nil {
 		return err
 	}
-	if err := durabledir.CreateFile(configPath, 0o644, func(file *os.File) error {
-		// The servers' user must read the file whatever the umask is. It holds no secret.
-		return errors.Join(file.Chmod(0o644), durabledir.WriteContent(content)(file))
-	}); err != nil {
+	if err := durabledir.CreateFile(configPath, 0o644, durabledir.WriteContent(content)); err != nil {
 		return err
 	}
 	return durabledir.SyncAncestors(vfs.Default, directory)

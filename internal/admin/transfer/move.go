@@ -32,7 +32,7 @@ func NewMover(ctx context.Context, destination Location, sourcePaths []string) (
 	return mover, nil
 }
 
-// MovePath moves the file at sourcePath to the destination. It replaces neither a source, nor a file to which one leads.
+// MovePath moves the file at sourcePath to the destination. It replaces neither a source, nor the file to which sourcePath leads.
 func (m *Mover) MovePath(ctx context.Context, sourcePath string) error {
 	source, target, err := m.inspectMove(ctx, sourcePath)
 	if err != nil {

@@ -156,6 +156,7 @@ func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects 
 			inode.Mode &^= namespace.ModeSetUID | namespace.ModeSetGID // Any writer may have made the change.
 		}
 		inode.SetSize(result.size, 0)
+		inode.RaiseDataEnd(result.record.Length)
 		return nil
 	})
 	return errors.Join(err, w.names.RecordDataBytes(id, result.dataBytes))
