@@ -24,3 +24,13 @@ func TestSizeChangeDoesNotRecallLinuxWriterThatHasReadFirst(t *testing.T) {
 	harness.WaitUntil(t, "the file is extended", func() bool { return other.TrySetSize(1) == nil })
 	require.Zero(t, c.GetStatus().InterruptedFlushCount)
 }
+
+func TestLinuxLayoutGetThatAReturnHasOvertakenIsRepeated(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	writer := c.NewScriptedLinuxClient("writer").OpenFile("output")
+	writer.GetReadLayout()
+	writer.ReturnLayout()
+	_, err := writer.OvertakeLayoutReturn()
+	require.ErrorIs(t, err, nfs4.ErrOldStateID)
+}

@@ -41,8 +41,10 @@ type clientState struct {
 	layoutRecords    sync.Map
 	inherited        inheritedLayouts
 	inheritedRecalls singleflight.Group
-	// discardedLayouts is the set of the IDs that discardReadLayout has refused within holdTimeout.
+	// discardedLayouts is the set of the IDs that a Linux host has returned, or discardReadLayout has refused, within holdTimeout.
 	discardedLayouts sync.Map
+	// replayedCreates is the set of the files of RecordReplayedCreate, until the reclaim.
+	replayedCreates sync.Map
 	// heldRequestCount is the number of requests that wait for a mark.
 	heldRequestCount atomic.Int32
 	// faultExpiryTimes tells when the latest failure of each mirror is forgotten, and avoidExpiryTimes that of

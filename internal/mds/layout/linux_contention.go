@@ -85,13 +85,20 @@ func (m *Manager) divertFlush(ctx context.Context, entry *filestate.Entry, clien
 	return m.grantIndirectLayout(ctx, entry, client)
 }
 
+// RecordReplayedCreate implements nfsserver.Layouts.
+func (m *Manager) RecordReplayedCreate(client clientstate.Key, file object.FileID) {
+	m.getClient(client).replayedCreates.Store(file, nil)
+}
+
 // CanDivertLostFlush implements nfsserver.Layouts.
 func (m *Manager) CanDivertLostFlush(client clientstate.Key, file object.FileID) (canDivert bool) {
-	if m.hasInheritedWriteLayout(client, file) {
+	// Any layout of a replayed create was in the lost reply.
+	_, isNew := m.getClient(client).replayedCreates.Load(file)
+	if !isNew && m.hasInheritedWriteLayout(client, file) {
 		return false // The flush may have outlived that layout.
 	}
 	m.notifyFile(file, func(entry *filestate.Entry) {
-		canDivert = m.isContended(entry, client) && !entry.File.IsHeldBy(client) && m.canRefuseFlush(entry, client)
+		canDivert = (isNew || m.isContended(entry, client) && !entry.File.IsHeldBy(client)) && m.canRefuseFlush(entry, client)
 	})
 	return canDivert
 }

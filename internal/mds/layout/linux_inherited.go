@@ -111,6 +111,7 @@ func (m *Manager) discardInheritedLayouts(client clientstate.Key) {
 		records.Delete(m.Leader, makeLayoutKey(client, file))
 	}
 	inherited.byFile = nil
+	m.getClient(client).replayedCreates.Clear()
 }
 
 // RecallInheritedLayouts implements nfsserver.Layouts. Concurrent requests of client share one call.

@@ -20,21 +20,29 @@ func (m *Manager) discardReadLayout(entry *filestate.Entry, client clientstate.K
 	if !m.Sessions.IsLinuxClient(client) || args.Length == nfs4.LengthToEOF {
 		return nil
 	}
-	id, discarded := parseStateID(args.StateID), &m.getClient(client).discardedLayouts
+	id, state := parseStateID(args.StateID), m.getClient(client)
 	if layout := findDiscardableLayout(entry, client); layout != nil && id == 0 && layout.RefusedGrantCount == layout.GrantCount {
 		m.removeLayout(entry, client)
 	} else if layout != nil && id == layout.ID && args.IOMode == nfs4.IOModeReadWrite && m.probeLayoutServers(entry, client) && findDiscardableLayout(entry, client) == layout {
-		if _, isRefused := discarded.LoadOrStore(id, nil); !isRefused {
-			time.AfterFunc(holdTimeout, func() { discarded.Delete(id) })
+		if state.recordDiscardedLayout(id) {
 			layout.RefusedGrantCount = layout.GrantCount
 			return nfs4.ErrBadStateID
 		}
 	}
-	if _, isRefused := discarded.Load(id); isRefused {
-		// A second NFS4ERR_BAD_STATEID would run the host's state manager, during which exiting processes skip their flushes.
+	if _, isDiscarded := state.discardedLayouts.Load(id); isDiscarded {
+		// NFS4ERR_BAD_STATEID would now run the host's state manager, during which exiting processes skip their flushes.
 		return nfs4.ErrOldStateID
 	}
 	return nil
+}
+
+// recordDiscardedLayout records that the host gives up the layout with id, and reports whether that is new.
+func (c *clientState) recordDiscardedLayout(id uint64) bool {
+	_, wasDiscarded := c.discardedLayouts.LoadOrStore(id, nil)
+	if !wasDiscarded {
+		time.AfterFunc(holdTimeout, func() { c.discardedLayouts.Delete(id) })
+	}
+	return !wasDiscarded
 }
 
 func findDiscardableLayout(entry *filestate.Entry, client clientstate.Key) *filestate.Layout {

@@ -59,6 +59,8 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		if entry.Layouts[client] != nil {
 			layout.AdvanceSequence()
 			result.StateID = new(makeStateID(layout))
+		} else if m.Sessions.IsLinuxClient(client) {
+			m.getClient(client).recordDiscardedLayout(layout.ID) // The return can overtake a LAYOUTGET.
 		}
 		return nil
 	})

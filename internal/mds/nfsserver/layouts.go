@@ -37,6 +37,8 @@ type Layouts interface {
 	RecordLostReports(file object.FileID, stateID nfs4.StateID, deviceErrors []nfs4.DeviceError)
 	// CanDivertLostFlush reports whether a Linux host's flush on a lost session should get NFS4ERR_LAYOUTUNAVAILABLE instead.
 	CanDivertLostFlush(client clientstate.Key, file object.FileID) bool
+	// RecordReplayedCreate records that client has received an open of file on a lost session, on which its first flush will follow.
+	RecordReplayedCreate(client clientstate.Key, file object.FileID)
 	// RecordRefusedFlush receives the LAYOUTGET of a Linux host's flush from such a compound.
 	RecordRefusedFlush(client clientstate.Key, file object.FileID)
 	// RecordRefusedDevice receives a Linux host's GETDEVICEINFO from such a compound.

@@ -199,3 +199,5 @@ func (f *fakeLayouts) RecordStateRecovery(client clientstate.Key, file object.Fi
 func (f *fakeLayouts) RecordReconnect(client clientstate.Key, file object.FileID) {
 	f.recordCall(layoutCall{method: "RecordReconnect", client: client, file: file})
 }
+
+func (*fakeLayouts) RecordReplayedCreate(clientstate.Key, object.FileID) {}

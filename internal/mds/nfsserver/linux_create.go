@@ -21,6 +21,9 @@ func (c *compound) isReplayableOpen() bool {
 
 // replayOpen returns the result of the creating OPEN that c.replayed records.
 func (c *compound) replayOpen(args *nfs4.OpenArgs) *nfs4.OpenResult {
+	if c.sessions.IsInGrace(c.client) && c.awaitFiles() == nil {
+		c.layouts.RecordReplayedCreate(c.client, c.replayed.file)
+	}
 	result := newOpenResult(args)
 	result.StateID, result.AttributesSet = c.opens.AllocateLostStateID(), args.Attributes.Mask
 	result.ChangeInfo = c.getReplayedChangeInfo(c.current.file)

@@ -59,7 +59,7 @@ func (c *compound) findFlushedFile() (file object.FileID, isFlush bool) {
 	return file, err == nil && c.awaitFiles() == nil
 }
 
-// divertLostFlush answers a Linux host's flush of a contended file on a lost session, and reports whether it did.
+// divertLostFlush answers a Linux host's flush of a contended or newly created file on a lost session, and reports whether it did.
 // The host then sends WRITEs, which it repeats after its reclaim, and for which even an exiting process waits.
 // A mark would be no substitute: the write-backs of two marked hosts have no right order.
 func (c *compound) divertLostFlush() bool {
