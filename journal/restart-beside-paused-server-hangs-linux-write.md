@@ -41,3 +41,14 @@ A host whose every thread is blocked notices the restart only at its next reques
 A server can hang after it has answered the query, with a call that the host sends before it receives `NFS4ERR_BADSESSION`. No order of the MDS's messages closes that window,
 except a recall of every layout at every restart, which would cancel every flush and mark every file. A host whose lease has expired has no records either.
 Such calls wait until the server resumes or is killed. `linux/pause-during-reclaim-hangs-linux-io` widens the window with a proxy, and is an expected failure.
+
+With `nconnect`, only one connection has a backchannel, and the MDS cannot make the host use it. The independent test of this fix found that, with
+`linux/restart-beside-paused-server-hangs-nconnect`, which is an intermittent failure. Time ran out before an attempt.
+
+## The watchdog
+
+With `watchdog-timeout`, which the systemd unit sets to a minute, a kernel timer kills a data server whose process no longer runs. That closes its connections and so ends those calls.
+`linux/watchdog-ends-calls-at-hung-server` passed 2 of 2 runs, one on 6.1. Without the watchdog, 6 of 16 calls were still pending after 70 s.
+
+systemd's own watchdog would miss the process of a single disk. The option is off by default, because without a service manager nothing would start the server again.
+**Cost:** a longer pause becomes a restart. A process that runs but does not answer is not covered.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/watchdog"
 )
 
 // dsHeapHeadroom is the allocation between two garbage collections, in bytes; see journal/nightly-speed.md.
@@ -23,9 +25,10 @@ const dsHeapHeadroom = 32 << 20
 
 type dsFlags struct {
 	serverFlags
-	config         ds.Config
-	controlAddress string
-	disks          diskFlags
+	config          ds.Config
+	controlAddress  string
+	disks           diskFlags
+	watchdogTimeout time.Duration
 }
 
 func newDSCommand(global *globalFlags) *cobra.Command {
@@ -56,6 +59,7 @@ SIGHUP reloads the cluster key and starts the disks that have stopped.`,
 	flags.Var((*byteSize)(&config.MinimumCopyBytesPerSecond), "minimum-copy-rate", "bytes per second that repair copies get, whatever the client latency")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", ds.DefaultScrubPeriod, "time in which the scrub checks every stored block")
 	flags.DurationVar(&config.SyncInterval, "sync-interval", 0, "least time between two small syncs, for servers that share a disk (default adaptive)")
+	flags.DurationVar(&options.watchdogTimeout, "watchdog-timeout", 0, "time after which a process that does not run is killed (default never)")
 	return command
 }
 
@@ -96,6 +100,11 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 		logger = logger.With("disk", f.directory)
 	} else if len(f.disks.directories) > 0 {
 		return f.disks.superviseDisks(ctx, logger)
+	}
+	if f.watchdogTimeout != 0 {
+		if err := watchdog.Start(f.watchdogTimeout); err != nil {
+			return fmt.Errorf("--watchdog-timeout: %w", err)
+		}
 	}
 	config := f.config
 	config.Directory, config.Logger, config.MaxHostConnectionCount = f.directory, logger, int(f.maxHostConnectionCount)
