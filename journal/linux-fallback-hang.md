@@ -46,12 +46,13 @@ again before it connects to anything. The script then passed 3 of 3 runs, one of
 
 **What remains.** A layout can also end in the microseconds between the two mirrors of a later page. `linux/unreachable-new-mirror-hangs-large-flush` aims at that with
 thousands of scattered pages. It hung in 1 of 18 runs, which had 1, 2 or 4 CPUs. A trace showed the fallback in mid-flush, and one run was still retrying a
-delayed request when it was ended after 50 s. It is marked as an intermittent failure. No remedy was kept:
+delayed request when it was ended after 50 s. Six more runs, which killed the mirror at its first WRITEs, passed. It is marked as an intermittent failure. No remedy was kept:
 
 | Remedy | Drawback |
 |---|---|
 | An indirect layout after every interrupted flush | It was built, and passed one run of the script and of three kernel tests with data server faults. But one failed server would send all of its active writers through the MDS until they close, to prevent a hang that needs a second fault. |
-| The same, only if the return shows unequal requests to the mirrors | A canceled request is not counted, so it can miss the case. It is the next one to try. |
+| The same, only if the return shows unequal requests to the mirrors | Not built. Each mirror sends its earlier requests before it asks for a layout, so in the case that hangs both have been given the same ones. |
+| The first, with a recall of the indirect layout when it is idle, or after 10 to 30 s | It was built. That recall cancels writes too. Of four `O_DIRECT` writers on 6.1, three got a count of 0 again 13 s after the fault, against none without it, in one run each. |
 | The layout on no device | It gives `EAGAIN` to a program after an ordinary fault. |
 | `FF_FLAGS_NO_IO_THRU_MDS` | Later kernels keep that flag for the life of the inode, which would break every later refusal. |
 

@@ -19,9 +19,19 @@ The record of a mark has new fields. Older records load without them.
 
 **Cost:** other hosts wait for as long as the Linux host postpones its write-back. `sync` on that host, or its eviction, ends the wait.
 
+## A write to other pages
+
+Any write used to count as the write-back, also one with `O_DSYNC` to another page. Each data server now reports the range that spans the WRITEs of a grant.
+A dirty page lies in the range of the mirror that gave the evidence, so the timer cannot end the mark while every later write is known to lie outside it.
+If a range is unknown, as after a restart of the MDS or of that mirror, the timer decides as before.
+
+Wrong evidence would block an appender's file until its close, so this wait has the 10-minute limit of a blocked write-back, and reports a lost flush then.
+
+**Cost:** 16 bytes in the reply to a flush query, and one more update of the flush table for each WRITE of Linux.
+
 ## What remains
 
-The MDS sees that the host writes, but not that it has no dirty page left. The timer still decides after a write to another page,
+The MDS sees that the host writes, but not that it has no dirty page left. The timer still decides after a write within that range,
 and for a mark without such evidence.
 
 ## Failed attempt: a write delegation
@@ -49,5 +59,6 @@ the short runs of the MDS look the same, and the second would lose its unsaved p
 
 `TestMarkWithDirtyPagesLastsUntilTheHostWrites`, and `linux/late-write-back-outlasts-mark`. That script called `sync` on the Linux host only after the other
 host's write had returned, which a correct server never allows. It now calls it after that write or after 100 s.
-`linux/late-write-back-follows-later-write` shows what remains.
 The first script failed in its only run before the fix, and passed 4 of 4 with it, one of them on 6.1.
+`linux/late-write-back-follows-later-write` was an expected failure, and passed 3 of 3 runs with the range check, one of them on 6.1.
+`linux/late-write-back-follows-partial-write-back` shows what remains, and failed its one run.

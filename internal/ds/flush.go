@@ -132,6 +132,15 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, 
 	return err
 }
 
+// recordWrittenRange accompanies beginWrite.
+func (t *flushTable) recordWrittenRange(handle filehandle.Handle, extents []nfs3.Extent) {
+	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+		for _, extent := range extents {
+			f.state.WrittenRange = f.state.WrittenRange.Extend(object.Range{Offset: extent.Offset, Length: uint64(len(extent.Data))})
+		}
+	})
+}
+
 // recordExtents follows a Linux host's write that has been stored.
 func (t *flushTable) recordExtents(handle filehandle.Handle, extents []nfs3.Extent) {
 	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {

@@ -179,6 +179,7 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 	c.awaitAnnouncedFence(ctx, handle)
 	endOffset := getEndOffset(extents)
 	err := c.flushes.beginWrite(request, handle, c.calls, c.store.GetInfo)
+	c.flushes.recordWrittenRange(handle, extents)
 	if err == nil {
 		err = c.admitWrite(ctx, request, handle, endOffset)
 	}

@@ -28,6 +28,8 @@ type Mark struct {
 	Suspect *Grant
 	// IsWriterLost means that the host's lease has ended.
 	IsWriterLost bool
+	// DirtyRange is nil unless the offsets of dirty pages are known. It is not durable.
+	DirtyRange *DirtyRange
 	// inheritedGrant is the indirect grant of an earlier term, which the host uses until its reclaim.
 	inheritedGrant *IndirectGrant
 	// startTime orders the marks of a file.

@@ -21,9 +21,13 @@ func (m *Mark) RecordDirtyPages(evidenceTime time.Time) {
 // the pass for any pages that this one omits, which therefore gets as long again.
 func (m *Mark) RecordWriteBack(now time.Time) {
 	if !m.dirtyTime.IsZero() && now.After(m.deadline) {
-		m.deadline = now.Add(now.Sub(m.dirtyTime) + writeBackPeriod)
+		m.allowSecondPass(now, m.dirtyTime)
 	}
 	m.dirtyTime = time.Time{}
+}
+
+func (m *Mark) allowSecondPass(now, evidenceTime time.Time) {
+	m.extendDeadline(now.Add(now.Sub(evidenceTime) + writeBackPeriod))
 }
 
 // ShowsDirtyPages reports whether a LAYOUTRETURN has bytes that only some mirrors have saved. Linux makes those dirty again.
@@ -38,6 +42,8 @@ func ShowsDirtyPages(report *nfs4.FlexFilesReturn) bool {
 
 // ShowDirtyPages is ShowsDirtyPages for the answers about a grant that has ended.
 func (m Mirrors) ShowDirtyPages() bool {
-	return m.HasFailure() && !m.hasFailedWrite() &&
-		slices.ContainsFunc(m, func(mirror Mirror) bool { return mirror.IsFlushing || mirror.HasRefusedRequest })
+	return m.HasFailure() && !m.hasFailedWrite() && slices.ContainsFunc(m, Mirror.HasUnsavedWrite)
 }
+
+// HasUnsavedWrite reports whether the mirror has received a write that it has not made stable.
+func (m Mirror) HasUnsavedWrite() bool { return m.IsFlushing || m.HasRefusedRequest }

@@ -154,6 +154,9 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 	layout.HasWrite, layout.CancelWrite = true, cancel
 	defer m.returnModes(entry, writer, nfs4.IOModeAny)
 
+	if dirty := findDirtyRange(entry, client); dirty != nil {
+		dirty.RecordServerWrite(object.Range{Offset: offset, Length: uint64(len(data))})
+	}
 	file.RecordChangedRange(offset, offset+uint64(len(data)))
 	m.Scheduler.Schedule(entry)
 	if err := m.writeMirrors(ctx, entry, writer, grant, offset, data); err != nil {

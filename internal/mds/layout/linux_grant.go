@@ -35,6 +35,9 @@ func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key
 		m.markPossibleInterruption(entry, client) // Only a read layout lets two flushes of one mount ask at once.
 	}
 	m.expediteSuspect(entry, client)
+	if dirty := findDirtyRange(entry, client); dirty != nil {
+		dirty.RecordGrant(grant)
+	}
 	grant.Time = time.Now()
 	grant.IsForFlush = grant.IsForFlush || isForFlush
 	if !m.Registry.HasSpareSpace() {

@@ -269,7 +269,9 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 		// The host has not reclaimed its opens.
 		return
 	}
-	isDue := mark.IsDue(now)
+	isPending := mark.IsDue(now) && m.isWriteBackPending(entry, mark)
+	hasTimedOut := isPending && mark.DirtyRange.HasTimedOut(now)
+	isDue := mark.IsDue(now) && !isPending
 	m.Files.Suspend(entry)
 	isClosed := !m.opens.HasWriteOpen(client, file)
 	isRunning := isDue && !isClosed && m.probeClient(client, file)
@@ -283,7 +285,7 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 	case entry.Barrier.Marks[client] != mark:
 	case isClosed:
 		m.closeMark(entry, client)
-	case mark.HasExceededPauseLimit():
+	case mark.HasExceededPauseLimit() || hasTimedOut:
 		m.FlushRecords.RecordLoss(file)
 		m.removeMark(entry, client)
 	case isDue && !isRunning:

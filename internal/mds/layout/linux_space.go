@@ -50,7 +50,8 @@ func isWriteImpossible(err error) bool {
 
 // recordWriteResult records the consequences of err, the result of any request with pages to write.
 func (m *Manager) recordWriteResult(entry *filestate.Entry, client clientstate.Key, err error) {
-	if isWriteImpossible(err) {
+	if mark := entry.Barrier.Marks[client]; mark != nil && isWriteImpossible(err) {
+		mark.DirtyRange = nil
 		m.recordWriteBack(entry, client)
 	}
 	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {

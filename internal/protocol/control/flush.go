@@ -51,6 +51,8 @@ func (v *flushReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.SyncedLength)
 	xdr.Uint64(c, &v.PendingHoleOffset)
 	xdr.Uint64(c, &v.AdmittedLength)
+	xdr.Uint64(c, &v.WrittenRange.Offset)
+	xdr.Uint64(c, &v.WrittenRange.Length)
 }
 
 // QueryFlush returns what the DS has received under one layout of a Linux host.

@@ -59,4 +59,6 @@ type FlushState struct {
 	PendingHoleOffset uint64
 	// AdmittedLength is the highest end offset of a write that is stored, or may yet be.
 	AdmittedLength uint64
+	// WrittenRange spans the WRITEs, refused ones included.
+	WrittenRange Range
 }

@@ -51,6 +51,22 @@ type Range struct {
 // GetEnd returns the offset after the last byte.
 func (r Range) GetEnd() uint64 { return r.Offset + r.Length }
 
+// Overlaps reports whether r and other have a byte in common.
+func (r Range) Overlaps(other Range) bool {
+	return max(r.Offset, other.Offset) < min(r.GetEnd(), other.GetEnd())
+}
+
+// Extend returns the smallest range that contains the bytes of r and of other.
+func (r Range) Extend(other Range) Range {
+	if r.Length == 0 {
+		return other
+	} else if other.Length == 0 {
+		return r
+	}
+	offset := min(r.Offset, other.Offset)
+	return Range{Offset: offset, Length: max(r.GetEnd(), other.GetEnd()) - offset}
+}
+
 // Status describes an object. An absent object has the zero Status.
 type Status struct {
 	// Length is the offset after the last byte.
