@@ -14,6 +14,9 @@ writer lacks it, before any trash is purged. Otherwise they stay for an hour, or
 
 The list was at first lost in an MDS restart. It is now stored, which costs one record for each expiry. `TestDeletedFileSurvivesLeaseExpiryAndRestart` fails if that record is not loaded.
 
+This fix caused three bugs: [zeros after a restore](restored-deleted-file-reads-zeros.md), [`ENOSPC` in grace](kept-file-fills-cluster-in-grace.md) and
+[a lost file that stayed](removed-lost-file-blocks-remove-server.md).
+
 ## What remains
 
 No fix covers a cutoff of any length. The MDS cannot tell that client from a dead one, whose deleted files must free their space in the end.

@@ -136,6 +136,7 @@ func (s *service) run() {
 	}
 	tasks.Go(s.registry.RunWitnessSelection)
 	tasks.Go(s.repairs.Run)
+	tasks.Go(s.releaseUnrepairableFiles)
 	tasks.Go(s.layouts.RunExtraMirrors)
 	tasks.Go(s.layouts.RunQuotaChecks)
 	tasks.Go(func() { s.layouts.RunFlushChecks(s.nfs) })

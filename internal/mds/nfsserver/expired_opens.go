@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 const expiredOpenSweepInterval = time.Second
@@ -18,6 +19,11 @@ func (s *Server) sweepExpiredOpens() {
 
 // HasKeptFiles implements trash.ExpiredOpens.
 func (s *Server) HasKeptFiles() bool { return s.opens.HasKeptFiles() }
+
+// ReleaseKeptFile deletes file if it has no link, and only expired opens.
+func (s *Server) ReleaseKeptFile(file object.FileID) {
+	s.logFailure("release kept file", s.opens.ReleaseKeptFile(file))
+}
 
 // ReleaseKeptFiles implements trash.ExpiredOpens.
 func (s *Server) ReleaseKeptFiles() {

@@ -100,6 +100,7 @@ func New(config Config) (*Server, error) {
 	}
 	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
+	s.logFailure("uncharge files of expired opens", s.opens.UnchargeLoadedFiles())
 	return s, nil
 }
 

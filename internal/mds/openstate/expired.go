@@ -108,6 +108,35 @@ func (t *Table) ReleaseExpiredOpens() error {
 	return t.removeExpiredClients(func(*expiredClient) bool { return true })
 }
 
+// ReleaseKeptFile ends the expired opens of id, if they postpone its deletion.
+func (t *Table) ReleaseKeptFile(id object.FileID) error {
+	if !t.expired.isKept(id) {
+		return nil
+	}
+	t.expired.mutex.Lock()
+	delete(t.expired.countByFile, id)
+	delete(t.expired.keptFiles, id)
+	t.expired.mutex.Unlock()
+	return t.ReleaseUnlinkedFile(id)
+}
+
+// UnchargeLoadedFiles reports the space of the unlinked files of the loaded expired opens, which only the end of grace can free.
+func (t *Table) UnchargeLoadedFiles() (err error) {
+	t.expired.mutex.Lock()
+	countByFile := maps.Clone(t.expired.countByFile)
+	t.expired.mutex.Unlock()
+	if len(countByFile) == 0 {
+		return nil
+	}
+	scanErr := t.inodes.ScanOrphans(func(id object.FileID) bool {
+		if countByFile[id] > 0 {
+			err = t.inodes.UnchargeOrphan(id)
+		}
+		return err == nil
+	})
+	return errors.Join(scanErr, err)
+}
+
 // SweepExpiredOpens ends the expired opens that are too old, or whose client has had reopenTimeout since its return.
 // It must not run concurrently with itself.
 func (t *Table) SweepExpiredOpens(isConnected func(ownerID string) bool, reopenTimeout time.Duration) error {

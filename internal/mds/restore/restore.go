@@ -163,7 +163,9 @@ func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Lea
 // deleteClientRecords forbids every reclaim: other clients may have held the
 // same locks since the backup (RFC 8881 section 8.4.3).
 func deleteClientRecords(leader *metastore.Leader) error {
-	for _, prefix := range []records.Prefix{records.PrefixClient, records.PrefixReclaimable, records.PrefixReplay, records.PrefixInterruptedCreate} {
+	for _, prefix := range []records.Prefix{
+		records.PrefixClient, records.PrefixReclaimable, records.PrefixReplay, records.PrefixInterruptedCreate, records.PrefixExpiredOpens,
+	} {
 		var keys [][]byte
 		err := leader.Scan([]byte{byte(prefix)}, []byte{byte(prefix) + 1}, func(key, _ []byte) bool {
 			keys = append(keys, slices.Clone(key))

@@ -12,7 +12,9 @@ import (
 
 func TestRestoreKeepsNoRecordOfAClient(t *testing.T) {
 	leader := metastoretest.NewLeader(t)
-	for _, prefix := range []records.Prefix{records.PrefixClient, records.PrefixReclaimable, records.PrefixReplay, records.PrefixInterruptedCreate} {
+	for _, prefix := range []records.Prefix{
+		records.PrefixClient, records.PrefixReclaimable, records.PrefixReplay, records.PrefixInterruptedCreate, records.PrefixExpiredOpens,
+	} {
 		key := records.MakeKey(prefix, 1)
 		var batch metastore.Batch
 		batch.Set(key, nil)

@@ -58,12 +58,15 @@ type Collector struct {
 	previousAddedBytes uint64
 	// hasReleasedFile describes the latest purge for space.
 	hasReleasedFile bool
+	// loadedKeptBytes is the space of the files of ExpiredOpens from earlier terms, which freeKeptFiles can delete after grace.
+	loadedKeptBytes uint64
 }
 
 // NewCollector returns a Collector that makes writers wait instead of fail while the trash holds the space that they lack.
 func NewCollector(config Config) *Collector {
 	c := &Collector{Config: config, cursorByStore: map[object.StoreID]int64{}, purgeTimesByStore: map[object.StoreID]purgeTimes{}, shortages: make(chan request, maxShortageCount)}
 	c.census.Store(&census{})
+	c.loadedKeptBytes = config.Namespace.GetUnclaimedOrphanBytes()
 	config.Registry.SetSpaceSource(c.requestSpace)
 	return c
 }
