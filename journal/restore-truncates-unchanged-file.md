@@ -14,3 +14,7 @@
 
 **Second fix.** The independent test of that fix showed the same cut for a file with an idle descriptor. Its hole now stays unless it got
 more data. `operator/restore-truncates-unchanged-open-file` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+
+**Undone.** With the second fix, a writer's final truncate to its data was silently undone: `operator/restore-undoes-final-truncate`. Both
+cases leave the same backup and the same objects, so no restore can tell them apart. It again cuts the hole and reports the former size. The
+script with the idle descriptor is an expected failure.

@@ -13,3 +13,6 @@ know its other names.
 **Cost.** The link can be restored only within the other quota, or after the other name is gone.
 
 **Tests.** `operator/restored-link-keeps-former-quota` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+
+**Undone.** The next independent test could not restore a tree whose links preceded a quota: `operator/trash-restore-refuses-older-link`.
+That is worse than a wrong charge, which a rename corrects. The first script is an expected failure.

@@ -12,3 +12,7 @@ because that includes only full servers. The second failed 4 of 4 because a dele
 **Cost.** Under steady deletions, the purge at 10% starts later. A waiting writer still causes one.
 
 **Tests.** `operator/temporary-files-purge-trash` failed in 2 of 2 runs before the fix, and passed 3 of 3 with it.
+
+**Undone.** The next independent test suppressed the purge with steady truncates, and a Linux writer then failed on a server full of trash:
+`linux/temporary-files-suppress-trash-purge`. That is worse than a purge while the disk is briefly over 90% full. An exact count needs the
+bytes of each unfinished deletion, and was not built. The first script is an intermittent failure.

@@ -10,7 +10,6 @@ func (t *Table) isOnFullServer(mirror recovery.Mirror) bool {
 // other server can have temporary files, whose deletions would postpone an ENOSPC without end.
 func (t *Table) recordReleasedSpace(mirrors []recovery.Mirror, byteCount uint64) {
 	for _, mirror := range mirrors {
-		t.registry.RecordRemovedBytes(mirror.Store, byteCount)
 		if t.isOnFullServer(mirror) {
 			t.registry.RecordReleasedSpace(mirror.Store, byteCount)
 		}

@@ -155,7 +155,7 @@ func (t *Table) UpdateInode(entry *Entry, hook namespace.BatchHook, change func(
 func (t *Table) Destroy(entry *Entry) {
 	entry.File.DestroyMirrors()
 	effects := entry.File.TakeEffects()
-	if len(effects.Dropped) > 0 {
+	if slices.ContainsFunc(effects.Dropped, t.isOnFullServer) {
 		inode, _ := t.namespace.GetInode(entry.id) // Destroy reports the error.
 		effects.RemovedBytes = inode.GetSpaceUsed()
 	}

@@ -91,8 +91,6 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 		t.batch.Delete(makeFileKey(orphanTable, file.ID))
 		t.assignQuota(file, target.directory.quota.id)
 		file.LinkCount = 1
-	case errors.Is(n.checkLinkQuota(file, target.directory), syscall.EXDEV):
-		return errors.New("the file still has a name in another quota, and a hard link cannot cross that boundary")
 	default:
 		file.LinkCount++
 	}

@@ -144,9 +144,8 @@ func (f *backupFile) chooseSize(source foundObject) uint64 {
 	if f.record.IsUnverified {
 		length = f.inode.GetDataEnd()
 	}
-	// A writer that goes on filling a preallocated file usually ends with a truncate to its data.
-	isFilled := f.record.HasIntent() && source.status.Length > length
-	if _, isListed := f.findMirror(source); isListed && !isFilled && source.status.Length >= length {
+	// The writer of a preallocated file usually ends with a truncate to its data.
+	if _, isListed := f.findMirror(source); isListed && !f.record.HasIntent() && source.status.Length >= length {
 		return max(source.status.Length, f.inode.Size)
 	}
 	return source.status.Length

@@ -21,8 +21,7 @@ const deletionRetention = time.Hour
 // deletionQueue caches a server's durable deletion records.
 type deletionQueue struct {
 	// wake is signaled by every probe, which batches the deletions in between.
-	wake    chan struct{}
-	removed releasedSpace
+	wake chan struct{}
 
 	mutex   sync.Mutex
 	objects []object.ID

@@ -52,18 +52,6 @@ func (r *Registry) RecordReleasedSpace(store object.StoreID, byteCount uint64) {
 	}
 }
 
-// RecordRemovedBytes counts a deletion or truncate for GetRemovedBytes. No writer waits for it.
-func (r *Registry) RecordRemovedBytes(store object.StoreID, byteCount uint64) {
-	if s := r.findServer(store); s != nil {
-		s.deletions.removed.addBytes(time.Now(), byteCount)
-	}
-}
-
-// GetRemovedBytes bounds the space of recent removals that store may not report as free yet.
-func (r *Registry) GetRemovedBytes(store object.StoreID) uint64 {
-	return r.findServer(store).deletions.removed.sumBytes(time.Now())
-}
-
 // SetSpaceSource makes RequestSpace pass request the deficits that no recent deletion covers. request must not block.
 func (r *Registry) SetSpaceSource(request func(recovery.Shortage) bool) {
 	r.spaceSource.Store(&request)

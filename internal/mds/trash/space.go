@@ -47,7 +47,7 @@ func (c *Collector) findDeficits(writerDeficitByStore map[object.StoreID]uint64)
 		// The capacity can include what other programs use of the disk, which no purge frees.
 		freeBytes := int64(view.Health.FreeBytes)
 		percentBytes := (freeBytes + int64(view.Health.LiveBytes)) / 100
-		removedBytes := int64(c.Registry.GetRemovedBytes(view.Store) + min(c.loadedKeptBytes, c.getBytesKeptForGrace()))
+		removedBytes := int64(min(c.loadedKeptBytes, c.getBytesKeptForGrace()))
 		if view.State == recovery.ServerUp && !view.IsDraining && freeBytes+removedBytes < minFreePercent*percentBytes {
 			deficitByStore[view.Store] = goalFreePercent*percentBytes - freeBytes
 		}
