@@ -244,4 +244,5 @@ Their author lists them for review.
 | `runOutage` in `test/kernel` | Four data servers instead of three | It needs a flush without the MDS and one server, which three servers no longer acknowledge. |
 | `TestLinuxFlushNeedsOnlyOneOfTwoWitnesses`, `TestOldDiskOverwritesNoSyncedWriteInSmallCluster` | The first is replaced. The second keeps the MDS with two servers, and pauses it with three. | The same rule |
 | `TestOnlyEnoughLogWitnessesConfirmMetadata`, `TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows` | Three members have no weaker rule, and both domains can be in maintenance. | New rules |
+| `TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains` | It expects no witness in the server's own domain. | [Such a witness lost data](old-host-confirms-its-own-disk.md). |
 | `TestRetransmissionBackoffCausesNoTimeout` | Real sockets instead of a simulated clock | The fix reads the kernel's timer. |

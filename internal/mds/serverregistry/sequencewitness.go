@@ -199,19 +199,23 @@ func (k *witnessKeeper) chooseWitnesses(recorded witnessStores) witnessStores {
 }
 
 // selectSequenceWitnesses takes the reachable servers that follow subject in the ring of views, which
-// spreads the load. Servers in distinct failure domains come first. It takes none if they would form no quorum.
+// spreads the load. It skips subject's failure domain, whose disks may be rolled back together with subject's.
+// Only the servers that a quorum needs may share a domain. It takes none if they would form no quorum.
 func selectSequenceWitnesses(views []*View, subject object.StoreID) (selected witnessStores) {
 	subjectIndex := slices.IndexFunc(views, func(view *View) bool { return view.Store == subject })
 	ring := slices.DeleteFunc(slices.Concat(views[subjectIndex:], views[:subjectIndex]), func(view *View) bool {
-		return view.Store != subject && view.State != recovery.ServerUp
+		return view.FailureDomain == views[subjectIndex].FailureDomain || view.State != recovery.ServerUp
 	})
 	sortAcrossDomains(ring)
-	others := ring[1:]
-	if len(others) < control.SequenceWriteQuorum {
+	if len(ring) < control.SequenceWriteQuorum {
 		return selected
 	}
-	for index := range min(len(others), len(selected)) {
-		selected[index] = others[index].Store
+	domains := domainSet{}
+	for _, view := range ring {
+		domains[view.FailureDomain] = true
+	}
+	for index := range min(max(len(domains), control.SequenceWriteQuorum), len(selected)) {
+		selected[index] = ring[index].Store
 	}
 	return selected
 }

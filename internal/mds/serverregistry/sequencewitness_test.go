@@ -16,11 +16,12 @@ func TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains(t *testing.T) 
 	}
 	require.Equal(t, witnessStores{3, 5, 7}, selectSequenceWitnesses(views, 1))
 	require.Equal(t, witnessStores{7, 1, 3}, selectSequenceWitnesses(views, 6))
-	require.Equal(t, witnessStores{3, 2, 4}, selectSequenceWitnesses(views[:4], 1))
+	require.Equal(t, witnessStores{3, 4}, selectSequenceWitnesses(views[:4], 1))
+	require.Equal(t, witnessStores{3, 5}, selectSequenceWitnesses(views[:6], 1))
 	views[2].State = recovery.ServerDown
 	views[4].State = recovery.ServerDead
 	require.Equal(t, witnessStores{4, 6, 7}, selectSequenceWitnesses(views, 1))
-	require.Equal(t, witnessStores{4, 2}, selectSequenceWitnesses(views[:4], 1))
+	require.Zero(t, selectSequenceWitnesses(views[:4], 1))
 	require.Zero(t, selectSequenceWitnesses(views[:2], 1))
 }
 
