@@ -18,13 +18,25 @@ The same test found two more waits. Each script failed 1 of 1 runs before, and p
 | `mds/second-domain-in-maintenance-cancels-handover` | With both domains in maintenance, both were needed again. | Any one server then takes a change, and a start needs all. |
 
 **Cost.** Changes wait if one host is stopped for maintenance and the other then loses one of only two disks. A start still needs the only disk outside
-maintenance, and every disk if all are in it: each of those may have taken a change alone. `TestChangeNeedsTwoServersBesideDomainInMaintenance` has the quorum.
+maintenance, which may have taken a change alone. `TestChangeNeedsTwoServersBesideDomainInMaintenance` has the quorum.
 
 The independent test of those quorums found three more cases:
 
 - A start did not try a server in maintenance, which could have revealed an old image (`mds/start-ignores-optional-witness`). It now tries every server that is not dead.
 - A stopped disk of the remaining host stayed required (`mds/drained-disk-stays-witness-in-maintenance`). It now becomes optional, once a quorum has stored that.
-- With every disk in maintenance, a start waits for all: `mds/full-maintenance-lets-one-disk-block-start` is an expected failure. Quorums of two would help hosts
-  with several disks, but need another rule for the end of maintenance. That was not built for lack of time.
+- With every disk in maintenance, a start waited for all. The next section has the fix.
 
-A server that is stopped in maintenance while the MDS is upgraded has never stored that it is optional, so changes wait for it. The upgrade steps now say that all must be online.
+## Both domains in maintenance
+
+If each domain has two servers, a change now needs any two, so a start tolerates one missing disk. The first server to become active is a quorum alone,
+so two servers store that entry before it takes effect (`TestChangeNeedsTwoServersUntilFullMaintenanceHasEnded`).
+`mds/full-maintenance-lets-one-disk-block-start` failed 1 of 1 runs before, and passed 2 of 2 after. `mds/changes-continue-through-full-maintenance` passed 2 of 2.
+
+**Cost.** Changes wait while only one of those servers runs.
+
+## What remains
+
+| Expected failure | Why it waits |
+|---|---|
+| `mds/full-maintenance-of-two-servers-blocks-start` | Either server may stop, so either takes changes alone. A start with only A cannot tell "both stopped together" from "A stopped, and B then took a change". |
+| `operator/upgrade-revives-witness-in-maintenance` | The stopped server has never stored that it is optional. If the other took a change alone, an MDS disk from before the maintenance would later be confirmed by the first: that start equals an upgrade with one server down. The upgrade steps say that all must be online. |

@@ -5,4 +5,4 @@
 - **Cause:** a restore drops the mirrors of an unlinked file, but kept the record that lets a client open it again.
 - **Fix:** it deletes those records with the other records of clients (`TestRestoreKeepsNoRecordOfAClient`).
 - **Cost:** that host gets `ESTALE`.
-- **Test:** `operator/restored-deleted-file-reads-zeros` failed 1 of 1 runs before, and passed 2 of 2 after.
+- **Test:** `operator/restored-deleted-file-reads-zeros` failed 1 of 1 runs before, and passed 3 of 3 after.

@@ -100,6 +100,36 @@ func TestChangeNeedsTwoServersBesideDomainInMaintenance(t *testing.T) {
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 }
 
+func TestChangeNeedsTwoServersUntilFullMaintenanceHasEnded(t *testing.T) {
+	registry, first := startFakeDataServer(t)
+	fakes := []*fakeDataServer{first}
+	for index, domain := range []string{"a", "b", "b"} {
+		store := object.StoreID(index + 2)
+		fakes = append(fakes, announceFakeDataServer(t, registry, store, domain))
+		waitForRole(t, registry, store, roleWitness)
+	}
+	for _, name := range []string{"ds1", "ds2", "ds3", "ds4"} {
+		require.NoError(t, registry.SetPolicy(name, PolicyMaintenance))
+	}
+	for index := range fakes {
+		waitForRole(t, registry, object.StoreID(index+1), roleOptional)
+	}
+	fakes[2].isDiskFailing.Store(true)
+	fakes[3].isDiskFailing.Store(true)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute), "one domain")
+	fakes[1].isDiskFailing.Store(true)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded, "one server")
+	require.NoError(t, registry.SetPolicy("ds1", PolicyActive))
+	waitForRole(t, registry, 1, roleLeaving)
+	require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded, "the others confirm the log prefix")
+
+	require.NoError(t, registry.SetPolicy("ds2", PolicyActive))
+	fakes[1].isDiskFailing.Store(false)
+	waitForRole(t, registry, 1, roleWitness)
+	waitForRole(t, registry, 2, roleWitness)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
 func TestChangeReachesThreeOfFourDomains(t *testing.T) {
 	registry, first := startFakeDataServer(t)
 	fakes := []*fakeDataServer{first}

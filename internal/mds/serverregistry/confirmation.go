@@ -49,6 +49,7 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 	}
 	witnesses, missing := domainSet{}, domainSet{}
 	var allCounts, missingCounts witnessCounts
+	optionalSizes := domainSizes{}
 	for _, vote := range votes {
 		record, hasConfirmed := &vote.record, vote.contact != nil
 		if !hasConfirmed && vote.isConnecting && record.isExpectedBack() {
@@ -64,6 +65,9 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 		if role == roleWitness || role == roleOptional {
 			allCounts.addServer(role)
 		}
+		if role == roleOptional {
+			optionalSizes[record.FailureDomain]++
+		}
 		if !hasConfirmed {
 			missingCounts.addServer(role)
 		}
@@ -72,7 +76,8 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 		}
 	}
 	if len(witnesses) < quorumDomainCount && allCounts.optional > 0 {
-		return !missingCounts.isQuorumOf(allCounts)
+		return !missingCounts.isQuorumOf(allCounts) ||
+			allCounts.required == 0 && missingCounts == witnessCounts{optional: 1} && optionalSizes.hasTwoPairs()
 	}
 	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount)
 }

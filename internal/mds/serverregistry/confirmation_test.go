@@ -50,7 +50,10 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	require.False(t, hasConfirmationQuorum(makeVotes("Rrrr", "aabb")), "one disk of four has answered")
 	require.False(t, hasConfirmationQuorum(makeVotes("RrRr", "aabb")), "each host has lost one disk of two")
 
-	for states, expected := range map[string]bool{"mmRR": true, "MMRr": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false} {
+	for states, expected := range map[string]bool{
+		"mmRR": true, "MMRr": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false,
+		"MMMm": true, "MmMm": false, "MMmm": false, "MMMj": false, "MMOm": false,
+	} {
 		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "aabb")), states)
 	}
 

@@ -27,6 +27,7 @@ const (
 	// roleJoining must confirm the metadata, but is in no quorum.
 	roleJoining
 	// roleLeaving is still in quorums, but its confirmation no longer replaces that of another domain.
+	// It also precedes roleWitness while requiresServerPair is true, because a sole witness is a quorum alone.
 	roleLeaving
 	// roleOptional has left for maintenance; see maintenance.go.
 	roleOptional
@@ -84,7 +85,9 @@ func matchAll(*View) bool { return true }
 
 func (r *Registry) hasQuorum(isMatch func(*View) bool) bool {
 	if r.countsServers() {
-		return r.countWitnessServers(isMatch).isQuorumOf(r.countWitnessServers(matchAll))
+		counts := r.countWitnessServers(isMatch)
+		return counts.isQuorumOf(r.countWitnessServers(matchAll)) &&
+			(counts.required+counts.optional >= quorumServerCount || !r.requiresServerPair())
 	}
 	return r.countWitnessDomains(quorumDomainCount, isMatch) >= r.countWitnessDomains(quorumDomainCount, matchAll)
 }
@@ -165,9 +168,9 @@ func (s *server) startRoleChange() {
 // finishRoleChange follows the sync of pendingRole's entry on a quorum.
 func (s *server) finishRoleChange(pendingRole witnessRole) {
 	s.updateRecord(func(record *serverRecord) {
-		switch {
+		switch view := s.view.Load(); {
 		case record.WitnessRole != pendingRole:
-		case pendingRole == roleJoining:
+		case pendingRole == roleJoining, view.State == recovery.ServerUp && s.registry.getFinalRole(view) == roleWitness:
 			record.WitnessRole = roleWitness
 		default:
 			record.WitnessRole = roleOptional
@@ -187,7 +190,7 @@ func (s *server) selectWitnessRole() witnessRole {
 		return roleLeaving
 	case role == roleJoining, role == roleLeaving, s.isRolePending.Load(), view.State != recovery.ServerUp, role == r.getFinalRole(view):
 		return role
-	case role == roleWitness:
+	case role == roleWitness, role == roleOptional && r.requiresServerPair():
 		return roleLeaving
 	case r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&
 		r.countWitnessDomains(1, func(other *View) bool { return other.FailureDomain == view.FailureDomain }) == 0 &&

@@ -22,9 +22,40 @@ func (c *witnessCounts) addServer(role witnessRole) {
 	}
 }
 
-// isQuorumOf requires two servers, of which one is not optional. A sole such server suffices, and without one any server does.
+// isQuorumOf requires two servers, of which one is not optional. Unless requiresServerPair is true,
+// a sole such server suffices, and without one any server does.
 func (c witnessCounts) isQuorumOf(all witnessCounts) bool {
 	return c.required >= min(1, all.required) && c.required+c.optional >= min(max(1, all.required), quorumServerCount)
+}
+
+// domainSizes maps a failure domain to a number of its servers.
+type domainSizes map[string]int
+
+// hasTwoPairs reports whether two servers remain after the stop of any one domain. No added server makes it false.
+func (d domainSizes) hasTwoPairs() bool {
+	pairCount := 0
+	for _, size := range d {
+		if size >= quorumServerCount {
+			pairCount++
+		}
+	}
+	return pairCount >= quorumDomainCount
+}
+
+// requiresServerPair reports whether a quorum needs two servers although none has roleWitness. It counts roleLeaving,
+// which hasConfirmationQuorum does not, so it is true before and after each log prefix that tolerates a missing server.
+func (r *Registry) requiresServerPair() bool {
+	sizes := domainSizes{}
+	for _, s := range r.servers.Load().list {
+		view := s.view.Load()
+		if view.witnessRole == roleWitness {
+			return false
+		}
+		if view.witnessRole == roleOptional || view.witnessRole == roleLeaving {
+			sizes[view.FailureDomain]++
+		}
+	}
+	return sizes.hasTwoPairs()
 }
 
 // countsServers reports whether isQuorumOf defines the quorums.
