@@ -21,6 +21,10 @@ Beside an appender, the size is now lowered by SETATTR where possible, and a rai
 **New bug,** found by its independent test. A cached append whose first part ended at a page boundary dropped its own locked page, and deadlocked.
 Both drops now share one rule for that page. `client/append-after-truncate-deadlocks` failed 1 of 1 runs before, and passed 2 of 2 after.
 
+**Second new bug,** from that test. The READ's child needed the root's lock, a rename held it and waited for an `lseek`, and that waited for the READ, for 2 minutes.
+The children's names are now in a private directory, whose dentry an open caches once a minute, at the cost of a child. If the kernel has evicted it, that wait can still occur.
+`client/rename-beside-short-read-stalls` passed 3 of 3 runs, in which a rename still took up to 4.4 s.
+
 **What remains, by reading.** As on a local disk, a smaller size within a page zeroes its rest while a read may be copying it. Before Linux 6.6, a cached write
 does not wait for the READ's child, which may need its locked page. `filemap_read` takes a page before it reads the size, so a reader that is preempted in between
 can still see that page's padding after a raise. None of these was observed.

@@ -18,6 +18,10 @@ data, because old entries stay there. It does so only for a write at or beyond t
 `client/io-uring-append-overwrites` failed 1 of 1 runs before, and passed 3 of 3 after. **Tried first:** raising the kernel's size and answering `EAGAIN`, so that
 io_uring would choose the offset again. On 7.3 the program got that error, with and without `IOSQE_ASYNC`.
 
+**New bug,** found by its independent test. An old append entry with a reused buffer moved a write to a registered descriptor. Such a write now makes
+that entry ambiguous, and a direct write must have its entry's length. `client/old-ring-entry-misplaces-write` failed 1 of 1 runs before, and passed 3 of 3 after.
+If an append and another write both match, the descriptor's mode decides.
+
 **`RWF_APPEND` by an untraced caller, a reused entry or a registered descriptor: open.** The request equals that of a plain write at the kernel's size, as from hosts
 that fill disjoint ranges in order, which must not be moved. For the first two, nothing else that the mount can read differs, so no fix exists.
 `client/untraced-append-overwrites` is the expected failure; `O_APPEND` is safe.

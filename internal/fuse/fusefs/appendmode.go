@@ -103,8 +103,15 @@ func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) w
 	}
 	var candidates []writeCall
 	for _, requested := range transfers {
+		if requested.isRegistered {
+			requested.flags = 0 // It can only make another entry ambiguous.
+		}
 		call := writeCall{requested.flags&unix.RWF_APPEND != 0 || hasAppendFlag && requested.flags&unix.RWF_NOAPPEND == 0, requested.getLength()}
-		if call.length >= uint64(in.Size) && (call.isAppend || requested.offset < 0 || requested.coversRequest(in.Offset, in.Size)) {
+		isOneRequest := requested.isRingEntry && bypassesPageCache(in) && len(requested.buffers) == 1 && call.length <= maxRequestSize-pageSize
+		matchesLength := call.length == uint64(in.Size) || call.length > uint64(in.Size) && !isOneRequest
+		// The length in a ring's vector can have been reused.
+		if matchesLength && (call.isAppend || requested.offset < 0 || requested.coversRequest(in.Offset, in.Size)) ||
+			requested.isRingEntry && requested.offset == int64(in.Offset) {
 			candidates = append(candidates, call)
 		}
 	}

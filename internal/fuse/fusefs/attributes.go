@@ -53,6 +53,10 @@ func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, 
 func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
+	if in.NodeId == privateDirectoryID {
+		out.Attr = privateDirectoryAttributes
+		return fuse.OK
+	}
 	if in.NodeId >= fusedevice.FirstStaleNodeID {
 		return fs.getPlaceholderAttributes(ctx, &in.InHeader, out)
 	}

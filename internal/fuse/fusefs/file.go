@@ -140,6 +140,9 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 		walk.end()
 	}
 	open := fs.newOpenFile(n, file, in.Flags, in.Pid)
+	if !open.isDirect {
+		fs.cachePrivateDirectory(ctx)
+	}
 	// Without an appender, nothing keeps the first READ from lowering the size.
 	if open.isReadable && n.hasAppender() {
 		if err := fs.lowerKernelSize(ctx, n, in.Pid); err != nil {

@@ -55,7 +55,7 @@ func (fs *fileSystem) prepareForcedAttributes(ctx context.Context, header *fuse.
 	forced.mayChangeSize = p.sizes.min != forced.size || p.sizes.max != forced.size
 	forced.isLowering.Store(isOpen && p.sizes.max > forced.size)
 	if isTruncate {
-		p.recordTruncate(observation, forced.size)
+		p.recordTruncate(observation, forced.size, header.Pid != anonymousThreadID)
 	}
 	p.forced, attributes.Size = forced, forced.size
 	return nil

@@ -147,7 +147,7 @@ func (fs *fileSystem) isKernelSizeAtMost(n *node, threadID uint32, limit uint64)
 }
 
 // findNodePath prefers a descriptor of the thread. The lookup of the private
-// path needs the lock of the root, whose holder can be waiting for the inode's.
+// path can need the lock of the root, whose holder can be waiting for the inode's.
 func (fs *fileSystem) findNodePath(n *node, threadID uint32) string {
 	if path, found := fs.findDescriptorPath(n, threadID); found {
 		return path

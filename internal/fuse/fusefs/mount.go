@@ -79,6 +79,8 @@ type fileSystem struct {
 	pathCalls        pathcall.Runner
 	// privatePrefix starts the names that only the children of pathCalls can look up.
 	privatePrefix string
+	// privateLookupTime is that of the latest child of cachePrivateDirectory.
+	privateLookupTime atomic.Pointer[time.Time]
 }
 
 var (

@@ -1,22 +1,58 @@
 package fusefs
 
 import (
+	"context"
 	"path/filepath"
 	"strconv"
+	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
 // A private name is fileSystem.privatePrefix and a node ID. It leads a child of the mount to an open file, which may have no other name.
 
+// Those names are in a private directory. While the kernel has its dentry, their lookups do
+// not need the lock of the root, whose holder can be waiting for the file's.
+const (
+	privateDirectoryID     = fusedevice.FirstStaleNodeID - 1
+	privateDirectorySuffix = "-files"
+	// privateLookupInterval is how often an open renews that dentry, which the kernel can evict.
+	privateLookupInterval = time.Minute
+)
+
+var privateDirectoryAttributes = fuse.Attr{Ino: privateDirectoryID, Mode: syscall.S_IFDIR | 0o111, Nlink: 2}
+
+func (fs *fileSystem) getPrivateDirectory() string {
+	return filepath.Join(fs.mountPoint, fs.privatePrefix+privateDirectorySuffix)
+}
+
+// cachePrivateDirectory belongs to an OPEN, which holds no directory's lock, and keeps the mount busy anyway.
+func (fs *fileSystem) cachePrivateDirectory(ctx context.Context) {
+	previous := fs.privateLookupTime.Load()
+	if previous != nil && time.Since(*previous) < privateLookupInterval || !fs.privateLookupTime.CompareAndSwap(previous, new(time.Now())) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
+	defer cancel()
+	// After a failure, the next child looks it up.
+	_ = runUntilDone(ctx, func() error { return fs.pathCalls.RunCall(ctx, pathcall.LookUp, fs.getPrivateDirectory(), nil) })
+}
+
 func (fs *fileSystem) getPrivatePath(n *node) string {
-	return filepath.Join(fs.mountPoint, fs.privatePrefix+strconv.FormatUint(n.id, 10))
+	return filepath.Join(fs.getPrivateDirectory(), fs.privatePrefix+strconv.FormatUint(n.id, 10))
 }
 
 // lookUpPrivateName takes the part after the prefix, which is empty for probeDirectoryLock.
 func (fs *fileSystem) lookUpPrivateName(header *fuse.InHeader, suffix string, out *fuse.EntryOut) fuse.Status {
+	if suffix == privateDirectorySuffix {
+		out.NodeId, out.Attr = privateDirectoryID, privateDirectoryAttributes
+		return fuse.OK
+	}
 	nodeID, err := strconv.ParseUint(suffix, 10, 64)
 	if err != nil {
 		fs.recordDirectoryLock(header.NodeId)

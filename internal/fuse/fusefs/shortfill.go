@@ -57,7 +57,7 @@ func (p *pageContents) acceptShortFill(beforeRead sizeBounds, lowered *sizeBound
 	s := &p.sizes
 	// A later raise within the file's size first drops the padding, and so waits for this fill.
 	limit := end
-	if s.shrinkCount == beforeRead.shrinkCount && end >= beforeRead.observed {
+	if s.shrinkCount == beforeRead.shrinkCount && end >= max(beforeRead.observed, beforeRead.max) {
 		limit = max(end, s.observed)
 	}
 	isAccepted := s.max <= limit

@@ -120,15 +120,19 @@ func (p *pageContents) raiseValidSize(observation sizeBounds) {
 }
 
 // recordTruncate precedes the reply to this host's truncate. The kernel never ignores
-// that size, and drops all pages if its own differs. It requires the mutex.
-func (p *pageContents) recordTruncate(observation sizeBounds, size uint64) {
+// that size, and drops all pages if its own differs. It requires the mutex. Unless isWatched, nothing
+// shows when the caller has applied the reply, so the upper bound stays.
+func (p *pageContents) recordTruncate(observation sizeBounds, size uint64, isWatched bool) {
 	if size < observation.min || size > observation.unreported {
 		p.filled = byteRangeSet{}
 	}
 	if size < p.sizes.min {
 		p.recordShrink(size)
 	}
-	p.sizes.min, p.sizes.max, p.sizes.unreported = size, size, size
+	p.sizes.min, p.sizes.unreported = size, size
+	if isWatched || size > p.sizes.max {
+		p.sizes.max = size
+	}
 	p.includeNotifiedRaises()
 }
 
@@ -139,5 +143,5 @@ func (n *node) recordTruncatingOpen() {
 	n.isStale.Store(true)
 	n.pages.mutex.Lock()
 	defer n.pages.mutex.Unlock()
-	n.pages.recordTruncate(observation, 0)
+	n.pages.recordTruncate(observation, 0, false)
 }

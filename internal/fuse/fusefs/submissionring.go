@@ -75,10 +75,11 @@ func (c systemCall) listRingTransfers() (transfers []transfer) {
 	for _, entry := range slices.Concat(rings...) {
 		isRead := entry.Opcode == ringRead || entry.Opcode == ringFixedRead
 		isWrite := entry.Opcode == ringWrite || entry.Opcode == ringFixedWrite || entry.Opcode == ringVectorWrite
-		if (isRead && includesReads || isWrite) && entry.Flags&ringFixedFileFlag == 0 && !isListed[entry] {
+		if (isRead && includesReads || isWrite) && !isListed[entry] {
 			isListed[entry] = true
 			transfers = append(transfers, transfer{
-				isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags, isRingEntry: true,
+				isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags,
+				isRingEntry: true, isRegistered: entry.Flags&ringFixedFileFlag != 0,
 				buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
 			})
 		}

@@ -107,6 +107,8 @@ type transfer struct {
 	flags uint32
 	// isRingEntry means that it can have completed, or not have begun.
 	isRingEntry bool
+	// isRegistered means that descriptor is an index of a ring, and can be any file.
+	isRegistered bool
 }
 
 func (t transfer) getLength() (length uint64) {
@@ -209,6 +211,6 @@ func (fs *fileSystem) findTransfers(threadID uint32, n *node, isWrite bool) []tr
 		if _, isKnown := isNodeByDescriptor[requested.descriptor]; !isKnown {
 			_, isNodeByDescriptor[requested.descriptor] = fs.readKernelSize(fmt.Sprintf("/proc/%d/fd/%d", threadID, requested.descriptor), n)
 		}
-		return requested.isWrite != isWrite || !isNodeByDescriptor[requested.descriptor]
+		return requested.isWrite != isWrite || !isNodeByDescriptor[requested.descriptor] && !requested.isRegistered
 	})
 }
