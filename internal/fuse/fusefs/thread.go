@@ -98,11 +98,13 @@ func (s threadStatus) hasKillSignal(fieldName string) bool {
 }
 
 // hasUnhandledSignal reports whether another signal than SIGKILL will end the thread when its call returns. complete_signal
-// adds no SIGKILL for one that dumps core, or that follows a handled one. A tracer can suppress it.
+// adds no SIGKILL for one that dumps core, or that follows a handled one. A tracer can suppress it, and the
+// kernel discards it for process 1 of a PID namespace.
 func (s threadStatus) hasUnhandledSignal() bool {
 	excluded := s.getSignals("SigBlk") | s.getSignals("SigIgn") | s.getSignals("SigCgt") | encodeSignals(syscall.SIGKILL,
 		syscall.SIGCHLD, syscall.SIGCONT, syscall.SIGURG, syscall.SIGWINCH, syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU)
-	return (s.getSignals("SigPnd")|s.getSignals("ShdPnd"))&^excluded != 0 && s.getField("TracerPid") == "0"
+	return (s.getSignals("SigPnd")|s.getSignals("ShdPnd"))&^excluded != 0 && s.getField("TracerPid") == "0" &&
+		!strings.HasSuffix("\t"+s.getField("NStgid"), "\t1")
 }
 
 func (s threadStatus) getGroups() (groups []uint32) {
