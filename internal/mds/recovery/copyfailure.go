@@ -41,9 +41,15 @@ func (f *File) recordCopyFailure(failed Copy, target *Mirror, err error) {
 		f.hasOverlayMetDamage = true
 	}
 	f.hasPauseFailed = true
+	if f.hasRefusedWriter {
+		f.hasRefusedWriter, f.copyRetryTime = false, now.Add(f.timing.ReservationTimeout)
+	}
 	f.resetRound()
 	f.notBefore = now.Add(f.timing.RetryDelay)
 }
+
+// IsCopyAwaited reports whether a writer waits for the running copy.
+func (f *File) IsCopyAwaited() bool { return f.hasRefusedWriter }
 
 func (m *Mirror) isSuspended() bool { return m.failures.isSuspended }
 

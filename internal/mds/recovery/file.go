@@ -152,6 +152,10 @@ type File struct {
 	missingTarget *Placement
 	// hasPauseFailed means that the latest copy since the latest grant has failed.
 	hasPauseFailed bool
+	// hasRefusedWriter means that a writer has waited since the latest grant or failed copy. It is no waiter between its requests.
+	hasRefusedWriter bool
+	// copyRetryTime is the end of the time after a failed copy in which that writer can ask again before the next one starts.
+	copyRetryTime time.Time
 	// hasOverlayMetDamage means that a damaged block has failed a CopyWrittenRanges.
 	hasOverlayMetDamage bool
 	damagedWrites       damagedWrites

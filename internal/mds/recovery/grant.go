@@ -104,6 +104,7 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false
 	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteInterval), time.Time{}, stalledVersion
 	f.isPauseOptional, f.hasPauseFailed = f.Evidence != 0, false
+	f.hasRefusedWriter = false
 	f.markChanged()
 	return f.DescribeGrant(), nil
 }

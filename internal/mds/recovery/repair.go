@@ -157,6 +157,9 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 		return mirror.Coverage == CoverageFull || mirror.Coverage == CoverageLost
 	}
 	target := targets[max(0, slices.IndexFunc(targets, isFormerMirror))]
+	if f.hasPauseFailed && !f.hasWaitingWriter() && f.environment.Now().Before(f.copyRetryTime) {
+		return Action{Kind: ActionWait, Until: f.copyRetryTime}
+	}
 	if !f.hasWaitingWriter() || !f.canGrantDegraded() || slices.ContainsFunc(targets, f.lacksRoomForWriter) {
 		return f.planCopy(object.CopyDifferences, f.chooseCopySource(source, target), target)
 	}

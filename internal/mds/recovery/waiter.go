@@ -10,6 +10,7 @@ import (
 // AddWaiter queues a request that waits for the intent. Waiters are served in order.
 func (f *File) AddWaiter(client clientstate.Key) {
 	f.waiters = append(f.waiters, client)
+	f.hasRefusedWriter = f.hasRefusedWriter || client != AttributeWaiter
 	if client == f.InterruptedWriter {
 		f.reservation.deadline = time.Time{}
 	}

@@ -156,7 +156,7 @@ func (d *driver) copy(planned recovery.Copy) error {
 		return err
 	}
 	d.Files.Suspend(d.entry)
-	reply, err := d.Registry.Copy(planned)
+	reply, err := d.Registry.Copy(planned, d.isCopyAwaited)
 	d.releaseSlot()
 	d.Files.Resume(d.entry)
 	if err != nil && d.ctx.Err() == nil {
@@ -165,6 +165,16 @@ func (d *driver) copy(planned recovery.Copy) error {
 	d.bytesCopied.Add(reply.BytesCopied)
 	file.ApplyCopy(planned, reply, err)
 	return nil
+}
+
+// isCopyAwaited runs in another goroutine, without the entry's lock.
+func (d *driver) isCopyAwaited() bool {
+	entry := d.Files.LockIfActive(d.entry.File.ID)
+	if entry == nil {
+		return false
+	}
+	defer d.Files.Unlock(entry)
+	return entry.File.IsCopyAwaited()
 }
 
 // getStartDelay returns how long to wait before asking again, or zero if a copy of

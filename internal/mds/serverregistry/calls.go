@@ -101,15 +101,16 @@ func (s *server) callFence(current *connection, fences []object.Fence) ([]object
 }
 
 // Copy runs a copy on its target's server. It ends when either server is found to be down.
-func (r *Registry) Copy(planned recovery.Copy) (result object.CopyResult, err error) {
+// isAwaited reports whether a writer has started to wait for a copy that is not urgent.
+func (r *Registry) Copy(planned recovery.Copy, isAwaited func() bool) (result object.CopyResult, err error) {
 	err = r.getCopyRoute(planned.Source.Store, planned.Target.Store).runCopy(planned.IsUrgent, func() error {
-		result, err = r.sendCopy(planned)
+		result, err = r.sendCopy(planned, isAwaited)
 		return err
 	})
 	return result, err
 }
 
-func (r *Registry) sendCopy(planned recovery.Copy) (object.CopyResult, error) {
+func (r *Registry) sendCopy(planned recovery.Copy, isAwaited func() bool) (object.CopyResult, error) {
 	target := r.findServer(planned.Target.Store)
 	current, source := target.view.Load().connection, r.GetView(planned.Source.Store)
 	if current == nil || current.header.Boot != planned.Target.Boot || source.connection == nil {
@@ -117,14 +118,17 @@ func (r *Registry) sendCopy(planned recovery.Copy) (object.CopyResult, error) {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	if planned.IsUrgent && planned.Mode == object.CopyDifferences {
-		defer time.AfterFunc(pauseCopyTimeout, cancel).Stop()
-	}
 	go func() {
-		select {
-		case <-source.connection.Done():
-			cancel()
-		case <-ctx.Done():
+		for ctx.Err() == nil {
+			select {
+			case <-source.connection.Done():
+				cancel()
+			case <-time.After(pauseCopyTimeout):
+				if planned.Mode == object.CopyDifferences && (planned.IsUrgent || isAwaited()) {
+					cancel()
+				}
+			case <-ctx.Done():
+			}
 		}
 	}()
 	reply, err := current.Copy(ctx, control.CopyRequest{
