@@ -5,5 +5,4 @@
 - **Fix:** only mirrors with requested writes are compared. No cost.
 - **Tests:** `linux/clean-file-is-marked-without-timeout` and `linux/own-truncate-of-synced-file-hangs` passed one run each, with waits of 75 and 80 s.
   That wait remains, because pages that are rewritten during their write-back look like an interrupted flush.
-  A host now [discards its read layout](linux-read-layout-marks-writer.md) before it writes, so their common setup no longer reaches this bug: the second script also passed with the fix removed.
-  `TestOnlyWrittenMirrorsShowDirtyPages` covers it.
+  `TestOnlyWrittenMirrorsShowDirtyPages` covers the rule.

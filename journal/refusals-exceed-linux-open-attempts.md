@@ -10,6 +10,9 @@
 
 **Cost:** an open by a former name also passes in those 2 s, even with `O_TRUNC`. They occur once for each host and rename of a directory, and once more after an MDS restart.
 
+`linux/removed-link-fails-concurrent-opens` also failed 1 of 200 opens in a CI run, in which the longest took two rounds. By the source, an OPEN that arrived between a round's
+deadline and the next poll of its waiters started a new round, which refused their repetitions. It now waits for their verdict. That failure was not traced.
+
 **What remains, by the source:** an open through a bind mount can still fail if the host looks up the file's real name during its 2 s wait. No script shows that.
 
 `name_history_test.go` has a test for each rule.

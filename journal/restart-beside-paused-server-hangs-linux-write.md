@@ -43,7 +43,7 @@ except a recall of every layout at every restart, which would cancel every flush
 Such calls wait until the server resumes or is killed. `linux/pause-during-reclaim-hangs-linux-io` widens the window with a proxy, and is an expected failure.
 
 With `nconnect`, only one connection has a backchannel, and the MDS cannot make the host use it. The independent test of this fix found that, with
-`linux/restart-beside-paused-server-hangs-nconnect`, which is an intermittent failure. Time ran out before an attempt.
+`linux/restart-beside-paused-server-hangs-nconnect`, which is an intermittent failure. The unanswered recalls also made its reclaim take 62 s instead of 1 s. Time ran out before an attempt.
 
 ## The watchdog
 

@@ -10,21 +10,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-func TestSizeChangeDoesNotRecallLinuxWriterThatHasReadFirst(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, clustertest.Options{})
-	writer, other := c.NewScriptedLinuxClient("writer").OpenFile("output"), c.NewScriptedClient("other").OpenFile("output")
-	writer.GetReadLayout()
-	_, err := writer.OvertakeLayoutReturn()
-	require.ErrorIs(t, err, nfs4.ErrBadStateID)
-	_, err = writer.OvertakeLayoutReturn()
-	require.ErrorIs(t, err, nfs4.ErrOldStateID)
-	_, err = writer.TryGetFlushLayout()
-	require.NoError(t, err)
-	harness.WaitUntil(t, "the file is extended", func() bool { return other.TrySetSize(1) == nil })
-	require.Zero(t, c.GetStatus().InterruptedFlushCount)
-}
-
 func TestLinuxLayoutGetThatAReturnHasOvertakenIsRepeated(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, clustertest.Options{})
@@ -33,4 +18,17 @@ func TestLinuxLayoutGetThatAReturnHasOvertakenIsRepeated(t *testing.T) {
 	writer.ReturnLayout()
 	_, err := writer.OvertakeLayoutReturn()
 	require.ErrorIs(t, err, nfs4.ErrOldStateID)
+}
+
+func TestLinuxFlushOfTruncatedFileGetsAnIndirectLayout(t *testing.T) {
+	c, writer, other := startLinuxFlush(t)
+	finishLinuxFlush(c, writer)
+	_, err := c.NewScriptedLinuxClient("second").OpenFile("output").TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
+	writer.ReturnLayoutWithStatistics(flushBytes, flushBytes)
+	harness.WaitUntil(t, "the file is truncated", func() bool { return other.TrySetSize(0) == nil })
+	writer.GetFlushLayout()
+	require.Len(t, writer.Mirrors, 1)
+	flushAsLinux(t, c, writer, 0, "x")
+	require.Equal(t, "x", string(writer.ReadThroughMDS(1)))
 }

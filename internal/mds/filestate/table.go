@@ -41,6 +41,8 @@ type Entry struct {
 	PendingWrites         []PendingWrite
 	// ReservationCount counts the size limits that mirrors have got; package layout maintains it.
 	ReservationCount uint32
+	// IsReservationStalled means that the latest request of a mirror for a reservation has timed out.
+	IsReservationStalled bool
 	// RefusedSize is the end of a recent direct write that exceeded the quota, or zero; package layout maintains it.
 	RefusedSize uint64
 	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.
@@ -83,8 +85,6 @@ type Layout struct {
 	LinuxGrant *flushbarrier.Grant
 	// MayBeShared means that a Linux host has asked for the layout again as if it had none, as a second mount does.
 	MayBeShared bool
-	// RefusedGrantCount is the GrantCount at which a Linux host was told to discard the layout, or zero.
-	RefusedGrantCount uint64
 	// IsFlushExcluded means that the holder's own truncate has preceded the recall. Linux blocks writes during that call.
 	IsFlushExcluded bool
 	// IsRecallDeferred means that a goroutine waits for the moment to recall LinuxGrant.

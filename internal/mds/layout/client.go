@@ -41,8 +41,8 @@ type clientState struct {
 	layoutRecords    sync.Map
 	inherited        inheritedLayouts
 	inheritedRecalls singleflight.Group
-	// discardedLayouts is the set of the IDs that a Linux host has returned, or discardReadLayout has refused, within holdTimeout.
-	discardedLayouts sync.Map
+	// returnedLayouts is the set of the IDs that a Linux host has returned within holdTimeout.
+	returnedLayouts sync.Map
 	// replayedCreates is the set of the files of RecordReplayedCreate, until the reclaim.
 	replayedCreates sync.Map
 	// heldRequestCount is the number of requests that wait for a mark.

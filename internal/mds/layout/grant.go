@@ -60,8 +60,8 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 		return nil, err
 	}
 	defer m.unlock(entry)
-	if err := m.discardReadLayout(entry, client, args); err != nil {
-		return nil, err
+	if _, isReturned := m.getClient(client).returnedLayouts.Load(parseStateID(args.StateID)); isReturned {
+		return nil, nfs4.ErrOldStateID
 	}
 	hasLayoutStateID := parseStateID(args.StateID) != 0
 	// Only a request with the layout's own stateid tells the client that the layout has ended.

@@ -87,6 +87,9 @@ func (m *Manager) grantIndirectLayout(ctx context.Context, entry *filestate.Entr
 
 // chooseIndirectLocation returns a mirror on a running server, if possible one that client does not avoid.
 func (m *Manager) chooseIndirectLocation(file *recovery.File, client clientstate.Key) (location recovery.Location, isFound bool) {
+	if len(file.Mirrors) == 0 && !file.PlaceMirrors() {
+		return location, false
+	}
 	file.ObserveServers()
 	avoided := m.getClient(client).listAvoidedServers()
 	for index := range file.Mirrors {

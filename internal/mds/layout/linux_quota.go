@@ -33,11 +33,14 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 		case err == nil:
 			file.SetSizeLimit(sizeLimit)
 			entry.ReservationCount++
+			entry.IsReservationStalled = false
 			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
 		case errors.Is(err, syscall.EDQUOT):
+			entry.IsReservationStalled = false
 			m.recordQuotaRefusal(entry, call.EndOffset)
 			return object.IndirectResult{Outcome: object.IndirectFailed}
 		case time.Now().After(deadline) || ctx.Err() != nil || !m.sleepUnlocked(entry, flushPollInterval):
+			entry.IsReservationStalled = true
 			return object.IndirectResult{Outcome: object.IndirectDelayed}
 		}
 	}
@@ -87,9 +90,14 @@ func (m *Manager) recallReservation(entry *filestate.Entry) {
 		m.endCurrentGrant(entry)
 		return
 	}
-	// A flush in progress is charged too, because it may be waiting for the same bytes. After an error, the request asks again.
-	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil && writes.length > writes.recordedSize {
-		_ = m.recordUncommittedWrites(entry, writes.length, writes.writeTime)
+	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil {
+		length := writes.syncedLength
+		if entry.IsReservationStalled {
+			length = writes.length // This reveals the holes of a flush, but two flushes may be waiting for each other's bytes.
+		}
+		if length > writes.recordedSize {
+			_ = m.recordUncommittedWrites(entry, length, writes.writeTime) // After an error, the request asks again.
+		}
 	}
 	m.shrinkReservation(entry, grant)
 }

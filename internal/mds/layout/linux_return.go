@@ -1,6 +1,8 @@
 package layout
 
 import (
+	"time"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -26,4 +28,11 @@ func getRetainedStateID(layout *filestate.Layout, args *nfs4.LayoutReturnArgs) *
 		return new(makeStateID(layout))
 	}
 	return nil
+}
+
+// recordReturnedLayout follows a Linux host's return of the layout with id, which can overtake a LAYOUTGET. NFS4ERR_BAD_STATEID
+// for that request would run the host's state manager, during which exiting processes skip their flushes.
+func (c *clientState) recordReturnedLayout(id uint64) {
+	c.returnedLayouts.Store(id, nil)
+	time.AfterFunc(holdTimeout, func() { c.returnedLayouts.Delete(id) })
 }

@@ -60,7 +60,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 			layout.AdvanceSequence()
 			result.StateID = new(makeStateID(layout))
 		} else if m.Sessions.IsLinuxClient(client) {
-			m.getClient(client).recordDiscardedLayout(layout.ID) // The return can overtake a LAYOUTGET.
+			m.getClient(client).recordReturnedLayout(layout.ID)
 		}
 		return nil
 	})

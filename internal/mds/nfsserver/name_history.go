@@ -58,7 +58,7 @@ type refusalRound struct {
 	// expiryTime is when the host's last call with a removed name has arrived. It is zero while that is unknown.
 	expiryTime time.Time
 	// hasLookup means that the host has reached the file by a name since, which ends the first refused call.
-	hasLookup, hasWaiter, hasRefusedWaiter bool
+	hasLookup, hasWaiter, hasJudgedWaiter, hasRefusedWaiter bool
 	// exemptionTime is that of the latest OPEN that was accepted as a possible repetition.
 	exemptionTime time.Time
 	// These count the refused truncates that await a lookup, and those that await their repetition after it.
@@ -240,6 +240,8 @@ func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict
 		}
 	case !attempt.isWrite && round.removalCount == history.removalCount:
 		return verdictAccept
+	case round.hasWaiter && !round.hasJudgedWaiter && now.Sub(round.deadline) < pathWalkTimeout:
+		return verdictWait // A new round would refuse the repetitions of the waiters.
 	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
 		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:
 		round.exemptionTime = now
@@ -271,6 +273,7 @@ func (h *nameHistory) judgeWaiter(now time.Time, attempt openAttempt, history *f
 	if now.Before(round.deadline) {
 		return verdictWait
 	}
+	round.hasJudgedWaiter = true
 	mayHaveResolved := slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
 		return h.getObservationTime(attempt.client, removal.location).After(removal.time) || removal.isForgotten() && !attempt.isOpen
 	})

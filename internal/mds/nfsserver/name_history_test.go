@@ -88,3 +88,13 @@ func TestOpenIsExemptOnlyAfterTheRevalidationOfARefusedName(t *testing.T) {
 	f.requireVerdict(t, 0, true, verdictAccept)
 	f.requireVerdict(t, pathWalkTimeout, true, verdictRefuse)
 }
+
+func TestNoRoundStartsBeforeTheWaitersOfThePreviousOneAreJudged(t *testing.T) {
+	f := newRenamedFile()
+	f.requireVerdict(t, time.Millisecond, true, verdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	f.history.recordLookup(f.now, openingHost, renamedFileID)
+	f.requireVerdict(t, pathWalkTimeout, true, verdictWait)
+	require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now, waiting))
+	f.requireVerdict(t, 0, true, verdictAccept)
+}
