@@ -246,3 +246,6 @@ Their author lists them for review.
 | `TestOnlyEnoughLogWitnessesConfirmMetadata`, `TestServerInMaintenanceStopsBeingAWitnessOnlyOnceItKnows` | Three members have no weaker rule, and both domains can be in maintenance. | New rules |
 | `TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains` | It expects no witness in the server's own domain. | [Such a witness lost data](old-host-confirms-its-own-disk.md). |
 | `TestRetransmissionBackoffCausesNoTimeout` | Real sockets instead of a simulated clock | The fix reads the kernel's timer. |
+
+`operator/upgrade-under-load` deadlocked in 7 of 9 runs on a busy machine. The child that was to restart the next member flushed its
+parent's FUSE descriptors, and so waited for a leader. With the writers in their own process, it passed 6 of 6.

@@ -105,6 +105,14 @@ func (c *clientState) listAvoidedServers() []object.StoreID {
 	return slices.Collect(maps.Keys(c.avoidExpiryTimes))
 }
 
+// hasFault reports whether the client avoids store, or has recently failed on its mirror of file.
+func (c *clientState) hasFault(file object.FileID, store object.StoreID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	return now.Before(c.faultExpiryTimes[mirrorKey{file, store}]) || now.Before(c.avoidExpiryTimes[store])
+}
+
 func (c *clientState) recordFlushDelay(file object.FileID, isDelayed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -85,19 +85,28 @@ func (m *Manager) grantIndirectLayout(ctx context.Context, entry *filestate.Entr
 	return m.grantWithoutIntent(entry, client, body), nil
 }
 
-// chooseIndirectLocation returns a mirror on a running server, if possible one that client does not avoid.
+// chooseIndirectLocation returns a mirror on a running server, if possible one on which client has not failed.
 func (m *Manager) chooseIndirectLocation(file *recovery.File, client clientstate.Key) (location recovery.Location, isFound bool) {
 	if len(file.Mirrors) == 0 && !file.PlaceMirrors() {
 		return location, false
 	}
 	file.ObserveServers()
-	avoided := m.getClient(client).listAvoidedServers()
+	state := m.getClient(client)
 	for index := range file.Mirrors {
-		if candidate := file.Locate(&file.Mirrors[index]); !m.hasRunEnded(candidate) && (!isFound || slices.Contains(avoided, location.Store)) {
+		if candidate := file.Locate(&file.Mirrors[index]); !m.hasRunEnded(candidate) && (!isFound || state.hasFault(file.ID, location.Store)) {
 			location, isFound = candidate, true
 		}
 	}
 	return location, isFound
+}
+
+// hasBetterLocation reports whether client keeps failing on the only server in locations, and not on another mirror.
+func (m *Manager) hasBetterLocation(file *recovery.File, client clientstate.Key, locations []recovery.Location) bool {
+	state := m.getClient(client)
+	return len(locations) == 1 && slices.Contains(state.listAvoidedServers(), locations[0].Store) &&
+		slices.ContainsFunc(file.Mirrors, func(mirror recovery.Mirror) bool {
+			return !state.hasFault(file.ID, mirror.Store) && !m.hasRunEnded(file.Locate(&mirror))
+		})
 }
 
 func (m *Manager) hasRunEnded(location recovery.Location) bool {
@@ -113,7 +122,7 @@ func (m *Manager) watchIndirectGrant(entry *filestate.Entry, client clientstate.
 		if !isCurrent() {
 			return
 		}
-		isDue := slices.ContainsFunc(grant.Locations, m.hasRunEnded) ||
+		isDue := slices.ContainsFunc(grant.Locations, m.hasRunEnded) || m.hasBetterLocation(entry.File, client, grant.Locations) ||
 			grant.Policy == object.FailAllWrites && grant.IsRecallDue(time.Now(), m.queryFlush(entry, &grant.Grant))
 		if !isDue {
 			m.watchIndirectGrant(entry, client, grant)
