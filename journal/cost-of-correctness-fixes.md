@@ -51,3 +51,15 @@ of 573aadc. The probable cause is the [second sync of each change](change-withou
 | dd6cdc4 | 8 | 59,582 | 70 | 541 | 1,541 |
 | dd6cdc4 | 13 | 59,734 | 76 | 729 | 1,987 |
 | dd6cdc4 | 283 | 44,516 | 877 | 13,632 | 16,073 |
+
+## The nightly run, at ebea7b0
+
+Every commit now waits for [witnesses](undetected-metadata-rollbacks.md), with three members too. All 12 runs passed every check.
+The first turn of each commit waited for the host's processors for 116 and 14 s, and has its worst figures.
+
+| Members | Commit | Saved writes/s | p50, ms | p99, ms | Longest stall, ms |
+|---|---|---|---|---|---|
+| 1 | 573aadc | 59,914 (54,132 to 59,936) | 17 (16 to 242) | 246 (213 to 7,602) | 721 (682 to 10,583) |
+| 1 | ebea7b0 | 59,661 (59,532 to 59,696) | 80 (75 to 101) | 655 (524 to 1,802) | 1,773 (1,773 to 4,167) |
+| 3 | 573aadc | 59,882 (59,798 to 59,890) | 26 (26 to 54) | 442 (336 to 631) | 1,035 (842 to 1,842) |
+| 3 | ebea7b0 | 59,426 (59,347 to 59,577) | 91 (91 to 104) | 1,065 (1,049 to 1,753) | 2,571 (2,539 to 4,507) |

@@ -42,3 +42,5 @@ of the benchmark gives that result.
 
 The processors waited for their host for under 5 s, except in the first pair (83 and 16 s). 497de14 passed 6 of 6. Release 573aadc failed 5 of 6,
 with 176 to 1,178 errors. Its check was built to read every file with a wrong byte again, but no run counted one.
+
+In three more pairs, 9c0a2dd passed 3 of 3. Release 573aadc failed 2 of 3, with 384 and 2,117 errors, and again counted no wrong byte.
