@@ -63,3 +63,18 @@ The first turn of each commit waited for the host's processors for 116 and 14 s,
 | 1 | ebea7b0 | 59,661 (59,532 to 59,696) | 80 (75 to 101) | 655 (524 to 1,802) | 1,773 (1,773 to 4,167) |
 | 3 | 573aadc | 59,882 (59,798 to 59,890) | 26 (26 to 54) | 442 (336 to 631) | 1,035 (842 to 1,842) |
 | 3 | ebea7b0 | 59,426 (59,347 to 59,577) | 91 (91 to 104) | 1,065 (1,049 to 1,753) | 2,571 (2,539 to 4,507) |
+
+## One process on a mount, at 1e3a159
+
+| Workload, s | 573aadc | 1e3a159 |
+|---|---|---|
+| 20,000 reads of 4 KiB, `O_RDONLY` | 0.05 (0.04 to 0.06) | **0.91** (0.77 to 4.5) |
+| The same, `O_RDWR` | 0.04 (0.03 to 0.05) | **8.9** (8.2 to 8.9) |
+| 20,000 overwrites of 4 KiB, `O_RDWR` | 1.9 (1.8 to 2.3) | 3.9 (3.4 to 4.1) |
+| SQLite: 200 transactions | 2.8 (2.8 to 3.2) | 4.2 (3.9 to 4.3) |
+| SQLite: 200,000 rows in one | 1.1 (1.0 to 1.5) | 1.6 (1.6 to 1.7) |
+| SQLite: 5 scans of them | 0.15 (0.12 to 0.19) | **3.6** (3.4 to 3.7) |
+| 1,000 creates of empty files | 1.5 (1.3 to 1.6) | 2.0 (1.9 to 2.2) |
+| 20,000 calls of `stat` | 0.89 (0.70 to 1.3) | 1.8 (1.7 to 1.9) |
+| 5,000 opens | 1.1 (0.98 to 1.3) | 1.3 (1.2 to 1.3) |
+| 1,000 renames | 0.96 (0.91 to 1.1) | 1.7 (1.7 to 1.7) |
