@@ -1,18 +1,14 @@
-# Opens of a once-renamed file by a valid path gave ESTALE
+# Opens of a once-renamed file by a valid path give ESTALE
 
-- **Found by** the independent test of the [check of former names](truncating-open-escapes-name-history.md), of which both cases were regressions.
-- **Cause:** Linux makes at most three attempts of an open. The refusals for the file, for its directories and for a truncate were decided separately, so one could meet the final attempt.
+- **State:** open. The fix was reverted, because it [lost data](final-attempt-exemptions-lose-data.md).
+- **Found by** the independent tests of the [check of former names](truncating-open-escapes-name-history.md), of which all cases are regressions.
+- **Cause:** Linux makes at most three attempts of an open. The refusals for the file, for its directories and for a truncate are decided separately, so one can meet the final attempt.
 
-| Script in `linux/` | The final attempt | Fix | Before | After |
+| Script in `linux/` | The final attempt | Reverted fix | With it | Without it |
 |---|---|---|---|---|
-| `bind-mounted-file-gives-estale` | Its truncate was refused, to force a lookup that a bind mount never sends. | A truncate is refused only in a round with a lookup of the file. One refusal counts for the file and its directories. | 12 of 12 opens failed | None in 2 runs, one on 6.1 |
-| `concurrent-opens-below-renamed-directory-give-estale` | It followed the directory's refusal, found a name that another thread had cached, and so opened by filehandle. | After that refusal and a LOOKUP of its name, new OPENs of the file are accepted until 2 s have passed. | 7 of 40 | None in 2 runs, one on 6.1 |
+| `bind-mounted-file-gives-estale` | Its truncate is refused, to force a lookup that a bind mount never sends. | A truncate was refused only in a round with a lookup of the file. One refusal counted for the file and its directories. | No failure in 2 runs | 12 of 12 opens failed, in 2 runs |
+| `bind-mounted-file-beside-reader-gives-estale` | The same, while a reader looks up the real name | The same | 4 to 7 of 12 | 11 of 12 |
+| `concurrent-opens-below-renamed-directory-give-estale` | It follows the directory's refusal, finds a name that another thread has cached, and so opens by filehandle. | After that refusal and a LOOKUP of its name, new OPENs of the file were accepted for 2 s. | No failure in 2 runs | 7 and 3 of 40 |
 
-**Cost:** an open by a former name also passes in those 2 s, even with `O_TRUNC`. They occur once for each host and rename of a directory, and once more after an MDS restart.
-
-`linux/removed-link-fails-concurrent-opens` also failed 1 of 200 opens in a CI run, in which the longest took two rounds. By the source, an OPEN that arrived between a round's
-deadline and the next poll of its waiters started a new round, which refused their repetitions. It now waits for their verdict. That failure was not traced.
-
-**What remains, by the source:** an open through a bind mount can still fail if the host looks up the file's real name during its 2 s wait. No script shows that.
-
-`name_history_test.go` has a test for each rule.
+**Narrower exemptions, not adopted:** end the exemption when the file loses a name after the refusal, and refuse the truncate if the host has resolved a removed name in the round.
+In one run each, the independent test saw that pass both lost-data scripts, and the first and third above. But by the source, `O_TRUNC` would still pass for a removal that precedes the refusal, or that the history has forgotten.

@@ -106,9 +106,6 @@ func (c *compound) executeLookup(name string) error {
 	}
 	c.setCurrentNamedFile(&inode)
 	c.current.location = namespace.Location{Directory: directory, Name: name}
-	if c.isCachedByLinux(&inode) {
-		c.nameHistory.recordRevalidation(c.startTime, c.client, c.current.location, inode.ID)
-	}
 	return nil
 }
 

@@ -36,8 +36,6 @@ type nameHistory struct {
 	directoryRemovals, otherRemovals *lru.Map[namespace.Location, nameRemoval]
 	historyByFile                    *lru.Map[object.FileID, *fileHistory]
 	observationTimes                 *lru.Map[observation, time.Time]
-	// finalAttemptDeadlines has each name that got a refusalByName, and its file after the next LOOKUP.
-	finalAttemptDeadlines *lru.Map[observation, time.Time]
 }
 
 // nameRemoval says that client has removed, replaced or renamed the file at location.
@@ -85,11 +83,10 @@ type observation struct {
 
 func newNameHistory() *nameHistory {
 	return &nameHistory{
-		directoryRemovals:     lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
-		otherRemovals:         lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
-		historyByFile:         lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
-		observationTimes:      lru.NewMap[observation, time.Time](4 * nameHistoryLength),
-		finalAttemptDeadlines: lru.NewMap[observation, time.Time](nameHistoryLength),
+		directoryRemovals: lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
+		otherRemovals:     lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
+		historyByFile:     lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
+		observationTimes:  lru.NewMap[observation, time.Time](4 * nameHistoryLength),
 	}
 }
 
@@ -216,7 +213,7 @@ type openAttempt struct {
 // judgeOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
 //
 // Invariant: OPENs for writing are refused until the host is known to have discarded every removed name. A refusal
-// does not show that, because the call may have used a valid name. The only exemptions are the times in which refused calls make their final attempt.
+// does not show that, because the call may have used a valid name. The only exemption is the time in which refused waiters repeat their OPEN.
 func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -228,8 +225,6 @@ func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict
 		return verdictAccept
 	case attempt.round != nil:
 		return h.judgeWaiter(now, *attempt, history)
-	case h.mayBeFinalAttempt(now, attempt.client, attempt.file):
-		return verdictAccept
 	}
 	switch round := history.roundByClient[attempt.client]; {
 	case round == nil:
@@ -287,13 +282,11 @@ func (h *nameHistory) judgeWaiter(now time.Time, attempt openAttempt, history *f
 
 // refuseTruncate reports whether a truncate may belong to an exempt OPEN of a removed name. After
 // that refusal, Linux looks up every component of the path, and repeats the call once.
-//
-// Without a lookup in the round, the refused calls have discarded a removed name, or have used none, as through a bind mount.
 func (h *nameHistory) refuseTruncate(now time.Time, client clientstate.Key, file object.FileID) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	round := h.findRound(client, file)
-	if round == nil || !round.hasLookup || now.Sub(round.exemptionTime) >= pathWalkTimeout || round.verifiedTruncateCount > 0 || h.mayBeFinalAttempt(now, client, file) {
+	if round == nil || now.Sub(round.exemptionTime) >= pathWalkTimeout || round.verifiedTruncateCount > 0 {
 		return false
 	}
 	round.refusedTruncateCount++

@@ -70,23 +70,14 @@ func TestWriterIsRefusedForARemovalThatTheHistoryLacks(t *testing.T) {
 	f.requireVerdict(t, 2*pathWalkTimeout, true, verdictAccept)
 }
 
-func TestTruncateThroughBindMountIsAcceptedInItsFinalAttempt(t *testing.T) {
-	f := &renamedFile{newNameHistory(), time.Now()}
-	f.history.addForgottenRemovals(&namespace.Inode{ID: renamedFileID, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
-	f.requireVerdict(t, 0, true, verdictRefuse)
-	waiting := f.requireVerdict(t, 0, true, verdictWait)
+func TestTruncateOfAnExemptOpenIsRefusedWithoutALookupOfTheFile(t *testing.T) {
+	f := newRenamedFile()
+	f.requireVerdict(t, time.Millisecond, true, verdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	f.history.recordObservation(f.now, openingHost, formerLocation)
 	require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
 	f.requireVerdict(t, pathWalkTimeout, true, verdictAccept)
-	require.False(t, f.history.refuseTruncate(f.now, openingHost, renamedFileID))
-}
-
-func TestOpenIsExemptOnlyAfterTheRevalidationOfARefusedName(t *testing.T) {
-	f, location := newRenamedFile(), namespace.Location{Directory: namespace.RootID, Name: "current"}
-	f.history.recordRefusedName(f.now, openingHost, location)
-	f.requireVerdict(t, 0, true, verdictRefuse)
-	f.history.recordRevalidation(f.now, openingHost, location, renamedFileID)
-	f.requireVerdict(t, 0, true, verdictAccept)
-	f.requireVerdict(t, pathWalkTimeout, true, verdictRefuse)
+	require.True(t, f.history.refuseTruncate(f.now, openingHost, renamedFileID))
 }
 
 func TestNoRoundStartsBeforeTheWaitersOfThePreviousOneAreJudged(t *testing.T) {
