@@ -25,8 +25,7 @@ Both drops now share one rule for that page. `client/append-after-truncate-deadl
 The children's names are now in a private directory, whose dentry an open caches once a minute, at the cost of a child. If the kernel has evicted it, that wait can still occur.
 `client/rename-beside-short-read-stalls` passed 3 of 3 runs, in which a rename still took up to 4.4 s.
 
-**Third new bug, open.** A cached extending write that waits for the READ's page stalls both for the whole minute. Probably `FUSE_I_SIZE_UNSTABLE` makes the kernel ignore the
-child's `stat`. Before, the READ was answered after 2 s, with the risk of zeros. Time ran out before a fix was tried. `client/cached-write-after-truncate-stalls` is the expected failure.
+**Third new bug:** [a cached extending write deadlocked with the READ](cached-write-after-truncate-stalls.md).
 
 **What remains, by reading.** As on a local disk, a smaller size within a page zeroes its rest while a read may be copying it. Before Linux 6.6, a cached write
 does not wait for the READ's child, which may need its locked page. `filemap_read` takes a page before it reads the size, so a reader that is preempted in between

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
@@ -88,7 +89,11 @@ func (p *pageContents) includeNotifiedRaises() {
 
 // lowerSizeForFill returns nil once sizeBounds.max is lowered. A write that holds the inode's lock can prevent that by
 // waiting for a page of the fill. A child's GETATTR then lowers the size to the returned observation, until that write ends.
+//
+// During a cached extending write, the kernel ignores that GETATTR too. Only an error then unlocks the
+// page without exposing its padding. The kernel retries a failed read-ahead, and most callers retry EINTR.
 func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID uint32) (*sizeBounds, error) {
+	var refreshResult <-chan singleflight.Result
 	for deadline := time.Now().Add(shortFillTimeout); !fs.tryLowerKernelSize(ctx, n, threadID, appendTimeout); {
 		// An outage delays the children too, and must not count as a deadlock.
 		requestStart := time.Now()
@@ -107,14 +112,25 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 		if fs.voidReplies(n) == nil && fs.checkKernelSize(ctx, n, threadID, sizes.observed) {
 			return &sizes, nil
 		}
+		select {
+		case result := <-refreshResult:
+			if errors.Is(result.Err, syscall.EAGAIN) && n.hasCachedWriter() {
+				return nil, syscall.EINTR
+			}
+		default:
+		}
 		// An earlier child can be waiting for the fill's pages, so each raise and truncate needs another.
-		n.sizeRequest.DoChan(fmt.Sprint(sizes.raiseCount, sizes.shrinkCount), func() (any, error) {
+		refreshResult = n.sizeRequest.DoChan(fmt.Sprint(sizes.raiseCount, sizes.shrinkCount), func() (any, error) {
 			n.refreshCount.Add(1)
 			defer n.refreshCount.Add(-1)
 			return nil, fs.pathCalls.RunCall(context.Background(), pathcall.RefreshSize, fs.findNodePath(n, threadID), nil)
 		})
 	}
 	return nil, nil
+}
+
+func (n *node) hasCachedWriter() bool {
+	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.isWritable && !open.isDirect })
 }
 
 // awaitRefreshes precedes a raise. A child of lowerSizeForFill zeroes the last page beyond its
