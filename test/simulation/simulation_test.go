@@ -173,3 +173,10 @@ func TestReplaySeed(t *testing.T) {
 		t.Fatal(violation)
 	}
 }
+
+func TestRepairResumesAfterDamageIsOverwritten(t *testing.T) {
+	violation := Run(Config{Seed: 80273124}, Coverage{})
+	require.NotNil(t, violation, "the schedule passed, but is an expected failure")
+	require.Regexp(t, "^repair converges: .*damaged data", violation)
+	t.Skipf("known issue: %v", violation)
+}
