@@ -14,3 +14,29 @@ An earlier test, from 573aadc to 02abe6a, recorded 1.39 million calls under 1,25
 whose 102,306 error reports were all acknowledged. It found [errors in outages](waiting-requests-fill-slots.md), [lost recalls](abandoned-change-runs-late.md),
 [a downgraded lock](refused-lock-downgrades-held-lock.md), misfiled stale reports (F1, F3), [a change that ran twice](repeated-create-misses-moved-directory.md),
 [errors on replaced names](replaced-name-gives-estale.md) and [a needless repair](second-restart-repairs-clean-file.md).
+
+## At 497de14 and be74a51
+
+Three independent tests divided the promises at 497de14. That of the core recorded 621,055 calls under 415 faults. Its checks ran again at
+be74a51, with 440,764 recorded calls and 254 faults, and all 24 passed. One of them first failed to build, because a cleanup had removed part of the build cache.
+The tests of the clients and the tools were not repeated, except for their finds, which are in CI.
+
+| Result | Promises |
+|---|---|
+| Broken | Those in the README's known issues. Fixed since: saved data after a paused gateway, starts and approved stops in maintenance, the Go client's contexts and memory limit, a mount's signals and helper, Linux's closes and renamed files, `cp -u`, `mv`, orphans, a gateway's readiness and socket |
+| Held | Those above. Also F1 and F3, as judged by the project's benchmark; defragmentation, durable replies, extra mirrors, forwarders, overload and fairness; the Go client's `Shutdown`; old metadata; SQLite, rsync, make and git on mounts; a mount's namespaces, unmount and restart; member replacement; the upgrade from 573aadc; 12 of 16 alerts |
+| Not checked | The lab's size; the durability of evidence; dead writers' mtime; real HDF5; the status of a lost flush; systemd itself; false error reports, handles and message limits; the benchmark's detection of errors; the protocol; the alerts `LostFlush`, `SlowDisk`, `SlowCommits` and `MaintenanceTooLong` |
+
+## The project's checker and simulation
+
+These are all runs at be74a51. They shared 32 cores with other tests, at load averages of up to 390. Each checker run lasted 120 s.
+
+| Run | Seeds | Result |
+|---|---|---|
+| 200 Go clients, all faults, 1 and 3 members, 2 and 3 mirrors | 83001 to 83020 | 19 of 20 passed. |
+| 30 clients and two FUSE mounts, with kills and pauses of servers | 83101 to 83110 | 10 of 10 passed. |
+| Two Linux guests, all faults | 83201 to 83210 | 10 of 10 passed. |
+| Simulation: 430,000 schedules of each of seven kinds | From 80000001 | [One](overwritten-damage-blocks-repair.md) of 3,010,000 failed. |
+
+In seed 83001, a client that was not cut off got `ErrDataLost`, 14 s after a data server's restart. Its lease had not expired, and its
+calls took up to 7 s. It probably missed the recall timeout of 2 s, but that was not established. No wrong byte was read before the run stopped.

@@ -249,3 +249,7 @@ Their author lists them for review.
 
 `operator/upgrade-under-load` deadlocked in 7 of 9 runs on a busy machine. The child that was to restart the next member flushed its
 parent's FUSE descriptors, and so waited for a leader. With the writers in their own process, it passed 6 of 6.
+An independent review found it as strict.
+
+Other reviews found two tests weaker than their first forms. `client/nested-shared-locks-stall-behind-writer` allows 120 s instead of 45, and
+still fails without its fix. The marker of `linux/concurrent-writers-exceed-quota` accepts any excess.
