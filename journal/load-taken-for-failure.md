@@ -25,7 +25,7 @@ acknowledgment and its reply takes 1.1 s instead of 0.4 s.
 | cffd6e3 | 0; 0; 0 | 0; 0; 0 | 29,988; 29,987; 29,987 | 4.2; 4.1; 3.8 |
 
 **The wrong bytes.** The check counted every byte of a file as wrong if no mirror returned it, which is the case while both of its
-servers count as offline. That fits the runs: 665 errors gave none, and two to three times as many gave some. It is an inference.
+servers count as offline. That fits the runs: 665 errors gave none, and two to three times as many gave some. The last section confirms it.
 A build of 573aadc that reads such files again ran twice on a busy machine, and had no unread file. The report now has
 `unread_byte_count` beside `wrong_byte_count`, which still includes those bytes.
 
@@ -44,3 +44,8 @@ The processors waited for their host for under 5 s, except in the first pair (83
 with 176 to 1,178 errors. Its check was built to read every file with a wrong byte again, but no run counted one.
 
 In three more pairs, 9c0a2dd passed 3 of 3. Release 573aadc failed 2 of 3, with 384 and 2,117 errors, and again counted no wrong byte.
+
+## Six alternating runs at 8654bc4
+
+8654bc4 passed 6 of 6, and 573aadc failed 4 of 6. The processors waited for their host for 16 to 338 s in the first five runs.
+**No byte was lost.** Two runs of 573aadc met 128 files with 1,818,624 unread bytes and none that differed. A second read returned all of them correctly.
