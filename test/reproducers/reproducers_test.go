@@ -19,6 +19,9 @@ const (
 
 var knownIssuePattern = regexp.MustCompile(`\A.*\n# (Expected|Intermittent) failure: (.+)\n`)
 
+// emulatorFaultPattern matches a guest's panic with reserved bits set in EFLAGS, which no instruction can do.
+var emulatorFaultPattern = regexp.MustCompile(`(?s)EFLAGS: ([1-9a-f]|0[1-9a-f]|00[4-9a-f]).*Kernel panic`)
+
 // checkResult compares a script's result with the one that its source declares.
 func checkResult(source string, hasPassed bool, output string) error {
 	knownIssue := knownIssuePattern.FindStringSubmatch(source)
@@ -64,6 +67,18 @@ func TestScript(t *testing.T) {
 func runScript(t *testing.T, path string) {
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
+	output, runErr := executeScript(t, path)
+	if runErr != nil && emulatorFaultPattern.Match(output) {
+		t.Logf("the emulator corrupted the guest's registers, so the script runs once more; output:\n%s", output)
+		output, runErr = executeScript(t, path)
+	}
+	require.NoError(t, checkResult(string(source), runErr == nil, string(output)), "%v; output:\n%s", runErr, output)
+	if runErr != nil {
+		t.Skipf("known issue: %s", getLastLine(string(output)))
+	}
+}
+
+func executeScript(t *testing.T, path string) ([]byte, error) {
 	absolutePath, err := filepath.Abs(path)
 	require.NoError(t, err)
 	// A pipe would stay open for as long as any process that the script has started.
@@ -78,10 +93,12 @@ func runScript(t *testing.T, path string) {
 
 	output, err := os.ReadFile(outputFile.Name())
 	require.NoError(t, err)
-	require.NoError(t, checkResult(string(source), runErr == nil, string(output)), "%v; output:\n%s", runErr, output)
-	if runErr != nil {
-		t.Skipf("known issue: %s", getLastLine(string(output)))
-	}
+	return output, runErr
+}
+
+func TestOnlyReservedFlagsShowAnEmulatorFault(t *testing.T) {
+	require.Regexp(t, emulatorFaultPattern, "EFLAGS: 018c3487\nKernel panic")
+	require.NotRegexp(t, emulatorFaultPattern, "EFLAGS: 00210246\nKernel panic")
 }
 
 func TestKnownIssueMatchesOnlyItsSymptom(t *testing.T) {
