@@ -16,3 +16,7 @@ because that includes only full servers. The second failed 4 of 4 because a dele
 **Undone.** The next independent test suppressed the purge with steady truncates, and a Linux writer then failed on a server full of trash:
 `linux/temporary-files-suppress-trash-purge`. That is worse than a purge while the disk is briefly over 90% full. An exact count needs the
 bytes of each unfinished deletion, and was not built. The first script is an intermittent failure.
+
+**Fourth attempt, not kept.** The purge began only if the space stayed below 10% until 2 s after the deletions that were pending at first had finished.
+The Linux script passed 3 of 3 runs, but the first still failed 1 of 3, with 10 purged files. Without the change it failed 2 of 2, with 24 and 45. Steady
+deletions can keep a disk over 90% full for that long, and each second of delay exposes Linux writers to `ENOSPC`.
