@@ -10,3 +10,5 @@
 
 **Tests.** `operator/backup-replaces-link-and-writes-nothing` failed in 1 of 1 runs before the fix, and passed 3 of 3 with
 it.
+
+**Cost.** A backup can no longer go to a pipe or a device.

@@ -8,3 +8,5 @@
 success, because it would fail another process's read with the error, and skip the FLUSH that releases the closing process's locks.
 
 **Test.** `client/close-hides-full-cluster` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.
+
+**Cost.** Every present open of the file gets the error, even one that stored nothing.

@@ -14,3 +14,5 @@ cannot tell new ones from old ones, so it returns only when the writers pause.
 
 **Tests.** Each of `operator/upgrade-wait-ignores-offline-server` and `upgrade-quota-set-removes-limit` failed in 1 of 1 runs
 before the fix, and passed 1 of 1 with it.
+
+**Cost.** With that server, `wait` needs a pause of the writers, and `quota set` both limits.

@@ -9,3 +9,5 @@
 **Fix.** The blocks of zeros at both ends of each chunk are skipped. Every hole of 1 MiB reaches such an end.
 
 **Tests.** `TestUnalignedHolesAreKept`.
+
+**Cost.** Each chunk is scanned for zeros at its ends.

@@ -10,3 +10,5 @@ overwritten file.
 **Fix.** It reads the owner of the target of each set-ID file.
 
 **Tests.** `access/copy-keeps-set-id-for-other-owner` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
+
+**Cost.** One more attribute request for each set-ID file.

@@ -1,7 +1,7 @@
 # What the fixes since 573aadc cost
 
 Both commits ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. Figures are the median (range).
-Costs in availability are in each bug's file.
+Costs in availability are in each bug's file. Those without a figure follow from the design and were not timed. Where a file names no cost, none is known.
 
 ## The nightly run, at 5589123
 

@@ -13,3 +13,5 @@ mount. Trying the suffixes always would refuse to replace `/results/a` with a li
 
 **Tests.** Each of `access/copy-replaces-file-with-its-own-link` and `move-replaces-file-with-its-own-link` failed in 1 of 1
 runs before the fix, and passed 3 of 3 with it.
+
+**Cost.** A link that replaces a file needs a lookup for each component of its target.

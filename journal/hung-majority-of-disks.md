@@ -6,3 +6,4 @@
 - **Fix:** the reference is the median of the failure domains if that is lower. If most domains hang, their servers stay up, because
   a stall of shared storage must not cause repairs. `status` then lists each as slow after 5 s.
 - **Tests:** `TestHostWithMostDisksDoesNotSetTheReferenceLatency`. `ds/hung-majority-of-disks-is-healthy` failed 1 of 1 runs before, and passed 1 of 1 after.
+- **Cost:** while most domains hang, their writers wait.

@@ -5,3 +5,4 @@
 - **Fix:** a short indirect read of a host with an outdated size is refused, and the layout is recalled. That marks the file for 80 s.
 - **Failed attempt:** the refusal alone, in 3 of 3 runs. The next LAYOUTGET overtook the return, so it had the layout's stateid and caused no reopen.
 - **Test:** `linux/indirect-writer-reads-zeros-beyond-truncate` passed 3 of 3 runs.
+- **Cost:** other hosts can wait 80 s for that mark.

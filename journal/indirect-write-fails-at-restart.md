@@ -6,3 +6,4 @@
   until that mark ends, unless the export rules have changed.
 - **What remains:** by the source, the reclaim cancels a call that waits for its retry, so a longer outage can still [give 0 on 6.1](linux-kernel-limits.md).
 - **Tests:** `TestRestartMarksFileWithIndirectLayout`, and `linux/direct-write-returns-zero-at-mds-restart`, which passed 4 of 4 runs.
+- **Cost:** the call waits for the MDS instead of failing.

@@ -7,3 +7,5 @@
 **Fix.** The unlock continues after the exit. The kernel derives an owner ID from an address that it reuses, so a new lock of that ID waits for the unlock.
 
 **Test.** `user/killed-holder-keeps-lock` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.
+
+**Cost.** A new lock with a reused owner ID waits for that unlock.

@@ -5,3 +5,4 @@
 - **Fix:** a SETATTR that sets a set-ID bit first recalls the writer, as an explicit mtime does. If that writer is another Linux host which keeps the
   file open, the call waits 80 s for its mark; `linux/set-id-chmod-waits-for-linux-writer` shows that as an expected failure.
 - **Test:** the script `linux/chmod-before-close-loses-setid`.
+- **Cost:** such a `chmod` waits for a recall.

@@ -7,3 +7,4 @@
 - **The same cause** hid the name from other hosts between the two requests. Their lookups and opens of it now wait up to 3 s for the second one.
   A listing or a create can still meet that moment. Making the first request a link was rejected, because Linux also sends it for some unlinks.
 - **Tests:** the scripts `linux/failed-linux-rename-deletes-target` and `linux/linux-rename-hides-open-target`.
+- **Cost:** other hosts' lookups of that name can wait 3 s.

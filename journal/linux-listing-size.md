@@ -5,3 +5,4 @@
 - **Fix:** for clients other than Linux, it asks the mirrors of each file that Linux is writing, 64 files at a time. It does not wait for an interrupted
   flush, or for mirrors that are all offline, because one file would then block every name. Such an entry has the recorded size.
 - **Test:** the script `linux/listing-omits-synced-size`.
+- **Cost:** a listing sends a request to the mirrors of each file that Linux is writing.

@@ -7,3 +7,5 @@
 **Fix.** The mount has the pages written back first.
 
 **Test.** `client/mapped-store-resets-mtime` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.
+
+**Cost.** Setting an mtime waits for the write-back of mapped pages.

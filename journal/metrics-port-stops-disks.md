@@ -9,3 +9,5 @@
 **Fix.** A data server refuses overlapping ranges, and the manual uses port 7510.
 
 **Tests.** `operator/metrics-port-stops-disks` failed in 1 of 1 runs before the fix, and passed 1 of 1 with it.
+
+**Cost.** A configuration with overlapping ports no longer starts. The changelog has the upgrade step.

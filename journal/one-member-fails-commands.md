@@ -11,3 +11,5 @@ servers from starting.
 
 **Tests.** Each of `operator/member-with-old-key-fails-commands` and `first-admin-address-prevents-start` failed in 1 of 1
 runs before the fix, and passed 1 of 1 with it.
+
+**Cost.** A wrong key is reported only after every member has been tried.

@@ -10,3 +10,5 @@ Counting free space in the version was rejected, because every change would paus
 
 **Tests.** `mds/open-file-ignores-freed-space` failed 1 of 1 runs at 573aadc, and passes 1 of 1. `TestFreedSpaceResumesRepairOfOpenFile` has the case
 without processes.
+
+**Cost.** The writer pauses for one recall.

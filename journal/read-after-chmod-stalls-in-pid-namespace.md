@@ -8,3 +8,5 @@ A caller outside its PID namespace has the thread ID 0, whose state it cannot re
 **Fix.** A child of the mount sends a SETATTR of its own. That needs the inode's lock, which the earlier caller holds until it has applied its reply.
 
 **Test.** In `client/read-after-chmod-stalls-in-pid-namespace`, the longest read took 5.02 s before and 0.06 s after.
+
+**Cost.** A child process and one more SETATTR in that case.

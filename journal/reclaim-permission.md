@@ -14,3 +14,5 @@ grace the opens are unknown, so it stores the former access for every host until
 let a dead client hold up `chown -R`.
 
 **Tests.** `access/reclaim-fails-after-chown-to-root` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
+
+**Cost.** Such a change stores a record for each host that has the file open, in a new record version.

@@ -10,3 +10,5 @@
 not durable.
 
 **Tests.** `access/removed-files-fill-cluster-in-grace` failed in 2 of 2 runs before the fix, and passed 4 of 4 with it.
+
+**Cost.** The writer can wait until grace ends.

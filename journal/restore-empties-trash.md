@@ -16,3 +16,5 @@ still requires the orphans of the other.
 
 The first version reported a changed file in the trash without a path, which the independent test of the fix found:
 `operator/restore-reports-file-without-path`.
+
+**Cost.** The space of such files returns only with `orphans delete`.

@@ -8,3 +8,5 @@
 **Fix.** The proof has a record, and the reply to the retransmission waits for its commit.
 
 **Test.** `history/second-restart-repairs-clean-file` failed 3 runs of 3 before, and passed 3 of 3 after.
+
+**Cost.** One metadata commit before that reply.

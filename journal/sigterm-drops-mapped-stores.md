@@ -7,3 +7,5 @@
 **Fix.** After the unmount, the mount invalidates the pages of each file that is open for reading and writing. A failure or a timeout of 30 s gives status 1.
 
 **Test.** `client/sigterm-drops-mapped-stores` failed 1 of 1 runs without the fix, and passed 3 of 3 with it.
+
+**Cost.** The exit of a mount can take 30 s longer.

@@ -14,3 +14,5 @@ entry once for every ancestor. Each entry [records its ancestors](trash-restore-
 `access/trash-directory-expires-before-its-files` failed in 1 of 1 runs before that, and passed 3 of 3 with it.
 
 **Tests.** `access/trash-ancestor-expires-before-its-files` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
+
+**Cost.** That scan at an `rmdir`, and the ancestors' space in each entry.

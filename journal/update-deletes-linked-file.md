@@ -11,3 +11,5 @@ gets a separate copy.
 
 **Tests.** `user/update-deletes-linked-file` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it.
 `TestTargetStaysIfItsReplacementCannotBeCreated` covers symbolic links.
+
+**Cost.** One more rename for each link.

@@ -9,3 +9,5 @@
 **Fix.** After a chunk of zeros it asks each mirror for its next data, and continues at the lowest answer.
 
 **Tests.** `TestVerifySkipsHoles` has a file of 32 TiB.
+
+**Cost.** One more request to each mirror after a chunk of zeros.
