@@ -26,7 +26,29 @@ object's last write. The Go client now compares that with its latest commit unde
 number, for a layout under which it has saved nothing yet. Neither costs a request. Its readers were safe, because they get a new layout whenever they learn of a change.
 `ds/reverted-vm-answers-write-layout` failed 3 of 3 runs before, and passed 3 of 3 after.
 
-**Still open:** a Linux host with a write layout or a handle from before the snapshot. It checks no reply, and the server's state, clocks and request equal those of an
-execution without the revert. Only a call to another server for each READ could tell them apart, which was not built. A reverted server that
-takes enough other writes before the MDS notices also reaches any sequence number.
-`ds/reverted-vm-answers-linux-writer` shows it: 3 and 2 of 20 reads were old in its first two runs, so it is marked as intermittent.
+## Linux hosts
+
+Linux checks no reply. With a paused MDS, a host read the bytes from before its own saved overwrite in 3, 2 and 4 of 20 files (`ds/reverted-vm-answers-linux-writer`).
+
+The first analysis said that the server's state and the request equal those of an execution without the revert. It overlooked TCP: a revert breaks every
+connection that has carried data since the snapshot. That host must reconnect, and so must the MDS, which then repeats the admission.
+A Linux READ is now answered only once the MDS has called on an admitted connection since the READ's connection was accepted. The MDS does so every 500 ms,
+and at once when the server ends its pending call. After 2 s the READ gets `NFS3ERR_STALE`, so the host tries the other mirrors. No message has changed.
+
+**Cost:** one round trip and a sync of the MDS's log for a READ in the first 500 ms of a connection. A connection that starts during an MDS outage serves no
+Linux READ until the MDS returns. Earlier connections go on (`linux/reconnected-read-outlasts-mds-outage`, 1 of 1 runs on each of 6.1 and 6.12).
+
+**Tests:** the script passed 3 of 3 runs, one of them on 6.1. In the last two it also required that all 20 reads return the overwrite.
+`TestLinuxReadOnNewConnectionWaitsForTheMDSOnce` and `TestAwaitContactEndsThePendingCallOfTheMDS` have the rule.
+
+## What remains
+
+A connection that is idle from the snapshot to the revert survives. Its host can read old bytes until the MDS notices:
+13 of 20 reads in `ds/reverted-vm-answers-idle-linux-reader`, an expected failure. There the host and the server are in the states of an MDS outage
+without a revert, so a server that refuses this READ must refuse every Linux READ during an outage.
+
+That was built, with a call of the MDS after each READ. The script passed 1 of 1 runs, with none of its 20 reads answered. But an MDS outage alone then stopped
+all Linux reads, and `linux/reconnected-read-outlasts-mds-outage` timed out in its first read. Each READ also waited for the MDS's log. It was not kept.
+Its latency could not be measured at a load average of 100: the medians were 3.4, 3.1 and 1.5 ms, against 1.3, 1.9 and 3.2 ms.
+
+By the code, the MDS also misses a revert if it has not reached the server since the snapshot, because it asks the sequence witnesses only about finished runs.

@@ -10,9 +10,26 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
+// checkRunIsCurrent precedes a READ. Linux checks no reply for an old state, but a host that has used
+// this server since a snapshot needs a new connection after a revert. Such a connection waits for the MDS once.
+func (c *nfsConnection) checkRunIsCurrent(ctx context.Context, request *rpc.Request) error {
+	if request.Credential.UID != object.LinuxReaderUser && !isLinuxWriter(request) || c.sequenceReporter.HasContact(c.serial) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	if c.sequenceReporter.AwaitContact(ctx, c.serial) != nil {
+		return nfs3.ErrStale // Linux tries the other mirrors, and then asks the MDS.
+	}
+	return nil
+}
+
 // readWithinSize is readObject, but under a Linux host's read layout it returns no byte beyond a size
 // that the MDS has stated. Linux reads beyond its own size, and an uncommitted tail can yet be removed.
 func (c *nfsConnection) readWithinSize(ctx context.Context, request *rpc.Request, handle filehandle.Handle, offset uint64, buffer []byte) (nfs3.ReadResult, error) {
+	if err := c.checkRunIsCurrent(ctx, request); err != nil {
+		return nfs3.ReadResult{}, err
+	}
 	read := func() (nfs3.ReadResult, error) { return c.readObject(ctx, getAccount(request), handle, offset, buffer) }
 	if request.Credential.UID != object.LinuxReaderUser || c.config.ExecuteIndirectCall == nil {
 		return read()

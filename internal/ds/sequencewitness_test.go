@@ -115,6 +115,23 @@ func TestLinuxWriteWithoutWitnessQuorumWaitsForTheMDS(t *testing.T) {
 	}
 }
 
+func TestLinuxReadOnNewConnectionWaitsForTheMDSOnce(t *testing.T) {
+	s := startServer(t, Config{})
+	require.NoError(t, s.writeAsLinux(nfs3.FileSync))
+	recorded := control.RunSequence{Boot: s.identity.Boot}
+	require.NoError(t, s.control.ConfirmSequence(t.Context(), recorded))
+	readAsLinux := func() error {
+		var result nfs3.ReadResult
+		return s.callAsLinux(nfs3.ProcedureRead, &nfs3.ReadArgs{FileHandle: s.signHandle(filehandle.AccessReadWrite, 1), Count: 1}, &result, &result.Status)
+	}
+	require.ErrorIs(t, readAsLinux(), nfs3.ErrStale, "ConfirmSequence precedes the check of an admission")
+
+	_, err := s.control.AwaitUnrecordedSequence(t.Context(), recorded)
+	require.NoError(t, err)
+	require.NoError(t, readAsLinux())
+	require.NoError(t, readAsLinux(), "without another call of the MDS")
+}
+
 func BenchmarkLinuxStableWrite4KiB(b *testing.B) {
 	measureWrites := func(b *testing.B, s *testServer) {
 		for b.Loop() {

@@ -158,8 +158,12 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 	defer s.endRun(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	tlsConfig := s.config.Key.ServerTLSConfig()
+	serveNFS := func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, serial uint64) {
+		s.sequenceReporter.AddConnection(serial)
+		s.serveNFSConnection(ctx, transport, permit, serial)
+	}
 	group.Go(func() error {
-		return s.acceptConnections(ctx, s.config.NFSListener, connlimit.NewNFSConfig(s.config.MaxHostConnectionCount), s.serveNFSConnection)
+		return s.acceptConnections(ctx, s.config.NFSListener, connlimit.NewNFSConfig(s.config.MaxHostConnectionCount), serveNFS)
 	})
 	warningLimit := rate.Sometimes{Interval: repeatedWarningInterval}
 	serveControl := func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, _ uint64) {

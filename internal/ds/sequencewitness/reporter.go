@@ -51,6 +51,9 @@ type Reporter struct {
 	requiredSequence, confirmedSequence uint64
 	// hasFallback is false under a metadata server of the previous release, which records no sequence number on request.
 	hasFallback bool
+	// These are serials of NFS connections: the latest, the highest in an AwaitContact, and the latest
+	// before a call that the metadata server sends only on the connection of an admission.
+	latestSerial, awaitedSerial, contactSerial uint64
 }
 
 // witnessSet is the state of one assignment.
@@ -92,6 +95,7 @@ func (r *Reporter) AssignWitnesses(assignment control.WitnessAssignment) (contro
 		return control.AssignmentReply{}, fmt.Errorf("assignment epoch %d, latest epoch %d: %w", assignment.Epoch, r.epoch, control.ErrStale)
 	}
 	r.epoch = assignment.Epoch
+	r.recordContact()
 	isSameStore := func(a, b control.SequenceWitness) bool { return a.Store == b.Store }
 	if !slices.EqualFunc(r.current.witnesses, assignment.Witnesses, isSameStore) {
 		r.current.cancel()
@@ -134,14 +138,20 @@ func (r *Reporter) ConfirmSequence(sequence uint64) {
 }
 
 // AwaitUnrecordedSequence returns a sequence number that writes wait for, once there are no witnesses or they are late.
+// It also returns for AwaitContact, because the metadata server then repeats its call.
 func (r *Reporter) AwaitUnrecordedSequence(ctx context.Context) (uint64, error) {
+	r.mutex.Lock()
+	r.recordContact()
+	r.mutex.Unlock()
 	for {
 		r.mutex.Lock()
-		err := r.waitUntil(ctx, func() bool { return r.isQuorumLagging() && r.confirmedSequence < r.requiredSequence })
-		sequence, hasWitnesses := r.requiredSequence, len(r.current.witnesses) > 0
+		err := r.waitUntil(ctx, func() bool {
+			return r.isContactAwaited() || r.isQuorumLagging() && r.confirmedSequence < r.requiredSequence
+		})
+		sequence, isUrgent := r.requiredSequence, len(r.current.witnesses) == 0 || r.isContactAwaited()
 		delay := fallbackDelay - time.Since(r.current.progressTime)
 		r.mutex.Unlock()
-		if err != nil || !hasWitnesses || delay <= 0 {
+		if err != nil || isUrgent || delay <= 0 {
 			return sequence, err
 		}
 		contexttime.Sleep(ctx, delay)

@@ -1,4 +1,4 @@
-# Starts a cluster whose server ds0 runs in a virtual machine.
+# Starts a cluster whose server ds0 runs in a virtual machine. The arguments are options for QEMU.
 trap '[[ -v qemu_process_id ]] && kill "$qemu_process_id" 2>/dev/null; clean_up' EXIT
 file_count=20
 kernel_directory=${RUN_GUEST_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/run-guest}/6.1
@@ -78,5 +78,5 @@ take_snapshot() {
 }
 
 wait_until has_online_state false
-start_guest
+start_guest "$@"
 wait_until has_online_state true
