@@ -175,8 +175,5 @@ func TestReplaySeed(t *testing.T) {
 }
 
 func TestRepairResumesAfterDamageIsOverwritten(t *testing.T) {
-	violation := Run(Config{Seed: 80273124}, Coverage{})
-	require.NotNil(t, violation, "the schedule passed, but is an expected failure")
-	require.Regexp(t, "^repair converges: .*damaged data", violation)
-	t.Skipf("known issue: %v", violation)
+	require.Nil(t, Run(Config{Seed: 80273124}, Coverage{}))
 }

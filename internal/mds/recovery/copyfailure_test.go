@@ -124,3 +124,16 @@ func TestHealingIsRepeatedOnceFullServerHasSpace(t *testing.T) {
 	f.setState(storeB, ServerUp)
 	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
 }
+
+func TestHealingIsRepeatedIfFullServerGetsSpaceBeforeTheStall(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.statuses[storeA].DamagedBlockCount, f.statuses[storeB].Length = 1, f.size
+	f.fillServers(storeB, storeD)
+	f.failCopy(object.CopyWrittenRanges, storeC, storeB, control.ErrNoSpace)
+	planned := f.requireCopy(object.CopyDifferences, storeA, storeC)
+	f.servers[storeB].IsFull = false
+	f.setState(storeB, ServerUp)
+	require.True(t, f.MayHealDamage())
+	f.runCopy(planned, true)
+	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+}

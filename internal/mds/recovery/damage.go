@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -11,6 +12,12 @@ import (
 
 // maxDamagedWriteCount allows one failure for damage that the following repair heals.
 const maxDamagedWriteCount = 2
+
+const (
+	minDamageRetryDelay = 30 * time.Second
+	// damageRetryBytesPerSecond extends that delay for a large file, because the writer waits while a round reads the damaged mirror.
+	damageRetryBytesPerSecond = 1 << 20
+)
 
 // damagedWrites counts the consecutive grants under which client could not write to a damaged block of the source.
 type damagedWrites struct {
@@ -23,6 +30,14 @@ type damagedWrites struct {
 // that is running finds the damage by itself, but one that has stalled fences no more.
 func (f *File) isDamageKnown(mirror *Mirror) bool {
 	return f.Evidence&EvidenceDamage != 0 && (f.stalledVersion == 0 || mirror.isDamageReported)
+}
+
+// isDamageRetryDue reports whether a stalled repair must find out if the writer has replaced
+// the source's damaged blocks. The periodic scan of the repair queue calls Plan for that.
+func (f *File) isDamageRetryDue() bool {
+	source := f.findMirrorBySerial(f.Source)
+	delay := minDamageRetryDelay + time.Duration(f.dataBytes/damageRetryBytesPerSecond)*time.Second
+	return f.holder == holderActive && source != nil && source.isDamageReported && f.environment.Now().Sub(f.holderTime) >= delay
 }
 
 // LocateBlockSources returns the mirrors from which a block that is damaged on a reader's mirrors may be read.

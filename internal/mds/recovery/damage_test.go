@@ -61,6 +61,17 @@ func TestRepeatedWriteToLostBlockIsRefused(t *testing.T) {
 	f.requireGrant(writer)
 }
 
+func TestOpenFileResumesRepairAfterDamageIsOverwritten(t *testing.T) {
+	f := newFileWithDamagedSource(t)
+	f.resumeWriter()
+	f.statuses[storeA].DamagedBlockCount = 0
+	require.Zero(t, f.planPastWaits())
+	f.now = f.now.Add(minDamageRetryDelay)
+	require.Equal(t, BlockedByRecall, f.planPastWaits().Blocker.Cause)
+	f.ReturnIntent(writer)
+	f.requireRepairedOn(storeA, storeC)
+}
+
 func TestUnreachableSourceOfOpenFileIsReplaced(t *testing.T) {
 	f := newFixture(t, 3)
 	f.requireGrant(writer)

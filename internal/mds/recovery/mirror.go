@@ -76,6 +76,8 @@ type mirrorRound struct {
 	isExhausted bool
 	// hasHealed means that the mirror has supplied the source's damaged blocks.
 	hasHealed bool
+	// hasRefusedCopies is the result of refusesCopies when the source was chosen.
+	hasRefusedCopies bool
 }
 
 // IsComplete reports whether the mirror holds all saved data.

@@ -105,10 +105,11 @@ func (f *File) planRepair() Action {
 }
 
 // hasNewBlockSource reports whether a mirror that may hold the source's damaged blocks
-// has become reachable since the source was chosen.
+// has become reachable since the source was chosen, or accepts copies again.
 func (f *File) hasNewBlockSource() bool {
 	return f.hasDamagedSource() && f.findMirror(func(mirror *Mirror) bool {
-		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && f.getServer(mirror).State == ServerUp
+		isNew := !mirror.isFenced() || mirror.round.hasRefusedCopies && !f.refusesCopies(mirror)
+		return mirror.Coverage != CoverageEmpty && isNew && f.getServer(mirror).State == ServerUp
 	}) != nil
 }
 
@@ -138,7 +139,7 @@ func (f *File) stall(blocker Blocker) Action {
 
 // isStalled reports whether the cause of the latest stall persists. The registry version does not cover free space.
 func (f *File) isStalled() bool {
-	if f.stalledVersion != f.environment.GetRegistryVersion() || f.isSuspensionOver() {
+	if f.stalledVersion != f.environment.GetRegistryVersion() || f.isSuspensionOver() || f.isDamageRetryDue() {
 		return false
 	}
 	if f.missingTarget == nil || f.missingTarget.RequiredBytes == 0 {

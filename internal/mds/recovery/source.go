@@ -54,6 +54,7 @@ func (f *File) establishSource() Action {
 	f.round.hasSource, f.HasUndecidedWrites = true, false
 	for _, mirror := range f.selectMirrors((*Mirror).isFenced) {
 		mirror.isDamageReported = mirror.isDamaged()
+		mirror.round.hasRefusedCopies = f.refusesCopies(mirror)
 	}
 	return Action{}
 }
