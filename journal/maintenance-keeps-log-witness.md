@@ -40,3 +40,21 @@ so two servers store that entry before it takes effect (`TestChangeNeedsTwoServe
 |---|---|
 | `mds/full-maintenance-of-two-servers-blocks-start` | Either server may stop, so either takes changes alone. A start with only A cannot tell "both stopped together" from "A stopped, and B then took a change". |
 | `operator/upgrade-revives-witness-in-maintenance` | The stopped server has never stored that it is optional. If the other took a change alone, an MDS disk from before the maintenance would later be confirmed by the first: that start equals an upgrade with one server down. The upgrade steps say that all must be online. |
+
+### Two servers in maintenance
+
+A start with only A is safe only if every acknowledged change reaches A. Otherwise take the MDS's disks from the moment at which A stopped: with A,
+they are the state after a crash of all nodes, and lack what B alone has taken since. So for each server, either changes or starts must wait for it.
+Release 573aadc did neither, and served old metadata.
+
+The other choice was built: a change needs both servers. `mds/full-maintenance-of-two-servers-blocks-start` then passed, but
+`mds/second-domain-in-maintenance-cancels-handover` failed, in 1 run each. That blocks every planned reboot instead of a crash of all nodes
+with a lost server, so it was not kept.
+
+### An upgrade beside a stopped server
+
+The records of 573aadc do not say whether a server was online when it entered maintenance, and that release did not wait for it to store the entry.
+
+An upgrade that makes every server in maintenance optional was built, and `operator/upgrade-revives-witness-in-maintenance` passed 1 of 1 runs.
+A second run stopped the server, copied the MDS's disk, set the maintenance, upgraded and created a directory. The copy and that server then
+answered `ENOENT` for the directory. It was not kept. To refuse that start, every first start after an upgrade would have to wait for both servers.
