@@ -65,7 +65,8 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 		if role == roleWitness || role == roleOptional {
 			allCounts.addServer(role)
 		}
-		if role == roleOptional {
+		// Every quorum has a leaving server, and then either needs a pair or has a server that has become a witness.
+		if role == roleOptional || role == roleLeaving {
 			optionalSizes[record.FailureDomain]++
 		}
 		if !hasConfirmed {

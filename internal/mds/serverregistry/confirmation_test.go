@@ -15,7 +15,8 @@ import (
 
 func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	// makeVotes has a server for each state, in the domain with the same index. Upper case means that it has answered.
-	// The states are r for a witness, l for excluded, m for optional, j for joining, d for declared dead, o for an old disk and n for a new store.
+	// The states are r for a witness, l for excluded, m for optional, j for joining, v for leaving,
+	// d for declared dead, o for an old disk and n for a new store.
 	makeVotes := func(states, domains string) (votes []confirmationVote) {
 		for index, state := range states {
 			record := serverRecord{Name: fmt.Sprint(index), FailureDomain: domains[index:][:1], Boot: 1}
@@ -26,6 +27,8 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 				record.WitnessRole = roleOptional
 			case 'j':
 				record.WitnessRole = roleJoining
+			case 'v', 'V':
+				record.WitnessRole = roleLeaving
 			case 'd':
 				record.Policy = PolicyDead
 			case 'N':
@@ -53,6 +56,7 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	for states, expected := range map[string]bool{
 		"mmRR": true, "MMRr": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false,
 		"MMMm": true, "MmMm": false, "MMmm": false, "MMMj": false, "MMOm": false,
+		"VmMM": true, "VMVm": true, "vMMM": false, "VvMM": false, "VmMm": false, "VMm": false, "VOMm": false,
 	} {
 		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "aabb")), states)
 	}

@@ -42,8 +42,8 @@ func (d domainSizes) hasTwoPairs() bool {
 	return pairCount >= quorumDomainCount
 }
 
-// requiresServerPair reports whether a quorum needs two servers although none has roleWitness. It counts roleLeaving,
-// which hasConfirmationQuorum does not, so it is true before and after each log prefix that tolerates a missing server.
+// requiresServerPair reports whether a quorum needs two servers although none has roleWitness. It counts the same
+// roles as hasConfirmationQuorum, so it stays true after a log prefix that tolerates a missing server, until one has roleWitness.
 func (r *Registry) requiresServerPair() bool {
 	sizes := domainSizes{}
 	for _, s := range r.servers.Load().list {
