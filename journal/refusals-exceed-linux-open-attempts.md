@@ -1,6 +1,7 @@
 # Opens of a once-renamed file by a valid path give ESTALE
 
-- **State:** open. The fix was reverted, because it [lost data](final-attempt-exemptions-lose-data.md).
+- **State:** this fix was reverted, because it [lost data](final-attempt-exemptions-lose-data.md). Those for [bind mounts](bind-mounted-file-gives-estale.md) and
+  [renamed directories](opens-below-renamed-directory-give-estale.md) replace it.
 - **Found by** the independent tests of the [check of former names](truncating-open-escapes-name-history.md), of which all cases are regressions.
 - **Cause:** Linux makes at most three attempts of an open. The refusals for the file, for its directories and for a truncate are decided separately, so one can meet the final attempt.
 

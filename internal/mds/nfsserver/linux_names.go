@@ -39,6 +39,15 @@ func (c *compound) recordRemoval(location namespace.Location, file namespace.Typ
 	}
 }
 
+// recordNamedOpen follows an OPEN for writing by name with the result err.
+func (o *opening) recordNamedOpen(err error) {
+	location := namespace.Location{Name: namedOpenName}
+	if err == nil {
+		location.Directory = o.request.File
+	}
+	o.recordObservation(location)
+}
+
 // getExpectedType returns the type of the file that a REMOVE may remove from location.
 func (c *compound) getExpectedType(location namespace.Location) (namespace.FileType, error) {
 	if c.typeVerified.location == location {
@@ -69,7 +78,7 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 		return false
 	}
 	attempt := openAttempt{
-		client: o.client, file: inode.ID, arrivalTime: o.startTime,
+		client: o.client, file: inode.ID, arrivalTime: o.startTime, precedingRefusal: o.precedingRefusal,
 		isWrite: o.request.Access&openstate.ShareWrite != 0, isUnlinked: isUnlinked, isOpen: heldAccess != 0,
 	}
 	if attempt.isWrite && !isUnlinked {
@@ -79,7 +88,8 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if verdict == verdictUnknown && isUnlinked {
 		return attempt.isWrite && heldAccess&openstate.ShareWrite == 0
 	}
-	return verdict == verdictRefuse || o.isCachedPathStale(inode.Parent, refusalByHandle)
+	// The path is checked first, so that one refusal counts for both.
+	return o.isCachedPathStale(inode.Parent, refusalByHandle) || verdict == verdictRefuse
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.

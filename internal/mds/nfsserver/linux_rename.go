@@ -119,6 +119,8 @@ func (c *compound) lookUpName(directory object.FileID, name string) (namespace.I
 		inode, err := c.view.Lookup(c.credentials, directory, name)
 		if err == nil && c.isCachedByLinux(&inode) {
 			c.nameHistory.recordLookup(c.startTime, c.client, inode.ID)
+		} else if err != nil && c.sessions.IsLinuxClient(c.client) {
+			c.nameHistory.takePrecedingRefusal(c.client)
 		}
 		if !errors.Is(err, syscall.ENOENT) {
 			return inode, err

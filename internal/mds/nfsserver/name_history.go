@@ -36,6 +36,7 @@ type nameHistory struct {
 	directoryRemovals, otherRemovals *lru.Map[namespace.Location, nameRemoval]
 	historyByFile                    *lru.Map[object.FileID, *fileHistory]
 	observationTimes                 *lru.Map[observation, time.Time]
+	precedingRefusals                *lru.Map[clientstate.Key, *refusalRound]
 }
 
 // nameRemoval says that client has removed, replaced or renamed the file at location.
@@ -57,6 +58,9 @@ type refusalRound struct {
 	expiryTime time.Time
 	// hasLookup means that the host has reached the file by a name since, which ends the first refused call.
 	hasLookup, hasWaiter, hasJudgedWaiter, hasRefusedWaiter bool
+	// isUnnamed means that the round has refused only one call for writing, twice, and that this call has no name.
+	isUnnamed        bool
+	writeWaiterCount int
 	// exemptionTime is that of the latest OPEN that was accepted as a possible repetition.
 	exemptionTime time.Time
 	// These count the refused truncates that await a lookup, and those that await their repetition after it.
@@ -87,6 +91,7 @@ func newNameHistory() *nameHistory {
 		otherRemovals:     lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
 		historyByFile:     lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
 		observationTimes:  lru.NewMap[observation, time.Time](4 * nameHistoryLength),
+		precedingRefusals: lru.NewMap[clientstate.Key, *refusalRound](nameHistoryLength),
 	}
 }
 
@@ -208,6 +213,8 @@ type openAttempt struct {
 	arrivalTime                 time.Time
 	// round is the one for which the OPEN waits, or nil.
 	round *refusalRound
+	// precedingRefusal is the result of takePrecedingRefusal for an OPEN for writing.
+	precedingRefusal *refusalRound
 }
 
 // judgeOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
@@ -229,14 +236,20 @@ func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict
 	switch round := history.roundByClient[attempt.client]; {
 	case round == nil:
 	case now.Before(round.deadline):
-		if !round.hasLookup || round.hasWaiter || !attempt.isWrite {
+		if !round.hasLookup || round.hasWaiter || !attempt.isWrite || attempt.precedingRefusal == round {
 			attempt.round, round.hasWaiter = round, true
+			if attempt.isWrite {
+				round.writeWaiterCount++
+			}
 			return verdictWait
 		}
 	case !attempt.isWrite && round.removalCount == history.removalCount:
 		return verdictAccept
 	case round.hasWaiter && !round.hasJudgedWaiter && now.Sub(round.deadline) < pathWalkTimeout:
 		return verdictWait // A new round would refuse the repetitions of the waiters.
+	case round.isUnnamed && attempt.precedingRefusal == round && round.removalCount == history.removalCount && now.Sub(round.deadline) < pathWalkTimeout:
+		round.hasRefusedWaiter = false // This is the call's final attempt, so no later OPEN needs the exemption.
+		return verdictAccept
 	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
 		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:
 		round.exemptionTime = now
@@ -258,6 +271,9 @@ func (h *nameHistory) startRound(now time.Time, attempt *openAttempt, history *f
 		round.expiryTime = round.deadline
 	}
 	history.roundByClient[attempt.client] = round
+	if attempt.isWrite {
+		putRecent(h.precedingRefusals, attempt.client, round)
+	}
 	return verdictRefuse
 }
 
@@ -269,14 +285,19 @@ func (h *nameHistory) judgeWaiter(now time.Time, attempt openAttempt, history *f
 		return verdictWait
 	}
 	round.hasJudgedWaiter = true
-	mayHaveResolved := slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
-		return h.getObservationTime(attempt.client, removal.location).After(removal.time) || removal.isForgotten() && !attempt.isOpen
+	hasResolved := slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
+		return h.getObservationTime(attempt.client, removal.location).After(removal.time)
 	})
+	mayHaveResolved := hasResolved || !attempt.isOpen && slices.ContainsFunc(history.removals, nameRemoval.isForgotten)
 	lookupTime := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file})
-	if !mayHaveResolved && !lookupTime.After(round.deadline.Add(-pathWalkTimeout)) {
+	if !mayHaveResolved && !lookupTime.After(round.getStartTime()) {
 		return verdictAccept
 	}
 	round.hasRefusedWaiter = true
+	if !hasResolved && h.isUnnamedRepetition(attempt) {
+		round.isUnnamed = true
+		putRecent(h.precedingRefusals, attempt.client, round)
+	}
 	return verdictRefuse
 }
 

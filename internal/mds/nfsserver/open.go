@@ -30,7 +30,8 @@ type opening struct {
 	request openstate.OpenRequest
 	result  *nfs4.OpenResult
 	// isReopen means that checkCachedSize has caused the OPEN.
-	isReopen bool
+	isReopen         bool
+	precedingRefusal *refusalRound
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
@@ -51,13 +52,19 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
 		return nil, err
 	}
+	isLinuxWrite := o.request.Access&openstate.ShareWrite != 0 && c.sessions.IsLinuxClient(c.client)
+	if isLinuxWrite {
+		o.precedingRefusal = c.nameHistory.takePrecedingRefusal(c.client)
+	}
 	if err := c.checkGrace(o.request.IsReclaim); err != nil {
 		c.view.IncludePendingChanges()
 		return nil, err
 	}
 	switch args.Claim {
 	case nfs4.ClaimNull:
-		err = o.openByName(current)
+		if err = o.openByName(current); isLinuxWrite {
+			o.recordNamedOpen(err)
+		}
 	case nfs4.ClaimFH, nfs4.ClaimPrevious:
 		err = o.openByHandle(current)
 	case nfs4.ClaimDelegateCurrent, nfs4.ClaimDelegateCurrentFH:

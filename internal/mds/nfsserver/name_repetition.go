@@ -1,0 +1,36 @@
+package nfsserver
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// A refused call that has used a removed name continues with a failed lookup, or with an OPEN for writing of
+// a name or of another file. A call through a bind mount or /proc has no name, and repeats the same OPEN twice.
+
+// namedOpenName is the name in the observation of an OPEN for writing by name. Its directory is the file, or 0 after an error.
+const namedOpenName = "//"
+
+// takePrecedingRefusal is called for each OPEN for writing and each failed lookup of client.
+// It returns the round that has refused an OPEN for writing of client since the previous call, or nil.
+func (h *nameHistory) takePrecedingRefusal(client clientstate.Key) *refusalRound {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	round, _ := h.precedingRefusals.Remove(client)
+	return round
+}
+
+// isUnnamedRepetition reports whether the waiter attempt directly followed the first refusal of its round,
+// and no other OPEN since then can have continued the refused call by a valid name or ended it with an error.
+func (h *nameHistory) isUnnamedRepetition(attempt openAttempt) bool {
+	round := attempt.round
+	hasNamedOpen := func(file object.FileID) bool {
+		return h.getObservationTime(attempt.client, namespace.Location{Directory: file, Name: namedOpenName}).After(round.getStartTime())
+	}
+	return attempt.precedingRefusal == round && round.writeWaiterCount == 1 && !hasNamedOpen(attempt.file) && !hasNamedOpen(0)
+}
+
+func (r *refusalRound) getStartTime() time.Time { return r.deadline.Add(-pathWalkTimeout) }

@@ -1,0 +1,67 @@
+package nfsserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+func (f *renamedFile) requireWriteVerdict(t *testing.T, delay time.Duration, expected openVerdict) *openAttempt {
+	t.Helper()
+	f.now = f.now.Add(delay)
+	attempt := &openAttempt{
+		client: openingHost, file: renamedFileID, isWrite: true, arrivalTime: f.now,
+		precedingRefusal: f.history.takePrecedingRefusal(openingHost),
+	}
+	require.Equal(t, expected, f.history.judgeOpen(f.now, attempt))
+	return attempt
+}
+
+// isThirdTruncateRefused sends three OPENs for writing. It calls duringWait while the second waits, and afterWait after its refusal.
+func (f *renamedFile) isThirdTruncateRefused(t *testing.T, duringWait, afterWait func(*renamedFile)) bool {
+	t.Helper()
+	f.requireWriteVerdict(t, time.Millisecond, verdictRefuse)
+	waiting := f.requireWriteVerdict(t, time.Millisecond, verdictWait)
+	duringWait(f)
+	require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	afterWait(f)
+	f.requireWriteVerdict(t, pathWalkTimeout, verdictAccept)
+	return f.history.refuseTruncate(f.now, openingHost, renamedFileID)
+}
+
+func newFileWithForgottenRemoval() *renamedFile {
+	f := &renamedFile{newNameHistory(), time.Now()}
+	f.history.addForgottenRemovals(&namespace.Inode{ID: renamedFileID, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
+	return f
+}
+
+func sendNoRequest(*renamedFile) {}
+
+func TestCallWithoutANameTruncatesAndLeavesNoExemption(t *testing.T) {
+	lookUpFile := func(f *renamedFile) { f.history.recordLookup(f.now, openingHost, renamedFileID) }
+	for _, f := range []*renamedFile{newRenamedFile(), newFileWithForgottenRemoval()} {
+		for range 2 {
+			require.False(t, f.isThirdTruncateRefused(t, lookUpFile, sendNoRequest))
+		}
+	}
+}
+
+func TestTruncateIsRefusedIfTheOpensMayBelongToSeveralCalls(t *testing.T) {
+	openByName := func(file object.FileID) func(*renamedFile) {
+		return func(f *renamedFile) {
+			f.history.recordObservation(f.now, openingHost, namespace.Location{Directory: file, Name: namedOpenName})
+		}
+	}
+	for name, requests := range map[string][2]func(*renamedFile){
+		"second waiter":       {func(f *renamedFile) { f.requireWriteVerdict(t, 0, verdictWait) }, sendNoRequest},
+		"open by valid name":  {openByName(renamedFileID), sendNoRequest},
+		"failed open by name": {openByName(0), sendNoRequest},
+		"intervening request": {sendNoRequest, func(f *renamedFile) { f.history.takePrecedingRefusal(openingHost) }},
+	} {
+		require.True(t, newFileWithForgottenRemoval().isThirdTruncateRefused(t, requests[0], requests[1]), name)
+	}
+}
