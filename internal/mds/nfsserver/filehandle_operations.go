@@ -104,8 +104,12 @@ func (c *compound) executeLookup(name string) error {
 	if err != nil && c.replayed == nil {
 		return err
 	}
+	location := namespace.Location{Directory: directory, Name: name}
+	if inode.NameRemovalCount > 0 && c.isCachedByLinux(&inode) && c.nameHistory.refuseLookup(c.startTime, c.client, location) {
+		return nfs4.ErrStale
+	}
 	c.setCurrentNamedFile(&inode)
-	c.current.location = namespace.Location{Directory: directory, Name: name}
+	c.current.location = location
 	return nil
 }
 

@@ -40,3 +40,23 @@ func TestOnlyTheLinuxHostThatUnlinkedAFileReopensItForWriting(t *testing.T) {
 	_, status := other.tryOpen(file, args)
 	require.Equal(t, nfs4.ErrStale, status)
 }
+
+func TestOneLookupIsRefusedAfterTheRefusalOfAPath(t *testing.T) {
+	server := newTestServer(t)
+	linux, other := server.connect("Linux NFSv4.2 host"), server.connect("other")
+	root, directory := putFile(namespace.RootID), newOperation(&nfs4.LookupArgs{Name: "run"}, nil)
+	save := newOperation(&nfs4.SaveFHArgs{}, nil)
+	other.createFile("log")
+	other.mustCall(root, newMakeDirectoryOperation("temporary"))
+	other.mustCall(root, save, newOperation(&nfs4.RenameArgs{OldName: "temporary", NewName: "run"}, new(nfs4.RenameResult)))
+	other.mustCall(root, save, directory, newOperation(&nfs4.RenameArgs{OldName: "log", NewName: "log"}, new(nfs4.RenameResult)))
+	var handle nfs4.GetFHResult
+	linux.mustCall(root, directory, newOperation(&nfs4.GetFHArgs{}, &handle))
+	cached := newOperation(&nfs4.PutFHArgs{FileHandle: handle.FileHandle}, nil)
+	open := newOperation(&nfs4.OpenArgs{Name: "log", ShareAccess: nfs4.ShareAccessWrite}, new(nfs4.OpenResult))
+	require.Equal(t, nfs4.ErrStale, linux.call(cached, open))
+	for _, expected := range []nfs4.Status{nfs4.ErrStale, nfs4.OK} {
+		require.Equal(t, expected, linux.call(cached, newOperation(&nfs4.LookupArgs{Name: "log"}, nil)))
+	}
+	linux.mustCall(cached, open)
+}

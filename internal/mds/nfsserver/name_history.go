@@ -37,6 +37,8 @@ type nameHistory struct {
 	historyByFile                    *lru.Map[object.FileID, *fileHistory]
 	observationTimes                 *lru.Map[observation, time.Time]
 	precedingRefusals                *lru.Map[clientstate.Key, *refusalRound]
+	// refusedNameTimes holds the names whose next LOOKUP is refused.
+	refusedNameTimes *lru.Map[observation, time.Time]
 }
 
 // nameRemoval says that client has removed, replaced or renamed the file at location.
@@ -92,6 +94,7 @@ func newNameHistory() *nameHistory {
 		historyByFile:     lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
 		observationTimes:  lru.NewMap[observation, time.Time](4 * nameHistoryLength),
 		precedingRefusals: lru.NewMap[clientstate.Key, *refusalRound](nameHistoryLength),
+		refusedNameTimes:  lru.NewMap[observation, time.Time](nameHistoryLength),
 	}
 }
 
@@ -352,6 +355,22 @@ func (h *nameHistory) refusePath(attempt openAttempt, step pathRefusal) bool {
 	}
 	history.refusalByClient[attempt.client] = step
 	return true
+}
+
+// recordRefusedName follows the refusalByName of an OPEN of location.
+func (h *nameHistory) recordRefusedName(now time.Time, client clientstate.Key, location namespace.Location) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	putRecent(h.refusedNameTimes, observation{client, location}, now)
+}
+
+// refuseLookup reports whether a LOOKUP is the first after recordRefusedName. The call's final attempt sends one if a concurrent call
+// has cached the name. The refusal costs no attempt, and makes it open by name, where an OPEN by filehandle could fail the call.
+func (h *nameHistory) refuseLookup(now time.Time, client clientstate.Key, location namespace.Location) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	refusalTime, found := h.refusedNameTimes.Remove(observation{client, location})
+	return found && now.Sub(refusalTime) < pathWalkTimeout
 }
 
 func (h *nameHistory) mayUseAnyName(attempt openAttempt, history *fileHistory) bool {

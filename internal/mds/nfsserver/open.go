@@ -151,6 +151,7 @@ func (o *opening) openByName(directory object.FileID) error {
 		return err
 	}
 	if !o.resumesCreate() && o.isCachedPathStale(directory, refusalByName) {
+		o.nameHistory.recordRefusedName(o.startTime, o.client, namespace.Location{Directory: directory, Name: o.args.Name})
 		return nfs4.ErrStale
 	}
 	attempt := o.openExisting
