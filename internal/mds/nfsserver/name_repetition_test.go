@@ -65,3 +65,15 @@ func TestTruncateIsRefusedIfTheOpensMayBelongToSeveralCalls(t *testing.T) {
 		require.True(t, newFileWithForgottenRemoval().isThirdTruncateRefused(t, requests[0], requests[1]), name)
 	}
 }
+
+func TestWaiterIsRefusedIfTheRemovedNameCannotBeObserved(t *testing.T) {
+	inRemovedDirectory := newRenamedFile()
+	inRemovedDirectory.history.recordRemoval(nameRemoval{client: renamingClient}, namespace.TypedID{ID: formerLocation.Directory, Type: namespace.TypeDirectory})
+	for _, f := range []*renamedFile{inRemovedDirectory, newFileWithForgottenRemoval()} {
+		f.requireWriteVerdict(t, time.Millisecond, verdictRefuse)
+		f.history.takePrecedingRefusal(openingHost)
+		waiting := f.requireWriteVerdict(t, time.Millisecond, verdictWait)
+		waiting.isOpen = true
+		require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	}
+}

@@ -1,0 +1,9 @@
+# O_TRUNC through a removed directory destroyed a file with another link
+
+- **Found by** the review of the name history for the [bind mount fix](bind-mounted-file-gives-estale.md). After another host had removed three directories with hard links of one file,
+  a Linux process with default mount options opened those paths in turn. The second open succeeded and overwrote the file.
+- **Cause:** a waiting OPEN counted as the repetition of a call through `/proc` unless the host had resolved a removed name. The first call had failed at its directory, and never reached that name.
+- **Fix:** the waiter is refused if the directory of a removed name has lost a name itself.
+- **Elsewhere:** a name that the MDS has forgotten cannot be observed either. If the host has the file open, its waiters are now accepted only if one of them directly followed the refusal.
+- **Cost:** in both cases, `O_TRUNC` through `/proc` can give `ESTALE` beside the host's other opens, as through a bind mount.
+- **Tests:** `linux/removed-directories-let-link-truncate-kept-file` failed its one run before, and passed 3 of 3, one on 6.1. `TestWaiterIsRefusedIfTheRemovedNameCannotBeObserved` covers both cases.
