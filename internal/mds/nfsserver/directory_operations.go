@@ -145,7 +145,9 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 	}
 	c.recordRemoval(location, result.Removed)
 	if result.Orphan != 0 {
-		c.opens.RecordUnlink(c.client, result.Orphan)
+		if orphan, err := c.namespace.GetInode(result.Orphan); err == nil {
+			c.opens.RecordUnlink(c.client, orphan.ID, orphan.NameRemovalCount)
+		}
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}
 	return &nfs4.RemoveResult{ChangeInfo: toChangeInfo(result.Change)}, nil

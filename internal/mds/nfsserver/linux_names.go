@@ -67,7 +67,7 @@ func (c *compound) getExpectedType(location namespace.Location) (namespace.FileT
 // has the file open may be using /proc instead, which looks the same. One that has removed the last name itself is.
 func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	isUnlinked := inode.LinkCount == 0
-	if !o.sessions.IsLinuxClient(o.client) || isUnlinked && o.opens.HasUnlinked(o.client, inode.ID) {
+	if !o.sessions.IsLinuxClient(o.client) || isUnlinked && o.opens.HasUnlinked(o.client, inode.ID, inode.NameRemovalCount) {
 		return false
 	}
 	heldAccess := o.opens.GetAccess(o.client, inode.ID)

@@ -238,14 +238,14 @@ func (t *Table) GetAccess(client clientstate.Key, id object.FileID) (access Shar
 	return access
 }
 
-// RecordUnlink records that client has removed the last name of a file. That lasts until its last close.
-func (t *Table) RecordUnlink(client clientstate.Key, id object.FileID) {
-	t.visitHolder(client, id, func(_ *file, h *holder) { h.hasUnlinked = true })
+// RecordUnlink records that client has removed the last name of a file, which made its NameRemovalCount removalCount. That lasts until its last close.
+func (t *Table) RecordUnlink(client clientstate.Key, id object.FileID, removalCount uint32) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { h.unlinkRemovalCount = removalCount })
 }
 
-// HasUnlinked reports whether RecordUnlink applies.
-func (t *Table) HasUnlinked(client clientstate.Key, id object.FileID) (hasUnlinked bool) {
-	t.visitHolder(client, id, func(_ *file, h *holder) { hasUnlinked = h.hasUnlinked })
+// HasUnlinked reports whether RecordUnlink applies with removalCount. That differs for a file that was restored and removed again.
+func (t *Table) HasUnlinked(client clientstate.Key, id object.FileID, removalCount uint32) (hasUnlinked bool) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { hasUnlinked = removalCount != 0 && h.unlinkRemovalCount == removalCount })
 	return hasUnlinked
 }
 

@@ -128,8 +128,8 @@ type holder struct {
 	recordsAccess bool
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.
 	knownChange uint64
-	// hasUnlinked means that the client has removed the file's last name.
-	hasUnlinked bool
+	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
+	unlinkRemovalCount uint32
 	// revealed is the newest size that the client has received.
 	revealed SizeVersion
 }
