@@ -27,9 +27,7 @@ const (
 
 // applyEffects sends the recalls that a change of a locked file requires.
 func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects) {
-	if entry.File.GetSizeLimit() == 0 {
-		m.Namespace.ReleaseQuota(entry.File.ID)
-	}
+	m.releaseEndedReservation(entry)
 	if entry.IsDeleted() {
 		m.deleteFlushRecords(entry)
 		for client := range entry.Layouts {

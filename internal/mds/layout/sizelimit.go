@@ -51,6 +51,15 @@ func (m *Manager) restoreReservation(entry *filestate.Entry) {
 	m.Namespace.RestoreReservation(entry.File.ID, entry.File.GetSizeLimit())
 }
 
+// releaseEndedReservation ends the reservation of a file without a size limit. Linux commits no flush
+// that the quota has refused, so that reservation lasts until the size is recovered from the mirrors.
+func (m *Manager) releaseEndedReservation(entry *filestate.Entry) {
+	hasUnchargedWrites := entry.RefusedSize != 0 && !entry.IsDeleted() && entry.File.MayHaveUncommittedWrites()
+	if entry.File.GetSizeLimit() == namespace.NoSizeLimit && !hasUnchargedWrites {
+		m.Namespace.ReleaseQuota(entry.File.ID)
+	}
+}
+
 // restoreRemainingReservations follows the restoration of those of the stored intents, and admits new ones.
 func (m *Manager) restoreRemainingReservations() {
 	err := m.Files.ScanFilesWithSizeLimit(func(file object.FileID) bool {
@@ -99,6 +108,7 @@ func (m *Manager) endCurrentGrant(entry *filestate.Entry) {
 		m.startRecall(entry, intent.Client, layout)
 		return
 	}
+	m.releaseEndedReservation(entry) // RefusedSize may have expired since the file's last change.
 	epoch := entry.File.GrantEpoch
 	// After a timeout, the next attempt of the request that needs the bytes starts another wait.
 	_ = m.awaitGrant(m.ctx, entry, recovery.AttributeWaiter, func() error {
