@@ -25,7 +25,7 @@ A further removal used to discard the record of the refused calls, which were th
 - **Still open:** Linux fails a call at its third refusal, and a repetition equals a new OPEN. After the refusal of concurrent calls, all OPENs are therefore accepted for 2 s, also one by the former
   name. With `actimeo=1`, that name has expired by then. A truncate by name in that time is refused once, which makes Linux resolve its path.
   `linux/concurrent-opens-let-former-name-pass` failed 3 of 3 runs without that, and passed 3 of 3 with it. A write without `O_TRUNC` still reaches the renamed file
-  (`linux/concurrent-opens-let-former-name-write`).
+  (`linux/concurrent-opens-let-former-name-write`), despite [further attempts](former-name-write-in-exemption.md).
 
 ## Failed attempts
 
