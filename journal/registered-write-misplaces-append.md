@@ -1,13 +1,13 @@
-# A registered io_uring write hides an append
+# A registered io_uring write hid an append
 
-**Found by.** The independent test of the last corrections.
+**Found by** the independent test of the last corrections. An `RWF_APPEND` overwrote another host's append, as in 573aadc.
 
-**Symptom.** An `RWF_APPEND` overwrites another host's append, as in 573aadc.
+**Cause.** `inspectWriteCall` took any ring entry with the request's offset for a possible source, even a completed write to another, registered file.
+With two candidates, the descriptor's mode decided. An old entry with a plain descriptor had the same effect.
 
-**Cause.** By the code, `inspectWriteCall` accepts a registered entry of any file that has the same offset.
+**Fix.** An entry with one buffer is a candidate only if that buffer can have held the request's data. The offset alone still suffices for a vector, which the program may have reused.
+Reads already had to cover their request.
 
-**Fix.** None was built, for lack of time. Applying `mayCarryData` to registered entries should suffice.
+**Cost.** An inspected write, which is rare, reads the buffer of each entry that covers it.
 
-**Cost.** None.
-
-**Tests.** `client/registered-write-misplaces-append` failed in 3 of 3 runs, and is marked as a known issue.
+**Tests.** `client/registered-write-misplaces-append` failed 4 of 4 runs before, and passed 3 of 3 after. `TestRingEntryIsMatchedByItsData` has each rule.

@@ -90,10 +90,10 @@ func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) w
 	fs.connection.PrepareToWait(in.Unique)
 	hasAppendFlag, threadID, found := in.Flags&syscall.O_APPEND != 0, in.Pid, make(chan []transfer, 1)
 	// The inspection can outlast the request's buffer.
-	data = slices.Clone(data)
+	data, offset := slices.Clone(data), in.Offset
 	go func() {
 		found <- slices.DeleteFunc(fs.findTransfers(threadID, n, true), func(requested transfer) bool {
-			return requested.isRingEntry && requested.flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 && !requested.mayCarryData(threadID, data)
+			return requested.isRingEntry && !requested.mayHaveSentWrite(threadID, offset, data, hasAppendFlag)
 		})
 	}()
 	var transfers []transfer
@@ -111,7 +111,7 @@ func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) w
 		matchesLength := call.length == uint64(in.Size) || call.length > uint64(in.Size) && !isOneRequest
 		// The length in a ring's vector can have been reused.
 		if matchesLength && (call.isAppend || requested.offset < 0 || requested.coversRequest(in.Offset, in.Size)) ||
-			requested.isRingEntry && requested.offset == int64(in.Offset) {
+			requested.hasRingVector && requested.offset == int64(in.Offset) {
 			candidates = append(candidates, call)
 		}
 	}

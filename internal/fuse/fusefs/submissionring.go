@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // No register holds the arguments of an io_uring request. Its entry stays in the submission ring until the program
@@ -79,12 +81,36 @@ func (c systemCall) listRingTransfers() (transfers []transfer) {
 			isListed[entry] = true
 			transfers = append(transfers, transfer{
 				isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags,
-				isRingEntry: true, isRegistered: entry.Flags&ringFixedFileFlag != 0,
+				isRingEntry: true, hasRingVector: entry.Opcode == ringVectorWrite, isRegistered: entry.Flags&ringFixedFileFlag != 0,
 				buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
 			})
 		}
 	}
 	return transfers
+}
+
+// mayHaveSentWrite reports whether the ring entry can be the source of a WRITE. An entry that overrides
+// the descriptor's O_APPEND needs evidence. Any other is excluded only if its buffer cannot have held data.
+func (t transfer) mayHaveSentWrite(threadID uint32, offset uint64, data []byte, hasAppendFlag bool) bool {
+	switch {
+	case t.flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0:
+		return t.mayCarryData(threadID, data)
+	case t.hasRingVector:
+		return true
+	case t.offset >= 0 && !hasAppendFlag:
+		return t.coversRequest(offset, uint32(len(data))) && t.hasDataAt(threadID, offset-uint64(t.offset), data)
+	default:
+		// The position of a part in a longer buffer is unknown.
+		return t.getLength() > uint64(len(data)) || t.hasDataAt(threadID, 0, data)
+	}
+}
+
+func (t transfer) hasDataAt(threadID uint32, position uint64, data []byte) bool {
+	var content []byte
+	for _, buffer := range sliceBuffers(t.buffers, newByteRange(position, len(data))) {
+		content = append(content, readThreadMemory[byte](threadID, buffer.start, buffer.end-buffer.start)...)
+	}
+	return bytes.Equal(content, data)
 }
 
 // mayCarryData reports whether data can be the first, a middle or the last WRITE of the transfer.
@@ -93,12 +119,6 @@ func (t transfer) mayCarryData(threadID uint32, data []byte) bool {
 	if length < dataLength {
 		return false
 	}
-	hasDataAt := func(position uint64) bool {
-		var content []byte
-		for _, buffer := range sliceBuffers(t.buffers, newByteRange(position, len(data))) {
-			content = append(content, readThreadMemory[byte](threadID, buffer.start, buffer.end-buffer.start)...)
-		}
-		return bytes.Equal(content, data)
-	}
-	return hasDataAt(0) || length > dataLength && (dataLength >= maxRequestSize-pageSize || length > maxRequestSize-pageSize && hasDataAt(length-dataLength))
+	return t.hasDataAt(threadID, 0, data) ||
+		length > dataLength && (dataLength >= maxRequestSize-pageSize || length > maxRequestSize-pageSize && t.hasDataAt(threadID, length-dataLength, data))
 }

@@ -107,6 +107,8 @@ type transfer struct {
 	flags uint32
 	// isRingEntry means that it can have completed, or not have begun.
 	isRingEntry bool
+	// hasRingVector means that buffers comes from an array of struct iovec that the program can have reused.
+	hasRingVector bool
 	// isRegistered means that descriptor is an index of a ring, and can be any file.
 	isRegistered bool
 }
