@@ -1,13 +1,13 @@
-# A seek after `O_TRUNC` waits on a restricted mount
+# A seek after `O_TRUNC` waited on a restricted mount
 
-**Found by.** The independent test of the last corrections.
+**Found by** the independent test of the last corrections. `SEEK_END` took 2 s. Release 573aadc did not wait.
 
-**Symptom.** `SEEK_END` takes 2 s. Release 573aadc did not wait.
+**Cause.** `sizes.max` stays high after the open. The GETATTR of an untraced call waited for a child's SETATTR, which needs the lock that the seek holds.
+Any other truncate that leaves the bound high had the same effect.
 
-**Cause.** By the code, `sizes.max` stays high after the open, so the seek waits for a child process that needs its lock.
+**Fix.** If no open appends, a child reads the kernel's size back, as `/proc` does for a traced call. The GETATTR is answered once that size is at most the file's.
+The bound still falls only after the SETATTR, so short READs keep their protection. Beside an appender, the 2 s remain.
 
-**Fix.** None was built, for lack of time. The bound could fall once the kernel has the open's reply.
+**Cost.** One more child process for such a GETATTR, and another for each 100 ms of its wait.
 
-**Cost.** None.
-
-**Tests.** `client/seek-after-truncating-open-stalls` failed in 3 of 3 runs, and is marked as a known issue.
+**Tests.** `client/seek-after-truncating-open-stalls` failed 4 of 4 runs before, and passed 3 of 3 after. It now covers the PID namespace too.

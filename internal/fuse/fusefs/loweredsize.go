@@ -78,7 +78,7 @@ func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile
 	if !isSeek && len(readSystemCall(threadID).listTransfers()) > 0 {
 		return fs.lowerKernelSize(ctx, n, threadID)
 	}
-	if !isSeek && fs.tryLowerKernelSize(ctx, n, threadID, inodeLockTimeout) || isSeek && fs.readBackKernelSize(n, threadID) {
+	if !isSeek && fs.lowerSizeForUntracedCall(ctx, n, threadID) || isSeek && fs.readBackKernelSize(n, threadID) {
 		return nil
 	}
 	sizes, _ := n.observeSize()
@@ -92,6 +92,26 @@ func (fs *fileSystem) lowerSizeForDescriptor(ctx context.Context, open *openFile
 		n.pages.lowerMaxSize(sizes)
 	}
 	return ctx.Err()
+}
+
+// lowerSizeForUntracedCall belongs to a GETATTR that may be that of SEEK_END, which blocks the child's SETATTR. Unless an open
+// appends, the size that another child reads back suffices. sizeBounds.max stays until that SETATTR, so short fills still wait.
+func (fs *fileSystem) lowerSizeForUntracedCall(ctx context.Context, n *node, threadID uint32) (isLowered bool) {
+	ctx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		sizes, _ := n.observeSize()
+		if !n.hasAppender() && !n.pages.hasPendingRaise(sizes.observed) && fs.voidReplies(n) == nil && fs.checkKernelSize(ctx, n, threadID, sizes.observed) {
+			if n.mayHaveExcessSize() {
+				fs.startSizeRequest(n)
+			}
+			return true
+		}
+		if fs.tryLowerKernelSize(ctx, n, threadID, appendTimeout) {
+			return true
+		}
+	}
+	return false
 }
 
 // startSizeRequest makes a child send a SETATTR, unless one is doing so.
