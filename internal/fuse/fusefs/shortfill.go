@@ -114,7 +114,17 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 		}
 		select {
 		case result := <-refreshResult:
-			if errors.Is(result.Err, syscall.EAGAIN) && n.hasCachedWriter() {
+			if !errors.Is(result.Err, syscall.EAGAIN) {
+				break
+			}
+			// A write or truncate that has reached the mount needs no page to change the file's size.
+			waitStart := time.Now()
+			hasWaited, err := n.awaitWrite(ctx)
+			if err != nil {
+				return nil, err
+			}
+			deadline = deadline.Add(time.Since(waitStart))
+			if !hasWaited && n.hasCachedWriter() && n.mayHaveExcessSize() {
 				return nil, syscall.EINTR
 			}
 		default:

@@ -68,6 +68,17 @@ func (n *node) lockWrites(ctx context.Context) error { return acquireSemaphore(c
 
 func (n *node) unlockWrites() { n.writeLock.Release(1) }
 
+// awaitWrite returns once the current holder of writeLock, if any, has released it.
+func (n *node) awaitWrite(ctx context.Context) (hasWaited bool, err error) {
+	if hasWaited = !n.writeLock.TryAcquire(1); hasWaited {
+		if err := n.lockWrites(ctx); err != nil {
+			return false, err
+		}
+	}
+	n.unlockWrites()
+	return hasWaited, nil
+}
+
 // getCopiedRange returns the bytes that the kernel has copied into its pages before a WRITE.
 func getCopiedRange(in *fuse.WriteIn) byteRange {
 	if bypassesPageCache(in) {
