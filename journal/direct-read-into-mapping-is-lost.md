@@ -23,9 +23,14 @@ requests there, and must not write to their buffers. A ring reuses its entries i
 range that was submitted during it. That costs a read of `maps` and of the ring for each inspected request.
 `client/io-uring-read-into-mapping-is-lost` failed 1 of 1 runs before, and passed 3 of 3 after.
 
-**Still open.** With a second ring, a registered descriptor, a vector or the file's position, an old entry can be the only match, so the mount uses none. A reused entry
-is gone, and overlapping reads are ambiguous, also in one `io_submit`. In each case, a read into anonymous memory looks the same.
-`EAGAIN` does not make io_uring repeat a request; see [the appends](vector-append-is-torn.md). `client/read-beside-second-ring-is-lost` is the expected failure.
+**Idle rings: fixed.** A ring whose `fdinfo` shows as many completions as consumed entries is ignored. Multishot requests could make those counts equal by chance, but on 7.3
+the submitter holds the ring's lock during a read, and a locked ring shows no counts. With several rings, each inspection now lists the caller's descriptors.
+`client/read-beside-second-ring-is-lost` failed 2 of 2 runs before, and passed 3 of 3 after.
+
+**Still open.** With a second busy ring, a registered descriptor, a vector or the file's position, an old entry can be the only match, so the mount uses none. A reused entry
+is gone, and overlapping reads are ambiguous, also in one `io_submit`. In each case, a read into anonymous memory whose entry or vector was reused looks the same,
+and a write to the mapped file would then destroy data.
+`EAGAIN` does not make io_uring repeat a request; see [the appends](vector-append-is-torn.md). `client/read-with-reused-ring-entry-is-lost` is the expected failure.
 
 **Tests.** Before the fix, `client/second-mapping-loses-read-data` lost 59 of 2,000 blocks, `client/unlock-drops-direct-read-into-mapping` 2 of 600,
 and `client/each-read-call-fills-mapping` failed 9 of its 12 cases. Each passed 3 of 3 runs with it.

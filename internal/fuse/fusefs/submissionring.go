@@ -31,6 +31,13 @@ const (
 	maxRingEntryCount = 1 << 16
 )
 
+const ringFileName = "anon_inode:[io_uring]"
+
+type submissionRing struct {
+	inode   uint64
+	entries []ringEntry
+}
+
 // ringEntry is struct io_uring_sqe.
 type ringEntry struct {
 	Opcode, Flags        uint8
@@ -43,15 +50,15 @@ type ringEntry struct {
 }
 
 // readRings returns the entries of each ring that the thread's process has mapped.
-func readRings(threadID uint32) (rings [][]ringEntry) {
+func readRings(threadID uint32) (rings []submissionRing) {
 	for line := range strings.Lines(readThreadFile(threadID, "maps")) {
-		if !strings.HasSuffix(line, " anon_inode:[io_uring]\n") {
+		if !strings.HasSuffix(line, " "+ringFileName+"\n") {
 			continue
 		}
-		var start, end, offset uint64
-		if _, err := fmt.Sscanf(line, "%x-%x %s %x", &start, &end, new(string), &offset); err == nil && offset == ringEntriesOffset {
+		var start, end, offset, inode uint64
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x %s %d", &start, &end, new(string), &offset, new(string), &inode); err == nil && offset == ringEntriesOffset {
 			entryCount := min((end-start)/uint64(unsafe.Sizeof(ringEntry{})), maxRingEntryCount)
-			rings = append(rings, readThreadMemory[ringEntry](threadID, start, entryCount))
+			rings = append(rings, submissionRing{inode, readThreadMemory[ringEntry](threadID, start, entryCount)})
 		}
 	}
 	return rings
@@ -68,19 +75,40 @@ func (e ringEntry) isOpaqueRead() bool {
 	}
 }
 
-// listRingTransfers omits all reads if one that completed earlier could be the only match
-// of a request. In a single ring, earlier entries are reused before that of the request.
+// listRingReads returns none if one that completed earlier could be the only match of a request. In
+// the request's own ring, earlier entries are reused before its entry, so all other rings must be idle.
+func listRingReads(threadID uint32, rings []submissionRing) []ringEntry {
+	if len(rings) > 1 {
+		statusByInode := readRingStatuses(threadID)
+		rings = slices.DeleteFunc(slices.Clone(rings), func(ring submissionRing) bool { return statusByInode[ring.inode].isIdle() })
+	}
+	if len(rings) != 1 || slices.ContainsFunc(rings[0].entries, ringEntry.isOpaqueRead) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(rings[0].entries), func(entry ringEntry) bool {
+		return entry.Opcode != ringRead && entry.Opcode != ringFixedRead
+	})
+}
+
+func listRingWrites(rings []submissionRing) (writes []ringEntry) {
+	for _, ring := range rings {
+		writes = append(writes, ring.entries...)
+	}
+	return slices.DeleteFunc(writes, func(entry ringEntry) bool { return !entry.isWrite() })
+}
+
+func (e ringEntry) isWrite() bool {
+	return e.Opcode == ringWrite || e.Opcode == ringFixedWrite || e.Opcode == ringVectorWrite
+}
+
 func (c systemCall) listRingTransfers() (transfers []transfer) {
 	rings := readRings(c.threadID)
-	includesReads := len(rings) == 1 && !slices.ContainsFunc(rings[0], ringEntry.isOpaqueRead)
 	isListed := make(map[ringEntry]bool)
-	for _, entry := range slices.Concat(rings...) {
-		isRead := entry.Opcode == ringRead || entry.Opcode == ringFixedRead
-		isWrite := entry.Opcode == ringWrite || entry.Opcode == ringFixedWrite || entry.Opcode == ringVectorWrite
-		if (isRead && includesReads || isWrite) && !isListed[entry] {
+	for _, entry := range slices.Concat(listRingReads(c.threadID, rings), listRingWrites(rings)) {
+		if !isListed[entry] {
 			isListed[entry] = true
 			transfers = append(transfers, transfer{
-				isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags,
+				isWrite: entry.isWrite(), descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags,
 				isRingEntry: true, hasRingVector: entry.Opcode == ringVectorWrite, isRegistered: entry.Flags&ringFixedFileFlag != 0,
 				buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
 			})

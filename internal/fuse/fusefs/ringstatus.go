@@ -1,0 +1,42 @@
+package fusefs
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// ringStatus is the fdinfo of an io_uring ring. It is incomplete while a thread holds the ring's lock.
+type ringStatus string
+
+// readRingStatuses returns the status of each ring for which the thread has a descriptor, by inode number.
+func readRingStatuses(threadID uint32) map[uint64]ringStatus {
+	statusByInode := make(map[uint64]ringStatus)
+	directory := fmt.Sprintf("/proc/%d/fd/", threadID)
+	// After an error, the list is incomplete or empty.
+	descriptors, _ := os.ReadDir(directory)
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(directory + descriptor.Name()); target != ringFileName {
+			continue
+		}
+		status := ringStatus(readThreadFile(threadID, "fdinfo/"+descriptor.Name()))
+		if inode, err := strconv.ParseUint(status.getField("ino"), 10, 64); err == nil {
+			statusByInode[inode] = status
+		}
+	}
+	return statusByInode
+}
+
+// getField returns "" if the field is missing.
+func (s ringStatus) getField(name string) string {
+	_, rest, _ := strings.Cut(string(s), "\n"+name+":")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSpace(value)
+}
+
+// isIdle reports whether the kernel has posted as many completions as it has consumed entries.
+func (s ringStatus) isIdle() bool {
+	consumedCount := s.getField("CachedSqHead")
+	return consumedCount != "" && consumedCount == s.getField("CqTail")
+}
