@@ -22,6 +22,6 @@ io_uring would choose the offset again. On 7.3 the program got that error, with 
 that entry ambiguous, and a direct write must have its entry's length. `client/old-ring-entry-misplaces-write` failed 1 of 1 runs before, and passed 3 of 3 after.
 If an append and another write both match, the descriptor's mode decides.
 
-**`RWF_APPEND` by an untraced caller, a reused entry or a registered descriptor: open.** The request equals that of a plain write at the kernel's size, as from hosts
+**`RWF_APPEND` by an untraced caller, a reused entry or [some registered descriptors](registered-append-overwrites.md): open.** The request equals that of a plain write at the kernel's size, as from hosts
 that fill disjoint ranges in order, which must not be moved. For the first two, nothing else that the mount can read differs, so no fix exists.
 `client/untraced-append-overwrites` is the expected failure; `O_APPEND` is safe.

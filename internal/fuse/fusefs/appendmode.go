@@ -84,6 +84,10 @@ func (fs *fileSystem) placeWrite(ctx context.Context, open *openFile, in *fuse.W
 	return open.writeData(ctx, in, data, writePlacement{isAppend: call.isAppend})
 }
 
+func (t transfer) isAppend(hasAppendFlag bool) bool {
+	return t.flags&unix.RWF_APPEND != 0 || hasAppendFlag && t.flags&unix.RWF_NOAPPEND == 0
+}
+
 // inspectWriteCall relies on the descriptor's O_APPEND unless it can identify the write. It must not
 // hold node.writeLock, for which the holder of the caller's mmap_lock can be waiting.
 func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) writeCall {
@@ -93,7 +97,8 @@ func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) w
 	data, offset := slices.Clone(data), in.Offset
 	go func() {
 		found <- slices.DeleteFunc(fs.findTransfers(threadID, n, true), func(requested transfer) bool {
-			return requested.isRingEntry && !requested.mayHaveSentWrite(threadID, offset, data, hasAppendFlag)
+			return requested.isRingEntry && !requested.mayHaveSentWrite(threadID, offset, data, hasAppendFlag) ||
+				requested.isRegistered && requested.isAppend(hasAppendFlag) != hasAppendFlag && !fs.isRegisteredNode(threadID, requested, n)
 		})
 	}()
 	var transfers []transfer
@@ -103,10 +108,7 @@ func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) w
 	}
 	var candidates []writeCall
 	for _, requested := range transfers {
-		if requested.isRegistered {
-			requested.flags = 0 // It can only make another entry ambiguous.
-		}
-		call := writeCall{requested.flags&unix.RWF_APPEND != 0 || hasAppendFlag && requested.flags&unix.RWF_NOAPPEND == 0, requested.getLength()}
+		call := writeCall{requested.isAppend(hasAppendFlag), requested.getLength()}
 		isOneRequest := requested.isRingEntry && bypassesPageCache(in) && len(requested.buffers) == 1 && call.length <= maxRequestSize-pageSize
 		matchesLength := call.length == uint64(in.Size) || call.length > uint64(in.Size) && !isOneRequest
 		// The length in a ring's vector can have been reused.

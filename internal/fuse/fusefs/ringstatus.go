@@ -10,6 +10,9 @@ import (
 // ringStatus is the fdinfo of an io_uring ring. It is incomplete while a thread holds the ring's lock.
 type ringStatus string
 
+// pathEscaper gives a path the form that it has in a ringStatus.
+var pathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
+
 // readRingStatuses returns the status of each ring for which the thread has a descriptor, by inode number.
 func readRingStatuses(threadID uint32) map[uint64]ringStatus {
 	statusByInode := make(map[uint64]ringStatus)
@@ -39,4 +42,12 @@ func (s ringStatus) getField(name string) string {
 func (s ringStatus) isIdle() bool {
 	consumedCount := s.getField("CachedSqHead")
 	return consumedCount != "" && consumedCount == s.getField("CqTail")
+}
+
+// isRegisteredNode reports whether the registered descriptor of requested is known to be n. The status has
+// only its path, and on older kernels only its name, so the thread must have a plain descriptor of n too.
+func (fs *fileSystem) isRegisteredNode(threadID uint32, requested transfer, n *node) bool {
+	link, _ := fs.findDescriptorPath(n, threadID)
+	path, err := os.Readlink(link)
+	return err == nil && strings.Contains(string(readRingStatuses(threadID)[requested.ringInode]), fmt.Sprintf("\n%5d: %s\n", requested.descriptor, pathEscaper.Replace(path)))
 }

@@ -75,43 +75,35 @@ func (e ringEntry) isOpaqueRead() bool {
 	}
 }
 
-// listRingReads returns none if one that completed earlier could be the only match of a request. In
-// the request's own ring, earlier entries are reused before its entry, so all other rings must be idle.
-func listRingReads(threadID uint32, rings []submissionRing) []ringEntry {
+// findReadRing returns the inode of the ring of a pending read, or 0 if a read that completed earlier could be its
+// only match. In its own ring, earlier entries are reused before its entry, so all other rings must be idle.
+func findReadRing(threadID uint32, rings []submissionRing) uint64 {
 	if len(rings) > 1 {
 		statusByInode := readRingStatuses(threadID)
 		rings = slices.DeleteFunc(slices.Clone(rings), func(ring submissionRing) bool { return statusByInode[ring.inode].isIdle() })
 	}
 	if len(rings) != 1 || slices.ContainsFunc(rings[0].entries, ringEntry.isOpaqueRead) {
-		return nil
+		return 0
 	}
-	return slices.DeleteFunc(slices.Clone(rings[0].entries), func(entry ringEntry) bool {
-		return entry.Opcode != ringRead && entry.Opcode != ringFixedRead
-	})
-}
-
-func listRingWrites(rings []submissionRing) (writes []ringEntry) {
-	for _, ring := range rings {
-		writes = append(writes, ring.entries...)
-	}
-	return slices.DeleteFunc(writes, func(entry ringEntry) bool { return !entry.isWrite() })
-}
-
-func (e ringEntry) isWrite() bool {
-	return e.Opcode == ringWrite || e.Opcode == ringFixedWrite || e.Opcode == ringVectorWrite
+	return rings[0].inode
 }
 
 func (c systemCall) listRingTransfers() (transfers []transfer) {
 	rings := readRings(c.threadID)
-	isListed := make(map[ringEntry]bool)
-	for _, entry := range slices.Concat(listRingReads(c.threadID, rings), listRingWrites(rings)) {
-		if !isListed[entry] {
-			isListed[entry] = true
-			transfers = append(transfers, transfer{
-				isWrite: entry.isWrite(), descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags,
-				isRingEntry: true, hasRingVector: entry.Opcode == ringVectorWrite, isRegistered: entry.Flags&ringFixedFileFlag != 0,
-				buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
-			})
+	readRingInode := findReadRing(c.threadID, rings)
+	for _, ring := range rings {
+		isListed := make(map[ringEntry]bool)
+		for _, entry := range ring.entries {
+			isRead := entry.Opcode == ringRead || entry.Opcode == ringFixedRead
+			isWrite := entry.Opcode == ringWrite || entry.Opcode == ringFixedWrite || entry.Opcode == ringVectorWrite
+			if (isRead && ring.inode == readRingInode || isWrite) && !isListed[entry] {
+				isListed[entry] = true
+				transfers = append(transfers, transfer{
+					isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags, ringInode: ring.inode,
+					isRingEntry: true, hasRingVector: entry.Opcode == ringVectorWrite, isRegistered: entry.Flags&ringFixedFileFlag != 0,
+					buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
+				})
+			}
 		}
 	}
 	return transfers

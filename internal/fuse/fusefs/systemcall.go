@@ -109,8 +109,9 @@ type transfer struct {
 	isRingEntry bool
 	// hasRingVector means that buffers comes from an array of struct iovec that the program can have reused.
 	hasRingVector bool
-	// isRegistered means that descriptor is an index of a ring, and can be any file.
+	// isRegistered means that descriptor is an index of the ring with ringInode, and can be any file.
 	isRegistered bool
+	ringInode    uint64
 }
 
 func (t transfer) getLength() (length uint64) {
