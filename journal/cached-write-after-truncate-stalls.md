@@ -10,8 +10,7 @@ The kernel ignores the child's GETATTR too, presumably because the write has set
 The other wait for such a child, in `lowerSizeForDescriptor`, holds no page and ends after 2 s.
 
 **Cost, open.** The kernel retries a failed read-ahead, but that retry can lock the page before the write does, and its error reaches the caller.
-`client/read-beside-cached-write-gives-eintr` is the intermittent failure (1 of 5 runs, once in 396 rounds). By reading, a mapping would get SIGBUS there,
-and a slow write or truncate that is not waiting for the page can cause the same error.
+`client/read-beside-cached-write-gives-eintr` is the intermittent failure (1 of 5 runs, once in 396 rounds). A mapping gets SIGBUS there.
 
 **Tried.** `EIO` instead of `EINTR` ended the stall too, but a process failed in 2 of 3 runs.
 
