@@ -9,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 // Each test in this file is an expected failure. It requires the symptom of a known issue, and then skips.
@@ -104,4 +105,25 @@ func TestDeletedFileSurvivesGraceExpiry(t *testing.T) {
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
 	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
 	t.Skip("known issue: a deletion destroys the open file of a client that has missed its grace period")
+}
+
+// See journal/restart-deletes-kept-file.md.
+func TestDeletedFileSurvivesLeaseExpiryAndReturnOfDeadServers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 6, LeasePeriod: shortLeasePeriod})
+	c.saveFiles(contentByPath{"log": []byte("saved")})
+	servers := c.listMirrorServers("log")
+	reader := newLogWriter(t, c, "reader", os.O_RDONLY)
+	c.expireLease(reader)
+	c.applyToNodes(c.KillNode, servers...)
+	for _, server := range servers {
+		c.setServerState(server, admin.ServerDead)
+	}
+	require.NoError(t, c.client.Remove(c.newContext(), "log"))
+	harness.WaitUntil(t, "the file is deleted", func() bool { return c.getServerStatus(servers[0]).IsEmpty })
+	c.startNodes(servers...)
+	reader.Restore(c.MDSAddresses()...)
+	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
+	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
+	t.Skip("known issue: a deleted file that a client with an expired lease has open is destroyed once its servers are declared dead")
 }

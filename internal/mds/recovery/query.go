@@ -51,3 +51,12 @@ func (f *File) IsSavedSizeUnknown() bool {
 		return mirror.IsComplete() && mirror.LinuxWriteBoot != 0 && !mirror.isQuarantined() && f.getServer(mirror).State != ServerDead
 	}) != nil
 }
+
+// IsUnrepairable follows a Plan that cause has blocked. It reports whether only the operator or a dead server can end that.
+func (f *File) IsUnrepairable(cause BlockerCause) bool {
+	needsOperator := cause == BlockedByNoSource || cause == BlockedByDamage || cause == BlockedByRevokedWrites || cause == BlockedByUnconfirmedMirrors
+	return needsOperator && f.findMirror(func(mirror *Mirror) bool {
+		state := f.getServer(mirror).State
+		return mirror.Coverage != CoverageEmpty && state != ServerDead && (state != ServerUp || !mirror.isFenced())
+	}) == nil
+}

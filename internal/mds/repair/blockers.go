@@ -15,6 +15,8 @@ type blockedFile struct {
 	id       object.FileID
 	priority filestate.Priority
 	blocker  recovery.Blocker
+	// isUnrepairable is the result of recovery.File.IsUnrepairable.
+	isUnrepairable bool
 }
 
 // isQueuedAfter follows the order of the stored queue.
@@ -44,6 +46,19 @@ func (s *Scheduler) ListBlockers() map[object.FileID]recovery.Blocker {
 	return blockers
 }
 
+// ListUnrepairableFiles returns the files of ListBlockers that no expected return of a server can repair.
+func (s *Scheduler) ListUnrepairableFiles() (files []object.FileID) {
+	blockers := s.ListBlockers()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := range blockers {
+		if s.blockers[id].isUnrepairable {
+			files = append(files, id)
+		}
+	}
+	return files
+}
+
 // refillBlockers plans the queue again once half of the remembered files have left it, as by their
 // deletion. The omitted ones would otherwise reach the head of the queue without a reason.
 func (s *Scheduler) refillBlockers() {
@@ -60,7 +75,9 @@ func (d *driver) recordBlocker(action recovery.Action) {
 	switch file := d.entry.File; {
 	case file.Evidence == 0 && action.Blocker.Cause != recovery.BlockedByServer:
 	case action.Blocker.Cause != recovery.NotBlocked:
-		d.addBlocker(blockedFile{id: file.ID, priority: d.entry.ComputePriority(), blocker: action.Blocker})
+		d.addBlocker(blockedFile{
+			id: file.ID, priority: d.entry.ComputePriority(), blocker: action.Blocker, isUnrepairable: file.IsUnrepairable(action.Blocker.Cause),
+		})
 	case action.Kind == recovery.ActionNone && file.HasIntent():
 		// The writer has resumed because the repair is blocked, so the reason still holds.
 	default:
