@@ -38,5 +38,5 @@ These are all runs at be74a51. They shared 32 cores with other tests, at load av
 | Two Linux guests, all faults | 83201 to 83210 | 10 of 10 passed. |
 | Simulation: 430,000 schedules of each of seven kinds | From 80000001 | [One](overwritten-damage-blocks-repair.md) of 3,010,000 failed. |
 
-In seed 83001, a client that was not cut off got `ErrDataLost`, 14 s after a data server's restart. Its lease had not expired, and its
-calls took up to 7 s. It probably missed the recall timeout of 2 s, but that was not established. No wrong byte was read before the run stopped.
+In seed 83001, a client that was not cut off got `ErrDataLost`, 14 s after a data server's restart. Its calls took up to 7 s, and
+[its lease of 4 s had expired](slow-client-loses-writes.md). No wrong byte was read before the run stopped.

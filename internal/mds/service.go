@@ -77,6 +77,7 @@ func startService(ctx context.Context, config Config, store *metastore.Store, le
 	timing.IsInGrace = s.sessions.IsInGrace
 	timing.IsForwarded = s.sessions.IsForwarded
 	timing.GetReplyDelayTime = s.sessions.GetReplyDelayTime
+	timing.GetReceiveTime = s.sessions.GetReceiveTime
 	timing.GetPausedDuration = func() time.Duration { return s.sessions.GetPausedDuration(time.Now()) }
 	files := filestate.New(filestate.Config{Leader: leader, Namespace: s.namespace, Registry: s.registry, Timing: timing, Fail: fail})
 	s.files = files

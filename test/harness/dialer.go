@@ -22,12 +22,17 @@ type link struct {
 	mutex                sync.Mutex
 	isBlocked, isDelayed bool
 	connections          map[*linkConnection]struct{}
+	// repliesRestored is nil unless replies are delayed.
+	repliesRestored chan struct{}
 }
 
 type linkConnection struct {
 	net.Conn
 	link         *link
 	delayedBytes []byte
+	// lifetime ends at Close.
+	lifetime   context.Context
+	markClosed context.CancelFunc
 }
 
 func (d *Dialer) getLink(address string) *link {
@@ -65,6 +70,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		return nil, fmt.Errorf("address %s is blocked: %w", address, syscall.ECONNREFUSED)
 	}
 	connection := &linkConnection{Conn: opened, link: l}
+	connection.lifetime, connection.markClosed = context.WithCancel(context.Background())
 	l.connections[connection] = struct{}{}
 	return connection, nil
 }
@@ -87,10 +93,19 @@ func (d *Dialer) Delay(addresses ...string) {
 	d.updateLinks(addresses, func(l *link) { l.isDelayed = true })
 }
 
-// Restore ends a Block or a Delay, and sends the delayed bytes.
+// DelayReplies withholds all that the client receives from addresses, callbacks included, until Restore.
+func (d *Dialer) DelayReplies(addresses ...string) {
+	d.updateLinks(addresses, func(l *link) { l.repliesRestored = make(chan struct{}) })
+}
+
+// Restore ends a Block, a Delay or a DelayReplies, and sends the delayed bytes.
 func (d *Dialer) Restore(addresses ...string) {
 	d.updateLinks(addresses, func(l *link) {
 		l.isBlocked, l.isDelayed = false, false
+		if l.repliesRestored != nil {
+			close(l.repliesRestored)
+			l.repliesRestored = nil
+		}
 		for connection := range l.connections {
 			if _, err := connection.Conn.Write(connection.delayedBytes); err != nil {
 				connection.Conn.Close()
@@ -110,6 +125,21 @@ func (d *Dialer) CountDelayedBytes(address string) (byteCount int) {
 	return byteCount
 }
 
+func (c *linkConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.link.mutex.Lock()
+	restored := c.link.repliesRestored
+	c.link.mutex.Unlock()
+	if restored != nil {
+		select {
+		case <-restored:
+		case <-c.lifetime.Done():
+			return 0, net.ErrClosed
+		}
+	}
+	return byteCount, err
+}
+
 func (c *linkConnection) Write(data []byte) (int, error) {
 	c.link.mutex.Lock()
 	_, isOpen := c.link.connections[c]
@@ -126,6 +156,7 @@ func (c *linkConnection) Write(data []byte) (int, error) {
 
 // Close leaves a socket with delayed bytes open, and only ends its reads.
 func (c *linkConnection) Close() error {
+	c.markClosed()
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
 	if len(c.delayedBytes) > 0 {

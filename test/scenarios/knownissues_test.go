@@ -18,7 +18,7 @@ const changedIssueMessage = "the known issue has changed; update this test and t
 
 // expireLeaseWithUnsavedWrite cuts writer off from every server, and lets it accept one byte at offset.
 func (c *cluster) expireLeaseWithUnsavedWrite(writer *logWriter, offset int64) (restore func()) {
-	addresses := append(c.MDSAddresses(), c.getServerStatus("ds0").NFSAddress, c.getServerStatus("ds1").NFSAddress)
+	addresses := append(c.MDSAddresses(), c.listDataAddresses()...)
 	writer.Block(addresses...)
 	_, err := writer.WriteAt([]byte("A"), offset)
 	require.NoError(c.t, err)

@@ -191,8 +191,7 @@ func (c *connector) watch(ctx context.Context, watched *connection) *connection 
 // needsHeartbeat reports whether an idle connection must be probed before the next route query. A write that
 // hangs on the forwarder's data server causes no call, and a missed recall would discard the unsaved writes.
 func (c *connector) needsHeartbeat() bool {
-	hasUnsavedWrites := c.session.config.HasUnsavedWrites
-	return hasUnsavedWrites != nil && hasUnsavedWrites() && c.hasAlternatives()
+	return c.hasUnsavedWrites() && c.hasAlternatives()
 }
 
 func (c *connector) getTickLimit() int {

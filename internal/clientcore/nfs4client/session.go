@@ -111,6 +111,7 @@ func (s *Session) Start(ctx context.Context) (nfs4.FileHandle, error) {
 	ctx, s.abortStart = context.WithCancel(ctx)
 	defer s.abortStart()
 	go s.connector.maintain(s.lifetime)
+	go s.connector.sendHeartbeats(s.lifetime)
 	go s.maintain(s.lifetime)
 	table, err := s.awaitTable(ctx)
 	if err == nil {

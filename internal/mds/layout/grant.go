@@ -65,7 +65,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	}
 	hasLayoutStateID := parseStateID(args.StateID) != 0
 	// Only a request with the layout's own stateid tells the client that the layout has ended.
-	if hasLayoutStateID && isRecallStalled(findLayout(entry, client, args.StateID)) {
+	// A Go writer returns its layout as soon as the recall arrives, and would lose its unsaved writes here.
+	isGoWriter := entry.File.IsHeldBy(client) && entry.File.Intent.UsesWriteBack
+	if hasLayoutStateID && !isGoWriter && isRecallStalled(findLayout(entry, client, args.StateID)) {
 		m.recordLostReturn(entry, client)
 		m.abandonLayout(entry, client)
 	}

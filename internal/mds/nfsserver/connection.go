@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
@@ -102,6 +103,8 @@ type connection struct {
 }
 
 func (c connection) IsForwarded() bool { return c.isForwarded }
+
+func (c connection) GetReceiveTime() time.Time { return c.conn.GetReceiveTime() }
 
 func (c connection) SendCallback(ctx context.Context, program uint32, credential rpc.Credential, compound *nfs4.Compound) error {
 	return c.conn.Call(ctx, rpc.Call{

@@ -106,6 +106,8 @@ type Timing struct {
 	IsForwarded func(clientstate.Key) bool
 	// GetReplyDelayTime returns when the server last withheld a reply from a client, or zero. It must not block.
 	GetReplyDelayTime func(clientstate.Key) time.Time
+	// GetReceiveTime returns when the latest message of a client arrived, or zero. It must not block.
+	GetReceiveTime func(clientstate.Key) time.Time
 }
 
 // DefaultTiming is the Timing of a production cluster.
@@ -121,4 +123,5 @@ var DefaultTiming = Timing{
 	IsInGrace:          func(clientstate.Key) bool { return false },
 	IsForwarded:        func(clientstate.Key) bool { return false },
 	GetReplyDelayTime:  func(clientstate.Key) time.Time { return time.Time{} },
+	GetReceiveTime:     func(clientstate.Key) time.Time { return time.Time{} },
 }

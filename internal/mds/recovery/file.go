@@ -118,6 +118,8 @@ type File struct {
 	holderTime time.Time
 	// answeredRecallEpoch is the epoch of the latest grant whose holder has answered a recall.
 	answeredRecallEpoch object.Epoch
+	// activityExtension is what extendByActivity has added since the latest grant.
+	activityExtension time.Duration
 	// If hadDeadline, a client had a deadline after the latest Plan, at which
 	// Timing.GetPausedDuration returned pausedDuration.
 	hadDeadline    bool

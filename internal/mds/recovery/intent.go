@@ -271,6 +271,9 @@ func (f *File) planRecall() Action {
 		f.effects.RecalledWriter = f.Intent.Client
 	case holderRecalled:
 		f.holderTime = f.extendByReplyDelay(f.holderTime, f.Intent.Client, f.getRecallTimeout())
+		if f.Intent.UsesWriteBack {
+			f.holderTime = f.extendByActivity(f.holderTime, f.Intent.Client, f.getRecallTimeout())
+		}
 		if !now.Before(f.holderTime) {
 			f.revokeIntent(EvidenceRecallTimeout)
 			// A holder that answers is connected. A failover may have delayed the recall or

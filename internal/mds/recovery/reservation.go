@@ -103,6 +103,7 @@ func (f *File) consumeReservation(intent Intent) {
 		f.reservation.usedDuration = 0
 		f.ExtendHold(maxReservedDuration)
 	}
+	f.activityExtension = 0
 	f.cancelReservation()
 }
 
@@ -142,6 +143,17 @@ func (f *File) extendByReplyDelay(deadline time.Time, client clientstate.Key, ti
 	return deadline
 }
 
+// maxActivityExtension keeps a client that can send but not receive from blocking a file for its whole lease.
+const maxActivityExtension = 20 * time.Second
+
+// extendByActivity starts a timeout again at each message from client, which is then slow and has not failed.
+func (f *File) extendByActivity(deadline time.Time, client clientstate.Key, timeout time.Duration) time.Time {
+	extension := max(0, f.timing.GetReceiveTime(client).Add(timeout).Sub(deadline))
+	extension = min(extension, maxActivityExtension-f.activityExtension)
+	f.activityExtension += extension
+	return deadline.Add(extension)
+}
+
 // planReservationTimeout ends an unclaimed reservation after getReservationTimeout.
 // action is the plan apart from that.
 //
@@ -151,6 +163,9 @@ func (f *File) planReservationTimeout(action Action) Action {
 	now := f.environment.Now()
 	deadline := cmp.Or(f.reservation.deadline, now.Add(f.getReservationTimeout()))
 	deadline = f.extendByReplyDelay(deadline, f.InterruptedWriter, f.getReservationTimeout())
+	if f.reservation.willRepeat {
+		deadline = f.extendByActivity(deadline, f.InterruptedWriter, f.getReservationTimeout())
+	}
 	// A writer in grace may not have found the new leader yet, so its timeout has not started.
 	if !f.timing.IsInGrace(f.InterruptedWriter) {
 		f.reservation.deadline = deadline

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 )
 
 func (f *fixture) pauseServer(duration time.Duration) {
@@ -55,4 +57,17 @@ func TestServerPauseExtendsReservationTimeout(t *testing.T) {
 	require.Equal(t, deadline.Add(time.Minute), f.Plan().Until)
 	f.requireNoGrant(otherWriter)
 	f.requireGrant(writer)
+}
+
+func TestMessagesExtendRecallTimeoutOfGoClientUpToLimit(t *testing.T) {
+	for usesWriteBack, expectedExtension := range map[bool]time.Duration{false: 0, true: maxActivityExtension} {
+		f, deadline := newFileWithRecalledWriter(t)
+		timing := *f.timing
+		timing.GetReceiveTime = func(clientstate.Key) time.Time { return f.now }
+		f.timing, f.Intent.UsesWriteBack = &timing, usesWriteBack
+		for action := f.Plan(); f.Evidence == 0 && f.now.Sub(deadline) < time.Hour; action = f.Plan() {
+			f.now = action.Until
+		}
+		require.Equal(t, expectedExtension, f.now.Sub(deadline))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
@@ -34,6 +35,8 @@ type Connection interface {
 	IsClosed() bool
 	// IsForwarded reports whether another server relays the connection.
 	IsForwarded() bool
+	// GetReceiveTime returns when the latest message arrived.
+	GetReceiveTime() time.Time
 }
 
 // backchannel holds the sending side of a session's callbacks.
@@ -118,6 +121,22 @@ func (m *Manager) IsForwarded(key clientstate.Key) bool {
 	return c != nil && slices.ContainsFunc(c.getSessions(), func(s *session) bool {
 		return slices.ContainsFunc(*s.bindings.Load(), func(b binding) bool { return b.connection.IsForwarded() })
 	})
+}
+
+// GetReceiveTime returns when the latest message arrived on a bound connection of a client, or zero.
+func (m *Manager) GetReceiveTime(key clientstate.Key) (latestTime time.Time) {
+	c := m.findClient(key)
+	if c == nil {
+		return latestTime
+	}
+	for _, s := range c.getSessions() {
+		for _, b := range *s.bindings.Load() {
+			if receiveTime := b.connection.GetReceiveTime(); receiveTime.After(latestTime) {
+				latestTime = receiveTime
+			}
+		}
+	}
+	return latestTime
 }
 
 func (s *session) getStatusFlags() uint32 {

@@ -30,6 +30,8 @@ func (*fakeConnection) IsClosed() bool { return false }
 
 func (*fakeConnection) IsForwarded() bool { return false }
 
+func (*fakeConnection) GetReceiveTime() time.Time { return time.Time{} }
+
 func (c *fakeConnection) SendCallback(_ context.Context, _ uint32, credential rpc.Credential, compound *nfs4.Compound) error {
 	if c.dropsCalls {
 		return rpc.ErrClosed

@@ -18,6 +18,8 @@ func (*silentConnection) IsClosed() bool { return false }
 
 func (*silentConnection) IsForwarded() bool { return false }
 
+func (*silentConnection) GetReceiveTime() time.Time { return time.Time{} }
+
 func (c *silentConnection) SendCallback(ctx context.Context, _ uint32, _ rpc.Credential, _ *nfs4.Compound) error {
 	c.onCallback()
 	<-ctx.Done()

@@ -107,6 +107,9 @@ type Conn struct {
 	receivedCount     atomic.Uint64
 	resultCount       atomic.Uint64
 	memory            memoryAccount
+	// receiveOffset is the time from creationTime to the latest received message.
+	creationTime  time.Time
+	receiveOffset atomic.Int64
 
 	mutex     sync.Mutex
 	closed    bool
@@ -122,7 +125,7 @@ func NewConn(transport net.Conn, config Config) *Conn {
 	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, DefaultMaxInFlightCalls)
 	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, DefaultOverloadTimeout)
-	c := &Conn{transport: transport, config: config, nextXID: rand.Uint32()}
+	c := &Conn{transport: transport, config: config, nextXID: rand.Uint32(), creationTime: time.Now()}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.isUnauthenticated.Store(config.Limiter != nil)
 	c.admission.changed.L = &c.mutex
@@ -193,6 +196,11 @@ func (c *Conn) Err() error { return context.Cause(c.ctx) }
 
 // CountReceivedMessages returns the number of messages so far, keepalives included.
 func (c *Conn) CountReceivedMessages() uint64 { return c.receivedCount.Load() }
+
+// GetReceiveTime returns when the latest message arrived, or else when the connection was created.
+func (c *Conn) GetReceiveTime() time.Time {
+	return c.creationTime.Add(time.Duration(c.receiveOffset.Load()))
+}
 
 // CountReceivedResults returns the number of replies so far that hold a result, those of
 // abandoned calls included. Keepalives and replies to NULL hold none.

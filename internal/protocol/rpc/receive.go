@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/eventloop"
 )
@@ -41,6 +42,7 @@ func (c *Conn) receiveNextMessage() error {
 	if err == nil {
 		c.reader.inMessage = false
 		c.receivedCount.Add(1)
+		c.receiveOffset.Store(int64(time.Since(c.creationTime)))
 	}
 	return err
 }

@@ -1,0 +1,119 @@
+package scenarios
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// replyDelay exceeds the timeouts of a recall and of a reservation in startWriterOfSavedFile's cluster.
+const replyDelay = 6 * time.Second
+
+func startWriterOfSavedFile(t *testing.T, leasePeriod time.Duration) (*cluster, *logWriter) {
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: 3 * time.Second, LeasePeriod: leasePeriod})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(1 << 40))}))
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("....")
+	return c, writer
+}
+
+// startConflictingWrite lets writer accept "AA", which reaches no mirror, and starts another client's write of "B" to its first byte.
+func (c *cluster) startConflictingWrite(writer *logWriter) *errgroup.Group {
+	writer.Delay(c.listDataAddresses()...)
+	_, err := writer.WriteAt([]byte("AA"), 0)
+	require.NoError(c.t, err)
+	file, err := c.client.OpenFile(c.newContext(), "log", os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	var calls errgroup.Group
+	calls.Go(func() error {
+		_, err := file.WriteAt([]byte("B"), 0)
+		return errors.Join(err, file.Close())
+	})
+	return &calls
+}
+
+func (c *cluster) listDataAddresses() []string {
+	return []string{c.getNode("ds0").NFSAddress, c.getNode("ds1").NFSAddress}
+}
+
+func TestWriterSurvivesLateRecall(t *testing.T) {
+	t.Parallel()
+	c, writer := startWriterOfSavedFile(t, time.Minute)
+	writer.DelayReplies(c.MDSAddresses()...)
+	calls := c.startConflictingWrite(writer)
+	time.Sleep(replyDelay)
+	writer.Restore(append(c.listDataAddresses(), c.MDSAddresses()...)...)
+	require.NoError(t, errors.Join(writer.Close(), calls.Wait()))
+	require.Equal(t, "BA..", readLogFile(t, c))
+}
+
+// The request for more quota arrives long after the recall has started.
+func TestWriterThatExtendsLayoutSurvivesLateRecall(t *testing.T) {
+	t.Parallel()
+	c, writer := startWriterOfSavedFile(t, time.Minute)
+	writer.DelayReplies(c.MDSAddresses()...)
+	calls := c.startConflictingWrite(writer)
+	time.Sleep(replyDelay)
+	calls.Go(func() error {
+		_, err := writer.WriteAt([]byte("A"), 1<<32)
+		return errors.Join(err, writer.Close())
+	})
+	time.Sleep(time.Second)
+	writer.Restore(append(c.listDataAddresses(), c.MDSAddresses()...)...)
+	require.NoError(t, calls.Wait())
+	require.NoError(t, c.client.Truncate(c.newContext(), "log", 4))
+	require.Equal(t, "BA..", readLogFile(t, c))
+}
+
+// The writer asks for its next grant only after that reply.
+func TestWriterSurvivesLateReplyToLayoutReturn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, RecallTimeout: 3 * time.Second})
+	host := c.NewScriptedClient("writer")
+	writer := host.CreateFile("file", []byte("saved"))
+	other := c.NewScriptedClient("other").OpenFile("file")
+	writer.ReturnLayoutWithUnsavedWrites()
+	deadline := time.Now().Add(replyDelay)
+	var heartbeats errgroup.Group
+	heartbeats.Go(func() (err error) {
+		for ; err == nil && time.Now().Before(deadline.Add(replyDelay/2)); time.Sleep(100 * time.Millisecond) {
+			err = host.Call(t.Context())
+		}
+		return err
+	})
+	for ; time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		require.True(t, harness.IsTemporary(other.TryGetLayout()), "the other client has the reserved grant")
+	}
+	require.NoError(t, heartbeats.Wait())
+	writer.GetLayout()
+}
+
+// Expected failure; see journal/slow-client-loses-writes.md.
+func TestWriterSurvivesStallLongerThanLease(t *testing.T) {
+	t.Parallel()
+	for name, stall := range map[string]func(*harness.Dialer, ...string){
+		"requests": (*harness.Dialer).Delay,
+		"replies":  (*harness.Dialer).DelayReplies,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, writer := startWriterOfSavedFile(t, 4*time.Second)
+			stall(&writer.Dialer, c.MDSAddresses()...)
+			require.NoError(t, c.startConflictingWrite(writer).Wait())
+			harness.WaitUntil(t, "the lease has expired", func() bool { return c.GetStatus().ClientCount <= 1 })
+			writer.Restore(append(c.listDataAddresses(), c.MDSAddresses()...)...)
+			require.ErrorIs(t, writer.Close(), client.ErrDataLost, changedIssueMessage)
+			require.Equal(t, "B...", readLogFile(t, c))
+			t.Skip("known issue: a connected client that stalls beyond its lease loses an overwrite to another writer")
+		})
+	}
+}
