@@ -20,7 +20,7 @@ This fix caused three bugs: [zeros after a restore](restored-deleted-file-reads-
 ## What remains
 
 No fix covers a cutoff of any length. The MDS cannot tell that client from a dead one, whose deleted files must free their space in the end.
-Expected failure: `TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage`.
+Expected failures: `TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage`, and the unit test `TestExpiredOpenKeepsFileBeyondOneHour`.
 
 If the MDS restarts before the lease has expired, it never learns of that client's plain opens, so the client must return within its grace period. That needs a
 commit for each open, or keeping every deleted file for an hour after any missed grace period. Neither was built. Expected failure: `TestDeletedFileSurvivesGraceExpiry`.

@@ -52,5 +52,14 @@ revoked writers passed with `-schedules 40000 -first-seed 70000001`.
 overlaps no later write is told that no other writer followed that epoch. A client with an older grant still sees a conflict. That costs 8 more bytes in the record, which a dead writer leaves behind.
 `TestOverwriteOfOtherBytesSurvivesLeaseExpiry` failed before, and passes. `TestExpiredWriterDoesNotOverwriteLaterExpiredWriter` covers the older grant.
 
-Still open: an interrupted grant of the other writer, more than 16 ranges, and a Linux writer after the lease. For that one, Linux would have to write
-a dead host's files through the MDS without end. `TestOverwriteSurvivesLeaseExpiryAndLinuxWriteLayout` is the expected failure.
+**A 17th range** ended the record. The two closest ranges are now merged, which still covers every write. No bounded record is exact for any number of ranges, so
+an overwrite in a merged gap is discarded. `TestCutOffWriterKeepsOverwriteBesideManyRanges` failed before, and passes. Expected failure: `TestOverwriteSurvivesBetweenManyRanges`.
+
+**An interrupted other writer** ended it too, even when the recall for the returning client was the interruption. A writer that returns its layout repeats its writes under the
+next grant, whose commits cover them, so the record now ends only if that reservation is canceled. The interruption counts as an extension, because the size can grow before those commits.
+`TestCutOffWriterKeepsOverwriteBesideInterruptedWriter` failed before, and passes. Neither change has a cost. With both, the simulation's tests of hosts and revoked writers passed
+with `-schedules 20000 -first-seed 90000001`.
+
+If the other writer is revoked as well, the MDS does not learn which bytes it has written. In one execution every mirror has acknowledged its write of the same bytes, which then stands. In
+another it wrote other bytes. The MDS has received the same messages in both, so only data servers that keep each grant's byte ranges could tell. That was not built.
+Expected failure: `TestOverwriteSurvivesSecondCutOffWriter`.

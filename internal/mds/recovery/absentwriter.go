@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -13,7 +14,8 @@ const maxChangedRangeCount = 16
 // grant counts as consecutive if its unsaved writes commute with those of the writers in between.
 //
 // Invariant: ChangedRanges covers every byte that another client has written since, apart from
-// the current holder's uncommitted writes. A grant whose commits may not cover its writes ends the record.
+// the uncommitted writes of the current holder, or of one that has returned its layout and will repeat them.
+// A grant whose commits may not cover its writes ends the record.
 // All bytes from Size on count as one, because a longer file would hide the removal of the absent writer's tail.
 type AbsentWriter struct {
 	// Client is zero if there is none.
@@ -60,11 +62,26 @@ func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
 		}
 	}
 	ranges = append(ranges, object.Range{Offset: start, Length: end - start})
-	if f.AbsentWriter.ChangedRanges = ranges; len(ranges) > maxChangedRangeCount {
-		f.AbsentWriter = AbsentWriter{}
+	if len(ranges) > maxChangedRangeCount {
+		ranges = mergeClosestRanges(ranges)
 	}
+	f.AbsentWriter.ChangedRanges = ranges
 	f.markChanged()
 	return true
+}
+
+// mergeClosestRanges replaces two of the disjoint ranges with one that covers both.
+func mergeClosestRanges(ranges []object.Range) []object.Range {
+	slices.SortFunc(ranges, func(a, b object.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	getGapBefore := func(index int) uint64 { return ranges[index].Offset - ranges[index-1].GetEnd() }
+	closestIndex := 1
+	for index := 2; index < len(ranges); index++ {
+		if getGapBefore(index) < getGapBefore(closestIndex) {
+			closestIndex = index
+		}
+	}
+	ranges[closestIndex-1].Length = ranges[closestIndex].GetEnd() - ranges[closestIndex-1].Offset
+	return slices.Delete(ranges, closestIndex, closestIndex+1)
 }
 
 // ResumeOverwrites follows GrantWrite, and returns the grant for a holder whose unsaved writes

@@ -31,7 +31,11 @@ func (f *File) ReturnUnfinished(client clientstate.Key) {
 	if !f.IsHeldBy(client) {
 		return
 	}
+	absent := f.AbsentWriter
 	if f.reserveNextGrant(client); f.InterruptedWriter == client {
+		// The next grant's commits cover the unfinished writes, but those may extend the file before that.
+		f.AbsentWriter = absent
+		f.RecordChangedRange(absent.Size, absent.Size+1)
 		f.reservation.willRepeat = true
 		f.ReturnIntent(client)
 	} else {
@@ -71,7 +75,15 @@ func (f *File) reserveNextGrant(client clientstate.Key) {
 	}
 }
 
+// cancelReservation ends a reservation without its grant, so no commit will cover the unfinished writes.
 func (f *File) cancelReservation() {
+	if f.InterruptedWriter != f.AbsentWriter.Client {
+		f.AbsentWriter = AbsentWriter{}
+	}
+	f.clearReservation()
+}
+
+func (f *File) clearReservation() {
 	f.InterruptedWriter = 0
 	f.reservation.willRepeat = false
 	f.reservation.deadline = time.Time{}
@@ -104,7 +116,7 @@ func (f *File) consumeReservation(intent Intent) {
 		f.ExtendHold(maxReservedDuration)
 	}
 	f.activityExtension = 0
-	f.cancelReservation()
+	f.clearReservation()
 }
 
 // isReservationUnclaimed reports whether the timeout runs for an interrupted writer that has

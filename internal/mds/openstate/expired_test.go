@@ -1,0 +1,28 @@
+package openstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
+)
+
+// Expected failure; see journal/expired-lease-loses-deleted-file.md.
+func TestExpiredOpenKeepsFileBeyondOneHour(t *testing.T) {
+	table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
+	_, err := table.Open(OpenRequest{Client: holderKey, File: testFile, Access: ShareBoth})
+	require.NoError(t, err)
+	table.RecordExpiry(holderKey, "holder")
+	require.NoError(t, table.ReleaseClient(holderKey))
+	keepsFileAfter := func(duration time.Duration) bool {
+		expired := table.expired.clients[0]
+		expired.endTime = expired.endTime.Add(-duration)
+		require.NoError(t, table.SweepExpiredOpens(func(string) bool { return false }, time.Second))
+		return table.expired.keepFile(testFile)
+	}
+	require.True(t, keepsFileAfter(50*time.Minute))
+	require.False(t, keepsFileAfter(11*time.Minute), "the known issue has changed; update this test and the README")
+	t.Skip("known issue: an expired open keeps a deleted file for only an hour")
+}

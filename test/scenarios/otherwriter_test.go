@@ -1,0 +1,102 @@
+package scenarios
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+// startAbsentWriter returns a writer that has saved content, is revoked, and has accepted "A" at offset. Another has written "B" at 0.
+func startAbsentWriter(t *testing.T, content string, offset int64) (*cluster, *logWriter) {
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString(content)
+	writer.Block(c.MDSAddresses()...)
+	c.overwriteLog(c.client, "B", 0)
+	_, err := writer.WriteAt([]byte("A"), offset)
+	require.NoError(t, err)
+	c.WaitUntilVerified()
+	return c, writer
+}
+
+// The recall for the returning writer interrupts a write that has reached only one mirror.
+func TestCutOffWriterKeepsOverwriteBesideInterruptedWriter(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		otherOffset     int64
+		expectedContent string
+		expectedError   error
+	}{
+		"other bytes": {otherOffset: 1, expectedContent: "BC.A"},
+		"same byte":   {otherOffset: 3, expectedContent: "B..C", expectedError: client.ErrDataLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, writer := startAbsentWriter(t, "....", 3)
+			other := newLogWriter(t, c, "other", os.O_WRONLY)
+			address := c.getNode("ds0").NFSAddress
+			other.Delay(address)
+			_, err := other.WriteAt([]byte("C"), test.otherOffset)
+			require.NoError(t, err)
+			writer.Restore(c.MDSAddresses()...)
+			var closing errgroup.Group
+			closing.Go(writer.Close)
+			time.Sleep(2 * time.Second)
+			other.Restore(address)
+			require.NoError(t, other.Close())
+			require.ErrorIs(t, closing.Wait(), test.expectedError)
+			require.Equal(t, test.expectedContent, readLogFile(t, c))
+		})
+	}
+}
+
+// closeAfterManyRanges returns the result of an absent writer's overwrite at offset, after others at 0, 2 and every fourth byte up to 80.
+func closeAfterManyRanges(t *testing.T, offset int64) error {
+	c, writer := startAbsentWriter(t, strings.Repeat(".", 200), offset)
+	c.overwriteLog(c.client, "B", 2)
+	for otherOffset := int64(4); otherOffset <= 80; otherOffset += 4 {
+		c.overwriteLog(c.client, "B", otherOffset)
+	}
+	expectedContent := []byte(readLogFile(t, c))
+	writer.Restore(c.MDSAddresses()...)
+	err := writer.Close()
+	if err == nil {
+		expectedContent[offset] = 'A'
+	}
+	require.Equal(t, string(expectedContent), readLogFile(t, c))
+	return err
+}
+
+func TestCutOffWriterKeepsOverwriteBesideManyRanges(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, closeAfterManyRanges(t, 100))
+	require.ErrorIs(t, closeAfterManyRanges(t, 2), client.ErrDataLost)
+}
+
+// Expected failure; see journal/short-cutoff-discards-writes.md.
+func TestOverwriteSurvivesBetweenManyRanges(t *testing.T) {
+	t.Parallel()
+	require.ErrorIs(t, closeAfterManyRanges(t, 1), client.ErrDataLost, changedIssueMessage)
+	t.Skip("known issue: an accepted overwrite between the closest of over 16 other ranges is discarded")
+}
+
+// Expected failure; see journal/short-cutoff-discards-writes.md.
+func TestOverwriteSurvivesSecondCutOffWriter(t *testing.T) {
+	t.Parallel()
+	c, writer := startAbsentWriter(t, "....", 3)
+	second := newLogWriter(t, c, "second", os.O_WRONLY)
+	second.saveString("C")
+	second.Block(c.MDSAddresses()...)
+	defer second.Restore(c.MDSAddresses()...)
+	writer.Restore(c.MDSAddresses()...)
+	require.ErrorIs(t, writer.Close(), client.ErrDataLost, changedIssueMessage)
+	require.Equal(t, "C...", readLogFile(t, c))
+	t.Skip("known issue: an accepted overwrite is discarded after a writer of other bytes was cut off too")
+}
