@@ -63,3 +63,9 @@ with `-schedules 20000 -first-seed 90000001`.
 If the other writer is revoked as well, the MDS does not learn which bytes it has written. In one execution every mirror has acknowledged its write of the same bytes, which then stands. In
 another it wrote other bytes. The MDS has received the same messages in both, so only data servers that keep each grant's byte ranges could tell. That was not built.
 Expected failure: `TestOverwriteSurvivesSecondCutOffWriter`.
+
+**A Linux writer after the lease** now writes through the MDS for as long as the [expired open](expired-lease-loses-deleted-file.md) lasts, unless the file was truncated.
+Cost: for up to an hour, Linux hosts write more slowly to the files that a dead Go or FUSE client was writing. `TestOverwriteSurvivesLeaseExpiryAndLinuxWriter` replaces the expected failure.
+With a paused FUSE mount, a 6.1 guest and a 6.12 guest each overwrote other bytes and added 16 MiB, and the mount's later write succeeded, in one run each.
+
+A client that misses its grace period leaves no expired open, so nothing would end that state. Expected failure: `TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout`.

@@ -160,3 +160,34 @@ func TestExpiredWriterDoesNotOverwriteLaterExpiredWriter(t *testing.T) {
 	require.ErrorIs(t, first.Close(), client.ErrDataLost)
 	require.Equal(t, "B...", readLogFile(t, c))
 }
+
+func TestOverwriteSurvivesLeaseExpiryAndLinuxWriter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("....")
+	restore := c.expireLeaseWithUnsavedWrite(writer, 3)
+	c.WaitUntilVerified()
+	other := c.NewScriptedLinuxClient("other").OpenFile("log")
+	_, err := other.TryGetFlushLayout()
+	require.ErrorIs(t, err, nfs4.ErrLayoutUnavailable)
+	harness.WaitUntil(t, "the Linux host has written", func() bool { return other.TryWriteThroughMDS(0, []byte("B")) == nil })
+	other.CommitThroughMDS()
+	other.Close()
+	restore()
+	require.NoError(t, writer.Close())
+	require.Equal(t, "B..A", readLogFile(t, c))
+}
+
+// The truncate has already discarded that writer's unsaved writes.
+func TestLinuxHostGetsWriteLayoutOfExpiredWriterAfterTruncate(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("....")
+	c.expireLease(writer)
+	defer writer.Restore(c.MDSAddresses()...)
+	require.NoError(t, c.client.Truncate(c.newContext(), "log", 0))
+	c.WaitUntilVerified()
+	c.NewScriptedLinuxClient("other").OpenFile("log").GetFlushLayout()
+}

@@ -54,7 +54,7 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 	if file.AbsentWriter.Client != 0 && m.Sessions.HasClient(file.AbsentWriter.Client) {
 		m.recordContention(entry) // Only a write through the metadata server has a known range.
 	}
-	hasOtherWriter := !entry.ContentionTime.IsZero() && m.hasOtherWriter(entry, client)
+	hasOtherWriter := !entry.ContentionTime.IsZero() && m.hasOtherWriter(entry, client) || m.hasExpiredWriter(entry)
 	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
 		return false
 	} else if entry.Barrier.IndirectGrants[client] != nil {
@@ -73,6 +73,17 @@ func (m *Manager) hasOtherWriter(entry *filestate.Entry, client clientstate.Key)
 	m.Files.Suspend(entry)
 	defer m.Files.Resume(entry)
 	return m.awaitOpens() && m.opens.HasOtherWriteOpen(client, file)
+}
+
+// hasExpiredWriter reports whether the absent writer may still repeat its writes after its lease. It may unlock entry meanwhile.
+func (m *Manager) hasExpiredWriter(entry *filestate.Entry) bool {
+	file := entry.File.ID
+	if entry.File.AbsentWriter.GrantEpoch <= entry.File.Succession.TruncateEpoch {
+		return false
+	}
+	m.Files.Suspend(entry)
+	defer m.Files.Resume(entry)
+	return m.awaitOpens() && m.opens.HasExpiredOpen(file)
 }
 
 // divertFlush answers the LAYOUTGET of a flush of a contended file.

@@ -28,6 +28,7 @@ const (
 type Opens interface {
 	HasWriteOpen(clientstate.Key, object.FileID) bool
 	HasOtherWriteOpen(clientstate.Key, object.FileID) bool
+	HasExpiredOpen(object.FileID) bool
 	HasOutdatedSize(clientstate.Key, object.FileID) bool
 }
 

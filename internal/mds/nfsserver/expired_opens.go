@@ -17,6 +17,9 @@ func (s *Server) sweepExpiredOpens() {
 	s.logFailure("sweep expired opens", s.opens.SweepExpiredOpens(s.sessions.HasOwner, s.sessions.GetLeasePeriod()))
 }
 
+// HasExpiredOpen implements layout.Opens.
+func (s *Server) HasExpiredOpen(file object.FileID) bool { return s.opens.HasExpiredOpen(file) }
+
 // HasKeptFiles implements trash.ExpiredOpens.
 func (s *Server) HasKeptFiles() bool { return s.opens.HasKeptFiles() }
 

@@ -96,6 +96,13 @@ func (e *expiredOpens) isKept(id object.FileID) bool {
 	return isKept
 }
 
+// HasExpiredOpen reports whether a client that may still return had id open when its lease expired.
+func (t *Table) HasExpiredOpen(id object.FileID) bool {
+	t.expired.mutex.Lock()
+	defer t.expired.mutex.Unlock()
+	return t.expired.countByFile[id] > 0
+}
+
 // HasKeptFiles reports whether ReleaseExpiredOpens may free space. It takes no lock of a file.
 func (t *Table) HasKeptFiles() bool {
 	t.expired.mutex.Lock()
