@@ -19,3 +19,6 @@ usable in the end, and the MDS cannot tell it from one that returns later. For t
 | Accept a write only once it is saved | That is `O_SYNC` for every file in a quota. |
 
 Expected failure: `TestAcceptedWriteKeepsItsQuotaAfterLeaseExpiry`.
+
+That argument does not cover a revocation within the lease. A file stores one size limit, so the absent writer would need its own, in a new format.
+That was not built. Expected failure: `TestAcceptedWriteKeepsItsQuotaAfterOtherWriter`.

@@ -133,3 +133,19 @@ func TestDeletedFileSurvivesLeaseExpiryAndReturnOfDeadServers(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
 	t.Skip("known issue: a deleted file that a client with an expired lease has open is destroyed once its servers are declared dead")
 }
+
+// See journal/cutoff-loses-quota-reservation.md.
+func TestAcceptedWriteKeepsItsQuotaAfterOtherWriter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 2})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("saved")
+	writer.Block(c.MDSAddresses()...)
+	c.overwriteLog(c.client, "S", 0)
+	writer.writeString("A")
+	c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len("saved"))})
+	writer.Restore(c.MDSAddresses()...)
+	require.ErrorIs(t, writer.Close(), syscall.EDQUOT, changedIssueMessage)
+	t.Skip("known issue: another writer of the file ends a cut-off client's reservation")
+}
