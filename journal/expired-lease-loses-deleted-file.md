@@ -23,4 +23,7 @@ No fix covers a cutoff of any length. The MDS cannot tell that client from a dea
 Expected failures: `TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage`, and the unit test `TestExpiredOpenKeepsFileBeyondOneHour`.
 
 If the MDS restarts before the lease has expired, it never learns of that client's plain opens, so the client must return within its grace period. That needs a
-commit for each open, or keeping every deleted file for an hour after any missed grace period. Neither was built. Expected failure: `TestDeletedFileSurvivesGraceExpiry`.
+commit for each open, or keeping every deleted file for an hour after any missed grace period.
+A prototype of the second, without a durable record, let that client read its file, and four scripts about space in grace passed. But an unrelated file of 40 MiB,
+removed after grace, still had its objects 30 s later. One dead client would stop every `rm` of an older file from freeing space for an hour, and the MDS would list them all in memory.
+It was discarded as worse than the bug. The first was not built. Expected failure: `TestDeletedFileSurvivesGraceExpiry`.
