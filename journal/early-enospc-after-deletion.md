@@ -10,3 +10,9 @@ which is at least the 1% that starts the server's cleaner. Deletions on other se
 **Cost.** A true `ENOSPC` can come up to 6 s later. A cleaner that needs longer than that to free its first segment still gives an early one.
 
 **Test.** `mds/write-after-deletion-gets-enospc` failed 1 of 1 runs at 573aadc, and passes 3 of 3.
+
+## A fault after the deletion
+
+A review of that cost found that an MDS restart forgets the sums, and that a pause of a data server outlasts them. The write got `ENOSPC` in 3 of 3 runs
+with a restart, and in 2 of 3 with a pause of 8 s. A server now also counts as freeing space for 6 s after it has become reachable, which delays a true
+`ENOSPC` by as much. `mds/delayed-deletion-gives-enospc` has both faults, and passed 3 of 3 runs.

@@ -7,4 +7,4 @@
 - **Fix:** a database that is opened for a salvage ignores its filters. If both databases have lost an object's entry, its fence
   epoch can still be lost. That admits no writer, because each filehandle is valid for one run.
 - **Cost:** slower lookups during a rebuild; not measured.
-- **Tests:** `TestBackupThatPassesItsCheckGivesExactRebuild`.
+- **Tests:** `TestBackupThatPassesItsCheckGivesExactRebuild`, and `TestHandleIsValidForOneAdmittedRun` for the lost epoch.

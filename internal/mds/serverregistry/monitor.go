@@ -221,6 +221,9 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			if !s.downTime.IsZero() {
 				s.registry.config.Logger.Info("data server is reachable", "server", s.record.Name)
 			}
+			if s.connection == nil {
+				s.released.reachableTime.Store(new(time.Now()))
+			}
 			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
 			s.record.Sequence = max(s.record.Sequence, health.Sequence)
 			s.record.OfflineDuration = 0

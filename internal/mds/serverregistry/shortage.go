@@ -3,6 +3,7 @@ package serverregistry
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -17,6 +18,9 @@ const cleaningDivisor = 100
 
 // releasedSpace sums the bytes of one server's recent deletions, for each second.
 type releasedSpace struct {
+	// reachableTime is the start of the server's latest period of reachability in this term, or nil.
+	reachableTime atomic.Pointer[time.Time]
+
 	mutex   sync.Mutex
 	buckets [releaseSeconds]struct {
 		unixSeconds int64
@@ -43,6 +47,12 @@ func (r *releasedSpace) sumBytes(now time.Time) (byteCount uint64) {
 		}
 	}
 	return byteCount
+}
+
+// mayOmitDeletions reports whether the server can still be running deletions from before an outage or an earlier term.
+func (r *releasedSpace) mayOmitDeletions() bool {
+	reachableTime := r.reachableTime.Load()
+	return reachableTime != nil && time.Since(*reachableTime) < releaseSeconds*time.Second
 }
 
 // RecordReleasedSpace makes writers that lack byteCount bytes on store wait for a deletion that is under way.
@@ -74,7 +84,9 @@ func (r *Registry) RequestSpace(shortage recovery.Shortage) bool {
 		return true
 	}
 	request := r.spaceSource.Load()
-	return request != nil && (*request)(shortage)
+	return request != nil && (*request)(shortage) || shortage.SelectDeficits(func(deficit recovery.Deficit) bool {
+		return deficit.Bytes == 0 || r.findServer(deficit.Store).released.mayOmitDeletions()
+	}) != nil
 }
 
 // ListStores implements recovery.Environment.
