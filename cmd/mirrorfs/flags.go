@@ -106,6 +106,13 @@ func (g *globalFlags) newAdminClient() (*admin.Client, error) {
 	return admin.NewClient(config), validateAddresses("--admin-address", config.Addresses)
 }
 
+// trimListItems removes the white space around the items of a comma-separated list.
+func trimListItems(items []string) {
+	for index, item := range items {
+		items[index] = strings.TrimSpace(item)
+	}
+}
+
 func validateAddresses(flagName string, addresses []string) error {
 	for _, address := range addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {

@@ -49,6 +49,7 @@ func parseMembers(specifications []string) ([]mds.Member, error) {
 		idText, addressList, _ := strings.Cut(specification, "=")
 		id, err := strconv.ParseUint(idText, 10, 64)
 		addresses := strings.Split(addressList, ",")
+		trimListItems(addresses)
 		name := setup.GetHost(addresses[0])
 		if len(addresses) == 4 {
 			name = addresses[3]

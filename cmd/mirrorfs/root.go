@@ -25,9 +25,14 @@ func newRootCommand() *cobra.Command {
   mirrorfs cp --cluster demo -r results mirrorfs:/
   mirrorfs verify --cluster demo /
   mirrorfs down demo`,
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return global.applyConfigFile(command) },
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			err := global.applyConfigFile(command)
+			trimListItems(global.mdsAddresses)
+			trimListItems(global.adminAddresses)
+			return err
+		},
 	}
 	global.register(root.PersistentFlags())
 	root.SetFlagErrorFunc(addUsageHint)
