@@ -126,7 +126,7 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 		if c.argumentTemporaries == nil {
 			c.argumentTemporaries = c.listTemporaries(ctx, target.getParent())
 		}
-		c.recordError(ctx, c.argumentTemporaries.removeFiles(ctx, target))
+		c.recordError(ctx, c.argumentTemporaries.removeFiles(ctx, source, target))
 	}
 	c.copyEntry(ctx, source, target, nil)
 	return nil
@@ -199,9 +199,9 @@ func (c *copier) copyDirectory(ctx context.Context, source entry, location Locat
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		childTarget := location.join(info.Name())
-		c.recordError(ctx, directory.temporaries.removeFiles(ctx, childTarget))
-		c.copyEntry(ctx, entry{Location: source.join(info.Name()), info: info}, childTarget, directory)
+		child, childTarget := entry{Location: source.join(info.Name()), info: info}, location.join(info.Name())
+		c.recordError(ctx, directory.temporaries.removeFiles(ctx, child, childTarget))
+		c.copyEntry(ctx, child, childTarget, directory)
 	}
 	return nil
 }

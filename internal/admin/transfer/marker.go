@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -61,8 +63,13 @@ func removeMarkerFile(ctx context.Context, target Location) {
 }
 
 // consumeMarkerFile makes the partial file target older than its source, and removes its marker.
-func consumeMarkerFile(ctx context.Context, target Location) error {
+func consumeMarkerFile(ctx context.Context, source entry, target Location) error {
 	info, err := target.FileSystem.Stat(ctx, target.Path)
+	if err == nil && info.Mode().IsRegular() && info.ModTime().After(source.info.ModTime()) {
+		if err := checkPartialCopy(ctx, source, entry{Location: target, info: info}); err != nil {
+			return err
+		}
+	}
 	if err == nil {
 		err = target.FileSystem.SetAttributes(ctx, target.Path, info.Mode(), time.Unix(0, 0))
 	}
@@ -71,4 +78,51 @@ func consumeMarkerFile(ctx context.Context, target Location) error {
 	}
 	removeMarkerFile(ctx, target)
 	return nil
+}
+
+// checkPartialCopy precedes the replacement of a marked target that is newer than source.
+// The marker outlives a rewrite by another program, whose data must not be lost.
+func checkPartialCopy(ctx context.Context, source, target entry) error {
+	isPartial := source.info.Mode().IsRegular() && target.info.Size() <= source.info.Size()
+	if isPartial {
+		var err error
+		if isPartial, err = hasOnlySourceBytes(ctx, source, target); err != nil {
+			return fmt.Errorf("compare the interrupted copy %s with its source: %w", target.Path, err)
+		}
+	}
+	if !isPartial {
+		return fmt.Errorf("%s is marked as an interrupted copy, but has newer data that its source lacks; copy it without -u to replace it, or remove its attribute %s or the file %s to keep it",
+			target.Path, markerXattrName, getMarkerPath(target.Location))
+	}
+	return nil
+}
+
+// hasOnlySourceBytes reports whether each byte of target equals that of source, or is zero, as an unwritten one is.
+func hasOnlySourceBytes(ctx context.Context, source, target entry) (_ bool, err error) {
+	sourceFile, err := openEntry(ctx, source, os.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = cmp.Or(err, sourceFile.Close()) }()
+	targetFile, err := openEntry(ctx, target, os.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = cmp.Or(err, targetFile.Close()) }()
+	bufferSize := min(target.info.Size(), chunkSize)
+	sourceChunk, targetChunk := make([]byte, bufferSize), make([]byte, bufferSize)
+	for remainingBytes := target.info.Size(); remainingBytes > 0; remainingBytes -= bufferSize {
+		byteCount := min(remainingBytes, bufferSize)
+		_, sourceErr := io.ReadFull(sourceFile, sourceChunk[:byteCount])
+		_, targetErr := io.ReadFull(targetFile, targetChunk[:byteCount])
+		if err := cmp.Or(ctx.Err(), sourceErr, targetErr); err != nil {
+			return false, err
+		}
+		for index, value := range targetChunk[:byteCount] {
+			if value != 0 && value != sourceChunk[index] {
+				return false, nil
+			}
+		}
+	}
+	return true, nil
 }

@@ -56,7 +56,7 @@ func (c *copier) createUpdate(ctx context.Context, source, target entry) (*outpu
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(file.Close(), c.listTemporaries(ctx, resolved.getParent()).removeFiles(ctx, resolved)); err != nil {
+		if err := errors.Join(file.Close(), c.listTemporaries(ctx, resolved.getParent()).removeFiles(ctx, source, resolved)); err != nil {
 			return nil, err
 		}
 		target.Location = resolved

@@ -45,14 +45,14 @@ func (c *copier) listTemporaries(ctx context.Context, directory Location) tempor
 
 // removeFiles removes what killed copies to target have left. The temporary
 // files of other targets stay, because a concurrent copy may be writing them.
-func (t temporaryTable) removeFiles(ctx context.Context, target Location) error {
+func (t temporaryTable) removeFiles(ctx context.Context, source entry, target Location) error {
 	if len(t) == 0 {
 		return nil
 	}
 	for _, name := range t[getTemporaryStem(target)] {
 		if !strings.HasSuffix(name, markerSuffix) {
 			_ = target.FileSystem.Unlink(ctx, target.getParent().join(name).Path) // It may be another user's.
-		} else if err := consumeMarkerFile(ctx, target); err != nil {
+		} else if err := consumeMarkerFile(ctx, source, target); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,9 @@ func (c *copier) isNewer(ctx context.Context, source, target entry) (bool, error
 		return isNewer, nil
 	}
 	isPartial, err := target.FileSystem.HasXattr(ctx, target.Path, markerXattrName)
+	if isPartial && err == nil {
+		err = checkPartialCopy(ctx, source, target)
+	}
 	return !isPartial, err
 }
 
