@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -64,8 +65,8 @@ type restorer struct {
 	isCreatedByPath map[string]bool
 	// failedDeletionByPath has the deletion times of the directories that failed. What they contained stays in the trash.
 	failedDeletionByPath map[string]int64
-	// linkedPathByID has the symbolic links and special files with several names. A value is the name that was restored first, if any.
-	linkedPathByID map[uint64][]byte
+	// restorationsByID has the names of the symbolic links and special files with several names, which are restored last.
+	restorationsByID map[uint64][]admin.Restoration
 	// lastDeletionTime is that of the latest selected entry.
 	lastDeletionTime int64
 	// firstChildByPath has the first selected deletion in each directory.
@@ -79,7 +80,7 @@ type restorer struct {
 // options.Path. It replaces nothing, and continues after a path fails.
 func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary, err error) {
 	r := &restorer{
-		Options: options, trash: trash, linkedPathByID: map[uint64][]byte{},
+		Options: options, trash: trash, restorationsByID: map[uint64][]admin.Restoration{},
 		isCreatedByPath: map[string]bool{}, failedDeletionByPath: map[string]int64{}, firstChildByPath: map[string]admin.TrashEntry{},
 	}
 	r.Target = cmp.Or(r.Target, r.Path)
@@ -104,7 +105,9 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 	}); err != nil {
 		return r.summary, err
 	}
-	err = r.sendBatch(ctx)
+	if err = r.sendBatch(ctx); err == nil {
+		err = r.restoreLinkedFiles(ctx)
+	}
 	// A mount can answer from its cache that a name is missing, until its lease has been renewed.
 	time.Sleep(2 * coherence.LeaseDuration)
 	return r.summary, err
@@ -116,7 +119,7 @@ func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) erro
 	}
 	r.detector.recordEntry(entry)
 	if entry.HasSpecialLinks {
-		r.linkedPathByID[entry.FileID] = nil
+		r.restorationsByID[entry.FileID] = nil
 	}
 	r.lastDeletionTime = max(r.lastDeletionTime, entry.DeletionTime)
 	directory := path.Dir(string(entry.Path))
@@ -207,11 +210,15 @@ func (r *restorer) restoreEntry(ctx context.Context, entry admin.TrashEntry) err
 		restoration.ModifyTime = r.firstChildByPath[deletedPath].ParentModifyTime
 		return r.restoreDirectory(ctx, restoration)
 	}
-	linkedPath, hasSeveralNames := r.linkedPathByID[entry.FileID]
-	if restoration.LinkedPath = linkedPath; hasSeveralNames && linkedPath == nil {
-		return r.restoreFirstName(ctx, entry.FileID, restoration)
+	if _, hasSeveralNames := r.restorationsByID[entry.FileID]; hasSeveralNames {
+		r.restorationsByID[entry.FileID] = append(r.restorationsByID[entry.FileID], restoration)
+		return nil
 	}
-	byteCount := len(restoration.Path) + len(restoration.Target) + len(linkedPath) + restorationOverheadBytes
+	return r.addToBatch(ctx, restoration)
+}
+
+func (r *restorer) addToBatch(ctx context.Context, restoration admin.Restoration) error {
+	byteCount := len(restoration.Path) + len(restoration.Target) + len(restoration.LinkedPath) + restorationOverheadBytes
 	if r.batchBytes+byteCount > maxBatchBytes {
 		if err := r.sendBatch(ctx); err != nil {
 			return err
@@ -237,16 +244,39 @@ func (r *restorer) restoreDirectory(ctx context.Context, restoration admin.Resto
 	return nil
 }
 
-// restoreFirstName waits for the result, because the other names must not be linked to a file that was in its way.
-func (r *restorer) restoreFirstName(ctx context.Context, id uint64, restoration admin.Restoration) error {
-	results, err := r.trash.RestoreTrash(ctx, []admin.Restoration{restoration})
-	if err != nil {
-		return err
-	}
-	if r.recordResult(restoration, results[0], &r.summary.FileCount); results[0].Failure == "" {
-		r.linkedPathByID[id] = restoration.Target
+// restoreLinkedFiles ends only between two files, because a repeated restore cannot link to a name that this one has restored.
+func (r *restorer) restoreLinkedFiles(ctx context.Context) error {
+	for _, id := range slices.Sorted(maps.Keys(r.restorationsByID)) {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		if err := r.restoreNames(context.WithoutCancel(ctx), r.restorationsByID[id]); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// restoreNames waits for the result of the first name, because the others must not be linked to a file that was in its way.
+func (r *restorer) restoreNames(ctx context.Context, restorations []admin.Restoration) error {
+	var linkedPath []byte
+	for _, restoration := range restorations {
+		restoration.LinkedPath = linkedPath
+		if err := r.addToBatch(ctx, restoration); err != nil {
+			return err
+		}
+		if linkedPath != nil {
+			continue
+		}
+		previousFileCount := r.summary.FileCount
+		if err := r.sendBatch(ctx); err != nil {
+			return err
+		}
+		if r.summary.FileCount > previousFileCount {
+			linkedPath = restoration.Target
+		}
+	}
+	return r.sendBatch(ctx)
 }
 
 func (r *restorer) sendBatch(ctx context.Context) error {

@@ -77,6 +77,12 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 	if restoration.RequiresSameOwner && target.directory.UID != entry.ParentUID {
 		return fmt.Errorf("its directory belongs to user %d, and belonged to user %d at the deletion", target.directory.UID, entry.ParentUID)
 	}
+	origin, err := n.GetTrashOrigin(target.directory.ID)
+	if err != nil {
+		return err
+	}
+	// An interrupted restore may have restored the directory, which nothing else has changed since.
+	isParentRestored := origin.FormerID == entry.Inode.Parent && target.directory.ModifyTime <= entry.ParentModifyTime
 	file, err := t.removeTrashEntry(entry)
 	if err == nil && linkedID != 0 {
 		file, err = t.getInode(linkedID)
@@ -100,7 +106,7 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 	}
 	parentModifyTime := target.directory.ModifyTime
 	t.writeDirectory(&target, now)
-	if restoration.KeepsParentTime {
+	if restoration.KeepsParentTime || isParentRestored {
 		target.directory.ModifyTime = parentModifyTime
 	}
 	t.setRetention(file.ID, entry.retention)
