@@ -116,12 +116,13 @@ func (o *opening) openByHandle(file object.FileID) error {
 		return o.registerOpen(file, nil)
 	}
 	if !o.request.IsReclaim {
-		if o.isCachedNameStale(&inode) {
+		restoresExpiredOpen := o.sessions.IsLinuxClient(o.client) && o.isStateRecovery() && o.opens.HasExpiredOpen(file)
+		if !restoresExpiredOpen && o.isCachedNameStale(&inode) {
 			return nfs4.ErrStale
 		}
 		err = o.checkOpenable(&inode)
 		// The owner could change the mode, so this grants no new right.
-		if errors.Is(err, syscall.EACCES) && o.args.ShareAccess&nfs4.ShareAccessAsOwner != 0 && o.credentials.UID == inode.UID {
+		if errors.Is(err, syscall.EACCES) && (restoresExpiredOpen || o.args.ShareAccess&nfs4.ShareAccessAsOwner != 0) && o.credentials.UID == inode.UID {
 			err = nil
 		}
 	} else if err = checkRegularFile(&inode); err == nil {
