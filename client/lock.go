@@ -52,6 +52,26 @@ func (l *lockState) applyPendingRelease() {
 	maps.DeleteFunc(l.ownerByID, func(_ uint64, owner *lockOwner) bool { return len(owner.ranges) == 0 })
 }
 
+// applyExecutedCloses gives up the locks of each unanswered CLOSE that a later, conflicting
+// lock of this client shows to be executed. Their reclaim could defeat that of the later lock.
+func (l *lockState) applyExecutedCloses() {
+	for _, owner := range l.ownerByID {
+		if owner.file.wasCloseSent && l.hasConflict(owner) {
+			l.removeOwnersOf(owner.file)
+		}
+	}
+}
+
+func (l *lockState) hasConflict(owner *lockOwner) bool {
+	conflictsWithOwner := func(locked rangelock.Lock) bool { return slices.ContainsFunc(owner.ranges, locked.ConflictsWith) }
+	for _, other := range l.ownerByID {
+		if other != owner && slices.ContainsFunc(other.ranges, conflictsWithOwner) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *lockState) isHeldThrough(file *File) bool {
 	for _, owner := range l.ownerByID {
 		if owner.file == file {

@@ -114,6 +114,7 @@ func isSameIdentity(a, b *rpc.Credential) bool {
 }
 
 func collectOpenReclaims(s *fileState, tasks *taskList) {
+	s.locks.applyExecutedCloses() // The reclaim of an open clears wasCloseSent.
 	reclaim := s.beginLayoutReclaim()
 	for _, file := range s.opens {
 		if file.isStateLost {
