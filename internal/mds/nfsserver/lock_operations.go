@@ -60,6 +60,8 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 		Owner:      args.Owner.Owner,
 		IsReclaim:  args.Reclaim,
 		IsBlocking: isBlocking,
+
+		RepeatsDowngrade: args.Reclaim && c.sessions.IsLinuxClient(c.client),
 	})
 	denied, err := c.describeConflict(err)
 	if !isBlocking && !args.Reclaim && (err == nil || errors.Is(err, nfs4.ErrDenied)) {

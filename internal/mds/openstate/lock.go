@@ -31,6 +31,9 @@ type LockRequest struct {
 	// Owner names the lock-owner if IsNewOwner.
 	Owner     string
 	IsReclaim bool
+	// RepeatsDowngrade means that the client reclaims the write lock of an unanswered
+	// downgrade, and then repeats that request, as Linux does.
+	RepeatsDowngrade bool
 	// IsBlocking means that the client repeats a denied request, which then keeps its position in a queue.
 	IsBlocking bool
 }
@@ -56,14 +59,17 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		return nfs4.StateID{}, err
 	}
 	defer t.notifyWaiters(f)
-	if err := t.admitLock(f, request, owner.name); err != nil {
-		if request.IsReclaim {
-			err = nfs4.ErrReclaimConflict
-		}
+	granted := rangelock.Set{request.Lock}
+	err = t.admitLock(f, request, owner.name)
+	isAdmitted := err == nil
+	if !isAdmitted && request.IsReclaim {
+		granted, err = f.reduceReclaim(h, request, owner.name)
+	}
+	if err != nil {
 		return nfs4.StateID{}, err
 	}
-	locks := owner.locks.ReplaceRange(request.Lock.Range, request.Lock)
-	if t.exceedsLockLimit(h, owner, locks) || (h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
+	locks := owner.locks.ReplaceRange(request.Lock.Range, granted...)
+	if t.exceedsLockLimit(h, owner, locks) || (isAdmitted && h.unreclaimed != nil && !h.unreclaimed.coverLock(request.Lock)) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
 	if owner.open == nil {
@@ -75,6 +81,30 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	owner.open, owner.locks = parent, locks
 	t.saveRecord(f, h)
 	return advanceSequence(&owner.stateID), nil
+}
+
+// reduceReclaim returns the recorded locks of h in the range of a conflicting reclaim, if they cover it.
+// Every granted lock is recorded before its reply, so a weaker one results from the client's own downgrade.
+func (f *file) reduceReclaim(h *holder, request LockRequest, ownerName string) (granted rangelock.Set, err error) {
+	if !request.RepeatsDowngrade || h.unreclaimed == nil {
+		return nil, nfs4.ErrReclaimConflict
+	}
+	uncovered := rangelock.Set{request.Lock}
+	for _, lock := range h.unreclaimed.locks {
+		if !lock.Overlaps(request.Lock.Range) {
+			continue
+		}
+		lock.First, lock.Last = max(lock.First, request.Lock.First), min(lock.Last, request.Lock.Last)
+		lock.IsExclusive = lock.IsExclusive && request.Lock.IsExclusive
+		if f.checkLock(request.Client, ownerName, lock) != nil {
+			return nil, nfs4.ErrReclaimConflict
+		}
+		granted, uncovered = granted.ReplaceRange(lock.Range, lock), uncovered.ReplaceRange(lock.Range)
+	}
+	if len(uncovered) > 0 {
+		return nil, nfs4.ErrReclaimConflict
+	}
+	return granted, nil
 }
 
 // resolveLockOwner returns the owner and the open of request. An owner that h

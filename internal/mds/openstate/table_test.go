@@ -131,3 +131,27 @@ func TestLockCountIsLimited(t *testing.T) {
 	_, err = table.Unlock(holderKey, testFile, stateID, rangelock.Range{First: 0, Last: 2})
 	require.NoError(t, err)
 }
+
+func TestConflictingReclaimOfLinuxGetsItsRecordedReadLock(t *testing.T) {
+	leader := metastoretest.NewLeader(t)
+	table := loadTable(t, leader, fakeEnvironment{})
+	requestLock := func(request LockRequest, last uint64, isExclusive bool) (err error) {
+		request.StateID, err = table.Open(OpenRequest{Client: request.Client, File: testFile, Access: ShareBoth, IsReclaim: request.IsReclaim})
+		require.NoError(t, err)
+		request.File, request.IsNewOwner = testFile, true
+		request.Lock = rangelock.Lock{Range: rangelock.Range{Last: last}, IsExclusive: isExclusive}
+		_, err = table.Lock(request)
+		return err
+	}
+	require.NoError(t, requestLock(LockRequest{Client: holderKey}, 9, false))
+	table = loadTable(t, leader, fakeEnvironment{})
+	require.NoError(t, requestLock(LockRequest{Client: contenderKey}, 9, false))
+
+	reclaim := LockRequest{Client: holderKey, IsReclaim: true}
+	require.ErrorIs(t, requestLock(reclaim, 9, true), nfs4.ErrReclaimConflict)
+	reclaim.RepeatsDowngrade = true
+	require.ErrorIs(t, requestLock(reclaim, 10, true), nfs4.ErrReclaimConflict)
+	require.NoError(t, requestLock(reclaim, 9, true))
+	require.NoError(t, requestLock(LockRequest{Client: contenderKey}, 9, false))
+	require.ErrorAs(t, requestLock(LockRequest{Client: contenderKey}, 9, true), new(*ConflictError))
+}
