@@ -19,5 +19,5 @@ Four more need to know whether a host has dirty pages, which only CB_GETATTR und
 |---|---|
 | `exit-during-reclaim-skips-flush` | `pnfs_update_layout` fails in its wait for the state manager, before any request. The host then sends exactly what it would send if the job were still running. A build that delayed every `open` and `stat` of all reclaimed files passed the script in its one run. But another host's `cat` of a synced log on a mount with `sync` then took 80 s after a restart. That would stop every listing and follower of a running job, to hide a window of milliseconds on mounts without `sync`, so it was not kept. |
 | `two-interrupted-flushes-undo-saved-write` | A write-back is the same WRITE whether or not a program has changed its page since. In the script, the servers get the same requests for six files, of which three must keep one host's data and three the other's. It failed 1 of 1 runs, and a version with two files passed its only run. |
-| `late-write-back-follows-partial-write-back` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. If no mirror has received the canceled WRITE, nobody knows its offset: the statistics have none, and `ff_layout_io_track_ds_error` ignores `EAGAIN`. The later write then looks like the repetition of an interrupted `fsync`. The [range check](linux-mark-outlasted.md#a-write-to-other-pages) recognizes only writes outside all that one mirror has received. The script writes inside that range, for which the mirrors would have to tell exactly which writes each has saved. That was not built. |
+| `late-write-back-follows-restart` | A mark that ends only at the close would block a file for as long as any Linux host keeps it open after a recall. If no mirror has received the canceled WRITE, nobody knows its offset: the statistics have none, and `ff_layout_io_track_ds_error` ignores `EAGAIN`. The later write then looks like the repetition of an interrupted `fsync`. The [range check](partial-write-back-ends-mark.md) therefore needs a mirror that has received the WRITE and is still running. |
 | `truncate-waits-after-data-server-pause` | The requests of a successful `fsync` and a truncate equal those of a truncate whose own flush was interrupted and partly continued. The rule that [ends a mark at a later truncate](linux-unmarked-recall.md#fix) therefore excludes marks with a visible interruption. |

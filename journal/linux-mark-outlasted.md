@@ -61,7 +61,4 @@ the short runs of the MDS look the same, and the second would lose its unsaved p
 host's write had returned, which a correct server never allows. It now calls it after that write or after 100 s.
 The first script failed in its only run before the fix, and passed 4 of 4 with it, one of them on 6.1.
 `linux/late-write-back-follows-later-write` was an expected failure, and passed 3 of 3 runs with the range check, one of them on 6.1.
-`linux/late-write-back-follows-partial-write-back` shows what remains, and failed its one run.
-
-The independent test of the range check showed that writes on both sides of the dirty page also end the mark, because the written range is
-one span. `linux/late-write-back-follows-surrounding-writes` failed in 4 of 4 runs. Keeping several ranges is untried.
+That single range was later [replaced by exact ones](partial-write-back-ends-mark.md).

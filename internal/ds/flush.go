@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,15 +133,6 @@ func (t *flushTable) beginWrite(request *rpc.Request, handle filehandle.Handle, 
 	return err
 }
 
-// recordWrittenRange accompanies beginWrite.
-func (t *flushTable) recordWrittenRange(handle filehandle.Handle, extents []nfs3.Extent) {
-	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
-		for _, extent := range extents {
-			f.state.WrittenRange = f.state.WrittenRange.Extend(object.Range{Offset: extent.Offset, Length: uint64(len(extent.Data))})
-		}
-	})
-}
-
 // recordExtents follows a Linux host's write that has been stored.
 func (t *flushTable) recordExtents(handle filehandle.Handle, extents []nfs3.Extent) {
 	t.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
@@ -190,10 +182,12 @@ func (t *flushTable) trackCommit(ctx context.Context, request *rpc.Request, hand
 	}
 	key := flushKey{handle.Object, handle.Epoch}
 	var coveredCount, coveredLength uint64
+	var coveredRanges object.RangeSet
 	t.updateFlush(key, func(f *flush) {
 		f.requestCount++
 		coveredCount = f.unstableCount
 		coveredLength = f.writtenLength
+		coveredRanges = slices.Clone(f.state.UnsavedRanges)
 	})
 	err := commit()
 	if err == nil {
@@ -203,6 +197,7 @@ func (t *flushTable) trackCommit(ctx context.Context, request *rpc.Request, hand
 		if err == nil {
 			f.committedCount = max(f.committedCount, coveredCount)
 			f.raiseSyncedLength(coveredLength)
+			f.recordSavedRanges(coveredRanges...)
 		}
 		f.endRequest(err)
 	})
@@ -214,9 +209,14 @@ func (f *flush) endRequest(err error) {
 	f.replyTime = time.Now()
 	if errors.Is(err, errWriteFailed) {
 		f.state.HasFailedWrite = true
-	} else if err != nil && !errors.Is(err, errConnectionAbandoned) && !errors.Is(err, nfs3.ErrJukebox) {
+	} else if isRefusal(err) {
 		f.state.HasRefusedRequest = true
 	}
+}
+
+// isRefusal reports whether the result err makes the pages of its request dirty again.
+func isRefusal(err error) bool {
+	return err != nil && !errors.Is(err, errWriteFailed) && !errors.Is(err, errConnectionAbandoned) && !errors.Is(err, nfs3.ErrJukebox)
 }
 
 func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) (state object.FlushState, err error) {
@@ -226,6 +226,7 @@ func (s controlService) QueryFlush(_ context.Context, query control.FlushQuery) 
 	s.flushes.updateFlush(flushKey{query.Object, query.Epoch}, func(f *flush) {
 		f.policy = max(f.policy, query.Policy)
 		state = f.state
+		state.WrittenRanges, state.UnsavedRanges = slices.Clone(state.WrittenRanges), slices.Clone(state.UnsavedRanges)
 		if query.ReleasesReservation {
 			f.releaseReservation()
 		}

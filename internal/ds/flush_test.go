@@ -28,6 +28,29 @@ func TestRetransmittedWriteCountsOnceInAFlush(t *testing.T) {
 	})
 }
 
+func TestUnsavedRangesEndAtACommitOrAStableWrite(t *testing.T) {
+	var table flushTable
+	handle := filehandle.Handle{Object: testObject, Epoch: 1}
+	request := &rpc.Request{Credential: rpc.Credential{UID: object.FailNoWrite.GetUser()}}
+	writeByte := func(offset uint64, isUnstable bool, err error) {
+		table.recordRanges(handle, []nfs3.Extent{{Offset: offset, Data: []byte{1}}}, isUnstable, err)
+	}
+	writeByte(0, true, nil)
+	require.NoError(t, table.trackCommit(t.Context(), request, handle, func() error {
+		writeByte(1, true, nil)
+		return nil
+	}))
+	writeByte(2, true, nil)
+	writeByte(2, false, nil)
+	writeByte(3, false, nfs3.ErrIO)
+	writeByte(5, true, errWriteFailed)
+	require.Error(t, table.trackCommit(t.Context(), request, handle, func() error { return nfs3.ErrIO }))
+	table.updateFlush(flushKey{handle.Object, handle.Epoch}, func(f *flush) {
+		require.Equal(t, object.RangeSet{{Offset: 1, Length: 1}, {Offset: 3, Length: 1}}, f.state.UnsavedRanges)
+		require.Equal(t, object.RangeSet{{Length: 4}, {Offset: 5, Length: 1}}, f.state.WrittenRanges)
+	})
+}
+
 func TestCommitWaitsOnlyForQueuedWrites(t *testing.T) {
 	handle := filehandle.Handle{Object: testObject, Epoch: 1}
 	newRequest := func(number uint32) *rpc.Request {

@@ -179,7 +179,6 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 	c.awaitAnnouncedFence(ctx, handle)
 	endOffset := getEndOffset(extents)
 	err := c.flushes.beginWrite(request, handle, c.calls, c.store.GetInfo)
-	c.flushes.recordWrittenRange(handle, extents)
 	if err == nil {
 		err = c.admitWrite(ctx, request, handle, endOffset)
 	}
@@ -202,6 +201,7 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 			err = c.flushes.awaitQueuedWrites(ctx, flushKey{handle.Object, handle.Epoch}, endOffset)
 		}
 	}
+	c.flushes.recordRanges(handle, extents, stability == nfs3.Unstable, err)
 	return c.flushes.endWrite(request, handle, endOffset, stability == nfs3.Unstable, err)
 }
 

@@ -1,6 +1,7 @@
 package flushbarrier
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,11 +34,21 @@ func (m *Mark) allowSecondPass(now, evidenceTime time.Time) {
 // ShowsDirtyPages reports whether a LAYOUTRETURN has bytes that only some mirrors have saved. Linux makes those dirty again.
 // Bytes that no mirror has saved prove nothing, because a later write may have replaced them before their COMMIT.
 func ShowsDirtyPages(report *nfs4.FlexFilesReturn) bool {
+	_, byteCount := FindPartialSave(report)
+	return byteCount > 0
+}
+
+// FindPartialSave returns the device in a LAYOUTRETURN that has saved the most bytes, and how many of them another one lacks.
+func FindPartialSave(report *nfs4.FlexFilesReturn) (device nfs4.DeviceID, byteCount uint64) {
 	// The report also lists the mirrors of a read layout.
 	written := slices.DeleteFunc(slices.Clone(report.IOStatistics), func(mirror nfs4.IOStatistics) bool { return mirror.Update.Write.BytesRequested == 0 })
-	return slices.ContainsFunc(written, func(mirror nfs4.IOStatistics) bool {
-		return mirror.Update.Write.BytesCompleted != written[0].Update.Write.BytesCompleted
+	if len(written) == 0 {
+		return device, 0
+	}
+	slices.SortFunc(written, func(a, b nfs4.IOStatistics) int {
+		return cmp.Compare(b.Update.Write.BytesCompleted, a.Update.Write.BytesCompleted)
 	})
+	return written[0].DeviceID, written[0].Update.Write.BytesCompleted - written[len(written)-1].Update.Write.BytesCompleted
 }
 
 // ShowDirtyPages is ShowsDirtyPages for the answers about a grant that has ended.

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,27 +18,27 @@ func (m *Manager) examineDirtyPages(entry *filestate.Entry, client clientstate.K
 		return
 	}
 	mark, returnTime := entry.Barrier.Marks[client], time.Now()
+	mark.TrackDirtyRange(returnTime, grant, locatePartialSave(grant, report))
 	if flushbarrier.ShowsDirtyPages(report) {
 		m.recordDirtyPages(entry, client, returnTime)
-		if index := findMostCompleteMirror(grant, report); index >= 0 {
-			mark.TrackDirtyRange(returnTime, grant, index)
-		}
 		return
 	}
 	m.startTask(entry, func() {
 		if mirrors := m.queryFlush(entry, grant); mirrors.ShowDirtyPages() && entry.Barrier.Marks[client] == mark {
 			m.recordDirtyPages(entry, client, returnTime)
-			mark.TrackDirtyRange(returnTime, grant, slices.IndexFunc(mirrors, flushbarrier.Mirror.HasUnsavedWrite))
 		}
 	})
 }
 
-// findMostCompleteMirror returns the index of the mirror of grant that has saved the most bytes in report, or -1.
-func findMostCompleteMirror(grant *flushbarrier.Grant, report *nfs4.FlexFilesReturn) int {
-	store, _ := parseDeviceID(slices.MaxFunc(report.IOStatistics, func(a, b nfs4.IOStatistics) int {
-		return cmp.Compare(a.Update.Write.BytesCompleted, b.Update.Write.BytesCompleted)
-	}).DeviceID)
-	return slices.IndexFunc(grant.Locations, func(location recovery.Location) bool { return location.Store == store })
+// locatePartialSave is flushbarrier.FindPartialSave for the mirrors of grant.
+func locatePartialSave(grant *flushbarrier.Grant, report *nfs4.FlexFilesReturn) flushbarrier.PartialSave {
+	device, byteCount := flushbarrier.FindPartialSave(report)
+	store, _ := parseDeviceID(device)
+	index := slices.IndexFunc(grant.Locations, func(location recovery.Location) bool { return location.Store == store })
+	if index < 0 {
+		return flushbarrier.PartialSave{}
+	}
+	return flushbarrier.PartialSave{MirrorIndex: index, ByteCount: byteCount}
 }
 
 func findDirtyRange(entry *filestate.Entry, client clientstate.Key) *flushbarrier.DirtyRange {
@@ -49,19 +48,18 @@ func findDirtyRange(entry *filestate.Entry, client clientstate.Key) *flushbarrie
 	return nil
 }
 
-// isWriteBackPending reports whether the host of mark has written only other pages than its dirty ones. It unlocks entry meanwhile.
+// isWriteBackPending reports whether the host of mark is known to have a dirty page left. It unlocks entry meanwhile.
 func (m *Manager) isWriteBackPending(entry *filestate.Entry, mark *flushbarrier.Mark) bool {
 	dirty := mark.DirtyRange
 	if dirty == nil {
 		return false
 	}
-	source := m.queryFlush(entry, &dirty.Source)[0]
-	var later flushbarrier.Mirrors
-	for _, grant := range dirty.LaterGrants {
-		later = append(later, m.queryFlush(entry, grant)...)
+	var answers []flushbarrier.Mirrors
+	for _, grant := range dirty.ListGrants() {
+		answers = append(answers, m.queryFlush(entry, grant))
 	}
 	if mark.DirtyRange == dirty {
-		mark.ReviewDirtyRange(time.Now(), source, later)
+		mark.ReviewDirtyRange(time.Now(), answers)
 	}
 	return mark.DirtyRange != nil
 }

@@ -51,8 +51,15 @@ func (v *flushReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.SyncedLength)
 	xdr.Uint64(c, &v.PendingHoleOffset)
 	xdr.Uint64(c, &v.AdmittedLength)
-	xdr.Uint64(c, &v.WrittenRange.Offset)
-	xdr.Uint64(c, &v.WrittenRange.Length)
+	codeRangeSet(c, &v.WrittenRanges)
+	codeRangeSet(c, &v.UnsavedRanges)
+}
+
+func codeRangeSet(c *xdr.Codec, set *object.RangeSet) {
+	xdr.SliceFunc(c, (*[]object.Range)(set), object.MaxRangeCount, func(c *xdr.Codec, r *object.Range) {
+		xdr.Uint64(c, &r.Offset)
+		xdr.Uint64(c, &r.Length)
+	})
 }
 
 // QueryFlush returns what the DS has received under one layout of a Linux host.

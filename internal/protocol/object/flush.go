@@ -59,6 +59,8 @@ type FlushState struct {
 	PendingHoleOffset uint64
 	// AdmittedLength is the highest end offset of a write that is stored, or may yet be.
 	AdmittedLength uint64
-	// WrittenRange spans the WRITEs, refused ones included.
-	WrittenRange Range
+	// WrittenRanges contains at least the offsets of the finished WRITEs, refused ones included.
+	WrittenRanges RangeSet
+	// UnsavedRanges contains only offsets whose latest WRITE was refused or awaits its COMMIT.
+	UnsavedRanges RangeSet
 }
