@@ -67,6 +67,25 @@ func TestRestartRecallsOnlyLinuxLayoutsAtHungServers(t *testing.T) {
 	require.Equal(t, 1, c.GetStatus().InterruptedFlushCount)
 }
 
+func TestReclaimWaitsForTheConnectionWithTheBackchannel(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	linuxHost := c.NewScriptedLinuxClient("writer")
+	writer := linuxHost.OpenFile("output")
+	writer.GetLayout()
+	c.RestartMDS() // The first term would recall the layout at the pause.
+	require.NoError(t, c.PauseNode(c.ExplainFile("/output").Mirrors[0].ServerName))
+	c.RestartMDS()
+	linuxHost.ReconnectLostSession()
+	require.ErrorIs(t, writer.TryGetSize(), nfs4.ErrDelay)
+
+	var callbacks linuxCallbackServer
+	callbacks.layoutSequence.Store(1)
+	linuxHost.ReconnectLostSession(rpc.Program{Number: nfs4.CallbackProgram, Version: nfs4.CallbackVersion, Handler: callbacks.serveCallback})
+	require.ErrorIs(t, writer.TryGetSize(), nfs4.ErrBadSession)
+	require.EqualValues(t, 1, callbacks.recallCount.Load())
+}
+
 func TestContendedFlushOnLostSessionGoesThroughTheMDS(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, clustertest.Options{})

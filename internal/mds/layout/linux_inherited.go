@@ -46,6 +46,9 @@ type inheritedLayouts struct {
 	// mutex is held during the recalls. It precedes the lock of an entry.
 	mutex  sync.Mutex
 	byFile map[object.FileID]layoutRecord
+	// pendingRecalls is the set of the files whose recall the host has yet to answer.
+	pendingRecalls map[object.FileID]bool
+	search         backchannelSearch
 }
 
 func (m *Manager) getLayoutRecord(client clientstate.Key, file object.FileID) layoutRecord {
@@ -88,6 +91,7 @@ func (m *Manager) loadInheritedLayouts() error {
 	})
 	for client, byFile := range recordsByClient {
 		m.getClient(client).inherited.byFile = byFile
+		m.getClient(client).inherited.pendingRecalls = map[object.FileID]bool{}
 		if !m.Sessions.HasClient(client) {
 			m.discardInheritedLayouts(client)
 		}
@@ -110,20 +114,35 @@ func (m *Manager) discardInheritedLayouts(client clientstate.Key) {
 	for file := range inherited.byFile {
 		records.Delete(m.Leader, makeLayoutKey(client, file))
 	}
-	inherited.byFile = nil
+	inherited.byFile, inherited.pendingRecalls = nil, nil
 	m.getClient(client).replayedCreates.Clear()
 }
 
 // RecallInheritedLayouts implements nfsserver.Layouts. Concurrent requests of client share one call.
-func (m *Manager) RecallInheritedLayouts(client clientstate.Key, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) (hasRecalled bool) {
+func (m *Manager) RecallInheritedLayouts(client clientstate.Key, request nfs4.SequenceArgs, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) (hasRecalled, needsRetry bool) {
 	state := m.getClient(client)
-	result, _, _ := state.inheritedRecalls.Do("", func() (any, error) { return m.recallAtHungServers(client, &state.inherited, recall), nil })
-	return result.(bool)
+	result, err, _ := state.inheritedRecalls.Do("", func() (any, error) { return m.recallAtHungServers(client, request, recall) })
+	return result.(bool), err != nil
 }
 
-func (m *Manager) recallAtHungServers(client clientstate.Key, inherited *inheritedLayouts, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) (hasRecalled bool) {
+// recallAtHungServers returns recovery.ErrMustWait if the recalls should be repeated on another connection.
+func (m *Manager) recallAtHungServers(client clientstate.Key, request nfs4.SequenceArgs, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) (hasRecalled bool, err error) {
+	inherited := &m.getClient(client).inherited
 	inherited.mutex.Lock()
 	defer inherited.mutex.Unlock()
+	m.queueRecalls(client, inherited)
+	for file := range inherited.pendingRecalls {
+		if !inherited.search.allowsRecall(request) || !m.recallInheritedLayout(file, inherited.byFile[file].id, recall) {
+			return true, inherited.search.recordFailure(request)
+		}
+		hasRecalled = true
+		delete(inherited.pendingRecalls, file)
+	}
+	return hasRecalled, nil
+}
+
+// queueRecalls adds each layout with a server that does not answer to inherited.pendingRecalls.
+func (m *Manager) queueRecalls(client clientstate.Key, inherited *inheritedLayouts) {
 	probes := map[object.StoreID]func() bool{}
 	for _, record := range inherited.byFile {
 		for _, store := range record.stores {
@@ -137,17 +156,13 @@ func (m *Manager) recallAtHungServers(client clientstate.Key, inherited *inherit
 		if !slices.ContainsFunc(record.stores, func(store object.StoreID) bool { return !probes[store]() }) {
 			continue
 		}
-		hasRecalled = true
 		if record.hasWrite {
 			m.notifyFile(file, func(entry *filestate.Entry) { m.markPossibleInterruption(entry, client) })
 		}
-		if !m.recallInheritedLayout(file, record.id, recall) {
-			break // The host repeats its request on another connection.
-		}
+		inherited.pendingRecalls[file] = true
 		record.stores = nil
 		inherited.byFile[file] = record
 	}
-	return hasRecalled
 }
 
 // recallInheritedLayout reports whether the host has answered. It accepts only the successor of its own seqid, which is not stored.

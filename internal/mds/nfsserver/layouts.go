@@ -45,7 +45,8 @@ type Layouts interface {
 	RecordRefusedDevice(client clientstate.Key, device nfs4.DeviceID)
 	// RecallInheritedLayouts precedes that rejection after a restart. It calls recall for each layout of
 	// an earlier term that names a server which does not answer, and reports whether there was one.
-	RecallInheritedLayouts(client clientstate.Key, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) bool
+	// needsRetry means that a recall awaits a request on another connection than that of request.
+	RecallInheritedLayouts(client clientstate.Key, request nfs4.SequenceArgs, recall func(context.Context, nfs4.FileHandle, nfs4.StateID) error) (hasRecalled, needsRetry bool)
 	GetDeviceInfo(args *nfs4.GetDeviceInfoArgs) (*nfs4.GetDeviceInfoResult, error)
 	TestStateID(client clientstate.Key, stateID nfs4.StateID) error
 	FreeStateID(client clientstate.Key, stateID nfs4.StateID) error

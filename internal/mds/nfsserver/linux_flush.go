@@ -76,11 +76,22 @@ func (c *compound) divertLostFlush() bool {
 	return true
 }
 
-// recallInheritedLayouts precedes the NFS4ERR_BADSESSION that starts a reclaim, and reports whether it has recalled a layout.
-func (c *compound) recallInheritedLayouts() bool {
+// recallInheritedLayouts precedes the NFS4ERR_BADSESSION that starts a reclaim. Its results are those of Layouts.RecallInheritedLayouts.
+func (c *compound) recallInheritedLayouts() (hasRecalled, needsRetry bool) {
 	client := session.GetSessionOwner(c.sequence.SessionID)
 	if !c.sessions.IsLinuxClient(client) || !c.sessions.IsInGrace(client) || c.awaitFiles() != nil {
+		return false, false
+	}
+	return c.layouts.RecallInheritedLayouts(client, *c.sequence, session.NewLostBackchannel(c.connection, c.sequence.SessionID, c.minorVersion).RecallLayout)
+}
+
+// delayLostRequest makes Linux repeat a request for a file on its lost session, and reports whether it did.
+// After NFS4ERR_DELAY for the SEQUENCE itself, Linux would keep the connection.
+func (c *compound) delayLostRequest() bool {
+	if len(c.operations) < 2 || c.operations[1].opcode != nfs4.OpPutFH {
 		return false
 	}
-	return c.layouts.RecallInheritedLayouts(client, session.NewLostBackchannel(c.connection, c.sequence.SessionID, c.minorVersion).RecallLayout)
+	c.acceptLostSequence()
+	c.reply.AppendResult(nfs4.OpPutFH, nfs4.ErrDelay, nil)
+	return true
 }

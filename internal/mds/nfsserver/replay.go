@@ -156,7 +156,11 @@ func (c *compound) handleLostSession() {
 			err = nfs4.ErrBadSession
 		}
 		hasReports := c.recordLostReports() || c.recordLostFlush()
-		if hasRecalled := c.recallInheritedLayouts(); !hasRecalled && !hasReports && !isOpenRecorded {
+		hasRecalled, needsRetry := c.recallInheritedLayouts()
+		if needsRetry && c.delayLostRequest() {
+			return
+		}
+		if !hasRecalled && !hasReports && !isOpenRecorded {
 			c.skipCommitWait()
 		}
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)
