@@ -42,8 +42,7 @@ A server can hang after it has answered the query, with a call that the host sen
 except a recall of every layout at every restart, which would cancel every flush and mark every file. A host whose lease has expired has no records either.
 Such calls wait until the server resumes or is killed. `linux/pause-during-reclaim-hangs-linux-io` widens the window with a proxy, and is an expected failure.
 
-With `nconnect`, only one connection has a backchannel, and the MDS cannot make the host use it. The independent test of this fix found that, with
-`linux/restart-beside-paused-server-hangs-nconnect`, which is an intermittent failure. The unanswered recalls also made its reclaim take 62 s instead of 1 s. Time ran out before an attempt.
+With `nconnect`, the MDS must first [find the backchannel](nconnect-delays-reclaim.md).
 
 ## The watchdog
 
