@@ -57,7 +57,7 @@ func (c *compound) getExpectedType(location namespace.Location) (namespace.FileT
 		return namespace.AnyType, nil
 	}
 	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
-	if err == nil && c.nameHistory.mayExpectOtherType(c.client, location, inode.Type) {
+	if err == nil && (c.nameHistory.mayExpectOtherType(c.client, location, inode.Type) || c.nameHistory.mayTrustEarlierTerm(c.client, location)) {
 		err = nfs4.ErrStale
 	}
 	return inode.Type, err

@@ -27,6 +27,18 @@ func TestLinuxLooksUpANameWithANewTypeBeforeItsRemoval(t *testing.T) {
 	}
 }
 
+func TestLinuxLooksUpANameFromAnEarlierTermBeforeItsRemoval(t *testing.T) {
+	server := newTestServer(t)
+	linux, other := server.connect("Linux NFSv4.2 host"), server.connect("other")
+	root := putFile(namespace.RootID)
+	other.createFile("name")
+	other.createFile(".nfs0001")
+	linux.mustCall(root, newRemoveOperation(".nfs0001"))
+	require.Equal(t, nfs4.ErrStale, linux.call(root, newRemoveOperation("name")))
+	linux.mustCall(root, newOperation(&nfs4.LookupArgs{Name: "name"}, nil))
+	linux.mustCall(root, newRemoveOperation("name"))
+}
+
 func TestOnlyTheLinuxHostThatUnlinkedAFileReopensItForWriting(t *testing.T) {
 	server := newTestServer(t)
 	remover, other := server.connect("Linux NFSv4.2 remover"), server.connect("Linux NFSv4.2 other")
@@ -34,6 +46,7 @@ func TestOnlyTheLinuxHostThatUnlinkedAFileReopensItForWriting(t *testing.T) {
 	for _, client := range []*testClient{remover, other} {
 		client.mustOpen(file, &nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: nfs4.ShareAccessRead})
 	}
+	remover.mustCall(putFile(namespace.RootID), newOperation(&nfs4.LookupArgs{Name: "name"}, nil))
 	remover.mustCall(putFile(namespace.RootID), newRemoveOperation("name"))
 	args := &nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: nfs4.ShareAccessWrite}
 	remover.mustOpen(file, args)
