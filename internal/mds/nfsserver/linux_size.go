@@ -19,9 +19,10 @@ func (c *compound) isSizeTrustedByLinux(inode *namespace.Inode) bool {
 
 // selectEntryAttributes omits a size that may lack a Linux host's own writes from a directory entry.
 // A refresh would make the listing wait for a data server for each such file.
+// It omits the filehandle too, so that Linux ignores the other attributes. They would restart the timeout of its cached size.
 func (c *compound) selectEntryAttributes(mask nfs4.Bitmap, inode *namespace.Inode) nfs4.Bitmap {
 	if mask.Has(nfs4.AttrSize) && c.isCachedByLinux(inode) && c.layouts.HasUnfinishedWrites(inode.ID) {
-		return mask.Subtract(contentAttributes)
+		return mask.Subtract(contentAttributes).Subtract(nfs4.NewBitmap(nfs4.AttrFileHandle))
 	}
 	return mask
 }
