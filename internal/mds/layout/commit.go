@@ -118,6 +118,10 @@ func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeT
 			// An mtime after the ctime is only the time at which a mirror received the repeated writes.
 			inode.ModifyTime = min(inode.ModifyTime, inode.ChangeTime)
 		}
+		if file.Intent.SavesWithoutCommit && writeTime != 0 && inode.ModifyTime <= now {
+			// The writeTime of a Linux host is by this server's clock, so a later mtime was set after the write.
+			writeTime = max(writeTime, inode.ModifyTime)
+		}
 		inode.ModifyTime = file.ChooseModifyTime(writeTime, body.SendTime, inode.ModifyTime, now)
 		// The writer has already shown this ctime to its programs.
 		inode.ChangeTime = max(min(inode.ChangeTime, now), inode.ModifyTime)
