@@ -46,6 +46,15 @@ func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name
 	return change, nil
 }
 
+// CheckUnlink returns an error unless caller may remove a name of file from directory.
+func (n *Namespace) CheckUnlink(caller Credentials, directory object.FileID, file *Inode) error {
+	inode, err := n.GetInode(directory)
+	if err != nil {
+		return err
+	}
+	return caller.checkUnlink(&inode, file)
+}
+
 // TypedID identifies a file and its type. It is zero for no file.
 type TypedID struct {
 	ID   object.FileID

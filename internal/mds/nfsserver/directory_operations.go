@@ -87,6 +87,7 @@ func (c *compound) createRegularFile(
 		return inode, change, attributesSet, err
 	}
 	c.recordNewName(location)
+	c.recordFlaggedInode(directory, inode.ID)
 	return inode, toChangeInfo(directoryChange), attributes.Mask, nil
 }
 
@@ -179,6 +180,9 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 			Source: c.getReplayedChangeInfo(source.Directory),
 			Target: c.getReplayedChangeInfo(target.Directory),
 		}, nil
+	}
+	if change, isLinked := c.linkReplacedFile(source, target); isLinked {
+		return &nfs4.RenameResult{Source: change, Target: change}, nil
 	}
 	rename := c.namespace.Rename
 	if args.IsExclusive {

@@ -16,7 +16,7 @@ import (
 
 // Before Linux replaces a file that it has open, it renames that file to a temporary name, which it removes at the
 // last close. Other clients would miss the name between the two RENAMEs, and for good if the second one fails.
-// The first RENAME can also be the whole of an unlink, so it takes effect as usual.
+// The first RENAME can also be the whole of an unlink, so it takes effect as usual unless linkReplacedFile can exclude that.
 
 const (
 	sillyRenamePrefix = ".nfs"

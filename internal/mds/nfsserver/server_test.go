@@ -109,6 +109,8 @@ type testClient struct {
 	// statusFlags is from the last SEQUENCE.
 	statusFlags uint32
 	recalls     chan nfs4.StateID
+	// implementation is sent in EXCHANGE_ID, and may be nil.
+	implementation *nfs4.ImplementationID
 }
 
 // connect returns a new client that has completed its reclaim.
@@ -170,7 +172,7 @@ func (c *testClient) createSession() { c.createSessionWithLimits(testChannel) }
 
 func (c *testClient) createSessionWithLimits(limits nfs4.ChannelAttributes) {
 	var exchanged nfs4.ExchangeIDResult
-	c.requireOK(c.send(newOperation(&nfs4.ExchangeIDArgs{OwnerID: c.name, Verifier: c.verifier}, &exchanged)))
+	c.requireOK(c.send(newOperation(&nfs4.ExchangeIDArgs{OwnerID: c.name, Verifier: c.verifier, Implementation: c.implementation}, &exchanged)))
 	var created nfs4.CreateSessionResult
 	c.requireOK(c.send(newOperation(&nfs4.CreateSessionArgs{
 		ClientID: exchanged.ClientID, SequenceID: exchanged.SequenceID, Flags: nfs4.SessionBackchannel,

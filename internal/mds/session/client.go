@@ -51,6 +51,8 @@ type client struct {
 	sessions            atomic.Pointer[[]*session]
 	isRenewed           atomic.Bool
 	hasCompletedReclaim atomic.Bool
+	// preservesUnlinked is the result of supportsPreserveUnlinked for the latest EXCHANGE_ID.
+	preservesUnlinked atomic.Bool
 	// isReclaiming means that the client has sent a reclaim since the last Tick.
 	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
@@ -105,6 +107,7 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 	if err != nil {
 		return nil, err
 	}
+	c.preservesUnlinked.Store(supportsPreserveUnlinked(args.Implementation))
 	result := &nfs4.ExchangeIDResult{ClientID: c.id, SequenceID: c.lastCreation.SequenceID + 1, Flags: nfs4.ExchangeUsePNFSMDS}
 	// A mount refuses a server without it.
 	result.Implementation = &nfs4.ImplementationID{Name: "mirrorfs"}
