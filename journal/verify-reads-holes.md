@@ -10,4 +10,7 @@
 
 **Tests.** `TestVerifySkipsHoles` has a file of 32 TiB.
 
-**Cost.** One more request to each mirror after a chunk of zeros.
+**Second fix.** The independent test of the core showed that a hole at the end of an object was still read. `verify` now finds that end by bisection.
+`operator/verify-reads-trailing-hole` failed in 1 of 1 runs before, and passed 3 of 3.
+
+**Cost.** One more request to each mirror after a chunk of zeros, and about 40 for such an end.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -169,13 +170,27 @@ func (c *fileCheck) measureCommonHole(ctx context.Context, offset uint64) uint64
 		}
 		mirrors := []mirrorio.Mirror{{Address: cursor.NFSAddress, Handle: cursor.Handle}}
 		dataOffset, isAnswered := c.verifier.reader.SeekContent(ctx, mirrors, offset, false)
-		// Without further data, only a read finds the length of the object.
-		if !isAnswered || dataOffset == object.MaxLength {
+		if !isAnswered {
 			return 0
+		}
+		if dataOffset == object.MaxLength {
+			dataOffset = c.findLastBlock(ctx, mirrors[0], offset)
 		}
 		end = min(end, max(dataOffset, offset))
 	}
 	return (end - offset) / object.BlockSize * object.BlockSize
+}
+
+// findLastBlock returns the highest offset of a block that the object of mirror is known to reach, and at least offset.
+// It bisects, because only a read shows where an object ends. After an error, the sequential reads cover the remainder.
+func (c *fileCheck) findLastBlock(ctx context.Context, mirror mirrorio.Mirror, offset uint64) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	blockCount := sort.Search(int((object.MaxLength-offset)/object.BlockSize), func(index int) bool {
+		count, err := c.verifier.reader.ReadMirror(ctx, mirror, offset+uint64(index+1)*object.BlockSize, make([]byte, 1))
+		return err != nil || count == 0
+	})
+	return offset + uint64(blockCount)*object.BlockSize
 }
 
 // renewHandle reports whether it got a different handle for the cursor's
