@@ -12,7 +12,9 @@ A refused call that has a name continues with an OPEN by name, an OPEN of anothe
 - No other OPEN for writing has waited in the round, and the file has lost no further name.
 - The host has resolved no removed name. In the round, it has neither opened the file for writing by name nor failed such an OPEN of any name.
 
-One refusal now also counts for the file and for its directories, as the OPEN by name that follows is still refused.
+The first version let one refusal count for the file and for its directories. Its independent test moved a file into a renamed directory, whose only refusal
+that used up, and the next `O_TRUNC` destroyed an archived file. That part is undone, so a bind mount below a renamed directory can still get `ESTALE` once.
+`linux/moved-file-lets-open-follow-renamed-directory` failed 3 of 3 runs with it, and passed 4 of 4 without, one on 6.1.
 
 ## Cost and limits
 

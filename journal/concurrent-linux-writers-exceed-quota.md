@@ -8,3 +8,6 @@
 - **Elsewhere:** a revoked writer already kept its reservation. By the source, the window remains if the MDS restarts in it, and for a layout that Linux returns with uncommitted writes but without a refusal.
   Keeping every reservation until the comparison would make writers near a limit wait for each closed file during an outage of a data server.
 - **Test:** the script passed 5 of 5 runs with the fix, one on 6.1.
+
+The independent test of this fix reproduced that wait, 120 s in 3 of 3 runs, with a mirror that died just after the refusal. It is less harmful than the excess, so the fix stays.
+`linux/refused-flush-blocks-quota-after-server-loss` is the expected failure.

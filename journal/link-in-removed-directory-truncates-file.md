@@ -7,3 +7,11 @@
 - **Elsewhere:** a name that the MDS has forgotten cannot be observed either. If the host has the file open, its waiters are now accepted only if one of them directly followed the refusal.
 - **Cost:** in both cases, `O_TRUNC` through `/proc` can give `ESTALE` beside the host's other opens, as through a bind mount.
 - **Tests:** `linux/removed-directories-let-link-truncate-kept-file` failed its one run before, and passed 3 of 3, one on 6.1. `TestWaiterIsRefusedIfTheRemovedNameCannotBeObserved` covers both cases.
+
+The independent test of this fix found four more cases. Each script failed in all of its runs, and passed 3 of 3 after the correction, one on 6.1.
+
+| Script in `linux/` | Cause | Correction |
+|---|---|---|
+| `read-through-proc-lets-removed-link-write`, `rewrite-after-read-through-proc-gives-estale` | Regressions: a refused reader started the exemption that is meant for writers. | The new rules apply only to writers. |
+| `concurrent-opens-after-restart-destroy-renamed-file` | A second thread's OPEN directly followed the refusal. | After a forgotten removal, every waiting writer is refused. A call through `/proc` passes at its third attempt. |
+| `relative-link-in-removed-directory-truncates-kept-file` | Three calls that ended at their stale directories counted as three attempts of one. | No truncate is exempt if the directory has lost its name since the removal. By the source, the third open still passes without `O_TRUNC`. |

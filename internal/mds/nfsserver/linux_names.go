@@ -88,8 +88,7 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if verdict == verdictUnknown && isUnlinked {
 		return attempt.isWrite && heldAccess&openstate.ShareWrite == 0
 	}
-	// The path is checked first, so that one refusal counts for both.
-	return o.isCachedPathStale(inode.Parent, refusalByHandle) || verdict == verdictRefuse
+	return verdict == verdictRefuse || o.isCachedPathStale(inode.Parent, refusalByHandle)
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.

@@ -61,9 +61,7 @@ type refusalRound struct {
 	// hasLookup means that the host has reached the file by a name since, which ends the first refused call.
 	hasLookup, hasWaiter, hasJudgedWaiter, hasRefusedWaiter bool
 	// isUnnamed means that the round has refused only one call for writing, twice, and that this call has no name.
-	isUnnamed bool
-	// hasRepetition means that the host's next OPEN for writing after the first refusal became a waiter.
-	hasRepetition    bool
+	isUnnamed        bool
 	writeWaiterCount int
 	// exemptionTime is that of the latest OPEN that was accepted as a possible repetition.
 	exemptionTime time.Time
@@ -245,7 +243,6 @@ func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict
 			attempt.round, round.hasWaiter = round, true
 			if attempt.isWrite {
 				round.writeWaiterCount++
-				round.hasRepetition = round.hasRepetition || attempt.precedingRefusal == round
 			}
 			return verdictWait
 		}
@@ -296,17 +293,17 @@ func (h *nameHistory) judgeWaiter(now time.Time, attempt openAttempt, history *f
 	})
 	mayHaveResolved := hasResolved || slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
 		if removal.isForgotten() {
-			return !attempt.isOpen || !round.hasRepetition
+			return !attempt.isOpen || attempt.isWrite
 		}
 		// If the directory has lost its name too, the refused call may never have reached the removed name.
-		return h.historyByFile.Peek(removal.location.Directory) != nil
+		return attempt.isWrite && h.historyByFile.Peek(removal.location.Directory) != nil
 	})
 	lookupTime := h.getObservationTime(attempt.client, namespace.Location{Directory: attempt.file})
 	if !mayHaveResolved && !lookupTime.After(round.getStartTime()) {
 		return verdictAccept
 	}
 	round.hasRefusedWaiter = true
-	if !hasResolved && h.isUnnamedRepetition(attempt) {
+	if !hasResolved && h.isUnnamedRepetition(attempt) && !slices.ContainsFunc(history.removals, h.hasLostDirectory) {
 		round.isUnnamed = true
 		putRecent(h.precedingRefusals, attempt.client, round)
 	}

@@ -34,3 +34,10 @@ func (h *nameHistory) isUnnamedRepetition(attempt openAttempt) bool {
 }
 
 func (r *refusalRound) getStartTime() time.Time { return r.deadline.Add(-pathWalkTimeout) }
+
+// hasLostDirectory reports whether the directory of removal has lost its own name since. A refused call
+// that is relative to it then ends without a lookup, so that the next call would look like its repetition.
+func (h *nameHistory) hasLostDirectory(removal nameRemoval) bool {
+	history := h.historyByFile.Peek(removal.location.Directory)
+	return history != nil && !history.removals[0].time.Before(removal.time)
+}
