@@ -70,6 +70,10 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		open = getOpen[openFile](fs, in.Fh())
 		open.confirmForcedSizeAtSeek(in.Pid)
+		if n.hasCachedAppender() {
+			fs.connection.ReleaseReader() // listTransfers needs the caller's mmap_lock.
+			ctx = withExclusionTimeout(ctx, open.chooseExclusionTimeout(in.Pid))
+		}
 	} else {
 		fs.recordPermissionCheck(ctx, in.Pid, n)
 	}

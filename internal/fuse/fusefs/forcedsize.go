@@ -35,7 +35,7 @@ func (fs *fileSystem) prepareForcedAttributes(ctx context.Context, header *fuse.
 	}
 	n.pages.confirmForcedSize()
 	if !isTruncate {
-		if err := fs.prepareAttributes(ctx, attributes); err != nil {
+		if err := fs.prepareAttributes(withExclusionTimeout(ctx, 0), attributes); err != nil {
 			return err
 		}
 	}

@@ -79,6 +79,8 @@ func (fs *fileSystem) prepareAttributes(ctx context.Context, attributes *client.
 
 // revalidate makes the kernel's pages and size of an open file at least as new as the attributes that the client has received.
 func (fs *fileSystem) revalidate(ctx context.Context, n *node) error {
+	maxSize, release := fs.excludeCachedAppends(ctx, n)
+	defer release()
 	// The holder can be waiting for a page whose READ has not been read from the device yet.
 	if err := acquireSemaphore(ctx, n.revalidationLock); err != nil {
 		return err
@@ -99,7 +101,7 @@ func (fs *fileSystem) revalidate(ctx context.Context, n *node) error {
 		if isStale || isChanged {
 			n.wasFetched.Store(false)
 		}
-		if err = errors.Join(err, fs.publishSize(n)); err != nil {
+		if err = errors.Join(err, fs.publishSize(n, maxSize)); err != nil {
 			n.isStale.Store(true)
 		}
 		return err
@@ -125,9 +127,10 @@ func (n *node) takeChanges() (isChanged, isStale bool) {
 	return isChanged, n.pages.adoptRemoteChange(remoteChange) || isStale
 }
 
-// publishSize raises the kernel's size to the client's.
-func (fs *fileSystem) publishSize(n *node) error {
+// publishSize raises the kernel's size to the client's, or to maxSize if that is smaller.
+func (fs *fileSystem) publishSize(n *node, maxSize uint64) error {
 	sizes, _ := n.observeSize()
+	sizes.observed = min(sizes.observed, maxSize)
 	if sizes.observed <= sizes.valid {
 		return nil
 	}
@@ -145,7 +148,7 @@ func (fs *fileSystem) publishSize(n *node) error {
 	if isRaised, err := fs.raiseKernelSize(n, sizes); err != nil {
 		return err
 	} else if !isRaised {
-		return fs.publishSize(n)
+		return fs.publishSize(n, maxSize)
 	}
 	// A page that was filled in between has been beyond the kernel's size.
 	if err := dropPadding(); err != nil {

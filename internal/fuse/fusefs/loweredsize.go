@@ -132,8 +132,11 @@ func (fs *fileSystem) startSizeRequest(n *node) <-chan singleflight.Result {
 	})
 }
 
-// answerSizeRequest answers the SETATTR or GETATTR of a child. It waits for no page.
+// answerSizeRequest answers the SETATTR or GETATTR of a child. Only holdInodeLock can make it wait for a page.
 func (fs *fileSystem) answerSizeRequest(ctx context.Context, header *fuse.InHeader, n *node, isSetAttr bool, out *fuse.AttrOut) fuse.Status {
+	if isSetAttr {
+		fs.holdInodeLock(n)
+	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	// A larger size would expose padding.
 	if sizes, isOpen := n.observeSize(); isOpen {

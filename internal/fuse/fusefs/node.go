@@ -43,6 +43,8 @@ type node struct {
 	// pendingUnlink is set by recordUnlink.
 	pendingUnlink atomic.Pointer[watchedReply]
 	sizeRequest   singleflight.Group
+	// inodeLockRequests carries a channel from excludeCachedAppends to holdInodeLock.
+	inodeLockRequests chan chan struct{}
 	// refreshCount counts the children of lowerSizeForFill.
 	refreshCount atomic.Int32
 
@@ -128,7 +130,7 @@ func (t *nodeTable) acquire(attributes *client.Attributes) *node {
 		}
 		acquired = &node{
 			id: attributes.FileID, handle: attributes.Handle, revalidatedChange: attributes.Change,
-			revalidationLock: semaphore.NewWeighted(1), writeLock: semaphore.NewWeighted(1),
+			inodeLockRequests: make(chan chan struct{}), revalidationLock: semaphore.NewWeighted(1), writeLock: semaphore.NewWeighted(1),
 		}
 		acquired.pages.sizes = newSizeBounds(attributes.Size)
 		shard.nodeByID[acquired.id] = acquired

@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	}
 	open.node.pages.confirmForcedSize()
 	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
-	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node) })
+	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node, math.MaxUint64) })
 	return fs.toStatus(cmp.Or(err, open.node.saveDroppedPages(ctx)))
 }
 

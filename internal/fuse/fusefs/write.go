@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"math"
 	"syscall"
 	"time"
 
@@ -57,7 +58,7 @@ func bypassesPageCache(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_
 // That suffices unless a reader can use the last page in between.
 func (fs *fileSystem) publishExtension(n *node, end uint64) error {
 	if n.readerCount.Load() > 0 {
-		return fs.publishSize(n)
+		return fs.publishSize(n, math.MaxUint64)
 	}
 	sizes, _ := n.observeSize()
 	n.pages.raiseMinSize(sizes, end)

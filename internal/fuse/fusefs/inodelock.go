@@ -1,0 +1,79 @@
+package fusefs
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+)
+
+// A cached append takes the kernel's size as its offset, and copies its data there before any request. After a raise in between,
+// readers would find that data in place of another host's. The append holds the inode's lock, so a child holds it during a raise.
+
+// appendExclusionTimeout replaces inodeLockTimeout for a caller that is known not to hold the inode's lock.
+const appendExclusionTimeout = time.Minute
+
+type exclusionTimeoutKey struct{}
+
+// withExclusionTimeout sets the timeout of excludeCachedAppends. It is 0 for a caller that holds the inode's lock.
+func withExclusionTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, exclusionTimeoutKey{}, timeout)
+}
+
+// chooseExclusionTimeout belongs to the GETATTR of a cached read or of SEEK_END.
+func (f *openFile) chooseExclusionTimeout(threadID uint32) time.Duration {
+	switch {
+	case f.isSeeking(threadID):
+		return 0
+	case len(readSystemCall(threadID).listTransfers()) > 0:
+		return appendExclusionTimeout
+	default:
+		return inodeLockTimeout
+	}
+}
+
+func (n *node) hasCachedAppender() bool {
+	n.opensMutex.Lock()
+	defer n.opensMutex.Unlock()
+	return slices.ContainsFunc(n.opens, func(open *openFile) bool { return !open.isDirect && open.isAppender.Load() })
+}
+
+// excludeCachedAppends lets the caller raise the kernel's size up to maxSize until it calls release.
+func (fs *fileSystem) excludeCachedAppends(ctx context.Context, n *node) (maxSize uint64, release func()) {
+	timeout, isSet := ctx.Value(exclusionTimeoutKey{}).(time.Duration)
+	if !isSet {
+		timeout = inodeLockTimeout
+	}
+	if timeout == 0 || !n.hasCachedAppender() {
+		return math.MaxUint64, func() {}
+	}
+	if sizes, _ := n.observeSize(); sizes.observed <= sizes.min {
+		return sizes.observed, func() {}
+	}
+	fs.connection.ReleaseReader()
+	released, expired := make(chan struct{}), time.After(timeout)
+	for {
+		select {
+		case result := <-fs.startSizeRequest(n):
+			if result.Err == nil {
+				continue // That child had already passed holdInodeLock.
+			}
+		case n.inodeLockRequests <- released:
+		case <-expired:
+		case <-ctx.Done():
+		}
+		return math.MaxUint64, func() { close(released) }
+	}
+}
+
+// holdInodeLock delays the SETATTR of a child until the present callers of excludeCachedAppends have called release.
+func (fs *fileSystem) holdInodeLock(n *node) {
+	select {
+	case released := <-n.inodeLockRequests:
+		n.pages.confirmForcedSize()
+		fs.connection.ReleaseReader()
+		fs.holdInodeLock(n)
+		<-released
+	default:
+	}
+}
