@@ -90,7 +90,7 @@ func (p *pageContents) includeNotifiedRaises() {
 // lowerSizeForFill returns nil once sizeBounds.max is lowered. A write that holds the inode's lock can prevent that by
 // waiting for a page of the fill. A child's GETATTR then lowers the size to the returned observation, until that write ends.
 //
-// During a cached extending write, the kernel ignores that GETATTR too. Only an error then unlocks the
+// During a cached extending write, or while a truncate drops the pages, the kernel ignores that GETATTR too. Only an error then unlocks the
 // page without exposing its padding. The kernel retries a failed read-ahead, and most callers retry EINTR.
 func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID uint32) (*sizeBounds, error) {
 	var refreshResult <-chan singleflight.Result
@@ -124,7 +124,7 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 				return nil, err
 			}
 			deadline = deadline.Add(time.Since(waitStart))
-			if !hasWaited && n.hasCachedWriter() && n.mayHaveExcessSize() {
+			if !hasWaited && (n.hasCachedWriter() || n.pages.hasExcessForcedSize()) && n.mayHaveExcessSize() {
 				return nil, syscall.EINTR
 			}
 		default:
@@ -141,6 +141,13 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 
 func (n *node) hasCachedWriter() bool {
 	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.isWritable && !open.isDirect })
+}
+
+// hasExcessForcedSize reports whether the file has shrunk since a reply whose caller may still hold the inode's lock.
+func (p *pageContents) hasExcessForcedSize() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.forced != nil && !p.forced.isOfChild && p.forced.size > p.sizes.observed
 }
 
 // awaitRefreshes precedes a raise. A child of lowerSizeForFill zeroes the last page beyond its
