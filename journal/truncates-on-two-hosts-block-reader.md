@@ -6,9 +6,10 @@ The [fix for zeros beside a truncate](read-beside-truncate-gives-zeros.md) cause
 **Cause.** `fuse_do_setattr` takes the reply's size and then drops the pages, still with the inode's lock and `FUSE_I_SIZE_UNSTABLE`. If the file has shrunk again,
 a READ holds its page until the kernel's size falls. The [way out for cached writes](cached-write-after-truncate-stalls.md) required a cached writer.
 
-**Fix.** The READ also fails with `EINTR` if the child's replies were ignored while an unconfirmed reply has a size beyond the file's.
-`fallocate` and `copy_file_range` set that flag too, and were not tested.
+**Fix.** The READ fails with `EINTR` whenever the kernel has ignored all of the child's replies although no write ended. That covers `fallocate`, which had the same deadlock.
 
-**Cost.** The kernel retries a failed read-ahead, but the error can reach the caller, as beside a cached write. It did in none of 1,483 reads.
+**Failed attempt.** The first version required an unconfirmed truncate, or a FALLOCATE in progress. In 1 of 5 runs, `fallocate` then waited for the page outside its request.
 
-**Test.** `client/truncates-on-two-hosts-block-reader` failed 2 of 2 runs before, and passed 2 of 2 after, as did two runs that counted `EINTR`.
+**Cost.** The kernel retries a failed read-ahead, but the error can reach the caller, as beside a cached write. With the first version, it did in none of 1,483 reads.
+
+**Tests.** Before, `client/truncates-on-two-hosts-block-reader` failed 2 of 2 runs, and the calls of `client/fallocate-beside-truncate-blocks-reader` 1 of 2. RUNS

@@ -70,6 +70,8 @@ type node struct {
 	// readWriterCount those of them that can dirty it through a mapping.
 	readerCount, readWriterCount atomic.Int32
 	writerCount                  atomic.Int32
+	// writeCount counts the calls of endWrite.
+	writeCount atomic.Uint64
 	// hasUnsavedPages means that an invalidation has written pages back.
 	hasUnsavedPages atomic.Bool
 

@@ -90,7 +90,7 @@ func (p *pageContents) includeNotifiedRaises() {
 // lowerSizeForFill returns nil once sizeBounds.max is lowered. A write that holds the inode's lock can prevent that by
 // waiting for a page of the fill. A child's GETATTR then lowers the size to the returned observation, until that write ends.
 //
-// During a cached extending write, or while a truncate drops the pages, the kernel ignores that GETATTR too. Only an error then unlocks the
+// During a cached extending write, a fallocate or a truncate, the kernel ignores that GETATTR too. Only an error then unlocks the
 // page without exposing its padding. The kernel retries a failed read-ahead, and most callers retry EINTR.
 func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID uint32) (*sizeBounds, error) {
 	var refreshResult <-chan singleflight.Result
@@ -114,7 +114,8 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 		}
 		select {
 		case result := <-refreshResult:
-			if !errors.Is(result.Err, syscall.EAGAIN) {
+			// Each completed write voids a reply too.
+			if !errors.Is(result.Err, syscall.EAGAIN) || result.Val != n.writeCount.Load() {
 				break
 			}
 			// A write or truncate that has reached the mount needs no page to change the file's size.
@@ -124,7 +125,7 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 				return nil, err
 			}
 			deadline = deadline.Add(time.Since(waitStart))
-			if !hasWaited && (n.hasCachedWriter() || n.pages.hasExcessForcedSize()) && n.mayHaveExcessSize() {
+			if !hasWaited && n.mayHaveExcessSize() {
 				return nil, syscall.EINTR
 			}
 		default:
@@ -133,21 +134,11 @@ func (fs *fileSystem) lowerSizeForFill(ctx context.Context, n *node, threadID ui
 		refreshResult = n.sizeRequest.DoChan(fmt.Sprint(sizes.raiseCount, sizes.shrinkCount), func() (any, error) {
 			n.refreshCount.Add(1)
 			defer n.refreshCount.Add(-1)
-			return nil, fs.pathCalls.RunCall(context.Background(), pathcall.RefreshSize, fs.findNodePath(n, threadID), nil)
+			writeCount := n.writeCount.Load()
+			return writeCount, fs.pathCalls.RunCall(context.Background(), pathcall.RefreshSize, fs.findNodePath(n, threadID), nil)
 		})
 	}
 	return nil, nil
-}
-
-func (n *node) hasCachedWriter() bool {
-	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.isWritable && !open.isDirect })
-}
-
-// hasExcessForcedSize reports whether the file has shrunk since a reply whose caller may still hold the inode's lock.
-func (p *pageContents) hasExcessForcedSize() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.forced != nil && !p.forced.isOfChild && p.forced.size > p.sizes.observed
 }
 
 // awaitRefreshes precedes a raise. A child of lowerSizeForFill zeroes the last page beyond its
@@ -172,6 +163,7 @@ func (fs *fileSystem) checkKernelSize(ctx context.Context, n *node, threadID uin
 // endWrite precedes the reply to a WRITE, after which the kernel raises its size to end. That is beyond
 // the end of the file if the kernel has chosen the offset of an append before another host's truncate.
 func (fs *fileSystem) endWrite(in *fuse.WriteIn, n *node, end uint64) (err error) {
+	n.writeCount.Add(1)
 	raise, dropEnd := pendingRaise{end, fs.watchReply(&in.InHeader).hasUpdatedSize}, end
 	if lastPage, mayBeLocked := findLastPage(byteRange{in.Offset, end}); mayBeLocked && !bypassesPageCache(in) {
 		dropEnd = lastPage.start
