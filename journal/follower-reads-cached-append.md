@@ -13,4 +13,4 @@ If the mount raises the size in between, readers find that data in place of anot
 
 **Cost.** For such a file, one child process for each raise. An untraced `SEEK_END` after another host's append takes 2 s.
 
-**Test.** `client/follower-reads-cached-append-on-linux-6-1` failed 2 of 3 runs before, and RUNS.
+**Test.** `client/follower-reads-cached-append-on-linux-6-1` failed 2 of 3 runs before, and passed 5 of 5 after.

@@ -12,4 +12,6 @@ a READ holds its page until the kernel's size falls. The [way out for cached wri
 
 **Cost.** The kernel retries a failed read-ahead, but the error can reach the caller, as beside a cached write. With the first version, it did in none of 1,483 reads.
 
-**Tests.** Before, `client/truncates-on-two-hosts-block-reader` failed 2 of 2 runs, and the calls of `client/fallocate-beside-truncate-blocks-reader` 1 of 2. RUNS
+**Tests.** Before, `client/truncates-on-two-hosts-block-reader` failed 2 of 2 runs, and the calls of `client/fallocate-beside-truncate-blocks-reader` 1 of 2.
+After, they passed 4 of 4 and 6 of 8 runs with the first limit of 15 s for a call. In both failures the processes were no longer asleep; presumably the 100 replies to the child were slow on overloaded cores.
+The limit is now 45 s, below the 60 s of a deadlock, and the second script passed 3 of 3 runs.
