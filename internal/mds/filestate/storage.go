@@ -76,6 +76,9 @@ func (t *Table) Flush(entry *Entry) {
 	if entry.isDeleted {
 		return
 	}
+	if t.needsModifyTime(entry, effects.InterruptedWrite) {
+		effects.LastWrite, effects.IsContentChanged = effects.InterruptedWrite, true
+	}
 	changesInode := entry.ChangeCoverage.followFile(entry.File) || effects.MinimumSize > 0 || effects.IsContentChanged
 	if !changesInode && !entry.needsStore(effects) {
 		t.finishEffects(entry, effects)

@@ -24,3 +24,19 @@ func recoverTimes(inode *namespace.Inode, last recovery.LastWrite, readClock fun
 		inode.ModifyTime = readClock()
 	}
 }
+
+// needsModifyTime reports whether neither a commit nor recoverTimes has covered the write last.
+func (t *Table) needsModifyTime(entry *Entry, last recovery.LastWrite) bool {
+	if last == (recovery.LastWrite{}) {
+		return false
+	}
+	inode, err := t.namespace.GetInode(entry.id)
+	if err != nil {
+		return true // The update reports the error.
+	}
+	if last.Position.Compare(inode.CommittedWrite) <= 0 {
+		return false
+	}
+	// Linux commits no position, and only recoverTimes leaves the mtime of a write after the ctime.
+	return last.Time > inode.ModifyTime || inode.CommittedWrite.Epoch == last.Position.Epoch && inode.ModifyTime <= inode.ChangeTime
+}

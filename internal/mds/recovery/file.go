@@ -82,6 +82,8 @@ type Effects struct {
 	DataBytes         uint64
 	// LastWrite is set when an intent is revoked, because the layout commit of that write may be lost.
 	LastWrite LastWrite
+	// InterruptedWrite is set by each fence of a file with an InterruptedWriter, which may die before its next commit.
+	InterruptedWrite LastWrite
 	// IsContentChanged requires a new change attribute.
 	IsContentChanged bool
 	// AreReadersStale means that existing read layouts must be recalled, and that

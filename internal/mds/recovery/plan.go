@@ -188,6 +188,9 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		f.checkUnfencedState(mirror)
 		f.checkAgainstRecord(mirror)
 	}
+	if f.InterruptedWriter != 0 && !f.HasIntent() && !f.MayHaveSavedTail {
+		f.effects.InterruptedWrite = f.findLastWrite()
+	}
 }
 
 // checkAgainstRecord compares a fenced mirror with the verified length and digest.

@@ -46,6 +46,17 @@ func TestRevocationRecoversTheTimesOfUncommittedWrites(t *testing.T) {
 	}
 }
 
+func TestFenceFindsTheLastWriteOfAnInterruptedWriter(t *testing.T) {
+	f := newVerifiedFile(t, 2)
+	grant, err := f.GrantWrite(Intent{Client: writer, UsesWriteBack: true}, nil)
+	require.NoError(t, err)
+	f.appendTo(storeA)
+	f.setState(storeB, ServerDown)
+	f.ReturnUnfinished(writer)
+	f.applyFences(f.planPastWaits())
+	require.Equal(t, grant.Epoch, f.TakeEffects().InterruptedWrite.Position.Epoch)
+}
+
 func TestModifyTimeComesFromTheClientUnlessItsClockIsWrong(t *testing.T) {
 	f := newVerifiedFile(t, 2)
 	f.requireGrant(writer)
