@@ -120,7 +120,7 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 // executeGetAttr returns a result that is valid until its next call.
 func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
 	file, err := c.getCurrentFile()
-	mask := args.Mask
+	mask := c.selectReclaimAttributes(args.Mask)
 	if err == nil && c.isOptionalForLinux() && c.layouts.HasUnfinishedWrites(file) {
 		mask = mask.Subtract(contentAttributes)
 	}
