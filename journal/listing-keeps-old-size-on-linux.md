@@ -5,6 +5,6 @@
 - **Cause:** READDIR omitted the size and the change attribute of such a file. Linux applied the other attributes, which restarted
   the timeout of its attribute cache, so it never sent a GETATTR.
 - **Fix:** the entry has no filehandle either. `nfs_prime_dcache` then leaves the inode alone.
-- **Elsewhere:** replies to OPEN, CLOSE, WRITE, SETXATTR and LAYOUTCOMMIT can lack the size too. They follow a restart, an open that fetched it, or the host's own change.
+- **Elsewhere:** such partial attributes also [lost locked appends](partial-attributes-lose-locked-append.md), in a listing and in a CLOSE.
 - **Test:** `linux/listing-keeps-old-size-on-linux`. It failed its one run before the fix, and passed on 6.1 and 6.12 with it.
 - **Cost:** `ls -l` sends a LOOKUP or a GETATTR for each file that a Linux host is writing.

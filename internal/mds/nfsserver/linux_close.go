@@ -8,9 +8,12 @@ import (
 // selectCloseAttributes removes withheld attributes from the mask of a GETATTR that precedes a Linux host's CLOSE.
 // NFS4ERR_DELAY could deadlock: it lasts until the stale layout ends, and Linux can defer that
 // layout's recall until the CLOSE succeeds. The next OPEN fetches the attributes.
+//
+// Without contentAttributes the result is empty. Linux would apply the others, and then discard
+// the size in the reply to an earlier GETATTR, for which an append may be waiting.
 func (c *compound) selectCloseAttributes(mask nfs4.Bitmap, inode *namespace.Inode) nfs4.Bitmap {
-	if c.precedesClose() && c.checkContentAccess(inode) != nil && c.isCachedByLinux(inode) {
-		return mask.Subtract(contentAttributes)
+	if c.precedesClose() && c.isCachedByLinux(inode) && (mask.Intersect(contentAttributes).IsEmpty() || c.checkContentAccess(inode) != nil) {
+		return nfs4.NewBitmap()
 	}
 	return mask
 }
