@@ -9,4 +9,6 @@
   and were not tested beside another thread's append.
 - **Tests:** `linux/listing-lets-locked-append-overwrite` passed 4 of 4 runs with the fix, and `linux/close-lets-locked-append-overwrite` 3 of 3, each on both kernels.
   `TestLinuxCloseOmitsSizeAndChangeOnlyWithStaleLayout` now expects the empty result.
+  The independent test found the CLOSE case too, as a regression: 9 of 2,146 records were lost, and 0 of 1,694 at 573aadc.
+  With the fix, its script `linux/close-of-reader-lets-locked-append-overwrite` lost 0 of 927 in 3 runs.
 - **Cost:** no CLOSE of a file with unfinished writes updates the host's cached times.
