@@ -68,4 +68,4 @@ Expected failure: `TestOverwriteSurvivesSecondCutOffWriter`.
 Cost: for up to an hour, Linux hosts write more slowly to the files that a dead Go or FUSE client was writing. `TestOverwriteSurvivesLeaseExpiryAndLinuxWriter` replaces the expected failure.
 With a paused FUSE mount, a 6.1 guest and a 6.12 guest each overwrote other bytes and added 16 MiB, and the mount's later write succeeded, in one run each.
 
-A client that misses its grace period leaves no expired open, so nothing would end that state. Expected failure: `TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout`.
+A client that [misses its grace period](missed-grace-discards-overwrite.md) leaves no expired open, and has its own fix.

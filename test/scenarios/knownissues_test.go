@@ -29,17 +29,8 @@ func (c *cluster) expireLeaseWithUnsavedWrite(writer *logWriter, offset int64) (
 // See journal/short-cutoff-discards-writes.md.
 func TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, GracePeriod: shortLeasePeriod})
-	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
-	writer.saveString("....")
-	c.applyToNodes(c.KillNode, "mds0")
-	writer.Block(c.MDSAddresses()...)
-	writer.Delay(c.listDataAddresses()...)
-	_, err := writer.WriteAt([]byte("A"), 3)
-	require.NoError(t, err)
-	c.startNodes("mds0")
-	harness.WaitUntil(t, "the grace period has ended", func() bool { return !c.GetStatus().Grace.IsActive })
-	c.WaitUntilVerified()
+	c, writer := startWriterBeyondGrace(t)
+	c.RestartMDS()
 	other := c.NewScriptedLinuxClient("other").OpenFile("log")
 	other.GetLayout()
 	c.WriteMirrors(other.Mirrors, 0, []byte("B"))
@@ -48,7 +39,7 @@ func TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout(t *testing.T) {
 	writer.Restore(append(c.listDataAddresses(), c.MDSAddresses()...)...)
 	require.ErrorIs(t, writer.Close(), syscall.EIO, changedIssueMessage)
 	require.Equal(t, "B...", readLogFile(t, c))
-	t.Skip("known issue: an accepted overwrite is discarded after its client has missed its grace period and a Linux host has written other bytes")
+	t.Skip("known issue: an accepted overwrite is discarded after a missed grace period, another MDS restart and a Linux host's write of other bytes")
 }
 
 // See journal/cutoff-loses-quota-reservation.md.

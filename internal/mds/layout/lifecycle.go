@@ -109,6 +109,7 @@ func (m *Manager) loseClient(entry *filestate.Entry, client clientstate.Key) {
 	m.loseLinuxWriter(entry, client)
 	m.removeLayout(entry, client)
 	if entry.File.LoseClient(client) {
+		m.recordUnreclaimedGrant(entry)
 		m.unreclaimedIntentCount.Add(1)
 	}
 }

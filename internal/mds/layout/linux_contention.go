@@ -75,11 +75,24 @@ func (m *Manager) hasOtherWriter(entry *filestate.Entry, client clientstate.Key)
 	return m.awaitOpens() && m.opens.HasOtherWriteOpen(client, file)
 }
 
-// hasExpiredWriter reports whether the absent writer may still repeat its writes after its lease. It may unlock entry meanwhile.
+// unreclaimedGrantLifetime equals the lifetime of an expired open.
+const unreclaimedGrantLifetime = time.Hour
+
+// recordUnreclaimedGrant follows the loss of a holder in its grace period, which leaves no expired open.
+func (m *Manager) recordUnreclaimedGrant(entry *filestate.Entry) {
+	if entry.File.Intent.UsesWriteBack {
+		m.unreclaimedGrants.Store(entry.File.GrantEpoch, time.Now())
+	}
+}
+
+// hasExpiredWriter reports whether the absent writer may still repeat its writes after its lease or grace period. It may unlock entry meanwhile.
 func (m *Manager) hasExpiredWriter(entry *filestate.Entry) bool {
 	file := entry.File.ID
 	if entry.File.AbsentWriter.GrantEpoch <= entry.File.Succession.TruncateEpoch {
 		return false
+	}
+	if lossTime, isFound := m.unreclaimedGrants.Load(entry.File.AbsentWriter.GrantEpoch); isFound {
+		return time.Since(lossTime.(time.Time)) < unreclaimedGrantLifetime
 	}
 	m.Files.Suspend(entry)
 	defer m.Files.Resume(entry)

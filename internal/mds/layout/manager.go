@@ -73,6 +73,8 @@ type Manager struct {
 	// staleLayouts holds the layoutKey of each stale layout; staleLayoutCount is their number.
 	staleLayouts     sync.Map
 	staleLayoutCount atomic.Int64
+	// unreclaimedGrants maps the object.Epoch of a stored intent to the time.Time of its recordUnreclaimedGrant.
+	unreclaimedGrants sync.Map
 	// undecidedClientCount is the number of clients whose stored intents lack a verdict.
 	undecidedClientCount atomic.Int64
 	// readRotation spreads the first readers of files over the mirrors.
