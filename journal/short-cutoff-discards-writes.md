@@ -60,7 +60,7 @@ next grant, whose commits cover them, so the record now ends only if that reserv
 `TestCutOffWriterKeepsOverwriteBesideInterruptedWriter` failed before, and passes. Neither change has a cost. With both, the simulation's tests of hosts and revoked writers passed
 with `-schedules 20000 -first-seed 90000001`.
 
-If the other writer is revoked as well, the MDS does not learn which bytes it has written. In one execution every mirror has acknowledged its write of the same bytes, which then stands. In
+If the other writer is [revoked as well](second-cutoff-discards-overwrite.md), with uncommitted writes, the MDS does not learn which bytes it has written. In one execution every mirror has acknowledged its write of the same bytes, which then stands. In
 another it wrote other bytes. The MDS has received the same messages in both, so only data servers that keep each grant's byte ranges could tell. That was not built.
 Expected failure: `TestOverwriteSurvivesSecondCutOffWriter`.
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/client"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 // startAbsentWriter returns a writer that has saved content, is revoked, and has accepted "A" at offset. Another has written "B" at 0.
@@ -87,6 +88,43 @@ func TestOverwriteSurvivesBetweenManyRanges(t *testing.T) {
 	t.Skip("known issue: an accepted overwrite between the closest of over 16 other ranges is discarded")
 }
 
+func TestCutOffWriterKeepsOverwriteAfterSecondWriterHasCommitted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		secondOffset, thirdOffset int64
+		isSecondRestored          bool
+		expectedContent           string
+		expectedError             error
+	}{
+		"other bytes":                       {1, 2, false, "BCDA.", nil},
+		"byte of second writer":             {3, 2, false, "B.DC.", client.ErrDataLost},
+		"byte of third writer":              {1, 3, false, "BC.D.", client.ErrDataLost},
+		"other bytes after return":          {1, 2, true, "BCDAE", nil},
+		"byte of third writer after return": {1, 3, true, "BC.DE", client.ErrDataLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, writer := startAbsentWriter(t, ".....", 3)
+			second := newLogWriter(t, c, "second", os.O_WRONLY)
+			_, err := second.WriteAt([]byte("C"), test.secondOffset)
+			require.NoError(t, err)
+			require.NoError(t, second.Sync())
+			second.Block(c.MDSAddresses()...)
+			defer second.Restore(c.MDSAddresses()...)
+			c.overwriteLog(c.client, "D", test.thirdOffset)
+			if test.isSecondRestored {
+				_, err = second.WriteAt([]byte("E"), 4)
+				require.NoError(t, err)
+				second.Restore(c.MDSAddresses()...)
+				require.NoError(t, second.Close())
+			}
+			writer.Restore(c.MDSAddresses()...)
+			require.ErrorIs(t, writer.Close(), test.expectedError)
+			require.Equal(t, test.expectedContent, readLogFile(t, c))
+		})
+	}
+}
+
 // Expected failure; see journal/short-cutoff-discards-writes.md.
 func TestOverwriteSurvivesSecondCutOffWriter(t *testing.T) {
 	t.Parallel()
@@ -95,8 +133,10 @@ func TestOverwriteSurvivesSecondCutOffWriter(t *testing.T) {
 	second.saveString("C")
 	second.Block(c.MDSAddresses()...)
 	defer second.Restore(c.MDSAddresses()...)
+	second.writeString("D")
+	harness.WaitUntil(t, "a mirror has the uncommitted write", func() bool { return readLogFile(t, c) == "CD.." })
 	writer.Restore(c.MDSAddresses()...)
 	require.ErrorIs(t, writer.Close(), client.ErrDataLost, changedIssueMessage)
-	require.Equal(t, "C...", readLogFile(t, c))
-	t.Skip("known issue: an accepted overwrite is discarded after a writer of other bytes was cut off too")
+	require.Equal(t, "CD..", readLogFile(t, c))
+	t.Skip("known issue: an accepted overwrite is discarded after a second writer was cut off with an uncommitted write of other bytes")
 }

@@ -193,7 +193,9 @@ func (h *host) sendUpdate(isReturnDue bool) {
 		}
 		var err error
 		if committed.Count > 0 {
-			err = m.commitLayout(h.key, held.id, committed.Start, committed.End, receipts)
+			if err = m.commitLayout(h.key, held.id, committed.Start, committed.End, receipts); err == nil {
+				m.loadFile().RecordCommittedWrite(committed.LastWrite)
+			}
 		}
 		if err == nil && committed.SupersededEpoch != 0 && m.loadFile().MayHaveRemovedWrites(committed.SupersededEpoch) {
 			m.count("commits refused after the removal of a tail")

@@ -131,9 +131,12 @@ func (m *metadataServer) getWriteLayout(index int, intent recovery.Intent, avoid
 			intent.LayoutID = held.ID
 		}
 		if *grant, err = m.file.GrantWrite(intent, avoided); err == nil {
-			epochs := grant.GetEpochs()
+			epochs, absentEpoch := grant.GetEpochs(), m.file.AbsentWriter.GrantEpoch
 			if *grant = m.file.ResumeOverwrites(*grant, unsaved); grant.GetEpochs() != epochs {
 				m.count("overwrites resumed after another writer")
+				if m.file.AbsentWriter.GrantEpoch == absentEpoch && grant.GetEpochs().OtherWriter < absentEpoch {
+					m.count("overwrites resumed after a second revoked writer")
+				}
 			}
 			m.checkGrant(key, *grant)
 			if m.clients[index].host == nil && !intent.SavesWithoutCommit {

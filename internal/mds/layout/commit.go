@@ -74,6 +74,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		return nil, err
 	}
 	entry.File.RecordCommit(end)
+	entry.File.RecordCommittedWrite(body.LastWrite)
 	entry.ChangeCoverage.RecordCommit()
 	result := &nfs4.LayoutCommitResult{}
 	if hasGrown {

@@ -30,6 +30,7 @@ type AbsentWriter struct {
 
 // recordAbsentWriter precedes the release of a revoked intent.
 func (f *File) recordAbsentWriter() {
+	f.retainAbsentWriter()
 	f.AbsentWriter = AbsentWriter{}
 	if f.Intent.UsesWriteBack && f.Evidence&(EvidenceRecallTimeout|EvidenceClientLost|EvidenceMissingReclaim) != 0 {
 		f.AbsentWriter = AbsentWriter{
@@ -84,6 +85,14 @@ func mergeClosestRanges(ranges []object.Range) []object.Range {
 	return slices.Delete(ranges, closestIndex, closestIndex+1)
 }
 
+// canRepeat reports whether unsaved is not empty, and overlaps none of ChangedRanges.
+func (w *AbsentWriter) canRepeat(unsaved object.Range) bool {
+	start, end := w.clampRange(unsaved.Offset, unsaved.GetEnd())
+	return unsaved.Length > 0 && !slices.ContainsFunc(w.ChangedRanges, func(changed object.Range) bool {
+		return changed.Offset < end && start < changed.GetEnd()
+	})
+}
+
 // ResumeOverwrites follows GrantWrite, and returns the grant for a holder whose unsaved writes
 // are all within unsaved. That range is empty if it cannot repeat them.
 func (f *File) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
@@ -91,14 +100,15 @@ func (f *File) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
 	if absent.Client == 0 {
 		return grant
 	}
-	start, end := absent.clampRange(unsaved.Offset, unsaved.GetEnd())
-	hasConflict := slices.ContainsFunc(absent.ChangedRanges, func(changed object.Range) bool {
-		return changed.Offset < end && start < changed.GetEnd()
-	})
-	switch canResume := unsaved.Length > 0 && !hasConflict; {
+	earlier := f.getEarlierAbsentWriter()
+	switch canResume := absent.canRepeat(unsaved); {
 	case f.IsHeldBy(absent.Client):
-		if f.AbsentWriter = (AbsentWriter{}); canResume {
+		if f.restoreAbsentWriter(earlier); canResume {
 			f.Succession.OtherWriterEpoch = absent.OtherWriterEpoch
+		}
+	case f.IsHeldBy(earlier.Client):
+		if f.earlierAbsentWriter = (earlierAbsentWriter{}); canResume && earlier.canRepeat(unsaved) {
+			f.Succession.OtherWriterEpoch = earlier.OtherWriterEpoch
 		}
 	case canResume && absent.GrantEpoch != 0:
 		// After a lease expiry the writer has a new key. No grant after GrantEpoch conflicts with unsaved, whoever the holder is.

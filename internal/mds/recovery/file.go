@@ -132,6 +132,9 @@ type File struct {
 	hasSeenOutage bool
 	waiters       []clientstate.Key
 	reservation   reservation
+	// committedWrite is the holder's last committed write. It is zero if the holder may have uncommitted writes of an earlier grant.
+	committedWrite      object.WritePosition
+	earlierAbsentWriter earlierAbsentWriter
 	// earliestWriteTime precedes the writes that the holder has yet to commit. It is in Unix nanoseconds.
 	earliestWriteTime int64
 	// avoided lists the servers that the latest writer cannot reach.

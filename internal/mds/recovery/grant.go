@@ -91,8 +91,10 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		f.Intent = intent
 		f.sizeLimit = 0
 	}
+	f.committedWrite = object.WritePosition{}
 	if !isHolder && f.InterruptedWriter != intent.Client {
 		f.earliestWriteTime = now.UnixNano()
+		f.committedWrite.Epoch = f.GrantEpoch
 	}
 	f.MayHaveSavedTail = f.MayHaveSavedTail || !intent.UsesWriteBack
 	f.recordWriter(intent.Client, previousEpoch)

@@ -1,0 +1,23 @@
+# A second cut-off writer discarded the overwrites of the first
+
+- **Found by** the author of [an earlier fix](short-cutoff-discards-writes.md), as its limit.
+- **Symptom:** while one client was cut off, another saved other bytes of its file, and was then cut off too. The first one's unsaved overwrites failed with `EIO`.
+- **Cause:** a file stores the ranges for one absent writer, and each revocation replaced them.
+
+**Fix.** The MDS keeps the replaced record in memory if the fenced mirrors have exactly as many writes of the revoked grant as its commits cover.
+A client numbers its writes in the order of its commits, so a further write that every mirror has acknowledged would raise that count.
+A grant that continues an interrupted one is excluded, because the count starts again. The first writer resumes if it overlaps the ranges of neither record.
+The revocation counts as an extension. If the second writer returns first, the earlier record is stored again, with the ranges of both.
+
+Keeping only the first record would have taken the same protection from the second writer, and a dead writer's record never ends.
+
+**Cost:** one more record in the memory of each active file.
+
+**Tests.** The two cases of `TestCutOffWriterKeepsOverwriteAfterSecondWriterHasCommitted` without a conflict failed before. All five passed 3 of 3 runs.
+
+The simulation's tests of hosts and revoked writers passed with `-schedules 20000 -first-seed 110000001`, but never resumed such a writer.
+A temporary variant with long cutoffs and mostly disjoint overwrites resumed 485 in 62,000 schedules, without a violation. That is weak evidence:
+it also passed 6,000 schedules without the check of the earlier ranges. The process test fails without that check.
+
+**What remains.** The overwrites still fail if the second writer has an uncommitted write on a mirror, or after a third revocation, an MDS restart or the first writer's lease.
+`TestOverwriteSurvivesSecondCutOffWriter` now has such a write, and remains an expected failure.
