@@ -10,7 +10,7 @@
 
 ## What remains
 
-The reservation still ends with the lease, and with a revocation for another writer of the same file or for a repair. A dead client's bytes must become
+The reservation still ends with the lease. A dead client's bytes must become
 usable in the end, and the MDS cannot tell it from one that returns later. For that client, one promise must give way:
 
 | Option | Why not |
@@ -20,5 +20,4 @@ usable in the end, and the MDS cannot tell it from one that returns later. For t
 
 Expected failure: `TestAcceptedWriteKeepsItsQuotaAfterLeaseExpiry`.
 
-That argument does not cover a revocation within the lease. A file stores one size limit, so the absent writer would need its own, in a new format.
-That was not built. Expected failure: `TestAcceptedWriteKeepsItsQuotaAfterOtherWriter`.
+That argument does not cover [a revocation within the lease](revocation-loses-quota-reservation.md).

@@ -135,8 +135,11 @@ func TestAcceptedWriteKeepsItsQuotaAfterOtherWriter(t *testing.T) {
 	writer.Block(c.MDSAddresses()...)
 	c.overwriteLog(c.client, "S", 0)
 	writer.writeString("A")
+	c.WaitUntilVerified()
+	c.applyToNodes(c.KillNode, "mds0")
+	c.startNodes("mds0")
 	c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len("saved"))})
 	writer.Restore(c.MDSAddresses()...)
 	require.ErrorIs(t, writer.Close(), syscall.EDQUOT, changedIssueMessage)
-	t.Skip("known issue: another writer of the file ends a cut-off client's reservation")
+	t.Skip("known issue: an MDS restart ends the reservation of a cut-off client whose file another writer has taken")
 }

@@ -23,6 +23,12 @@ import (
 
 const shardCount = 256
 
+// RevokedReservation is the size limit of the revoked grant with Epoch.
+type RevokedReservation struct {
+	Epoch     object.Epoch
+	SizeLimit uint64
+}
+
 // Entry is one file. Its fields are valid between Table.Lock and Table.Unlock.
 // It stays in memory while it is pinned, has a write intent or layouts, or may have uncommitted writes.
 type Entry struct {
@@ -43,6 +49,8 @@ type Entry struct {
 	ReservationCount uint32
 	// IsReservationStalled means that the latest request of a mirror for a reservation has timed out.
 	IsReservationStalled bool
+	// RevokedReservations holds the size limits that revoked writers may still use; package layout maintains it.
+	RevokedReservations map[clientstate.Key]RevokedReservation
 	// RefusedSize is the end of a recent direct write that exceeded the quota, or zero; package layout maintains it.
 	RefusedSize uint64
 	// ContentionTime is the time of the latest conflict with a Linux writer, or zero; package layout maintains it.

@@ -206,6 +206,7 @@ func (m *Manager) removeLayout(entry *filestate.Entry, client clientstate.Key) {
 		return
 	}
 	delete(entry.Layouts, client)
+	m.expireRevokedReservation(entry, client)
 	m.removeIndirectGrant(entry, client)
 	m.deleteLayoutRecord(client, entry.File.ID)
 	if layout.Returned != nil {

@@ -161,6 +161,24 @@ func (n *Namespace) ReserveQuotaGrowth(inode *Inode, size uint64) error {
 // ReleaseQuota ends the reservation of file id, if it has one.
 func (n *Namespace) ReleaseQuota(id object.FileID) { n.quotas.reservations.removeReservation(id) }
 
+// GetReservedSize returns the size to which the reservation of file id lets it grow, or NoSizeLimit.
+func (n *Namespace) GetReservedSize(id object.FileID) uint64 {
+	return n.quotas.reservations.findReservation(id).sizeLimit
+}
+
+// LowerReservation frees the reserved bytes that file id does not need to grow to sizeLimit. The file must not have shrunk.
+func (n *Namespace) LowerReservation(id object.FileID, sizeLimit uint64) {
+	held := n.quotas.reservations.findReservation(id)
+	inode, q := n.findByteLimit(id)
+	if q == nil || q != held.quota {
+		n.ReleaseQuota(id)
+		return
+	}
+	q.admissionMutex.Lock()
+	defer q.admissionMutex.Unlock()
+	n.quotas.reservations.setReservation(q, &inode, min(held.sizeLimit, sizeLimit))
+}
+
 // LacksReservation reports whether file id is under a byte limit in which it has no reservation.
 func (n *Namespace) LacksReservation(id object.FileID) bool {
 	_, q := n.findByteLimit(id)

@@ -1,0 +1,52 @@
+package layout
+
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+)
+
+// A cut-off Go client does not know of its revocation, and accepts writes up to its size limit until its lease ends.
+// The file's reservation therefore lasts as long as that layout. This only postpones a release, so it exceeds no limit.
+
+// nextGrantTimeout is how long a revoked reservation outlasts its layout, so that its client can get the next one.
+const nextGrantTimeout = 5 * time.Second
+
+// retainReservation follows the revocation of client, and precedes releaseEndedReservation.
+func (m *Manager) retainReservation(entry *filestate.Entry, client clientstate.Key) {
+	absent := &entry.File.AbsentWriter
+	if client != absent.Client || entry.Layouts[client] == nil {
+		return
+	}
+	if sizeLimit := m.Namespace.GetReservedSize(entry.File.ID); sizeLimit != namespace.NoSizeLimit {
+		if entry.RevokedReservations == nil {
+			entry.RevokedReservations = map[clientstate.Key]filestate.RevokedReservation{}
+		}
+		entry.RevokedReservations[client] = filestate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit}
+	}
+}
+
+// expireRevokedReservation follows the removal of the layout of client.
+func (m *Manager) expireRevokedReservation(entry *filestate.Entry, client clientstate.Key) {
+	if revoked, isFound := entry.RevokedReservations[client]; isFound {
+		m.scheduleTask(entry, nextGrantTimeout, func() {
+			if entry.RevokedReservations[client] == revoked {
+				delete(entry.RevokedReservations, client)
+			}
+		})
+	}
+}
+
+// pruneRevokedReservations removes those that no client can use, and returns the highest remaining size limit or NoSizeLimit.
+func (m *Manager) pruneRevokedReservations(entry *filestate.Entry) (sizeLimit uint64) {
+	for client, revoked := range entry.RevokedReservations {
+		if entry.IsDeleted() || entry.File.IsHeldBy(client) || revoked.Epoch <= entry.File.Succession.TruncateEpoch || !m.Sessions.HasClient(client) {
+			delete(entry.RevokedReservations, client)
+		} else {
+			sizeLimit = max(sizeLimit, revoked.SizeLimit)
+		}
+	}
+	return sizeLimit
+}

@@ -1,0 +1,71 @@
+package scenarios
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// startCutOffWriterInQuota returns a writer that has saved "saved" in a quota of one kibibyte. Its lease outlasts the test.
+func startCutOffWriterInQuota(t *testing.T) (*cluster, *logWriter) {
+	c := startCluster(t, clustertest.Options{DataServerCount: 3, RecallTimeout: time.Second, LeasePeriod: 10 * time.Minute, GracePeriod: 10 * time.Minute})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("saved")
+	writer.Block(c.MDSAddresses()...)
+	t.Cleanup(func() { writer.Restore(c.MDSAddresses()...) })
+	return c, writer
+}
+
+func TestRevokedWriterKeepsAcceptedWritesInQuota(t *testing.T) {
+	t.Parallel()
+	for name, revokeWriter := range map[string]func(*cluster){
+		"other writer": func(c *cluster) { c.overwriteLog(c.client, "s", 0) },
+		"repair": func(c *cluster) {
+			c.destroyDataServer(c.listMirrorServers("log")[0])
+			harness.WaitUntil(c.t, "the file is repaired", func() bool { return c.ExplainFile("log").State == "clean" })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, writer := startCutOffWriterInQuota(t)
+			revokeWriter(c)
+			writer.writeString("A")
+			var filling errgroup.Group
+			filling.Go(func() error {
+				return c.client.WriteFile(t.Context(), "other", make([]byte, kibibyte-len("saved")), 0o644)
+			})
+			time.Sleep(2 * time.Second)
+			writer.Restore(c.MDSAddresses()...)
+			require.NoError(t, writer.Close())
+			require.Equal(t, "savedA", readLogFile(t, c))
+			require.ErrorIs(t, filling.Wait(), syscall.EDQUOT)
+		})
+	}
+}
+
+func TestRevokedReservationEndsBeforeLease(t *testing.T) {
+	t.Parallel()
+	for name, endReservation := range map[string]func(*cluster, *logWriter){
+		"return":   func(c *cluster, writer *logWriter) { writer.Restore(c.MDSAddresses()...) },
+		"eviction": func(c *cluster, _ *logWriter) { require.NoError(c.t, c.Admin().EvictClient(c.newContext(), "writer")) },
+		"truncate": func(c *cluster, _ *logWriter) { require.NoError(c.t, c.client.Truncate(c.newContext(), "log", 1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, writer := startCutOffWriterInQuota(t)
+			c.overwriteLog(c.client, "S", 0)
+			endReservation(c, writer)
+			c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len(readLogFile(t, c)))})
+			require.ErrorIs(t, c.client.WriteFile(c.newContext(), "excess", []byte{1}, 0o644), syscall.EDQUOT)
+		})
+	}
+}
