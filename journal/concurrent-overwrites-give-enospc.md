@@ -14,3 +14,18 @@ A full store therefore drops its pins once the MDS has answered for 2 s without 
 Keeping them would need space that every mirror reserves before a write, which was not built. Expected failure: `TestUndoSurvivesStoreFullOfUnconfirmedWrites`.
 
 **Tests:** `ds/concurrent-overwrites-give-enospc` failed 2 of 2 runs before, and passed 3 of 3 after. `TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites` failed before too.
+
+## An attempt to keep the pins (not kept)
+
+A prototype never dropped pins. A full store instead used half of its reserved segments for writes to objects without unconfirmed entries, so that a mirror that is behind could catch up.
+A store of 32 MiB that unconfirmed writes had filled then refused that object for the 6 s of the test, and undid all of them.
+
+The script ran once for each load with writes of 1 MiB, on a busy machine. No call failed. Whether the stores reached the new path was not recorded.
+
+| Load | Prototype | Dropped pins |
+|---|---|---|
+| 100 files of 2 MiB, 2 writes per sync, 15 s | 641 syncs, longest 5.6 s | 743 syncs, longest 5.3 s |
+| 72 files of 3 MiB, 16 writes per sync, 25 s | 199 syncs, longest 16.2 s | 104 syncs, longest 33.3 s |
+
+Each time includes the writes before the sync. The prototype worked in these runs, and was left out for lack of testing time. Its open risk is that nothing
+ends the wait of two full mirrors once both have used that reserve. `TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites` requires such an end.

@@ -49,7 +49,16 @@ and A's write count are the same in both, and A's digest includes data that exis
 Expected failure: `TestSavedDataSurvivesDifferentOverwritesOnBothMirrors`.
 
 The same wait follows if several overwrites are over 16 positions apart, or the baseline lacks several runs of appends or an unaligned one.
-Expected failure: `TestSavedDataSurvivesArbitraryWriteOrder`. With one digest that is a subset-sum problem. The baseline would have to list the source's
-unconfirmed writes, and every append would need an entry, which was not built. The file also waits if other data has filled the disk's reserve,
+Expected failure: `TestSavedDataSurvivesArbitraryWriteOrder`. With one digest that is a subset-sum problem.
+The file also waits if other data has filled the disk's reserve,
 or [a full store has dropped its pins](concurrent-overwrites-give-enospc.md).
 If B has no more writes than the baseline and none from after the revocation, it is used without the operator.
+
+## An attempt with block checksums (not kept)
+
+A prototype in the object store took the baseline's checksum of each block that the writes had touched. For each differing block it chose the undo entry, the hole, or the
+zeroed prefix or suffix with that checksum, and then checked the digest. Appends needed no entries, contrary to the earlier guess.
+
+A store test with the writes of `TestSavedDataSurvivesArbitraryWriteOrder` restored neither baseline without the list. With it, one run restored the scattered
+overwrites in 35 ms from 64 checksums, and the unaligned append in 29 ms from 79. The test supplied the list. In a cluster it must outlive the lost mirror, so the fence's reply and
+the file's stored record would have to carry it. That needs a new stored format, so that part was not built, and the prototype is not kept.
