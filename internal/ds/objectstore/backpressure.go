@@ -20,6 +20,8 @@ type backpressure struct {
 	// isExhausted is true if the last round found the store full and could
 	// free nothing, or if reclamation has ended.
 	isExhausted atomic.Bool
+	// examinedLiveBytes is spaceTotals.liveBytes at the start of the last finished round, or zero if reclamation has ended.
+	examinedLiveBytes atomic.Uint64
 	// lacksConfirmation replaces isExhausted if pinned blocks hold the space of a frame, or the metadata server could not be asked about them.
 	lacksConfirmation atomic.Bool
 	// pinStallTime is when reclamation began to wait only for other mirrors, or zero. Only reclamation uses it.
@@ -37,6 +39,20 @@ func (b *backpressure) wakeWriters(isExhausted bool) {
 	close(*b.progress.Swap(new(make(chan struct{}))))
 }
 
+// finishRound stores isExhausted first, so that isExhaustedAt never combines the previous result with examinedLiveBytes.
+func (b *backpressure) finishRound(isExhausted bool, examinedLiveBytes uint64) {
+	b.isExhausted.Store(isExhausted)
+	b.examinedLiveBytes.Store(examinedLiveBytes)
+	b.wakeWriters(isExhausted)
+}
+
+// isExhaustedAt reports whether isExhausted still holds. It does not once more blocks have died than a
+// full store leaves uncleaned, however long the round takes that frees them.
+func (b *backpressure) isExhaustedAt(totals spaceTotals) bool {
+	releasedBytes := subtractSaturating(b.examinedLiveBytes.Load(), totals.liveBytes)
+	return releasedBytes < max(maxFrameBytes, uint64(fullIdleDeadFraction*float64(totals.liveBytes))) && b.isExhausted.Load()
+}
+
 // waitForSpace returns nil, ErrNoSpace or ErrUnconfirmed. The caller holds no object lock, because the cleaner needs them.
 func (s *Store) waitForSpace() error {
 	for {
@@ -45,7 +61,7 @@ func (s *Store) waitForSpace() error {
 		if !totals.isFull() {
 			return nil
 		}
-		if s.backpressure.isExhausted.Load() {
+		if s.backpressure.isExhaustedAt(totals) {
 			return fmt.Errorf("%d of %d bytes used, %d free on disk: %w", totals.usedBytes, totals.capacityBytes, totals.diskFreeBytes, ErrNoSpace)
 		}
 		if s.backpressure.lacksConfirmation.Load() {
@@ -60,7 +76,8 @@ func (s *Store) waitForSpace() error {
 }
 
 func (s *Store) isDelayingWrites() bool {
-	return s.space.getTotals().isFull() && !s.backpressure.isExhausted.Load()
+	totals := s.space.getTotals()
+	return totals.isFull() && !s.backpressure.isExhaustedAt(totals)
 }
 
 // reclaimForWriters is reclaimSpace, and tells waiting writes the result. Only a
@@ -98,7 +115,7 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 	isStalled := before.isFull() && after.isFull() && !hasProgress
 	lacksConfirmation := confirmationError != nil || pinnedBytesBefore >= maxFrameBytes
 	s.backpressure.lacksConfirmation.Store(isStalled && lacksConfirmation)
-	s.backpressure.wakeWriters(isStalled && !lacksConfirmation)
+	s.backpressure.finishRound(isStalled && !lacksConfirmation, before.liveBytes)
 	s.releaseStalledPins(isStalled && lacksConfirmation && confirmationError == nil)
 	return hasMoreWork, nil
 }

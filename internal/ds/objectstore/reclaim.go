@@ -37,7 +37,7 @@ const (
 // runReclamation returns the space of deleted objects, tombstones and sparse segments,
 // and defragments a quiet store, until ctx ends.
 func (s *Store) runReclamation(ctx context.Context) error {
-	defer s.backpressure.wakeWriters(true)
+	defer s.backpressure.finishRound(true, 0)
 	cleaner := newCleaner(s)
 	defragmenter := newDefragmenter(s)
 	for {

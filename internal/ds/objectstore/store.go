@@ -303,7 +303,7 @@ type Statistics struct {
 // GetStatistics never waits for the disk.
 func (s *Store) GetStatistics() Statistics {
 	totals := s.space.getTotals()
-	isFull := totals.isFull() && s.backpressure.isExhausted.Load()
+	isFull := totals.isFull() && s.backpressure.isExhaustedAt(totals)
 	freeBytes := totals.freeBytes
 	if !isFull {
 		freeBytes = totals.getWritableBytes()
