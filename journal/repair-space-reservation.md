@@ -11,7 +11,19 @@ The comparison also ignored the store's frame headers, its index and its last Mi
 1/32 and 1 MiB more than the data. Reservations never cause `ENOSPC`: a writer waits for the repairs that hold them.
 
 **Cost.** A reservation does not shrink during its copy, so in a nearly full cluster a repair that would fit can wait for the next scan of the queue, up to a minute.
-Reservations are not stored, so after a failover the running repairs can fill a target once more. With an MDS restart added to the script, 6 runs had
-3 to 11 failed copies. Four runs rebuilt 4 files within 54 s. One had rebuilt 2 when it ended after 30 s, and one 3 after 150 s.
 
 **Test.** `mds/concurrent-repairs-fill-target` failed 1 of 1 runs at 573aadc. It passes 2 of 2, with 4 files rebuilt and no failed copy.
+
+## A failover lost the reservations
+
+**Found by** the review of that fix. With an MDS restart added to the script, 6 runs had 3 to 11 failed copies. Four runs rebuilt 4 files within 54 s.
+One had rebuilt 2 when it ended after 30 s, and one 3 after 150 s. Why the fourth file waited there was not traced.
+
+**Cause.** Only the choice of a target reserved space, in memory. The next term resumed the copies without a reservation, and admitted further files.
+
+**Fix.** A driver reserves space for the targets in its file's record before it starts: first the file's length, and at its first copy the bytes that are missing.
+A new target is chosen only after a fence, so the scan of the queue is normally ahead. No lock orders the two: a file that overtakes the scan can still cause a failed copy.
+
+**Cost.** Until its first copy, a sparse file reserves its holes too, which can make another repair wait for the next scan.
+
+**Test.** `ds/restart-loses-repair-reservations` failed 3 of 3 runs before, with 7 targets and 3 to 11 failed copies. It passes 3 of 3, with 4 targets and none.

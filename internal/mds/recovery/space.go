@@ -24,9 +24,34 @@ func (f *File) getRequiredBytes(isLeavingFullServer bool) uint64 {
 // lacksRoomForWriter reports whether a writer could fill the server of target before its copy
 // ends. The file would then have one complete mirror and no space for another, so the writer waits.
 func (f *File) lacksRoomForWriter(target *Mirror) bool {
-	missingBytes := f.dataBytes - min(f.dataBytes, target.round.status.DataBlockCount*object.BlockSize)
+	missingBytes := target.countMissingBytes(f.dataBytes)
 	freeBytes := f.getServer(target).FreeBytes
 	return freeBytes != 0 && freeBytes < 2*missingBytes+writerReserveBytes
+}
+
+func (m *Mirror) countMissingBytes(dataBytes uint64) uint64 {
+	return dataBytes - min(dataBytes, m.round.status.DataBlockCount*object.BlockSize)
+}
+
+// EstimateTargetSpace returns the space that the copy targets have yet to fill, by server.
+// Until a source is known, it assumes a file without holes.
+func (f *File) EstimateTargetSpace() (bytesByStore map[object.StoreID]uint64) {
+	for index := range f.Mirrors {
+		if target := &f.Mirrors[index]; target.Coverage == CoverageEmpty || target.Coverage == CoveragePartial && target.HasCurrentBlocks {
+			if bytesByStore == nil {
+				bytesByStore = map[object.StoreID]uint64{}
+			}
+			bytesByStore[target.Store] = addStoreOverhead(target.countMissingBytes(f.estimateDataBytes()))
+		}
+	}
+	return bytesByStore
+}
+
+func (f *File) estimateDataBytes() uint64 {
+	if f.dataBytes == 0 && !f.round.hasSource {
+		return f.Length
+	}
+	return f.dataBytes
 }
 
 // dropTargetsOnFullServers frees the space of copies that cannot finish. No client has written to them.

@@ -20,6 +20,8 @@ type driver struct {
 	heldSlot *copySlots
 	// reservation is for the start of the next copy that no client waits for, or nil.
 	reservation *reservation
+	// hasEstimatedSpace means that the driver has reserved space for existing targets, and has planned no copy yet.
+	hasEstimatedSpace bool
 }
 
 // startDriver starts or wakes the driver of a locked entry. It calls onExit,
@@ -35,6 +37,11 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 	}
 	d := &driver{Scheduler: s, entry: entry, wake: make(chan struct{}, 1)}
 	entry.Driver = d.wake
+	// The reservations of existing targets ended with an earlier driver or term.
+	if bytesByStore := entry.File.EstimateTargetSpace(); bytesByStore != nil {
+		s.Registry.ReplaceReservedSpace(entry.File.ID, bytesByStore)
+		d.hasEstimatedSpace = true
+	}
 	s.Files.Pin(entry)
 	go func() {
 		defer onExit()
@@ -42,6 +49,9 @@ func (s *Scheduler) startDriver(entry *filestate.Entry, onExit func()) {
 		d.run()
 		d.releaseSlot()
 		d.endReservation()
+		if d.hasEstimatedSpace {
+			s.Registry.ReplaceReservedSpace(entry.File.ID, nil) // No usage report is pending.
+		}
 		s.Registry.ReleaseSpace(entry.File.ID)
 		entry.Driver = nil
 		entry.WakeWaiters()
@@ -58,6 +68,9 @@ func (d *driver) run() {
 		d.recordBlocker(action)
 		if action.Kind != recovery.ActionCopy {
 			d.releaseSlot()
+		} else if d.hasEstimatedSpace {
+			d.Registry.ReplaceReservedSpace(file.ID, file.EstimateTargetSpace())
+			d.hasEstimatedSpace = false
 		}
 		var err error
 		switch action.Kind {

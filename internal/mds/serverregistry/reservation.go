@@ -43,6 +43,20 @@ func (r *spaceReservations) getBytesOfOthers(file object.FileID, store object.St
 	return byteCount
 }
 
+// ReplaceReservedSpace sets the reservations of file to bytesByStore at once, whatever the servers' free space.
+func (r *Registry) ReplaceReservedSpace(file object.FileID, bytesByStore map[object.StoreID]uint64) {
+	reservations := &r.reservations
+	reservations.mutex.Lock()
+	defer reservations.mutex.Unlock()
+	for _, replaced := range reservations.byFile[file] {
+		reservations.bytesByStore[replaced.store] -= replaced.byteCount
+	}
+	delete(reservations.byFile, file)
+	for store, byteCount := range bytesByStore {
+		reservations.addReservation(file, spaceReservation{store, byteCount})
+	}
+}
+
 // ReleaseSpace ends the reservations of a file whose repair has completed or stalled.
 func (r *Registry) ReleaseSpace(file object.FileID) {
 	reservations := &r.reservations
