@@ -19,6 +19,7 @@ The first version counted single servers, and its independent test stopped all c
 at the same moment, commits stop until one of them or the member returns.
 
 **What remains:** after commits without a bound, the two members wait as before. That needs a failed witness, or a domain with most of them.
+`TestTwoMembersServeAfterCommitWithoutSpareWitness` is an expected failure. Keeping the bound there is what stopped all commits in the first version.
 
 ## Tests
 

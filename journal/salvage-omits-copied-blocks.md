@@ -7,5 +7,6 @@
   blocks are current. A copy writes whole blocks, so a block was copied if it has a byte other than zero where no client has written. The MDS serves
   those blocks once the file is lost. The copy itself stores no progress.
 - **What remains:** holes and blocks of zeros cannot be told from blocks that were not copied, and give `EIO`. So do the blocks of a reused object.
+  `TestCopiedZerosSurviveLossOfCompleteMirror` is an expected failure. A fix would store the progress of each copy, which changes a format, and was not tried.
 - **Tests:** `TestCopiedBlocksSurviveLossOfCompleteMirror` was an expected failure, and passed 3 of 3 runs. `TestOnlyCurrentBlocksOfAnUnfinishedCopyAreSalvaged`
   has the rules of the mark.

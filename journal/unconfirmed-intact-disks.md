@@ -28,6 +28,7 @@ Go and FUSE writers need none of this, because their commits carry receipts.
 - Each admission takes one more round trip. The control protocol has two more procedures, and the server record has version 8.
 
 Two mirrors that differ still need the operator if neither is confirmed, as when two witnesses of each are lost.
+`TestIntactDisksNeedNoOperatorAfterLossOfWitnesses` is an expected failure. Only the lost witnesses could tell this state from one with an old disk.
 
 ## Tests
 

@@ -20,10 +20,9 @@ func TestCopiedBlocksSurviveLossOfCompleteMirror(t *testing.T) {
 	t.Run("overwritten", func(t *testing.T) { checkCopiedBlocks(t, []byte("new\x00bytes")) })
 }
 
-func checkCopiedBlocks(t *testing.T, overwrite []byte) {
-	t.Parallel()
+// startSlowCopy saves content as "log", and returns once a repair has copied its first block from ds1, the only complete mirror.
+func startSlowCopy(t *testing.T, content []byte) (*cluster, *faultyDisk) {
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
-	content := generateData(1, 128*mebibyte)
 	c.saveFiles(contentByPath{"log": content})
 	c.WaitUntilVerified()
 	disk := c.attachFaultyDisk(c.addDataServer())
@@ -37,6 +36,13 @@ func checkCopiedBlocks(t *testing.T, overwrite []byte) {
 			return bytes.Contains(segment, content[:kibibyte])
 		})
 	})
+	return c, disk
+}
+
+func checkCopiedBlocks(t *testing.T, overwrite []byte) {
+	t.Parallel()
+	content := generateData(1, 128*mebibyte)
+	c, disk := startSlowCopy(t, content)
 	if overwrite != nil {
 		file, err := c.client.OpenFile(c.newContext(), "log", os.O_WRONLY, 0)
 		require.NoError(t, err)

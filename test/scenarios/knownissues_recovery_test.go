@@ -1,0 +1,86 @@
+package scenarios
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+// These expected failures need the loss of several servers. Each requires its symptom, and then skips.
+
+// See journal/salvage-omits-copied-blocks.md.
+func TestCopiedZerosSurviveLossOfCompleteMirror(t *testing.T) {
+	t.Parallel()
+	const blockSize = 4 * kibibyte
+	content := generateData(1, 128*mebibyte)
+	clear(content[blockSize : 2*blockSize])
+	c, disk := startSlowCopy(t, content)
+	c.destroyDataServer("ds1")
+	disk.removeLimits()
+
+	reader, err := c.client.Open(c.newContext(), "log")
+	require.NoError(t, err)
+	block := make([]byte, blockSize)
+	_, err = reader.ReadAtContext(c.newContext(), block, 0)
+	require.NoError(t, err)
+	require.Equal(t, content[:blockSize], block)
+	_, err = reader.ReadAtContext(c.newContext(), block, blockSize)
+	require.ErrorIs(t, err, syscall.EIO, changedIssueMessage)
+	t.Skip("known issue: a block of zeros in the copied part of a lost file gives EIO")
+}
+
+// See journal/unconfirmed-intact-disks.md.
+func TestIntactDisksNeedNoOperatorAfterLossOfWitnesses(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 4})
+	file, servers := c.createWitnessedLinuxFile()
+	others := slices.DeleteFunc([]string{"ds0", "ds1", "ds2", "ds3"}, func(name string) bool { return slices.Contains(servers, name) })
+	c.flushAsLinux(file.Mirrors, "saved")
+	c.flushAsLinux(file.Mirrors[:1], "saved, and more")
+	c.applyToNodes(c.PauseNode, "mds0")
+	c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
+	c.applyToNodes(c.ResumeNode, "mds0")
+	c.startNodes(servers...)
+	for _, name := range others {
+		c.setServerState(name, admin.ServerDead)
+	}
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
+	c.requireUnavailable(contentByPath{"file": nil})
+	harness.WaitUntil(t, "the repair needs accept-unsaved", func() bool {
+		return strings.Contains(fmt.Sprint(c.GetStatus().BlockedRepairs), "the mirrors differ after a restart")
+	})
+	t.Skip("known issue: intact mirrors that differ wait for accept-unsaved after the loss of two sequence witnesses")
+}
+
+// See journal/lagging-peer-blocks-two-members.md.
+func TestTwoMembersServeAfterCommitWithoutSpareWitness(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{MDSMemberCount: 3, DataServerCount: 3})
+	c.WaitUntilVerified()
+	c.applyToNodes(c.KillNode, "ds2")
+	harness.WaitUntil(t, "ds2 is offline", func() bool { return !c.GetStatus().DataServers[2].IsOnline })
+	c.applyToNodes(c.KillNode, "mds1")
+	require.NoError(t, c.client.Mkdir(c.newContext(), "saved", 0o755))
+	// The leader drops the bound only after a write to ds2 has failed.
+	for index := range 20 {
+		require.NoError(t, c.client.Mkdir(c.newContext(), fmt.Sprint("saved/", index), 0o755))
+	}
+	c.applyToNodes(c.KillNode, "mds2", "mds0")
+	c.applyToNodes(c.StartNode, "ds2", "mds0", "mds1")
+
+	ctx, cancel := context.WithTimeout(c.newContext(), 10*observationPeriod)
+	defer cancel()
+	require.ErrorIs(t, c.client.Mkdir(ctx, "saved/first", 0o755), context.DeadlineExceeded, changedIssueMessage)
+	c.startNodes("mds2")
+	require.NoError(t, c.client.Mkdir(c.newContext(), "saved/second", 0o755))
+	t.Skip("known issue: two members wait for the third after a commit without a spare witness")
+}
