@@ -23,6 +23,14 @@ func (c *Cluster) WriteAsLinux(mirror Mirror, offset uint64, data []byte) (resul
 	return result
 }
 
+// WriteAsLinuxInQuota is WriteAsLinux for a layout under a byte limit.
+func (c *Cluster) WriteAsLinuxInQuota(mirror Mirror, offset uint64, data []byte) (result nfs3.WriteResult) {
+	c.t.Helper()
+	args := &nfs3.WriteArgs{FileHandle: mirror.Handle, Offset: offset, Stability: nfs3.Unstable, Data: data}
+	c.callAsUser(object.FailNoWrite.GetUser()|object.ReservationUserFlag, mirror, nfs3.ProcedureWrite, args, &result)
+	return result
+}
+
 // ReadAsLinux is WriteAsLinux for a READ of count bytes.
 func (c *Cluster) ReadAsLinux(mirror Mirror, offset uint64, count uint32) (result nfs3.ReadResult) {
 	c.t.Helper()
@@ -41,13 +49,18 @@ func (c *Cluster) CommitAsLinux(mirror Mirror) {
 
 func (c *Cluster) callAsLinux(mirror Mirror, procedure uint32, args, result xdr.Value) {
 	c.t.Helper()
+	c.callAsUser(object.FailNoWrite.GetUser(), mirror, procedure, args, result)
+}
+
+func (c *Cluster) callAsUser(user uint32, mirror Mirror, procedure uint32, args, result xdr.Value) {
+	c.t.Helper()
 	ctx := NewContext(c.t)
 	conn, err := rpc.Dial(ctx, mirror.Address, rpc.Config{})
 	require.NoError(c.t, err)
 	defer conn.Close()
 	require.NoError(c.t, conn.Call(ctx, rpc.Call{
 		Program: nfs3.Program, Version: nfs3.Version, Procedure: procedure, Args: args, Result: result,
-		Credential: rpc.Credential{Flavor: rpc.AuthSys, UID: object.FailNoWrite.GetUser()},
+		Credential: rpc.Credential{Flavor: rpc.AuthSys, UID: user},
 	}))
 }
 

@@ -47,8 +47,6 @@ type Entry struct {
 	PendingWrites         []PendingWrite
 	// ReservationCount counts the size limits that mirrors have got; package layout maintains it.
 	ReservationCount uint32
-	// IsReservationStalled means that the latest request of a mirror for a reservation has timed out.
-	IsReservationStalled bool
 	// RevokedReservations holds the size limits that revoked writers may still use; package layout maintains it.
 	RevokedReservations map[clientstate.Key]RevokedReservation
 	// RefusedSize is the end of a recent direct write that exceeded the quota, or zero; package layout maintains it.

@@ -29,18 +29,21 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 	file := entry.File
 	for deadline := time.Now().Add(holdTimeout); file.Intent.SavesWithoutCommit && file.GrantEpoch == call.Epoch; {
 		m.restoreReservation(entry) // loadIntents may not have reached the file yet.
-		switch sizeLimit, err := m.reserveSize(entry, file.Intent.Client, call.EndOffset); {
+		hasTimedOut := time.Now().After(deadline)
+		sizeLimit, err := m.reserveSize(entry, file.Intent.Client, call.EndOffset)
+		// Two flushes would otherwise wait for each other's bytes forever.
+		if hasTimedOut && errors.Is(err, syscall.EAGAIN) && m.Namespace.IsQuotaExhausted(file.ID, call.EndOffset) {
+			sizeLimit, err = m.reserveBeyondQuota(entry, file.Intent.Client, call.EndOffset)
+		}
+		switch {
 		case err == nil:
 			file.SetSizeLimit(sizeLimit)
 			entry.ReservationCount++
-			entry.IsReservationStalled = false
 			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
 		case errors.Is(err, syscall.EDQUOT):
-			entry.IsReservationStalled = false
 			m.recordQuotaRefusal(entry, call.EndOffset)
 			return object.IndirectResult{Outcome: object.IndirectFailed}
-		case time.Now().After(deadline) || ctx.Err() != nil || !m.sleepUnlocked(entry, flushPollInterval):
-			entry.IsReservationStalled = true
+		case hasTimedOut || ctx.Err() != nil || !m.sleepUnlocked(entry, flushPollInterval):
 			return object.IndirectResult{Outcome: object.IndirectDelayed}
 		}
 	}
@@ -54,10 +57,18 @@ func (m *Manager) reserveSize(entry *filestate.Entry, client clientstate.Key, si
 	if err == nil && sizeLimit != namespace.NoSizeLimit && sizeLimit < size {
 		err = syscall.EDQUOT
 	}
-	if errors.Is(err, syscall.EDQUOT) && m.isExemptFromQuota(entry, client, size) {
-		return m.Namespace.ReserveQuota(file, size, size)
+	if errors.Is(err, syscall.EDQUOT) {
+		return m.reserveBeyondQuota(entry, client, size)
 	}
 	return sizeLimit, err
+}
+
+// reserveBeyondQuota is reserveSize for a size that does not fit.
+func (m *Manager) reserveBeyondQuota(entry *filestate.Entry, client clientstate.Key, size uint64) (sizeLimit uint64, err error) {
+	if !m.isExemptFromQuota(entry, client, size) {
+		return 0, syscall.EDQUOT
+	}
+	return m.Namespace.ReserveQuota(entry.File.ID, size, size)
 }
 
 // recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
@@ -90,14 +101,9 @@ func (m *Manager) recallReservation(entry *filestate.Entry) {
 		m.endCurrentGrant(entry)
 		return
 	}
-	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil {
-		length := writes.syncedLength
-		if entry.IsReservationStalled {
-			length = writes.length // This reveals the holes of a flush, but two flushes may be waiting for each other's bytes.
-		}
-		if length > writes.recordedSize {
-			_ = m.recordUncommittedWrites(entry, length, writes.writeTime) // After an error, the request asks again.
-		}
+	// Only the synced length is charged, because a larger size would reveal the holes of a flush.
+	if writes, err := m.queryUncommittedWrites(m.ctx, entry); err == nil && writes.syncedLength > writes.recordedSize {
+		_ = m.recordUncommittedWrites(entry, writes.syncedLength, writes.writeTime) // After an error, the request asks again.
 	}
 	m.shrinkReservation(entry, grant)
 }
@@ -119,5 +125,6 @@ func (m *Manager) shrinkReservation(entry *filestate.Entry, grant *flushbarrier.
 		}
 		file.SetSizeLimit(sizeLimit)
 		m.Namespace.ReplaceReservation(file.ID, sizeLimit)
+		m.Namespace.MarkReservationUsed(file.ID)
 	}
 }

@@ -120,9 +120,9 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 	if err != nil || writes.length <= writes.recordedSize {
 		return false, err
 	}
-	// A flush in progress counts only once it reaches the limit, where its further writes fail.
+	// A flush in progress counts only once it exceeds the limit, where its further writes fail.
 	length := writes.syncedLength
-	if headroom, isLimited := m.Namespace.GetQuotaHeadroom(file); isLimited && writes.length-writes.recordedSize >= headroom {
+	if headroom, isLimited := m.Namespace.GetQuotaHeadroom(file); isLimited && writes.length-writes.recordedSize > headroom {
 		length = writes.length
 	}
 	if length > writes.recordedSize {

@@ -30,6 +30,8 @@ type reservation struct {
 	// byteCount is the growth that remained when the reservation was made. A commit does not
 	// lower it, so committed growth counts twice, which can only cause an unnecessary recall.
 	byteCount uint64
+	// isUsed means that the mirrors have admitted writes up to sizeLimit, so a recall frees nothing.
+	isUsed bool
 }
 
 // reservationTable holds the bytes that writers may store without asking.
@@ -204,6 +206,33 @@ func (n *Namespace) ReplaceReservation(id object.FileID, sizeLimit uint64) {
 		defer q.admissionMutex.Unlock()
 		n.quotas.reservations.setReservation(q, &inode, sizeLimit)
 	}
+}
+
+// MarkReservationUsed records that the writer of file id has written up to its size limit.
+func (n *Namespace) MarkReservationUsed(id object.FileID) {
+	if held := n.quotas.reservations.findReservation(id); held.quota != nil {
+		used := held
+		used.isUsed = true
+		n.quotas.reservations.byFile.CompareAndSwap(id, held, used)
+	}
+}
+
+// IsQuotaExhausted reports whether file id cannot grow to size once the used reservations of the other files are charged.
+func (n *Namespace) IsQuotaExhausted(id object.FileID, size uint64) bool {
+	inode, q := n.findByteLimit(id)
+	if q == nil {
+		return false
+	}
+	usedBytes, addedBytes := q.usedBytes.Load(), subtractSaturating(size, inode.Size)
+	for otherID, value := range n.quotas.reservations.byFile.Range {
+		if held := value.(reservation); otherID != id && held.quota == q && held.isUsed {
+			if other, err := n.GetInode(otherID.(object.FileID)); err == nil {
+				addedBytes += subtractSaturating(held.sizeLimit, other.Size)
+			}
+		}
+	}
+	// Growth that was charged meanwhile would count twice.
+	return errors.Is(q.checkSpaceAfterCloses(QuotaAmount{Bytes: addedBytes}), syscall.EDQUOT) && q.usedBytes.Load() == usedBytes
 }
 
 // AwaitQuotaRecalls returns the files whose reservations must end, once there is a request for that.
