@@ -152,11 +152,14 @@ func (r *restorer) restoreAncestor(ctx context.Context, directory string) error 
 // considerEntry restores a selected entry, unless it is a working file or superseded.
 func (r *restorer) considerEntry(ctx context.Context, entry admin.TrashEntry, isOlderVersion bool) error {
 	firstChild, hasChildren := r.firstChildByPath[string(entry.Path)]
+	_, hasSeveralNames := r.restorationsByID[entry.FileID]
 	switch {
 	case entry.IsDirectory && hasChildren && firstChild.DeletionTime < entry.DeletionTime:
 		// An older version is merged into the newest, if that protects its contents as well.
 	case isOlderVersion:
 		return nil
+	case hasSeveralNames && !isShortLived(entry):
+		// An interrupted restore has restored the files beside it, so they are no evidence of a working file.
 	case !r.IncludesWorkingFiles && !hasChildren && string(entry.Path) != r.Path:
 		reason, err := r.detector.findReason(ctx, entry, r.getTargetPath(entry))
 		if errors.Is(err, syscall.EEXIST) {
