@@ -13,3 +13,6 @@ and an expired lease had the file open. The form alone would exempt every open o
 
 **Tests.** `linux/expired-lease-fails-deleted-linux-file` and `linux/expired-lease-fails-read-only-linux-file` each failed in 1 of 1 runs
 before the fix, and passed 3 of 3 with it, one on Linux 6.1.
+
+**Regression.** At first any host's expired open counted, so a mount from before the upgrade appended to a removed file. The open must now be that host's own.
+`linux/expired-open-exempts-other-host`, from the independent test of this fix, failed there and passed 3 of 3 with this.

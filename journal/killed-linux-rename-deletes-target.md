@@ -17,3 +17,6 @@ This bug is fixed only for a file that the renaming host has created in that dir
   and passed 3 of 3 runs with it. `linux/unlink-beside-open-removes-name` guards against the first attempt. The tester's scripts
   `linux/killed-linux-rename-deletes-target` and `linux/restart-in-linux-rename-hides-target` now list the directory before each open, and show the open part.
 - **Cost:** the file has two links between the RENAMEs, and the trash lists it under both names. Other hosts no longer wait for such a rename.
+
+**Regression.** The independent test of this fix moved a file out of its directory and back. A successful `unlink` then left its name. A link or a move into the
+directory now ends the record of the creation. `linux/unlink-of-returned-file-keeps-name` failed in that test, and passed 3 of 3 with this.

@@ -15,3 +15,6 @@ The independent test of this fix found four more cases. Each script failed in al
 | `read-through-proc-lets-removed-link-write`, `rewrite-after-read-through-proc-gives-estale` | Regressions: a refused reader started the exemption that is meant for writers. | The new rules apply only to writers. |
 | `concurrent-opens-after-restart-destroy-renamed-file` | A second thread's OPEN directly followed the refusal. | After a forgotten removal, every waiting writer is refused. A call through `/proc` passes at its third attempt. |
 | `relative-link-in-removed-directory-truncates-kept-file` | Three calls that ended at their stale directories counted as three attempts of one. | No truncate is exempt if the directory has lost its name since the removal. By the source, the third open still passes without `O_TRUNC`. |
+
+The last correction also matched a renamed directory, so the next independent test got `ESTALE` for `>/dev/stdout`, and a write through a former name. It now applies only to a removed one.
+`renamed-directory-fails-rewrite-through-proc` and `write-through-proc-lets-former-name-write` failed in that test, and passed 3 of 3 with this.

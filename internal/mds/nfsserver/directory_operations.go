@@ -123,6 +123,7 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 		return nil, err
 	}
 	c.recordNewName(location)
+	c.nameHistory.removeFlaggedInode(c.client, directory, file)
 	c.saved.named = c.describeRemovedFile(file, namespace.TypeRegular)
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
 }
@@ -197,8 +198,12 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 		return nil, toUnlinkError(err)
 	}
 	c.recordRemoval(source, result.Moved)
+	c.nameHistory.recordMove(result.Moved.ID)
 	c.recordRemoval(target, result.Replaced)
 	c.recordNewName(target)
+	if source.Directory != target.Directory {
+		c.nameHistory.removeFlaggedInode(c.client, target.Directory, result.Moved.ID)
+	}
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)
 	}

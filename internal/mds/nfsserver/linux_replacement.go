@@ -27,6 +27,13 @@ func (c *compound) recordFlaggedInode(directory, file object.FileID) {
 	}
 }
 
+// removeFlaggedInode follows a link or a move of file into directory, because client may have reached file by a listing of another directory.
+func (h *nameHistory) removeFlaggedInode(client clientstate.Key, directory, file object.FileID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.observationTimes.Remove(observation{client, makeCreationLocation(directory, file)})
+}
+
 // hasFlaggedInode reports whether client has reached file in directory only by its creation.
 // After an eviction or in a second mount, a lookup or a listing of directory would create an inode without the flag.
 func (h *nameHistory) hasFlaggedInode(client clientstate.Key, directory, file object.FileID) bool {

@@ -74,6 +74,8 @@ type fileHistory struct {
 	removals []nameRemoval
 	// removalCount is the part of the inode's NameRemovalCount that removals covers.
 	removalCount uint32
+	// isMoved means that the latest removal was a rename, which gave the file another name.
+	isMoved bool
 	// roundByClient holds each host's latest round.
 	roundByClient map[clientstate.Key]*refusalRound
 	// refusalByClient is used for a directory instead.

@@ -35,9 +35,18 @@ func (h *nameHistory) isUnnamedRepetition(attempt openAttempt) bool {
 
 func (r *refusalRound) getStartTime() time.Time { return r.deadline.Add(-pathWalkTimeout) }
 
-// hasLostDirectory reports whether the directory of removal has lost its own name since. A refused call
+// hasLostDirectory reports whether the directory of removal has been removed since. A refused call
 // that is relative to it then ends without a lookup, so that the next call would look like its repetition.
 func (h *nameHistory) hasLostDirectory(removal nameRemoval) bool {
 	history := h.historyByFile.Peek(removal.location.Directory)
-	return history != nil && !history.removals[0].time.Before(removal.time)
+	return history != nil && !history.isMoved && !history.removals[0].time.Before(removal.time)
+}
+
+// recordMove follows the recordRemoval of the source of a rename.
+func (h *nameHistory) recordMove(file object.FileID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if history := h.historyByFile.Peek(file); history != nil {
+		history.isMoved = true
+	}
 }

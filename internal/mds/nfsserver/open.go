@@ -116,7 +116,8 @@ func (o *opening) openByHandle(file object.FileID) error {
 		return o.registerOpen(file, nil)
 	}
 	if !o.request.IsReclaim {
-		restoresExpiredOpen := o.sessions.IsLinuxClient(o.client) && o.isStateRecovery() && o.opens.HasExpiredOpen(file)
+		restoresExpiredOpen := o.sessions.IsLinuxClient(o.client) && o.isStateRecovery() &&
+			o.opens.HasExpiredOpenByOwner(file, o.sessions.GetOwnerID(o.client))
 		if !restoresExpiredOpen && o.isCachedNameStale(&inode) {
 			return nfs4.ErrStale
 		}

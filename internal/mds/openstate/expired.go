@@ -103,6 +103,15 @@ func (t *Table) HasExpiredOpen(id object.FileID) bool {
 	return t.expired.countByFile[id] > 0
 }
 
+// HasExpiredOpenByOwner is HasExpiredOpen for the client with ownerID.
+func (t *Table) HasExpiredOpenByOwner(id object.FileID, ownerID string) bool {
+	t.expired.mutex.Lock()
+	defer t.expired.mutex.Unlock()
+	return t.expired.countByFile[id] > 0 && slices.ContainsFunc(t.expired.clients, func(client *expiredClient) bool {
+		return client.ownerID == ownerID && slices.Contains(client.files, id)
+	})
+}
+
 // HasKeptFiles reports whether ReleaseExpiredOpens may free space. It takes no lock of a file.
 func (t *Table) HasKeptFiles() bool {
 	t.expired.mutex.Lock()
