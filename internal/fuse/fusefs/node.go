@@ -70,7 +70,7 @@ type node struct {
 	// readWriterCount those of them that can dirty it through a mapping.
 	readerCount, readWriterCount atomic.Int32
 	writerCount                  atomic.Int32
-	// writeCount counts the calls of endWrite.
+	// writeCount counts the calls of endWrite and allocateRange.
 	writeCount atomic.Uint64
 	// hasUnsavedPages means that an invalidation has written pages back.
 	hasUnsavedPages atomic.Bool

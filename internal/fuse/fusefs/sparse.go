@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"cmp"
+	"context"
 	"math"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,13 +17,23 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
-	if err := open.file.Allocate(ctx, int64(in.Offset), int64(in.Length)); err != nil {
+	if err := open.allocateRange(ctx, in.Offset, in.Length); err != nil {
 		return fs.toStatus(err)
 	}
 	open.node.pages.confirmForcedSize()
 	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
 	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node, math.MaxUint64) })
 	return fs.toStatus(cmp.Or(err, open.node.saveDroppedPages(ctx)))
+}
+
+// allocateRange holds node.writeLock, so that a short READ waits for it instead of failing.
+func (f *openFile) allocateRange(ctx context.Context, offset, length uint64) error {
+	if err := f.node.lockWrites(ctx); err != nil {
+		return err
+	}
+	defer f.node.unlockWrites()
+	defer f.node.writeCount.Add(1)
+	return f.file.Allocate(ctx, int64(offset), int64(length))
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other values of whence.
