@@ -31,6 +31,8 @@ type openFile struct {
 	hasWritten      atomic.Bool
 	// isAppender means that it was opened with O_APPEND, or has appended.
 	isAppender atomic.Bool
+	// hasAllocated means that it has sent a FALLOCATE.
+	hasAllocated atomic.Bool
 	// writeBackErr is the first failure of a write-back of the node during this open.
 	writeBackErr atomic.Pointer[error]
 	sizePoll     sizePoll

@@ -26,8 +26,9 @@ const (
 	sizeReadBackInterval = time.Millisecond
 )
 
+// hasAppender includes a caller of fallocate, which can sleep between the reply and its raise of the kernel's size.
 func (n *node) hasAppender() bool {
-	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.isAppender.Load() })
+	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.isAppender.Load() || open.hasAllocated.Load() })
 }
 
 func (n *node) mayHaveExcessSize() bool {

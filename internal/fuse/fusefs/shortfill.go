@@ -162,14 +162,19 @@ func (fs *fileSystem) checkKernelSize(ctx context.Context, n *node, threadID uin
 
 // endWrite precedes the reply to a WRITE, after which the kernel raises its size to end. That is beyond
 // the end of the file if the kernel has chosen the offset of an append before another host's truncate.
-func (fs *fileSystem) endWrite(in *fuse.WriteIn, n *node, end uint64) (err error) {
+func (fs *fileSystem) endWrite(in *fuse.WriteIn, n *node, end uint64) error {
 	n.writeCount.Add(1)
 	raise, dropEnd := pendingRaise{end, fs.watchReply(&in.InHeader).hasUpdatedSize}, end
 	if lastPage, mayBeLocked := findLastPage(byteRange{in.Offset, end}); mayBeLocked && !bypassesPageCache(in) {
 		dropEnd = lastPage.start
 	}
+	return fs.recordRaise(n, raise, dropEnd, bypassesPageCache(in))
+}
+
+// recordRaise precedes the reply to a WRITE or FALLOCATE. Another host can have truncated the file below raise.size since.
+func (fs *fileSystem) recordRaise(n *node, raise pendingRaise, dropEnd uint64, awaitsRefreshes bool) (err error) {
 	for {
-		if bypassesPageCache(in) {
+		if awaitsRefreshes {
 			fs.awaitRefreshes(n)
 		}
 		fileSize, isEnded := n.pages.tryEndWrite(raise)

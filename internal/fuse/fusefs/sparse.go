@@ -21,9 +21,15 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 		return fs.toStatus(err)
 	}
 	open.node.pages.confirmForcedSize()
+	open.hasAllocated.Store(true)
 	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
 	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node, math.MaxUint64) })
-	return fs.toStatus(cmp.Or(err, open.node.saveDroppedPages(ctx)))
+	if err = cmp.Or(err, open.node.saveDroppedPages(ctx)); err != nil {
+		return fs.toStatus(err)
+	}
+	// recordRaise relies on the caller's hold of the inode's lock, so it must not outlive the request.
+	raise := pendingRaise{in.Offset + in.Length, fs.watchReply(&in.InHeader).hasUpdatedSize}
+	return fs.toStatus(fs.recordRaise(open.node, raise, raise.size, true))
 }
 
 // allocateRange holds node.writeLock, so that a short READ waits for it instead of failing.
