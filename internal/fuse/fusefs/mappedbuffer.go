@@ -82,6 +82,9 @@ func (fs *fileSystem) findReadBuffers(in *fuse.ReadIn, n *node, count int) []byt
 			_, _ = fmt.Sscanf(readThreadFile(in.Pid, fmt.Sprintf("fdinfo/%d", requested.descriptor)), "pos: %d", &requested.offset)
 		}
 		if requested.coversRequest(in.Offset, in.Size) {
+			if requested.isIdleRingRead {
+				return nil
+			}
 			matches = append(matches, sliceBuffers(requested.buffers, newByteRange(in.Offset-uint64(requested.offset), count)))
 		}
 	}

@@ -78,11 +78,14 @@ func (e ringEntry) isOpaqueRead() bool {
 // findReadRing returns the inode of the ring of a pending read, or 0 if a read that completed earlier could be its
 // only match. In its own ring, earlier entries are reused before its entry, so all other rings must be idle.
 func findReadRing(threadID uint32, rings []submissionRing) uint64 {
+	if slices.ContainsFunc(rings, func(ring submissionRing) bool { return slices.ContainsFunc(ring.entries, ringEntry.isOpaqueRead) }) {
+		return 0
+	}
 	if len(rings) > 1 {
 		statusByInode := readRingStatuses(threadID)
 		rings = slices.DeleteFunc(slices.Clone(rings), func(ring submissionRing) bool { return statusByInode[ring.inode].isIdle() })
 	}
-	if len(rings) != 1 || slices.ContainsFunc(rings[0].entries, ringEntry.isOpaqueRead) {
+	if len(rings) != 1 {
 		return 0
 	}
 	return rings[0].inode
@@ -96,12 +99,12 @@ func (c systemCall) listRingTransfers() (transfers []transfer) {
 		for _, entry := range ring.entries {
 			isRead := entry.Opcode == ringRead || entry.Opcode == ringFixedRead
 			isWrite := entry.Opcode == ringWrite || entry.Opcode == ringFixedWrite || entry.Opcode == ringVectorWrite
-			if (isRead && ring.inode == readRingInode || isWrite) && !isListed[entry] {
+			if (isRead && readRingInode != 0 || isWrite) && !isListed[entry] {
 				isListed[entry] = true
 				transfers = append(transfers, transfer{
 					isWrite: isWrite, descriptor: entry.Descriptor, offset: entry.Offset, flags: entry.TransferFlags, ringInode: ring.inode,
 					isRingEntry: true, hasRingVector: entry.Opcode == ringVectorWrite, isRegistered: entry.Flags&ringFixedFileFlag != 0,
-					buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite),
+					buffers: c.listBuffers(entry.Address, uint64(entry.Count), entry.Opcode == ringVectorWrite), isIdleRingRead: isRead && ring.inode != readRingInode,
 				})
 			}
 		}

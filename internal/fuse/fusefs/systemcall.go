@@ -107,6 +107,9 @@ type transfer struct {
 	flags uint32
 	// isRingEntry means that it can have completed, or not have begun.
 	isRingEntry bool
+	// isIdleRingRead means that it can only make another read ambiguous. An extra completion, as of
+	// IORING_OP_MSG_RING or a multishot request, makes a ring seem idle during its read.
+	isIdleRingRead bool
 	// hasRingVector means that buffers comes from an array of struct iovec that the program can have reused.
 	hasRingVector bool
 	// isRegistered means that descriptor is an index of the ring with ringInode, and can be any file.
