@@ -23,8 +23,8 @@ requests there, and must not write to their buffers. A ring reuses its entries i
 range that was submitted during it. That costs a read of `maps` and of the ring for each inspected request.
 `client/io-uring-read-into-mapping-is-lost` failed 1 of 1 runs before, and passed 3 of 3 after.
 
-**Idle rings: fixed.** A ring whose `fdinfo` shows as many completions as consumed entries is ignored. Multishot requests could make those counts equal by chance, but on 7.3
-the submitter holds the ring's lock during a read, and a locked ring shows no counts. With several rings, each inspection now lists the caller's descriptors.
+**Idle rings: fixed.** A ring whose `fdinfo` shows as many completions as consumed entries counts as idle. [An extra completion](extra-completion-misplaces-read.md) can make those counts equal,
+so a match in such a ring makes the read ambiguous. With several rings, each inspection now lists the caller's descriptors.
 `client/read-beside-second-ring-is-lost` failed 2 of 2 runs before, and passed 3 of 3 after.
 
 **Still open.** With a second busy ring, a registered descriptor, a vector or the file's position, an old entry can be the only match, so the mount uses none. A reused entry

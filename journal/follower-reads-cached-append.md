@@ -9,7 +9,8 @@ If the mount raises the size in between, readers find that data in place of anot
 
 **Wrong guess.** A limit of 2 s for every wait still failed 1 of 4 runs on overloaded cores. A traced read, which cannot hold the lock, now waits for up to a minute.
 
-**Still open, without a test.** `fcntl` sends no request, so the first append of an open is unknown to the mount. Other calls may hold the lock themselves, and raise the size without the child after 2 s.
+**Still open.** `fcntl` sends no request, so the first append of an open is unknown to the mount. Other calls may hold the lock themselves, and raise the size without the child after 2 s.
+`client/follower-reads-first-cached-append` is the intermittent failure for a first append (1 of 2 runs). The timeout has no test.
 
 **Cost.** For such a file, one child process for each raise. An untraced `SEEK_END` after another host's append takes 2 s.
 

@@ -1,0 +1,13 @@
+# An extra io_uring completion misplaced a read
+
+**Found by** the independent test of the [tracing beside idle rings](direct-read-into-mapping-is-lost.md), which caused it. A read into private memory overwrote synced bytes of a mapped file.
+
+**Cause.** `IORING_OP_MSG_RING` adds a completion to a ring, which then seems idle during its read. Another ring's completed read of that range was the only match, and the mount wrote the data to its buffer.
+
+**Fix.** A match in an idle ring, or an opaque read in any ring, makes the request ambiguous, and the mount writes nothing.
+
+**Cost.** A read into a mapping is not traced in those cases, and so can lose its data like any untraced one.
+
+**Still open, by the code and without a test.** If the program also reuses the pending read's own entry, the other ring's read is the only match again.
+
+**Test.** `client/extra-completion-misplaces-read` failed 1 of 1 runs before, and passed 3 of 3 after.
