@@ -100,7 +100,9 @@ func TestChangeNeedsTwoServersBesideDomainInMaintenance(t *testing.T) {
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 }
 
-func TestChangeNeedsTwoServersUntilFullMaintenanceHasEnded(t *testing.T) {
+// startFullMaintenance returns ds1 and ds2 in domain a, and ds3 and ds4 in domain b, all with roleOptional.
+func startFullMaintenance(t *testing.T) (*Registry, []*fakeDataServer) {
+	t.Helper()
 	registry, first := startFakeDataServer(t)
 	fakes := []*fakeDataServer{first}
 	for index, domain := range []string{"a", "b", "b"} {
@@ -114,6 +116,27 @@ func TestChangeNeedsTwoServersUntilFullMaintenanceHasEnded(t *testing.T) {
 	for index := range fakes {
 		waitForRole(t, registry, object.StoreID(index+1), roleOptional)
 	}
+	return registry, fakes
+}
+
+func TestChangeNeedsTwoServersAfterDeathInFullMaintenance(t *testing.T) {
+	registry, fakes := startFullMaintenance(t)
+	for _, fake := range fakes[1:] {
+		fake.isDiskFailing.Store(true)
+	}
+	for _, name := range []string{"ds4", "ds3"} {
+		require.NoError(t, registry.SetPolicy(name, PolicyDead))
+		require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded, name)
+	}
+	fakes[1].isDiskFailing.Store(false)
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute), "two servers")
+	fakes[1].isDiskFailing.Store(true)
+	require.NoError(t, registry.SetPolicy("ds2", PolicyDead))
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute), "only one server is left")
+}
+
+func TestChangeNeedsTwoServersUntilFullMaintenanceHasEnded(t *testing.T) {
+	registry, fakes := startFullMaintenance(t)
 	fakes[2].isDiskFailing.Store(true)
 	fakes[3].isDiskFailing.Store(true)
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute), "one domain")

@@ -50,12 +50,15 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 	witnesses, missing := domainSet{}, domainSet{}
 	var allCounts, missingCounts witnessCounts
 	optionalSizes := domainSizes{}
+	// A joining or leaving server can become a witness, which ends requiresServerPair, before any server stores a later entry.
+	areAllOptional := true
 	for _, vote := range votes {
 		record, hasConfirmed := &vote.record, vote.contact != nil
 		if !hasConfirmed && vote.isConnecting && record.isExpectedBack() {
 			return false
 		}
 		role := record.getWitnessRole()
+		areAllOptional = areAllOptional && (role == roleOptional || role == roleExcluded)
 		if role == roleExcluded || hasConfirmed && vote.contact.hasOldDisk || !hasConfirmed && contactedNames[record.Name] {
 			continue
 		}
@@ -65,8 +68,7 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 		if role == roleWitness || role == roleOptional {
 			allCounts.addServer(role)
 		}
-		// Every quorum has a leaving server, and then either needs a pair or has a server that has become a witness.
-		if role == roleOptional || role == roleLeaving {
+		if role == roleOptional {
 			optionalSizes[record.FailureDomain]++
 		}
 		if !hasConfirmed {
@@ -78,7 +80,7 @@ func hasConfirmationQuorum(votes []confirmationVote) bool {
 	}
 	if len(witnesses) < quorumDomainCount && allCounts.optional > 0 {
 		return !missingCounts.isQuorumOf(allCounts) ||
-			allCounts.required == 0 && missingCounts == witnessCounts{optional: 1} && optionalSizes.hasTwoPairs()
+			areAllOptional && missingCounts == witnessCounts{optional: 1} && optionalSizes.hasTwoPairs()
 	}
 	return len(missing) == 0 || len(missing) < min(len(witnesses), quorumDomainCount)
 }

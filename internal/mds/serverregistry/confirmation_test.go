@@ -56,10 +56,11 @@ func TestOnlyEnoughLogWitnessesConfirmMetadata(t *testing.T) {
 	for states, expected := range map[string]bool{
 		"mmRR": true, "MMRr": true, "MmRr": false, "MMrr": false, "MMr": false, "mmR": true, "MMM": true, "MMm": false,
 		"MMMm": true, "MmMm": false, "MMmm": false, "MMMj": false, "MMOm": false,
-		"VmMM": true, "VMVm": true, "vMMM": false, "VvMM": false, "VmMm": false, "VMm": false, "VOMm": false,
+		"VMMM": true, "VmMM": false, "VMVm": false, "vMMM": false, "VvMM": false, "VmMm": false, "VMm": false, "VOMm": false,
 	} {
 		require.Equal(t, expected, hasConfirmationQuorum(makeVotes(states, "aabb")), states)
 	}
+	require.False(t, hasConfirmationQuorum(makeVotes("VMmMM", "aaabb")), "a leaving server beside two pairs")
 
 	untried := makeVotes("RRr", "abc")
 	untried[2].isConnecting = true

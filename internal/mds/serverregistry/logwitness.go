@@ -190,6 +190,8 @@ func (s *server) selectWitnessRole() witnessRole {
 		return roleLeaving
 	case role == roleJoining, role == roleLeaving, s.isRolePending.Load(), view.State != recovery.ServerUp, role == r.getFinalRole(view):
 		return role
+	case role == roleOptional && view.witnessRole == roleExcluded && r.requiresServerPair():
+		return role // The dead server may not have stored its exclusion, so requiresServerPair must still count it.
 	case role == roleWitness, role == roleOptional && r.requiresServerPair():
 		return roleLeaving
 	case r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&

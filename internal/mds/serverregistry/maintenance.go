@@ -42,25 +42,35 @@ func (d domainSizes) hasTwoPairs() bool {
 	return pairCount >= quorumDomainCount
 }
 
-// requiresServerPair reports whether a quorum needs two servers although none has roleWitness. It counts the same
-// roles as hasConfirmationQuorum, so it stays true after a log prefix that tolerates a missing server, until one has roleWitness.
+// requiresServerPair reports whether a quorum needs two servers although none has roleWitness. It stays true after a log
+// prefix that tolerates a missing server, until one has roleWitness or only one is left. Dead and replaced
+// stores count toward the pairs, because they can still confirm a prefix from before their exclusion.
 func (r *Registry) requiresServerPair() bool {
-	sizes := domainSizes{}
+	type serverKey struct{ failureDomain, name string }
+	sizes, isCounted, remainingCount := domainSizes{}, map[serverKey]bool{}, 0
 	for _, s := range r.servers.Load().list {
 		view := s.view.Load()
 		if view.witnessRole == roleWitness {
 			return false
 		}
-		if view.witnessRole == roleOptional || view.witnessRole == roleLeaving {
+		if view.recordedRole != roleOptional && view.recordedRole != roleLeaving {
+			continue
+		}
+		if view.witnessRole != roleExcluded {
+			remainingCount++
+		}
+		if key := (serverKey{view.FailureDomain, view.Name}); !isCounted[key] {
+			isCounted[key] = true
 			sizes[view.FailureDomain]++
 		}
 	}
-	return sizes.hasTwoPairs()
+	return remainingCount >= quorumServerCount && sizes.hasTwoPairs()
 }
 
 // countsServers reports whether isQuorumOf defines the quorums.
 func (r *Registry) countsServers() bool {
-	return r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount && r.countWitnessServers(matchAll).optional > 0
+	return r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&
+		(r.countWitnessServers(matchAll).optional > 0 || r.requiresServerPair())
 }
 
 func (r *Registry) countWitnessServers(isMatch func(*View) bool) (counts witnessCounts) {

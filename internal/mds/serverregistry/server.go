@@ -142,7 +142,9 @@ type View struct {
 	// Disk is zero until the server has described it in this term.
 	Disk control.Disk
 
-	witnessRole   witnessRole
+	witnessRole witnessRole
+	// recordedRole is serverRecord.WitnessRole, which a dead or replaced store keeps.
+	recordedRole  witnessRole
 	confirmedRuns []object.BootID
 	// connection is nil unless the server is up.
 	connection *connection
@@ -244,6 +246,7 @@ func (s *server) publish() {
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
 	view.IsConfirmationPending = record.hasUncheckedRun()
+	view.recordedRole = record.WitnessRole
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot && record.Witnesses == s.assignedWitnesses
 	previous := s.view.Load()
