@@ -10,7 +10,8 @@ that nothing retries the repair while a writer holds its layout, was also true: 
 
 **Fix.** A round with a damaged source starts again once a mirror that refused copies accepts them. Reachable mirrors already had that rule,
 and the other stalls evaluate their cause when they record the version. A stall with a damaged source also expires 30 s after a write grant,
-plus 1 s for each MiB of data. The next scan of the repair queue then recalls the writer.
+plus 1 s for each MiB of data. The next scan of the repair queue then recalls the writer,
+[unless it is a Linux host](damage-retry-makes-direct-write-return-zero.md).
 
 **Cost.** The writer of a file with a lost block is paused at that interval, for a round that can read the damaged mirror. A first version
 waited in the driver, which would have kept its space reservation for the whole delay.

@@ -37,7 +37,9 @@ func (f *File) isDamageKnown(mirror *Mirror) bool {
 func (f *File) isDamageRetryDue() bool {
 	source := f.findMirrorBySerial(f.Source)
 	delay := minDamageRetryDelay + time.Duration(f.dataBytes/damageRetryBytesPerSecond)*time.Second
-	return f.holder == holderActive && source != nil && source.isDamageReported && f.environment.Now().Sub(f.holderTime) >= delay
+	// A recall can make a direct write of Linux 6.1 return 0, so a Linux host keeps its layout.
+	canRecall := f.holder == holderActive && !f.Intent.SavesWithoutCommit
+	return canRecall && source != nil && source.isDamageReported && f.environment.Now().Sub(f.holderTime) >= delay
 }
 
 // LocateBlockSources returns the mirrors from which a block that is damaged on a reader's mirrors may be read.

@@ -72,6 +72,28 @@ func TestOpenFileResumesRepairAfterDamageIsOverwritten(t *testing.T) {
 	f.requireRepairedOn(storeA, storeC)
 }
 
+func newFileWithDamageOverwrittenByLinux(t *testing.T) *fixture {
+	f := newFileWithDamagedSource(t)
+	f.resumeWriter()
+	f.Intent.SavesWithoutCommit = true
+	f.statuses[storeA].DamagedBlockCount = 0
+	f.now = f.now.Add(minDamageRetryDelay)
+	return f
+}
+
+func TestDamageRetryRecallsNoLinuxWriter(t *testing.T) {
+	f := newFileWithDamageOverwrittenByLinux(t)
+	require.Zero(t, f.planPastWaits())
+	f.ReturnIntent(writer)
+	f.requireRepairedOn(storeA, storeC)
+}
+
+func TestRepairResumesWhileLinuxOverwritesDamage(t *testing.T) {
+	f := newFileWithDamageOverwrittenByLinux(t)
+	require.True(t, f.isStalled(), "the known issue has changed; update this test and the README")
+	t.Skip("known issue: a repair stays blocked by overwritten damage until the Linux host returns its layout")
+}
+
 func TestUnreachableSourceOfOpenFileIsReplaced(t *testing.T) {
 	f := newFixture(t, 3)
 	f.requireGrant(writer)
