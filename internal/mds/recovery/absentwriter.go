@@ -10,8 +10,8 @@ import (
 
 const maxChangedRangeCount = 16
 
-// AbsentWriter is a client with Intent.UsesWriteBack that was revoked because it ignored a recall or lost its lease. Its next
-// grant counts as consecutive if its unsaved writes commute with those of the writers in between.
+// AbsentWriter is a client with Intent.UsesWriteBack that was revoked because it ignored a recall or lost its lease, or whose
+// reservation expired. Its next grant counts as consecutive if its unsaved writes commute with those of the writers in between.
 //
 // Invariant: ChangedRanges covers every byte that another client has written since, apart from
 // the uncommitted writes of the current holder, or of one that has returned its layout and will repeat them.
@@ -33,10 +33,13 @@ func (f *File) recordAbsentWriter() {
 	f.retainAbsentWriter()
 	f.AbsentWriter = AbsentWriter{}
 	if f.Intent.UsesWriteBack && f.Evidence&(EvidenceRecallTimeout|EvidenceClientLost|EvidenceMissingReclaim) != 0 {
-		f.AbsentWriter = AbsentWriter{
-			Client: f.Intent.Client, OtherWriterEpoch: f.Succession.OtherWriterEpoch, Size: f.round.recordedSize, GrantEpoch: f.GrantEpoch,
-		}
+		f.AbsentWriter = f.newAbsentWriter(f.Intent.Client, f.round.recordedSize)
 	}
+}
+
+// newAbsentWriter returns the record for client, which must have had the latest grant.
+func (f *File) newAbsentWriter(client clientstate.Key, size uint64) AbsentWriter {
+	return AbsentWriter{Client: client, OtherWriterEpoch: f.Succession.OtherWriterEpoch, Size: size, GrantEpoch: f.GrantEpoch}
 }
 
 // clampRange maps the bytes from Size on to the one at Size. The range from start to end must not be empty.

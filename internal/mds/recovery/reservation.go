@@ -23,6 +23,8 @@ type reservation struct {
 	// willRepeat means that the writer has said that it still has its unfinished writes,
 	// and that a pending append is one of them.
 	willRepeat bool
+	// isReleased means that ReleaseReservation has set deadline, so the writer is not expected back.
+	isReleased bool
 }
 
 // ReturnUnfinished is ReturnIntent for a client that still has unsaved writes, and asks
@@ -60,7 +62,7 @@ func (f *File) ReleaseReservation(client clientstate.Key) {
 	case f.InterruptedWriter == 0 || f.InterruptedWriter != client:
 	case f.IsUnverified && f.Evidence == 0 && !f.HasIntent():
 		// Plan ends it, after the verification that recovers the size.
-		f.reservation.deadline = f.environment.Now()
+		f.reservation.deadline, f.reservation.isReleased = f.environment.Now(), true
 	default:
 		f.cancelReservation()
 	}
@@ -83,9 +85,22 @@ func (f *File) cancelReservation() {
 	f.clearReservation()
 }
 
+// expireReservation is cancelReservation after the timeout. A writer that still has its unfinished writes becomes
+// the AbsentWriter. Its ChangedRanges start empty, because the reservation has excluded every other writer.
+func (f *File) expireReservation() {
+	client := f.InterruptedWriter
+	isExpectedBack := f.reservation.willRepeat && !f.reservation.isReleased
+	f.cancelReservation()
+	// Length may include a torn append, whose removal would leave the file shorter than AbsentWriter.Size.
+	if isExpectedBack && f.AbsentWriter.Client == 0 && !f.hasPendingAppend() {
+		f.earlierAbsentWriter = earlierAbsentWriter{}
+		f.AbsentWriter = f.newAbsentWriter(client, max(f.Length, f.round.recordedSize))
+	}
+}
+
 func (f *File) clearReservation() {
 	f.InterruptedWriter = 0
-	f.reservation.willRepeat = false
+	f.reservation.willRepeat, f.reservation.isReleased = false, false
 	f.reservation.deadline = time.Time{}
 	f.markChanged()
 }
@@ -185,7 +200,7 @@ func (f *File) planReservationTimeout(action Action) Action {
 	isIdle := action.Kind == ActionNone
 	switch isExpired := !now.Before(deadline); {
 	case isExpired && (isIdle || f.Evidence != 0):
-		f.cancelReservation()
+		f.expireReservation()
 		return f.planMirrors() // A fence or a copy must wait until the changed record is durable.
 	case isIdle:
 		return Action{Kind: ActionWait, Until: deadline, Blocker: action.Blocker}

@@ -189,3 +189,41 @@ func TestReservationTimeoutStartsAfterGraceOfItsWriter(t *testing.T) {
 	f.Plan()
 	f.requireGrant(otherWriter)
 }
+
+// canResumeAfterReservationTimeout reports whether writer may repeat its overwrite at offset 0 after otherWriter
+// has written the byte at otherOffset. beforeTimeout runs between the return of the layout and the timeout.
+func canResumeAfterReservationTimeout(t *testing.T, otherOffset uint64, beforeTimeout func(*fixture)) bool {
+	f := newVerifiedFile(t, 2)
+	requireWriteBackGrant := func(client clientstate.Key) Grant {
+		grant, err := f.GrantWrite(Intent{Client: client, UsesWriteBack: true}, nil)
+		require.NoError(t, err)
+		return grant
+	}
+	firstGrant := requireWriteBackGrant(writer)
+	f.ReturnUnfinished(writer)
+	beforeTimeout(f)
+	f.AddWaiter(otherWriter)
+	f.runToEnd(true)
+	f.RemoveWaiter(otherWriter)
+
+	requireWriteBackGrant(otherWriter)
+	f.RecordChangedRange(otherOffset, otherOffset+1)
+	f.ReturnIntent(otherWriter)
+	f.restartMetadataServer()
+
+	grant := f.ResumeOverwrites(requireWriteBackGrant(writer), object.Range{Length: 1})
+	return grant.GetEpochs().OtherWriter <= firstGrant.Epoch
+}
+
+func TestWriterResumesOnlyDisjointOverwriteAfterReservationTimeout(t *testing.T) {
+	require.True(t, canResumeAfterReservationTimeout(t, 1, func(*fixture) {}))
+	require.False(t, canResumeAfterReservationTimeout(t, 0, func(*fixture) {}))
+	require.False(t, canResumeAfterReservationTimeout(t, 1, func(f *fixture) { f.ReleaseReservation(writer) }))
+}
+
+// Expected failure; see journal/cutoff-after-layout-return-discards-overwrite.md.
+func TestOverwriteSurvivesRestartBeforeReservationTimeout(t *testing.T) {
+	canResume := canResumeAfterReservationTimeout(t, 1, (*fixture).restartMetadataServer)
+	require.False(t, canResume, "the known issue has changed; update this test and the README")
+	t.Skip("known issue: after an MDS restart, any write conflicts with a writer that was cut off between two grants")
+}
