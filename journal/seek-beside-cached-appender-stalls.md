@@ -1,10 +1,13 @@
 # Calls under the inode's lock wait for 2 s beside a cached appender
 
 **Found by** the independent test of the [fix for misplaced cached appends](follower-reads-cached-append.md), which caused it.
-After another host's append, `fsetxattr`, `fremovexattr` and an untraced `SEEK_END` each take 2 s. Their results are correct.
+After another host's append, `fsetxattr`, `fremovexattr` and an untraced `SEEK_END` each took 2 s. Their results were correct.
 
 **Cause.** They send a GETATTR under the inode's lock. Its raise of the size waits for a child that needs that lock, until `inodeLockTimeout`.
 
-**Open.** No time was left for an attempt. A revert would bring back wrong bytes, which is worse.
+**Fix for traced callers.** The GETATTR of a call that changes an extended attribute raises the size at once. Beside a cached appender, each GETATTR now reads one file in `/proc`.
 
-**Test.** `client/seek-beside-cached-appender-stalls` is the expected failure (2 of 2 runs).
+**Open for untraced callers.** No time was left for an attempt. A revert would bring back wrong bytes, which is worse.
+
+**Test.** `client/seek-beside-cached-appender-stalls` is the expected failure. Its calls on an ordinary mount of Linux 6.1, `client/setxattr-beside-cached-appender-stalls`,
+failed 1 of 1 runs before, and passed 3 of 3 after. Both now take the shortest of four repetitions, so that load alone cannot fail them.

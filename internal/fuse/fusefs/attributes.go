@@ -76,6 +76,9 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 		}
 	} else {
 		fs.recordPermissionCheck(ctx, in.Pid, n)
+		if n.hasCachedAppender() && readSystemCall(in.Pid).changesXattr() {
+			ctx = withExclusionTimeout(ctx, 0)
+		}
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
 	if err == nil && open != nil {

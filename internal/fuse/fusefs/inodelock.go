@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -30,6 +31,14 @@ func (f *openFile) chooseExclusionTimeout(threadID uint32) time.Duration {
 	default:
 		return inodeLockTimeout
 	}
+}
+
+// changesXattr reports whether the call sets or removes an extended attribute. Its permission check holds the inode's lock.
+func (c systemCall) changesXattr() bool {
+	return slices.Contains([]int{
+		syscall.SYS_SETXATTR, syscall.SYS_LSETXATTR, syscall.SYS_FSETXATTR,
+		syscall.SYS_REMOVEXATTR, syscall.SYS_LREMOVEXATTR, syscall.SYS_FREMOVEXATTR,
+	}, c.number)
 }
 
 func (n *node) hasCachedAppender() bool {
