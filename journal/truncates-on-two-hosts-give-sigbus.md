@@ -14,7 +14,7 @@ A page fault turns it into SIGBUS. A successful reply would let other readers ge
 |---|---|---|
 | Current | 4 of 4 | 31 of 2,553, in the three runs that counted all reads |
 | Current, with a local `fallocate` instead | 2 of 2 | 9 of 624 |
-| c1e628e, before that fix | 1 of 1 | 0 |
+| c1e628e, before that fix | 2 of 2, each of about 5 minutes | 1 failed read, with an unrecorded error |
 | 573aadc, whose reads [can return zeros](read-beside-truncate-gives-zeros.md) instead | 0 of 1 | 0 |
 
 The independent test got SIGBUS in 3 of 3 runs, one of them on 6.12, and `EINTR` for 9% of the reads of a stress test with `fallocate`.
