@@ -66,6 +66,8 @@ type compound struct {
 	hasReplayRecord bool
 	// isReplyHeld means that the reply must wait for the log witnesses.
 	isReplyHeld bool
+	// finishBarrierOperation, if set, runs when the reply is sent.
+	finishBarrierOperation func()
 
 	view            namespace.View
 	current, saved  fileCursor
@@ -142,6 +144,9 @@ func (c *compound) finishRequest(durabilityErr error) {
 
 func (c *compound) sendReply(durabilityErr error) {
 	c.recordLatency()
+	if c.finishBarrierOperation != nil {
+		c.finishBarrierOperation()
+	}
 	if c.isReplyHeld {
 		c.peer.heldReplyCount.Add(-1)
 	}

@@ -9,6 +9,9 @@ import (
 // executeNamespaceOperation executes an operation that creates no open, lock or layout state. The
 // result is nil for an operation that returns only a status.
 func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) {
+	if file, found := c.findAttributeBarrierFile(args); found && c.finishBarrierOperation == nil {
+		c.finishBarrierOperation = c.attributeBarriers.beginOperation(attributeBarrierKey{c.client, file})
+	}
 	switch args := args.(type) {
 	case *nfs4.PutFHArgs:
 		return nil, c.executePutFH(args)
@@ -32,7 +35,7 @@ func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) 
 	case *nfs4.AccessArgs:
 		return c.executeAccess(args)
 	case *nfs4.GetAttrArgs:
-		return c.executeGetAttr(args)
+		return c.executeOrderedGetAttr(args)
 	case *nfs4.VerifyArgs:
 		return nil, c.compareAttributes(&args.Attributes, nil, nfs4.ErrNotSame)
 	case *nfs4.NVerifyArgs:

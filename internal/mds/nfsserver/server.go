@@ -68,6 +68,7 @@ type Server struct {
 	replacementMutex    sync.RWMutex
 	pendingReplacements []*sillyRename
 	nameHistory         *nameHistory
+	attributeBarriers   attributeBarrierTable
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
