@@ -4,13 +4,14 @@
   Without a fault, 20 of 30 logs and 22 of 453 records were affected. Release 573aadc has it too.
 - **Cause:** after these calls Linux raises the inode's `attr_gencount`, whatever the reply holds. It then discards the size from the
   append's only GETATTR, which began earlier, and writes at its cached size. We infer this from the related bugs and from the effect of the fix; it was not traced.
-- **Fix:** a lone GETATTR for the size gets `NFS4ERR_DELAY` if it overlaps the same host's RENAME, SETXATTR or REMOVEXATTR of the file, or arrives within 50 ms
+- **Fix:** a lone GETATTR for the size gets `NFS4ERR_DELAY` if it overlaps the same host's RENAME, REMOVE, SETXATTR or REMOVEXATTR of the file, or arrives within 50 ms
   of that reply. Linux retries it as a new request. Further such operations wait for that retry, for up to 1 s, and for 50 ms after a successful GETATTR.
   This applies while the host has the file open for writing and holds a lock on any file.
 - **Left:** the MDS cannot see when a process handles a reply. One that is not scheduled for over 50 ms after it can still meet the race. No run showed that.
 - **Failed attempt:** the finder returned [no attributes](partial-attributes-lose-locked-append.md) after SETXATTR, and still lost 19 of 461 records.
 - **Elsewhere:** the finder's runs with `link`, `chmod`, `access` and a write to a header, which sends LAYOUTCOMMIT, lost nothing on 6.1 and 6.12, so these are unchanged.
-  The unlink of another hard link lost records too. A WRITE through the MDS was not tested.
+  The unlink of another hard link lost records too. `linux/unlink-lets-locked-append-overwrite` passed 3 of 3 runs on 6.12.
+  A WRITE through the MDS was not tested.
 - **Tests:** `TestAttributeBarrierRefusesOnlyOverlappingGetAttr`, `linux/rename-lets-locked-append-overwrite` and `linux/setxattr-lets-locked-append-overwrite`.
   Each script failed its one run before the fix. With it each passed 4 of 4, two on each kernel; the earliest runs counted the 50 ms from the execution instead of the reply. A variant with `removexattr` passed its one run.
 - **Cost:** a refused `stat` or append takes 100 ms longer. Beside about 30 `setxattr` calls a second on each host, the locked appends in 20 s fell from 453 to about 110.

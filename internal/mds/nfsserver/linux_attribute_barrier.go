@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// After its RENAME, SETXATTR or REMOVEXATTR of a file, Linux sets an attribute barrier: it discards the size from each
+// After its RENAME, REMOVE, SETXATTR or REMOVEXATTR of a file, Linux sets an attribute barrier: it discards the size from each
 // GETATTR that it began earlier. An append sends only one GETATTR, and would then write at the cached size.
 // So a GETATTR that may overlap such an operation gets NFS4ERR_DELAY, and further operations wait for its retry.
 
@@ -102,17 +103,20 @@ func (t *attributeBarrierTable) admitGetAttr(barrier *attributeBarrier, startTim
 
 // findAttributeBarrierFile returns the file for which args makes a Linux host set an attribute barrier.
 func (c *compound) findAttributeBarrierFile(args nfs4.Args) (file object.FileID, found bool) {
+	var location namespace.Location
 	switch args := args.(type) {
 	case *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
-		file, err := c.getCurrentFile()
-		return file, err == nil && c.sessions.IsLinuxClient(c.client)
+		return c.current.file, c.sessions.IsLinuxClient(c.client)
 	case *nfs4.RenameArgs:
-		if directory, err := c.getSavedFile(); err == nil && c.sessions.IsLinuxClient(c.client) {
-			inode, err := c.namespace.Lookup(c.credentials, directory, args.OldName)
-			return inode.ID, err == nil
-		}
+		location = namespace.Location{Directory: c.saved.file, Name: args.OldName}
+	case *nfs4.RemoveArgs:
+		location = namespace.Location{Directory: c.current.file, Name: args.Name}
 	}
-	return 0, false
+	if location.Directory == 0 || !c.sessions.IsLinuxClient(c.client) {
+		return 0, false
+	}
+	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
+	return inode.ID, err == nil
 }
 
 // mayPrecedeLockedAppend reports whether the compound is a lone GETATTR for the size of file,
