@@ -27,10 +27,11 @@ func (s *backchannelSearch) allowsRecall(request nfs4.SequenceArgs) bool {
 	})
 }
 
-// recordFailure returns recovery.ErrMustWait until the deadline.
-func (s *backchannelSearch) recordFailure(request nfs4.SequenceArgs) error {
+// recordFailure returns recovery.ErrMustWait until the deadline. Linux doubles its backoff,
+// so the last one is about as long as the search, and must end within leasePeriod.
+func (s *backchannelSearch) recordFailure(request nfs4.SequenceArgs, leasePeriod time.Duration) error {
 	if s.deadline.IsZero() {
-		s.deadline = time.Now().Add(backchannelSearchTimeout)
+		s.deadline = time.Now().Add(min(backchannelSearchTimeout, leasePeriod/2))
 	}
 	if s.hasTimedOut = time.Now().After(s.deadline); s.hasTimedOut {
 		return nil

@@ -133,7 +133,7 @@ func (m *Manager) recallAtHungServers(client clientstate.Key, request nfs4.Seque
 	m.queueRecalls(client, inherited)
 	for file := range inherited.pendingRecalls {
 		if !inherited.search.allowsRecall(request) || !m.recallInheritedLayout(file, inherited.byFile[file].id, recall) {
-			return true, inherited.search.recordFailure(request)
+			return true, inherited.search.recordFailure(request, m.Sessions.GetLeasePeriod())
 		}
 		hasRecalled = true
 		delete(inherited.pendingRecalls, file)

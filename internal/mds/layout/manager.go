@@ -31,6 +31,7 @@ const holdTimeout = 3 * time.Second
 
 // Sessions is what the Manager needs to know about clients.
 type Sessions interface {
+	GetLeasePeriod() time.Duration
 	IsInGrace(clientstate.Key) bool
 	HasClient(clientstate.Key) bool
 	IsLinuxClient(clientstate.Key) bool

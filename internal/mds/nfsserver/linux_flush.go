@@ -91,6 +91,7 @@ func (c *compound) delayLostRequest() bool {
 	if len(c.operations) < 2 || c.operations[1].opcode != nfs4.OpPutFH {
 		return false
 	}
+	c.sessions.RecordReplyDelay(session.GetSessionOwner(c.sequence.SessionID)) // The grace period must outlast the backoff.
 	c.acceptLostSequence()
 	c.reply.AppendResult(nfs4.OpPutFH, nfs4.ErrDelay, nil)
 	return true
