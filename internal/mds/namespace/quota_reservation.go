@@ -153,9 +153,17 @@ func (n *Namespace) ReserveQuotaGrowth(inode *Inode, size uint64) error {
 	}
 	q.admissionMutex.Lock()
 	defer q.admissionMutex.Unlock()
-	err := n.quotas.checkAdmission(q, QuotaAmount{Bytes: size - inode.Size})
+	// A revoked writer's reservation of the same file covers a part of the growth.
+	held := n.quotas.reservations.findReservation(inode.ID)
+	if held.quota != q {
+		held = reservation{}
+	}
+	if err := q.checkSpaceAfterCloses(QuotaAmount{Bytes: size - inode.Size}); err != nil {
+		return err
+	}
+	_, err := n.quotas.checkUnreserved(q, size-inode.Size, held.byteCount)
 	if err == nil {
-		n.quotas.reservations.setReservation(q, inode, size)
+		n.quotas.reservations.setReservation(q, inode, max(size, held.sizeLimit))
 	}
 	return err
 }
