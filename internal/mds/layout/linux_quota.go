@@ -54,6 +54,9 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 func (m *Manager) reserveSize(entry *filestate.Entry, client clientstate.Key, size uint64) (sizeLimit uint64, err error) {
 	file := entry.File.ID
 	sizeLimit, err = m.Namespace.ReserveQuota(file, size, 0)
+	if err == nil {
+		sizeLimit, err = m.capInheritedLimit(entry, client, sizeLimit, entry.File.GetSizeLimit())
+	}
 	if err == nil && sizeLimit != namespace.NoSizeLimit && sizeLimit < size {
 		err = syscall.EDQUOT
 	}

@@ -35,7 +35,10 @@ func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent
 	if errors.Is(err, syscall.EAGAIN) {
 		return 0, nfs4.ErrLayoutTryLater
 	}
-	return sizeLimit, err
+	if err != nil {
+		return 0, err
+	}
+	return m.capInheritedLimit(entry, intent.Client, sizeLimit, getAcceptedSize(file, intent.Client, sizeLimit))
 }
 
 // getAcceptedSize returns the part of desiredSize that client may have accepted under its unfinished
