@@ -10,7 +10,7 @@
 - **Left:** the MDS cannot see when a process handles a reply. One that is not scheduled for over 50 ms after it can still meet the race. No run showed that.
 - **Failed attempt:** the finder returned [no attributes](partial-attributes-lose-locked-append.md) after SETXATTR, and still lost 19 of 461 records.
 - **Elsewhere:** the finder's runs with `link`, `chmod`, `access` and a write to a header, which sends LAYOUTCOMMIT, lost nothing on 6.1 and 6.12, so these are unchanged.
-  The unlink of another hard link lost records too. `linux/unlink-lets-locked-append-overwrite` passed 3 of 3 runs on 6.12.
+  The unlink of another hard link lost records too. `linux/unlink-lets-locked-append-overwrite` passed 3 of 3 runs on 6.12. Before the fix covered REMOVE, its runs had these losses in 30 logs: 0 on 6.12, 0 on 6.12, 0 on 6.1. So it does not show that this part is needed.
   A WRITE through the MDS was not tested.
 - **Tests:** `TestAttributeBarrierRefusesOnlyOverlappingGetAttr`, `linux/rename-lets-locked-append-overwrite` and `linux/setxattr-lets-locked-append-overwrite`.
   Each script failed its one run before the fix. With it each passed 4 of 4, two on each kernel; the earliest runs counted the 50 ms from the execution instead of the reply. A variant with `removexattr` passed its one run.
