@@ -31,8 +31,8 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 		m.restoreReservation(entry) // loadIntents may not have reached the file yet.
 		hasTimedOut := time.Now().After(deadline)
 		sizeLimit, err := m.reserveSize(entry, file.Intent.Client, call.EndOffset)
-		// Two flushes would otherwise wait for each other's bytes forever.
-		if hasTimedOut && errors.Is(err, syscall.EAGAIN) && m.Namespace.IsQuotaExhausted(file.ID, call.EndOffset) {
+		// Two flushes would otherwise wait for each other's bytes forever. After one refusal, the other mirrors must fail before the recall.
+		if (hasTimedOut || entry.RefusedSize != 0) && errors.Is(err, syscall.EAGAIN) && m.Namespace.IsQuotaExhausted(file.ID, call.EndOffset) {
 			sizeLimit, err = m.reserveBeyondQuota(entry, file.Intent.Client, call.EndOffset)
 		}
 		switch {
