@@ -1,0 +1,15 @@
+# Many concurrent Linux flushes exceed a quota (open)
+
+- **Found by** the independent test of the second [fix for followers](follower-in-quota-gets-zeros.md).
+- **Symptom:** without a fault, eight flushes of 6 MB stored up to 34 MB in a quota of 24 MB. On 6.1 most errors were `EIO` instead of `EDQUOT`. No saved data was lost.
+- **Cause,** in part: `examineReturn` gives a refused file a confirmed mark, and thus the [exemption](synced-writer-exceeds-quota-after-fault.md).
+  `shrinkReservation` of its next grant also drops uncharged bytes.
+- **Failed attempt:** with `IsQuotaExhausted` in `checkLayoutQuota`, 3 of 10 rounds still exceeded the quota. Time ran out for another.
+- **Test:** `linux/eight-flushes-exceed-quota` is an intermittent failure, with three of the original five rounds.
+
+| Rounds beyond the quota | Before the fix for followers | With it |
+|---|---|---|
+| Linux 6.1 | 1 of 15 | 9 of 13 |
+| Linux 6.12 | 4 of 12 | 3 of 9 |
+
+That fix stays, because readers got wrong bytes without it. These runs precede the [faster refusal](competing-flushes-block-reader.md).
