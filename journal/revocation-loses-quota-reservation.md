@@ -4,7 +4,7 @@
 - **Symptom:** another writer or a repair took a cut-off client's file, and others filled the quota. The client returned within its lease, and its accepted write failed with `EDQUOT`.
 - **Cause:** the reservation ended with the file's intent, although the client still trusted the size limit of its layout.
 - **Fix:** the file keeps that reservation until 5 s after the revoked layout is gone. The client's next grant, the end of its lease, a truncate or a deletion ends it at once.
-  This only postpones a release, and never raises a reservation, so it admits no byte beyond the limit.
+  This only postpones a release, and never raises a reservation, so it admits no byte beyond the limit, unless that is [lowered](new-writer-exceeds-lowered-quota.md) meanwhile.
 - **Cost:** a request that needs those bytes waits until the writer returns, its lease ends or `evict` runs, as it did before the revocation.
 - **Tests:** both cases of `TestRevokedWriterKeepsAcceptedWritesInQuota` failed before. It passed 3 of 3 runs, as did `TestRevokedReservationEndsBeforeLease`.
   `test/checker` and the quota tests of `test/observe` passed one run. The simulation does not run this code.
