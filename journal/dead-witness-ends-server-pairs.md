@@ -19,3 +19,8 @@ was not tested in a full maintenance.
 
 **Tests.** `mds/dead-leaving-witness-confirms-old-metadata` and `mds/dead-optional-witness-confirms-old-metadata` each failed 1 of 1 runs
 before, and passed 3 of 3 after. `TestChangeNeedsTwoServersAfterDeathInFullMaintenance` has the quorum.
+
+**Regressions.** The independent test of this fix found two waits, and no old metadata after `remove-server` or a change of the domain. A disk that had died in an earlier
+maintenance counted forever. It is now excluded once a server is a witness again: `mds/earlier-death-blocks-changes-in-maintenance` failed 1 of 1 runs before, and
+passed 3 of 3. A disk that is replaced beside a stopped domain cannot join, because that needs a quorum. Accepting it would let one known server take a change, which is the bug
+above. `mds/replaced-disk-blocks-changes-in-maintenance` is the expected failure.

@@ -185,6 +185,9 @@ func (s *server) selectWitnessRole() witnessRole {
 	switch role := s.record.WitnessRole; {
 	case role == roleWitness && (view.witnessRole == roleExcluded || s.isDispensableWitness()):
 		return roleExcluded
+	case (role == roleOptional || role == roleLeaving) && view.witnessRole == roleExcluded && !s.isRolePending.Load() &&
+		r.countWitnessDomains(1, func(other *View) bool { return other.witnessRole == roleWitness }) > 0:
+		return roleExcluded // A witness has ended requiresServerPair, so a later maintenance must not count this store.
 	case role == roleWitness && !s.downTime.IsZero() && !s.isRolePending.Load() &&
 		(r.isDomainLeaving(view.FailureDomain) || r.countsServers() && time.Since(s.downTime) > exclusionDelay && r.AcceptsChanges()):
 		return roleLeaving
