@@ -20,3 +20,6 @@ This bug is fixed only for a file that the renaming host has created in that dir
 
 **Regression.** The independent test of this fix moved a file out of its directory and back. A successful `unlink` then left its name. A link or a move into the
 directory now ends the record of the creation. `linux/unlink-of-returned-file-keeps-name` failed in that test, and passed 3 of 3 with this.
+
+The next independent test showed that this also covered a file that is published by `link` and `unlink` in its own directory. Its first link now keeps the record.
+`linux/killed-rename-deletes-linked-target` lost 18 of 361 files in its one run before, and passed 3 of 3.

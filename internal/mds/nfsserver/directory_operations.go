@@ -123,7 +123,10 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 		return nil, err
 	}
 	c.recordNewName(location)
-	c.nameHistory.removeFlaggedInode(c.client, directory, file)
+	// A file whose only earlier name is that of its creation has been in no other directory.
+	if inode, err := c.namespace.GetInode(file); err != nil || inode.LinkCount > 2 || inode.NameRemovalCount > 0 {
+		c.nameHistory.removeFlaggedInode(c.client, directory, file)
+	}
 	c.saved.named = c.describeRemovedFile(file, namespace.TypeRegular)
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
 }
