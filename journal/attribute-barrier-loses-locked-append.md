@@ -15,3 +15,7 @@
 - **Tests:** `TestAttributeBarrierRefusesOnlyOverlappingGetAttr`, `linux/rename-lets-locked-append-overwrite` and `linux/setxattr-lets-locked-append-overwrite`.
   Each script failed its one run before the fix. With it each passed 4 of 4, two on each kernel; the earliest runs counted the 50 ms from the execution instead of the reply. A variant with `removexattr` passed its one run.
 - **Cost:** a refused `stat` or append takes 100 ms longer. Beside about 30 `setxattr` calls a second on each host, the locked appends in 20 s fell from 453 to about 110.
+
+**Regression.** In the independent test of this fix, a `stat` beside other threads and a loop of `setxattr` took up to 26 s. Another thread's GETATTR ended the wait for the
+retry, and Linux kept doubling its backoff. An operation now waits at least 250 ms after a refusal. `linux/setxattr-starves-stat` failed 2 of 2 runs before, and passed 3 of 3.
+Before that change, with a lock held, a temporary file took 170 ms instead of 35, and a `rename` with an `fstat` 145 instead of 40.

@@ -21,6 +21,8 @@ const (
 	replyProcessingMargin = 50 * time.Millisecond
 	// getAttrRetryTimeout limits how long an operation waits for the retry of a refused GETATTR.
 	getAttrRetryTimeout = time.Second
+	// minRetryWait covers the first two backoffs of Linux, because an admitted GETATTR may be another process's.
+	minRetryWait = 250 * time.Millisecond
 )
 
 type attributeBarrierKey struct {
@@ -36,6 +38,8 @@ type attributeBarrier struct {
 	refusalEndTime time.Time
 	// admissionTime is the earliest start of another operation.
 	admissionTime time.Time
+	// lastRefusalTime is when a GETATTR last got NFS4ERR_DELAY.
+	lastRefusalTime time.Time
 }
 
 // attributeBarrierTable holds the barriers that are in use. Its mutex guards their fields too.
@@ -95,9 +99,10 @@ func (t *attributeBarrierTable) admitGetAttr(barrier *attributeBarrier, startTim
 	defer t.mutex.Unlock()
 	if barrier.operationCount > 0 || startTime.Before(barrier.refusalEndTime) {
 		barrier.admissionTime = time.Now().Add(getAttrRetryTimeout)
+		barrier.lastRefusalTime = time.Now()
 		return false
 	}
-	barrier.admissionTime = time.Now().Add(replyProcessingMargin)
+	barrier.admissionTime = time.Now().Add(max(replyProcessingMargin, minRetryWait-time.Since(barrier.lastRefusalTime)))
 	return true
 }
 
