@@ -11,3 +11,5 @@ the bound falls only under the inode's lock. The mount serves no other request t
 In the independent stress test of both calls, the reads with [`EINTR`](truncates-on-two-hosts-give-sigbus.md) rose from between 1% and 4% to 9%.
 
 **Test.** `client/fallocate-beside-truncate-leaves-zeros` failed in round 2 of its one run before, and passed 3 of 3 runs after, with 1,334 rounds.
+
+The independent test of this fix measured 2.1 s for that untraced `SEEK_END`. No fix was tried: `client/untraced-seek-after-fallocate-stalls` is the expected failure.

@@ -12,3 +12,6 @@ The entry then looks like a completed append of the same data to another file.
 **Cost.** Two listings of the caller's descriptors for each such entry whose data matches.
 
 **Test.** `client/registered-append-overwrites` failed 2 of 2 runs before, and passed 3 of 3 after, on 7.3.
+
+**Regression.** The independent test of this fix used 1,024 old entries and 900 descriptors. Listing those for each entry outlasted the inspection's 5 s, and the append
+overwrote another. They are now listed once. `client/registered-appends-time-out-inspection` failed 3 of 3 runs before, and passed 3 of 3.

@@ -96,9 +96,10 @@ func (fs *fileSystem) inspectWriteCall(in *fuse.WriteIn, n *node, data []byte) w
 	// The inspection can outlast the request's buffer.
 	data, offset := slices.Clone(data), in.Offset
 	go func() {
+		isRegisteredNode := fs.newRegistrationCheck(threadID, n)
 		found <- slices.DeleteFunc(fs.findTransfers(threadID, n, true), func(requested transfer) bool {
 			return requested.isRingEntry && !requested.mayHaveSentWrite(threadID, offset, data, hasAppendFlag) ||
-				requested.isRegistered && requested.isAppend(hasAppendFlag) != hasAppendFlag && !fs.isRegisteredNode(threadID, requested, n)
+				requested.isRegistered && requested.isAppend(hasAppendFlag) != hasAppendFlag && !isRegisteredNode(requested)
 		})
 	}()
 	var transfers []transfer

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // ringStatus is the fdinfo of an io_uring ring. It is incomplete while a thread holds the ring's lock.
@@ -44,10 +45,16 @@ func (s ringStatus) isIdle() bool {
 	return consumedCount != "" && consumedCount == s.getField("CqTail")
 }
 
-// isRegisteredNode reports whether the registered descriptor of requested is known to be n. The status has
-// only its path, and on older kernels only its name, so the thread must have a plain descriptor of n too.
-func (fs *fileSystem) isRegisteredNode(threadID uint32, requested transfer, n *node) bool {
-	link, _ := fs.findDescriptorPath(n, threadID)
-	path, err := os.Readlink(link)
-	return err == nil && strings.Contains(string(readRingStatuses(threadID)[requested.ringInode]), fmt.Sprintf("\n%5d: %s\n", requested.descriptor, pathEscaper.Replace(path)))
+// newRegistrationCheck returns a function that reports whether the registered descriptor of a transfer is known to be n. The status
+// has only its path, and on older kernels only its name, so the thread must have a plain descriptor of n too. It reads /proc at most once.
+func (fs *fileSystem) newRegistrationCheck(threadID uint32, n *node) func(transfer) bool {
+	getPath := sync.OnceValues(func() (string, error) {
+		link, _ := fs.findDescriptorPath(n, threadID)
+		return os.Readlink(link)
+	})
+	getStatuses := sync.OnceValue(func() map[uint64]ringStatus { return readRingStatuses(threadID) })
+	return func(requested transfer) bool {
+		path, err := getPath()
+		return err == nil && strings.Contains(string(getStatuses()[requested.ringInode]), fmt.Sprintf("\n%5d: %s\n", requested.descriptor, pathEscaper.Replace(path)))
+	}
 }
