@@ -78,3 +78,14 @@ The first turn of each commit waited for the host's processors for 116 and 14 s,
 | 20,000 calls of `stat` | 0.89 (0.70 to 1.3) | 1.8 (1.7 to 1.9) |
 | 5,000 opens | 1.1 (0.98 to 1.3) | 1.3 (1.2 to 1.3) |
 | 1,000 renames | 0.96 (0.91 to 1.1) | 1.7 (1.7 to 1.7) |
+
+## The nightly run, at 1b920a3
+
+All 12 runs passed every check. The turns waited for the host's processors for 22 to 183 s, so the figures are noisy.
+
+| Members | Commit | Saved writes/s | p99, ms | Longest stall, ms |
+|---|---|---|---|---|
+| 1 | 573aadc | 59,818 (55,890 to 59,911) | 434 (201 to 6,554) | 1,375 (613 to 9,028) |
+| 1 | 1b920a3 | 59,293 (51,296 to 59,673) | 1,212 (647 to 9,568) | 3,739 (1,931 to 13,053) |
+| 3 | 573aadc | 59,196 (56,261 to 59,881) | 795 (721 to 5,571) | 2,147 (1,964 to 8,905) |
+| 3 | 1b920a3 | 57,690 (49,119 to 58,363) | 4,588 (2,556 to 11,797) | 7,934 (5,102 to 13,937) |

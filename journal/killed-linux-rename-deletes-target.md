@@ -14,7 +14,7 @@ This bug is fixed only for a file that the renaming host has created in that dir
 - **Failed attempts:** a link for every file that the host has open passed the killed jobs, but left 17 of 120 names after successful unlinks beside opens.
   With the further condition that the file be open, 1 of 182 RENAMEs was no link, and 1 of 60 jobs lost its file. Probably its CLOSE had overtaken the RENAME.
 - **Tests:** `TestSillyRenameKeepsTheNameUnlessItMayBeAnUnlink`, and `linux/killed-rename-keeps-opened-target`, which lost 5 of 177 checkpoints without the fix
-  and passed 3 of 3 runs with it. `linux/unlink-beside-open-removes-name` guards against the first attempt. The tester's scripts
+  and passed 3 of 3 runs with it. `linux/unlink-beside-open-removes-name` guards against the first attempt. The finder's scripts
   `linux/killed-linux-rename-deletes-target` and `linux/restart-in-linux-rename-hides-target` now list the directory before each open, and show the open part.
 - **Cost:** the file has two links between the RENAMEs, and the trash lists it under both names. Other hosts no longer wait for such a rename.
 

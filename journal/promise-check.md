@@ -40,3 +40,16 @@ These are all runs at be74a51. They shared 32 cores with other tests, at load av
 
 In seed 83001, a client that was not cut off got `ErrDataLost`, 14 s after a data server's restart. Its calls took up to 7 s, and
 [its lease of 4 s had expired](slow-client-loses-writes.md). No wrong byte was read before the run stopped.
+
+## At c1e628e and 1b920a3
+
+An independent test recorded 834,889 calls under 1,167 faults from c1e628e on. Its only violation was a lost lock, which is fixed. The durability of evidence, false
+error reports, handles and HDF5 held, which had not been checked. Message limits and the protocol were checked in part. A dead writer's mtime was broken, and is fixed.
+Clock skew and systemd remain unchecked. The README's known issues list what is broken. These are all runs at 1b920a3:
+
+| Run | Result |
+|---|---|
+| That test's checks, with 381,894 recorded calls and 246 faults | 30 passed, and `mds/returned-sibling-cannot-rejoin-witnesses` failed. |
+| The checker: Go from seed 84001, FUSE from 84101, Linux from 84201 | 20 of 20, 10 of 10 and 10 of 10 passed. |
+| The original reproducers | 157 of 159 passed. `linux/truncate-waits-after-data-server-pause` failed, and so did `client/open-unkillable-behind-read` without [its two added servers](change-without-log-witness.md). |
+| Simulation: 375,000 schedules of each of eight kinds, from 90000001 | Three failed: 90019787 with a stale read, and 90057856 and 90172093 without progress of writers. Time ran out before any analysis. |
