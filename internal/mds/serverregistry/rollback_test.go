@@ -84,6 +84,10 @@ func (f *fakeDataServer) AssignWitnesses(context.Context, control.WitnessAssignm
 	return control.AssignmentReply{}, nil
 }
 
+func (f *fakeDataServer) MergeSequence(_ context.Context, update control.SequenceRecord) (control.SequenceRecord, error) {
+	return update, nil
+}
+
 func (f *fakeDataServer) ConfirmSequence(control.RunSequence) error { return nil }
 
 func (f *fakeDataServer) AwaitUnrecordedSequence(ctx context.Context, recorded control.RunSequence) (control.RunSequence, error) {

@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
-	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// assignmentInterval separates the calls that repeat a server's assignment.
-const assignmentInterval = 500 * time.Millisecond
+// assignmentInterval separates the calls that repeat a server's assignment. Only tests change it.
+var assignmentInterval = 500 * time.Millisecond
 
 // witnessStores ends with zeros if there are fewer witnesses.
 type witnessStores [control.SequenceWitnessCount]object.StoreID
@@ -83,15 +82,41 @@ type witnessKeeper struct {
 }
 
 // maintainSequenceWitnesses runs until the term ends. Each interval repeats a step that has failed.
+//
+// A server gains witnesses at once, because its Linux writers depend on this process until then. It loses one only
+// at an interval: a change first withdraws them all, and the fault of that witness may also be stopping this process.
 func (s *server) maintainSequenceWitnesses() {
-	keeper := witnessKeeper{server: s}
-	for ctx := s.registry.ctx; contexttime.Sleep(ctx, assignmentInterval); {
-		if record, _ := s.getRecord(); record.hasUncheckedRun() {
-			keeper.checkWitnessedRun(ctx, record)
+	ctx, keeper := s.registry.ctx, witnessKeeper{server: s}
+	ticker := time.NewTicker(assignmentInterval)
+	defer ticker.Stop()
+	for isDue := false; ctx.Err() == nil; {
+		changed := s.registry.Changed()
+		if isDue || keeper.canGainWitnesses() {
+			keeper.updateWitnesses(ctx)
 		}
-		if record, current := s.getRecord(); current != nil && !record.hasUncheckedRun() {
-			keeper.updateAssignment(ctx, record.Witnesses, current)
+		select {
+		case <-ctx.Done():
+		case <-changed:
+			isDue = false
+		case <-ticker.C:
+			isDue = true
 		}
+	}
+}
+
+// canGainWitnesses reports whether the server is up, and its run is new or could have more witnesses.
+func (k *witnessKeeper) canGainWitnesses() bool {
+	record, current := k.getRecord()
+	recorded := record.Witnesses
+	return current != nil && (recorded.Boot != record.Boot || len(k.chooseWitnesses(recorded.Stores).listStores()) > len(recorded.Stores.listStores()))
+}
+
+func (k *witnessKeeper) updateWitnesses(ctx context.Context) {
+	if record, _ := k.getRecord(); record.hasUncheckedRun() {
+		k.checkWitnessedRun(ctx, record)
+	}
+	if record, current := k.getRecord(); current != nil && !record.hasUncheckedRun() {
+		k.updateAssignment(ctx, record.Witnesses, current)
 	}
 }
 

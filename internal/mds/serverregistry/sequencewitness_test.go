@@ -1,11 +1,14 @@
 package serverregistry
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -49,4 +52,27 @@ func TestUpgradeConfirmsNoRunThatLackedSequenceWitnesses(t *testing.T) {
 	require.Equal(t, []object.BootID{2}, record.listConfirmedRuns())
 	record.beginRun(4, 0)
 	require.Empty(t, record.listConfirmedRuns())
+}
+
+func TestServerGainsSequenceWitnessesWithoutAnInterval(t *testing.T) {
+	defaultInterval := assignmentInterval
+	assignmentInterval = time.Hour
+	t.Cleanup(func() { assignmentInterval = defaultInterval })
+	registry, restarted := startFakeDataServer(t)
+	waitForWitnesses := func(expectedCount int) {
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(registry.servers.Load().list, func(s *server) bool {
+				record, _ := s.getRecord()
+				return len(record.Witnesses.Stores.listStores()) != expectedCount || !s.view.Load().HasSequenceWitnesses
+			})
+		}, time.Minute, time.Millisecond, "expected %d witnesses for each server", expectedCount)
+	}
+	announceFakeDataServer(t, registry, 2, "b")
+	announceFakeDataServer(t, registry, 3, "c")
+	waitForWitnesses(2)
+	announceFakeDataServer(t, registry, 4, "d")
+	waitForWitnesses(3)
+	require.NoError(t, restarted.EndRun(control.Header{}))
+	waitForRun(t, registry, 2)
+	waitForWitnesses(3)
 }
