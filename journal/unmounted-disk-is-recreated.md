@@ -7,3 +7,6 @@
 - **Cost:** none.
 - **Tests:** `TestExpectedStoreIsNeverCreated`. The script `ds/unmounted-disk-is-recreated` failed 1 of 1 runs before, and passed
   1 of 1 after.
+- **A race in the script:** it once saw no checkpoint under load. It started the copy before its inotify watch, and a watch that was
+  delayed by 15 s gave the same message. The copy now follows the watch, and passes with that delay. The failed run kept no logs, so
+  its cause is not proved.
