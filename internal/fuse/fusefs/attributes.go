@@ -35,7 +35,8 @@ func encodeAttributes(attributes *client.Attributes) fuse.Attr {
 }
 
 // fillAttributes prepares a reply. No reply has a timeout, because the kernel could outlast the client's lease with it.
-func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
+func (fs *fileSystem) fillAttributes(header *fuse.InHeader, out *fuse.Attr, n *node, attributes *client.Attributes) {
+	fs.recordLoweringReply(header, n)
 	n.recordReportedSize(attributes.Size)
 	*out = encodeAttributes(attributes)
 	n.mutex.Lock()
@@ -45,7 +46,7 @@ func fillAttributes(out *fuse.Attr, n *node, attributes *client.Attributes) {
 
 func (fs *fileSystem) replyAttributes(header *fuse.InHeader, out *fuse.AttrOut, n *node, attributes *client.Attributes, err error) fuse.Status {
 	if err == nil {
-		fillAttributes(&out.Attr, n, attributes)
+		fs.fillAttributes(header, &out.Attr, n, attributes)
 	}
 	return fs.toNodeStatus(header, err)
 }

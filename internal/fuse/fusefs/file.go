@@ -210,7 +210,7 @@ func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, nam
 	// Another host may have created the file, and other opens may have raised the kernel's size since.
 	sizes, _ := n.observeSize()
 	attributes.Size = sizes.valid
-	fillAttributes(&out.Attr, n, &attributes)
+	fs.fillAttributes(&in.InHeader, &out.Attr, n, &attributes)
 	n.creatorThreadID.Store(new(in.Pid))
 	return fuse.OK
 }

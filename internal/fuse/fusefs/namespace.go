@@ -19,7 +19,7 @@ func (fs *fileSystem) fillEntry(out *fuse.EntryOut, header *fuse.InHeader, name 
 		fs.recordDirectoryName(n, entryName{header.NodeId, name}, header.Caller)
 	}
 	out.NodeId = n.id
-	fillAttributes(&out.Attr, n, attributes)
+	fs.fillAttributes(header, &out.Attr, n, attributes)
 	return n
 }
 

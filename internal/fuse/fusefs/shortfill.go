@@ -202,6 +202,7 @@ func (p *pageContents) tryEndWrite(raise pendingRaise) (fileSize uint64, isEnded
 // raiseKernelSize sends no notification if the file has shrunk since observation.
 func (fs *fileSystem) raiseKernelSize(n *node, observation sizeBounds) (isRaised bool, err error) {
 	fs.awaitRefreshes(n)
+	fs.awaitLoweringReplies(n)
 	// The notification raises the size, and can then sleep for a page of a fill.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
