@@ -19,8 +19,9 @@ const (
 
 var knownIssuePattern = regexp.MustCompile(`\A.*\n# (Expected|Intermittent) failure: (.+)\n`)
 
-// emulatorFaultPattern matches a guest's panic with reserved bits set in EFLAGS, which no instruction can do.
-var emulatorFaultPattern = regexp.MustCompile(`(?s)EFLAGS: ([1-9a-f]|0[1-9a-f]|00[4-9a-f]).*Kernel panic`)
+// emulatorFaultPattern matches a guest's panic with reserved bits set in EFLAGS, which no instruction can do,
+// and a SIGSEGV of QEMU that ends the script.
+var emulatorFaultPattern = regexp.MustCompile(`(?s)EFLAGS: ([1-9a-f]|0[1-9a-f]|00[4-9a-f]).*Kernel panic|\(QEMU exit status 139\)\s*\z`)
 
 // checkResult compares a script's result with the one that its source declares.
 func checkResult(source string, hasPassed bool, output string) error {
@@ -69,7 +70,7 @@ func runScript(t *testing.T, path string) {
 	require.NoError(t, err)
 	output, runErr := executeScript(t, path)
 	if runErr != nil && emulatorFaultPattern.Match(output) {
-		t.Logf("the emulator corrupted the guest's registers, so the script runs once more; output:\n%s", output)
+		t.Logf("the emulator failed, so the script runs once more; output:\n%s", output)
 		output, runErr = executeScript(t, path)
 	}
 	require.NoError(t, checkResult(string(source), runErr == nil, string(output)), "%v; output:\n%s", runErr, output)
@@ -99,6 +100,15 @@ func executeScript(t *testing.T, path string) ([]byte, error) {
 func TestOnlyReservedFlagsShowAnEmulatorFault(t *testing.T) {
 	require.Regexp(t, emulatorFaultPattern, "EFLAGS: 018c3487\nKernel panic")
 	require.NotRegexp(t, emulatorFaultPattern, "EFLAGS: 00210246\nKernel panic")
+}
+
+func TestOnlySegmentationFaultOfQEMUShowsAnEmulatorFault(t *testing.T) {
+	const message = "run-guest: the guest stopped before COMMAND finished (QEMU exit status %d)"
+	require.Regexp(t, emulatorFaultPattern, fmt.Sprintf(message, 139))
+	require.NotRegexp(t, emulatorFaultPattern, fmt.Sprintf(message, 139)+"\n3 records are lost\n")
+	// A guest's panic gives 0, and a script that kills its guest 137.
+	require.NotRegexp(t, emulatorFaultPattern, fmt.Sprintf(message, 0))
+	require.NotRegexp(t, emulatorFaultPattern, fmt.Sprintf(message, 137))
 }
 
 func TestKnownIssueMatchesOnlyItsSymptom(t *testing.T) {
