@@ -1,13 +1,13 @@
-# The successors of a dead writer exceed a lowered quota (open)
+# The successors of a dead writer exceeded a lowered quota
 
-**Found by.** The independent test of the servers.
-
-**Symptom.** Four files grew to 60 MiB under a limit of 46 MiB.
-
-**Cause.** By reading: `capInheritedLimit` gives each file the whole headroom, and ignores the other files' reservations.
-
-**Fix.** None was tried; time ran out.
-
-**Cost.** None.
-
-**Tests.** `access/new-writers-exceed-lowered-quota`.
+- **Found by** the independent test of the servers.
+- **Symptom:** four files grew to 60 MiB under a limit of 46 MiB.
+- **Cause:** the [earlier fix](new-writer-exceeds-lowered-quota.md) gave each file's next writer the whole headroom, and recorded that nowhere.
+  It also ended with the revoked writer's lease, after which a successor that still held the file got the whole old reservation.
+- **Fix:** `ReserveQuota` is told what this writer was granted. If the reservation is larger and the quota is overcommitted, the writer gets only a part of it.
+  Those parts have their own total, which is checked against the limit and recalled like that of the reservations.
+- **Rejected:** counting the other files' whole reservations. Each successor would wait for the dead host's lease.
+- **Cost:** successors ask more often, and wait for each other's recalls near the limit. This was not timed.
+- **Left, by the source:** a successor that is revoked in turn counts as the owner of the whole reservation when it returns.
+- **Tests:** `access/new-writers-exceed-lowered-quota` failed 2 of 2 runs before, and passed 3 of 3. `TestSuccessorStaysWithinLoweredQuotaAfterEviction` failed 2 of 2, and passed 4 of 4.
+  `TestSuccessorsShareLoweredLimit` has the rules.

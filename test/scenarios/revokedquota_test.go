@@ -69,3 +69,14 @@ func TestRevokedReservationEndsBeforeLease(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorStaysWithinLoweredQuotaAfterEviction(t *testing.T) {
+	t.Parallel()
+	c, _ := startCutOffWriterInQuota(t)
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(len("savedA")))}))
+	successor := newLogWriter(t, c, "successor", os.O_WRONLY|os.O_APPEND)
+	successor.saveString("A")
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
+	_, err := successor.WriteContext(c.newContext(), []byte("B"))
+	require.ErrorIs(t, err, syscall.EDQUOT)
+}

@@ -52,11 +52,7 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 
 // reserveSize returns a size limit that admits a write of client up to size, or EDQUOT, or EAGAIN.
 func (m *Manager) reserveSize(entry *filestate.Entry, client clientstate.Key, size uint64) (sizeLimit uint64, err error) {
-	file := entry.File.ID
-	sizeLimit, err = m.Namespace.ReserveQuota(file, size, 0)
-	if err == nil {
-		sizeLimit, err = m.capInheritedLimit(entry, client, sizeLimit, entry.File.GetSizeLimit())
-	}
+	sizeLimit, err = m.Namespace.ReserveQuota(entry.File.ID, size, 0, getGrantedSize(entry, client))
 	if err == nil && sizeLimit != namespace.NoSizeLimit && sizeLimit < size {
 		err = syscall.EDQUOT
 	}
@@ -71,7 +67,7 @@ func (m *Manager) reserveBeyondQuota(entry *filestate.Entry, client clientstate.
 	if !m.isExemptFromQuota(entry, client, size) {
 		return 0, syscall.EDQUOT
 	}
-	return m.Namespace.ReserveQuota(entry.File.ID, size, size)
+	return m.Namespace.ReserveQuota(entry.File.ID, size, size, getGrantedSize(entry, client))
 }
 
 // recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -29,23 +28,13 @@ func (m *Manager) retainReservation(entry *filestate.Entry, client clientstate.K
 	}
 }
 
-// capInheritedLimit keeps client from exceeding a lowered byte limit with another client's revoked reservation.
-// sizeLimit is a result of ReserveQuota, and is not lowered below grantedSize, which client may already have used.
-func (m *Manager) capInheritedLimit(entry *filestate.Entry, client clientstate.Key, sizeLimit, grantedSize uint64) (uint64, error) {
-	if _, isRevoked := entry.RevokedReservations[client]; isRevoked || len(entry.RevokedReservations) == 0 || sizeLimit == namespace.NoSizeLimit {
-		return sizeLimit, nil
+// getGrantedSize returns the size limit that client may still be using, or zero. The rest of the file's reservation is another writer's.
+func getGrantedSize(entry *filestate.Entry, client clientstate.Key) uint64 {
+	sizeLimit := entry.RevokedReservations[client].SizeLimit
+	if isUnfinishedWriter(entry.File, client) {
+		sizeLimit = max(sizeLimit, entry.File.GetSizeLimit())
 	}
-	inode, err := m.Namespace.GetInode(entry.File.ID)
-	if err != nil {
-		return 0, err
-	}
-	if headroom, isLimited := m.Namespace.GetQuotaHeadroom(inode.ID); isLimited {
-		sizeLimit = min(sizeLimit, max(grantedSize, inode.Size+min(headroom, sizeLimit)))
-	}
-	if sizeLimit == 0 {
-		return 0, syscall.EDQUOT
-	}
-	return sizeLimit, nil
+	return sizeLimit
 }
 
 // expireRevokedReservation follows the removal of the layout of client.

@@ -31,20 +31,22 @@ func (m *Manager) chooseSizeLimit(entry *filestate.Entry, intent recovery.Intent
 		m.startRecall(entry, intent.Client, entry.Layouts[intent.Client])
 		return 0, nfs4.ErrRecallConflict
 	}
-	sizeLimit, err := m.Namespace.ReserveQuota(file.ID, desiredSize, getAcceptedSize(file, intent.Client, desiredSize))
+	sizeLimit, err := m.Namespace.ReserveQuota(file.ID, desiredSize, getAcceptedSize(file, intent.Client, desiredSize), getGrantedSize(entry, intent.Client))
 	if errors.Is(err, syscall.EAGAIN) {
 		return 0, nfs4.ErrLayoutTryLater
 	}
-	if err != nil {
-		return 0, err
-	}
-	return m.capInheritedLimit(entry, intent.Client, sizeLimit, getAcceptedSize(file, intent.Client, sizeLimit))
+	return sizeLimit, err
+}
+
+// isUnfinishedWriter reports whether the size limit of file is that of client.
+func isUnfinishedWriter(file *recovery.File, client clientstate.Key) bool {
+	return file.InterruptedWriter == client || file.IsHeldBy(client)
 }
 
 // getAcceptedSize returns the part of desiredSize that client may have accepted under its unfinished
 // grant. A limit may have been set or lowered since then, or the file moved into another quota.
 func getAcceptedSize(file *recovery.File, client clientstate.Key, desiredSize uint64) uint64 {
-	if file.InterruptedWriter != client && !file.IsHeldBy(client) {
+	if !isUnfinishedWriter(file, client) {
 		return 0
 	}
 	return min(desiredSize, cmp.Or(file.GetSizeLimit(), object.MaxLength))

@@ -76,8 +76,9 @@ type quota struct {
 	record atomic.Pointer[quotaRecord]
 	// usedBytes is record.settled.Bytes plus the unsettled bytes of this term.
 	usedBytes sizeCounter
-	// reservedBytes and reservationCount sum up the quota's reservations. They rise only under admissionMutex.
+	// reservedBytes, successorBytes and reservationCount sum up the quota's reservations. They rise only under admissionMutex.
 	reservedBytes    atomic.Uint64
+	successorBytes   atomic.Uint64
 	reservationCount atomic.Int64
 	needsRecall      atomic.Bool
 	// admissionMutex is held from the check of a new file until it is charged. It follows the

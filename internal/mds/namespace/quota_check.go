@@ -27,7 +27,7 @@ func (q *quota) checkSpace(addition, released QuotaAmount) error {
 func (table *quotaTable) checkAdmission(q *quota, addition QuotaAmount) error {
 	err := q.checkSpaceAfterCloses(addition)
 	if err == nil && q.hasByteLimit() {
-		_, err = table.checkUnreserved(q, addition.Bytes, 0)
+		_, err = table.checkUnreserved(q, &q.reservedBytes, addition.Bytes, 0)
 	}
 	return err
 }

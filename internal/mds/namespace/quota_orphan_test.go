@@ -48,8 +48,8 @@ func TestReservationCoversAcceptedWritesBeyondTheLimit(t *testing.T) {
 	f := newFixture(t, Config{})
 	file := f.createSizedFile(f.createQuota("project", QuotaAmount{Bytes: 100}), "file", 0)
 	require.NoError(t, f.settleGrowth(t.Context()))
-	for _, sizes := range [][2]uint64{{500, 500}, {600, 0}} {
-		sizeLimit, err := f.ReserveQuota(file, sizes[0], sizes[1])
+	for _, sizes := range [][3]uint64{{500, 500, 0}, {600, 0, 500}} {
+		sizeLimit, err := f.ReserveQuota(file, sizes[0], sizes[1], sizes[2])
 		require.NoError(t, err)
 		require.EqualValues(t, 500, sizeLimit)
 	}

@@ -30,6 +30,9 @@ type reservation struct {
 	// byteCount is the growth that remained when the reservation was made. A commit does not
 	// lower it, so committed growth counts twice, which can only cause an unnecessary recall.
 	byteCount uint64
+	// successorLimit is the part of sizeLimit that another writer of the file got while the quota was overcommitted,
+	// or zero. successorByteCount is to it what byteCount is to sizeLimit.
+	successorLimit, successorByteCount uint64
 	// isUsed means that the mirrors have admitted writes up to sizeLimit, so a recall frees nothing.
 	isUsed bool
 }
@@ -38,6 +41,9 @@ type reservation struct {
 //
 // Invariant: no reservation raises quota.usedBytes plus quota.reservedBytes above the
 // limit. The caller serializes the calls for one file with the changes of its size.
+//
+// A lowered limit leaves the quota overcommitted for as long as a revoked writer keeps its reservation. The file's next
+// writer, its successor, then gets a part of that reservation, and the invariant holds for quota.successorBytes instead.
 type reservationTable struct {
 	// byFile maps an object.FileID to its reservation.
 	byFile      sync.Map
@@ -52,12 +58,21 @@ func (table *reservationTable) findReservation(id object.FileID) reservation {
 	return found
 }
 
-// setReservation replaces the reservation of inode. It needs q.admissionMutex.
+// setReservation replaces the reservation of inode, and keeps its successorLimit up to sizeLimit. It needs q.admissionMutex.
 func (table *reservationTable) setReservation(q *quota, inode *Inode, sizeLimit uint64) {
+	table.setLimits(q, inode, sizeLimit, min(sizeLimit, table.findReservation(inode.ID).successorLimit))
+}
+
+// setLimits replaces the reservation of inode. It needs q.admissionMutex.
+func (table *reservationTable) setLimits(q *quota, inode *Inode, sizeLimit, successorLimit uint64) {
 	table.removeReservation(inode.ID)
-	added := reservation{quota: q, sizeLimit: sizeLimit, byteCount: subtractSaturating(sizeLimit, inode.Size)}
+	added := reservation{
+		quota: q, sizeLimit: sizeLimit, byteCount: subtractSaturating(sizeLimit, inode.Size),
+		successorLimit: successorLimit, successorByteCount: subtractSaturating(successorLimit, inode.Size),
+	}
 	table.byFile.Store(inode.ID, added)
 	q.reservedBytes.Add(added.byteCount)
+	q.successorBytes.Add(added.successorByteCount)
 	q.reservationCount.Add(1)
 }
 
@@ -65,6 +80,7 @@ func (table *reservationTable) removeReservation(id object.FileID) {
 	if removed := table.findReservation(id); removed.quota != nil {
 		table.byFile.Delete(id)
 		removed.quota.reservedBytes.Add(-removed.byteCount)
+		removed.quota.successorBytes.Add(-removed.successorByteCount)
 		removed.quota.reservationCount.Add(-1)
 	}
 }
@@ -79,30 +95,36 @@ func (table *reservationTable) requestRecall(q *quota) {
 
 func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
 
-// checkUnreserved returns the bytes of q that are neither used nor reserved, once ownByteCount
-// reserved ones are released. If those are fewer than byteCount, it returns EAGAIN and has the
-// writers recalled, which frees the bytes that they have not used. It needs q.admissionMutex.
-func (table *quotaTable) checkUnreserved(q *quota, byteCount, ownByteCount uint64) (unreservedBytes uint64, err error) {
+// countUnreserved returns the bytes of q that are neither used nor in reservedTotal, once ownByteCount of
+// the latter are released. It needs q.admissionMutex.
+func (table *quotaTable) countUnreserved(q *quota, reservedTotal *atomic.Uint64, ownByteCount uint64) (unreservedBytes uint64, isKnown bool) {
 	// Both totals are too low at the start of a term.
-	if !table.reservations.isRestoring.Load() && table.hasSettled.Load() {
-		// Growth is charged before its reservation ends, so this order of the loads misses no byte.
-		reservedBytes := q.reservedBytes.Load() - ownByteCount
-		unreservedBytes = subtractSaturating(subtractSaturating(q.record.Load().limit.Bytes, reservedBytes), q.usedBytes.Load())
-		if byteCount > unreservedBytes {
-			table.reservations.requestRecall(q)
-		}
+	if table.reservations.isRestoring.Load() || !table.hasSettled.Load() {
+		return 0, false
 	}
-	if byteCount > unreservedBytes {
-		return 0, syscall.EAGAIN
+	// Growth is charged before its reservation ends, so this order of the loads misses no byte.
+	reservedBytes := reservedTotal.Load() - ownByteCount
+	return subtractSaturating(subtractSaturating(q.record.Load().limit.Bytes, reservedBytes), q.usedBytes.Load()), true
+}
+
+// checkUnreserved returns the result of countUnreserved. If that is less than byteCount, it returns EAGAIN
+// and has the writers recalled, which frees the bytes that they have not used.
+func (table *quotaTable) checkUnreserved(q *quota, reservedTotal *atomic.Uint64, byteCount, ownByteCount uint64) (unreservedBytes uint64, err error) {
+	unreservedBytes, isKnown := table.countUnreserved(q, reservedTotal, ownByteCount)
+	if byteCount <= unreservedBytes {
+		return unreservedBytes, nil
 	}
-	return unreservedBytes, nil
+	if isKnown {
+		table.reservations.requestRecall(q)
+	}
+	return 0, syscall.EAGAIN
 }
 
 // ReserveQuota returns the size up to which a writer of file id may write, or NoSizeLimit. That is
-// below desiredSize only if the quota does not allow it, and is never below an unreleased earlier result.
+// below desiredSize only if the quota does not allow it, and is never below grantedSize, the unreleased earlier result for that writer.
 // EAGAIN means that other reservations or removed files prevent the answer, and EDQUOT that the file must stay empty.
 // The result covers acceptedSize even beyond the limit, because the writer has accepted those writes before the limit applied.
-func (n *Namespace) ReserveQuota(id object.FileID, desiredSize, acceptedSize uint64) (sizeLimit uint64, err error) {
+func (n *Namespace) ReserveQuota(id object.FileID, desiredSize, acceptedSize, grantedSize uint64) (sizeLimit uint64, err error) {
 	inode, q := n.findByteLimit(id)
 	held := n.quotas.reservations.findReservation(id)
 	if held.quota != q {
@@ -119,6 +141,12 @@ func (n *Namespace) ReserveQuota(id object.FileID, desiredSize, acceptedSize uin
 		n.quotas.reservations.setReservation(q, &inode, acceptedSize)
 		held, ownedSize = n.quotas.reservations.findReservation(id), acceptedSize
 	}
+	reservedSize, writerSize := ownedSize, max(inode.Size, acceptedSize, grantedSize)
+	unreservedBytes, _ := n.quotas.countUnreserved(q, &q.reservedBytes, held.byteCount)
+	isSuccessor := writerSize < reservedSize && unreservedBytes < reservedSize-inode.Size
+	if isSuccessor {
+		ownedSize = writerSize
+	}
 	checkGrowth := func() error {
 		return q.checkSpaceAfterCloses(QuotaAmount{Bytes: subtractSaturating(desiredSize, inode.Size)})
 	}
@@ -131,17 +159,39 @@ func (n *Namespace) ReserveQuota(id object.FileID, desiredSize, acceptedSize uin
 	if err != nil {
 		return 0, err
 	}
-	addedBytes := subtractSaturating(desiredSize, ownedSize)
-	committedBytes := subtractSaturating(held.byteCount, ownedSize-inode.Size)
-	unreservedBytes, err := n.quotas.checkUnreserved(q, addedBytes, committedBytes)
-	if err != nil {
+	if isSuccessor && desiredSize <= reservedSize {
+		return n.quotas.reserveForSuccessor(held, &inode, desiredSize, ownedSize)
+	}
+	addedBytes := subtractSaturating(desiredSize, reservedSize)
+	committedBytes := subtractSaturating(held.byteCount, reservedSize-inode.Size)
+	if unreservedBytes, err = n.quotas.checkUnreserved(q, &q.reservedBytes, addedBytes, committedBytes); err != nil {
 		return 0, err
 	}
-	share := (unreservedBytes - addedBytes) / uint64(extraShareDivisor*(q.reservationCount.Load()+1))
-	size := max(desiredSize, inode.Size)
-	sizeLimit = max(ownedSize, size+min(max(size, minExtraBytes), maxExtraBytes, share))
+	sizeLimit = max(reservedSize, q.addExtraBytes(max(desiredSize, inode.Size), unreservedBytes-addedBytes))
 	n.quotas.reservations.setReservation(q, &inode, sizeLimit)
 	return sizeLimit, nil
+}
+
+// reserveForSuccessor returns a size limit between ownedSize and held.sizeLimit that reaches desiredSize, or EAGAIN.
+// It needs the admissionMutex of held.quota.
+func (table *quotaTable) reserveForSuccessor(held reservation, inode *Inode, desiredSize, ownedSize uint64) (sizeLimit uint64, err error) {
+	q, sizeLimit := held.quota, ownedSize
+	if desiredSize > ownedSize {
+		growthBytes := desiredSize - inode.Size
+		unreservedBytes, err := table.checkUnreserved(q, &q.successorBytes, growthBytes, held.successorByteCount)
+		if err != nil {
+			return 0, err
+		}
+		sizeLimit = min(held.sizeLimit, q.addExtraBytes(desiredSize, unreservedBytes-growthBytes))
+	}
+	table.reservations.setLimits(q, inode, held.sizeLimit, sizeLimit)
+	return sizeLimit, nil
+}
+
+// addExtraBytes returns the size limit for a writer that needs size, and leaves unreservedBytes.
+func (q *quota) addExtraBytes(size, unreservedBytes uint64) uint64 {
+	share := unreservedBytes / uint64(extraShareDivisor*(q.reservationCount.Load()+1))
+	return size + min(max(size, minExtraBytes), maxExtraBytes, share)
 }
 
 // ReserveQuotaGrowth reserves what inode needs to grow to size, or returns EDQUOT or EAGAIN. The
@@ -161,7 +211,7 @@ func (n *Namespace) ReserveQuotaGrowth(inode *Inode, size uint64) error {
 	if err := q.checkSpaceAfterCloses(QuotaAmount{Bytes: size - inode.Size}); err != nil {
 		return err
 	}
-	_, err := n.quotas.checkUnreserved(q, size-inode.Size, held.byteCount)
+	_, err := n.quotas.checkUnreserved(q, &q.reservedBytes, size-inode.Size, held.byteCount)
 	if err == nil {
 		n.quotas.reservations.setReservation(q, inode, max(size, held.sizeLimit))
 	}
@@ -176,7 +226,8 @@ func (n *Namespace) GetReservedSize(id object.FileID) uint64 {
 	return n.quotas.reservations.findReservation(id).sizeLimit
 }
 
-// LowerReservation frees the reserved bytes that file id does not need to grow to sizeLimit. The file must not have shrunk.
+// LowerReservation frees the reserved bytes that file id does not need to grow to sizeLimit, and those of a successor.
+// The file must not have shrunk.
 func (n *Namespace) LowerReservation(id object.FileID, sizeLimit uint64) {
 	held := n.quotas.reservations.findReservation(id)
 	inode, q := n.findByteLimit(id)
@@ -186,7 +237,7 @@ func (n *Namespace) LowerReservation(id object.FileID, sizeLimit uint64) {
 	}
 	q.admissionMutex.Lock()
 	defer q.admissionMutex.Unlock()
-	n.quotas.reservations.setReservation(q, &inode, min(held.sizeLimit, sizeLimit))
+	n.quotas.reservations.setLimits(q, &inode, min(held.sizeLimit, sizeLimit), 0)
 }
 
 // LacksReservation reports whether file id is under a byte limit in which it has no reservation.
