@@ -35,7 +35,7 @@ const (
 
 // copyFile copies anything but a directory.
 func (c *copier) copyFile(ctx context.Context, source, target entry) error {
-	if c.isCurrent(source, target) {
+	if c.isCurrent(source, target) && !c.wouldChangeOtherNames(ctx, source, target) {
 		return c.skipCurrent(ctx, source, target)
 	}
 	var err error

@@ -3,6 +3,11 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
 )
 
 // isNewer reports whether an update keeps target because it was changed after source, other than by an interrupted overwrite.
@@ -31,19 +36,45 @@ func (c *copier) isComparable(source, target entry) bool {
 		(c.options.IsRecursive || source.info.Mode().IsRegular() && target.info.Mode().IsRegular())
 }
 
+// wouldChangeOtherNames reports whether skipCurrent would change the attributes of a target with several names, which may be
+// the targets of other files or belong to a snapshot. It ignores an ACL, and an owner that only root could set: no new
+// copy would get those either, so every update would repeat it.
+func (c *copier) wouldChangeOtherNames(ctx context.Context, source, target entry) bool {
+	if !c.options.IsArchive || target.getIdentity().LinkCount < 2 {
+		return false
+	}
+	mode, err := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
+	if !target.hasOwnerOf(source) {
+		groupID := source.getIdentity().GID
+		if os.Geteuid() == 0 || groupID != target.getIdentity().GID && isCallerInGroup(groupID) {
+			return true
+		}
+		if mode.IsRegular() {
+			mode &^= fs.ModeSetuid | fs.ModeSetgid
+		}
+	}
+	return err != nil || mode != target.info.Mode() || !hasXattrsOf(ctx, target, source, userXattrPrefix)
+}
+
+func isCallerInGroup(groupID uint32) bool {
+	groupIDs, err := os.Getgroups()
+	return err != nil || slices.Contains(append(groupIDs, os.Getegid()), int(groupID))
+}
+
 // skipCurrent repeats the attributes of an archive copy if they differ. They change
 // without the mtime, and a resumption must not hide an earlier failure to set them.
 func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	c.recordSkip(source, &c.summary.CurrentCount)
-	if !c.options.IsArchive || target.hasOwnerOf(source) && target.info.Mode() == source.info.Mode() && hasXattrsOf(ctx, target, source) {
+	if !c.options.IsArchive || target.hasOwnerOf(source) && target.info.Mode() == source.info.Mode() && hasXattrsOf(ctx, target, source, "") {
 		return nil
 	}
 	return c.copyAttributes(ctx, source, target.Location)
 }
 
-// hasXattrsOf reports whether target is known to have every xattr and ACL of source.
-func hasXattrsOf(ctx context.Context, target, source entry) bool {
+// hasXattrsOf reports whether target is known to have every xattr and ACL of source whose name starts with namePrefix.
+func hasXattrsOf(ctx context.Context, target, source entry, namePrefix string) bool {
 	expected, err := readCopiedXattrs(ctx, source)
+	maps.DeleteFunc(expected, func(name string, _ []byte) bool { return !strings.HasPrefix(name, namePrefix) })
 	if len(expected) == 0 {
 		return err == nil
 	}

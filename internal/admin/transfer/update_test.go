@@ -133,3 +133,43 @@ func TestUpdateCopiesNewXattrOfCurrentFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string][]byte{"user.sample": []byte("NA12878")}, xattrs)
 }
+
+func TestUpdateChangesNoAttributeThroughFormerLink(t *testing.T) {
+	createFiles(t, "source/first")
+	require.NoError(t, os.Chmod("source/first", 0o600))
+	require.NoError(t, os.Link("source/first", "source/second"))
+	updateTarget(t)
+	original, err := os.Stat("source/first")
+	require.NoError(t, err)
+	require.NoError(t, os.Remove("source/second"))
+	writeWithAge(t, "source/second", "source/first", 0)
+	require.NoError(t, os.Chtimes("source/second", time.Time{}, original.ModTime()))
+	require.NoError(t, os.Chmod("source/second", 0o644))
+	// The link count of the source does not show that its names differ from those of the target.
+	require.NoError(t, os.Link("source/second", "source/third"))
+
+	updateTarget(t)
+	for name, expected := range map[string][2]uint64{"first": {0o600, 1}, "second": {0o644, 2}, "third": {0o644, 2}} {
+		info, err := os.Stat("target/" + name)
+		require.NoError(t, err)
+		require.Equal(t, expected, [2]uint64{uint64(info.Mode()), Local{}.GetIdentity(info).LinkCount}, name)
+	}
+	require.EqualValues(t, 3, updateTarget(t).CurrentCount)
+}
+
+func TestUpdateKeepsLinksWhoseModeHasChangedButNotTheirSnapshot(t *testing.T) {
+	createFiles(t, "source/first")
+	require.NoError(t, os.Chmod("source/first", 0o600))
+	require.NoError(t, os.Link("source/first", "source/second"))
+	updateTarget(t)
+	require.NoError(t, os.Link("target/first", "snapshot"))
+	require.EqualValues(t, 2, updateTarget(t).CurrentCount)
+	require.NoError(t, os.Chmod("source/first", 0o644))
+
+	updateTarget(t)
+	for name, expected := range map[string][2]uint64{"snapshot": {0o600, 1}, "target/first": {0o644, 2}, "target/second": {0o644, 2}} {
+		info, err := os.Stat(name)
+		require.NoError(t, err)
+		require.Equal(t, expected, [2]uint64{uint64(info.Mode()), Local{}.GetIdentity(info).LinkCount}, name)
+	}
+}
