@@ -116,7 +116,15 @@ func (d *workingFileDetector) findReason(ctx context.Context, entry admin.TrashE
 	if _, exists := directory.fileByName[path.Base(targetPath)]; exists && !entry.IsDirectory {
 		return "", syscall.EEXIST
 	}
+	if isSillyRenamed(entry) {
+		return "a Linux NFS host gave it this temporary name when it was replaced or removed while open", nil
+	}
 	return cmp.Or(directory.findReason(entry), reason), nil
+}
+
+// isSillyRenamed reports whether the name of entry is from nfs_sillyrename: ".nfs", the inode number and a counter.
+func isSillyRenamed(entry admin.TrashEntry) bool {
+	return strings.HasPrefix(path.Base(string(entry.Path)), fmt.Sprintf(".nfs%016x", entry.FileID))
 }
 
 // findReasonInTrash compares entry with the deletions that followed it.

@@ -86,6 +86,10 @@ func TestWorkingFilesStayInTheTrash(t *testing.T) {
 			[]testFile{{"data", 1, now + 500, now + 600}, {"undo", 1, earlier, now}}, []string{"data"}},
 		"idle journal of a file that was deleted after a pause": {
 			[]testFile{{"data", 1, now - 5, now + 20_000}, {"undo", 1, earlier, now}}, []string{"data"}},
+		"open file that a Linux NFS host has replaced": {
+			[]testFile{{".nfs00000000000000010000002a", 1, earlier, now}, {"output", 1, earlier, now + 10}}, []string{"output"}},
+		"names with the prefix .nfs but without their own inode number": {
+			[]testFile{{".nfs00000000000000070000002a", 1, earlier, now}, {".nfsrc", 1, earlier, now}}, []string{".nfs00000000000000070000002a", ".nfsrc"}},
 		"tree of a running job": {
 			[]testFile{{"log", 1, now - 5, now + 10}, {"output", 1, earlier, now}}, []string{"log", "output"}},
 		"old files beside a newer growing log": {
