@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/admin/undelete"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -178,4 +181,34 @@ func TestTrashRestoresHardLinksOfSymbolicLinks(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2, info.Sys().(*client.Attributes).LinkCount, path)
 	}
+}
+
+// interruptedTrash loses the reply to the first request that restores an entry, which ends the restore as SIGKILL would.
+type interruptedTrash struct{ admin.Trash }
+
+func (i interruptedTrash) RestoreTrash(ctx context.Context, restorations []admin.Restoration) ([]admin.RestorationResult, error) {
+	if results, err := i.Trash.RestoreTrash(ctx, restorations); err != nil || len(results) == 0 {
+		return results, err
+	}
+	return nil, syscall.ECONNRESET
+}
+
+// This test is an expected failure. See journal/resumed-trash-restore-loses-attributes.md.
+func TestKilledTrashRestoreKeepsHardLinksOfSymbolicLink(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, files.Symlink(t.Context(), "target", "/first"))
+	require.NoError(t, files.Link(t.Context(), "/first", "/second"))
+	require.NoError(t, files.Remove(t.Context(), "/first"))
+	require.NoError(t, files.Remove(t.Context(), "/second"))
+	_, err := undelete.Restore(t.Context(), interruptedTrash{cluster.Admin()}, undelete.Options{Path: "/", IncludesWorkingFiles: true})
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+
+	runCommand(t, cluster, "trash", "restore", "--all", "--since", "1h", "/")
+	info, err := files.Lstat(t.Context(), "/second")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, info.Sys().(*client.Attributes).LinkCount, "the known issue has changed; update this test and the README")
+	t.Skip("known issue: a restore that is killed between two names of a symbolic link, and then repeated, separates them")
 }
