@@ -45,6 +45,9 @@ type TrashPosition struct {
 	After TrashKey `json:"after"`
 	// Target is only for TrashEntry.IsSuperseded.
 	Target []byte `json:"target,omitempty"`
+	// ListsTombstones lists the deletions whose entries have been restored or purged, until those would have
+	// expired. A purge leaves only some for each second, under the purged path.
+	ListsTombstones bool `json:"tombstones,omitempty"`
 }
 
 // TrashEntry is a deleted file or directory.
@@ -93,6 +96,8 @@ type Restoration struct {
 	ParentCount int `json:"parent_count,omitempty"`
 	// LinkedPath is where another name of the same symbolic link or special file has been restored.
 	LinkedPath []byte `json:"linked_path,omitempty"`
+	// SharesInode marks the names of one such file within a call. The first that is restored is the default LinkedPath of the others.
+	SharesInode bool `json:"shares_inode,omitempty"`
 }
 
 // RestorationResult is the outcome of a Restoration.
@@ -162,8 +167,17 @@ func (c *Client) PurgeTrash(ctx context.Context, path []byte) (count int, err er
 
 // ScanTrash yields all entries at or below path in the order of ListTrash. It ends after an error.
 func ScanTrash(ctx context.Context, trash Trash, path string) iter.Seq2[TrashEntry, error] {
+	return scanEntries(ctx, trash, TrashPosition{Path: []byte(path)})
+}
+
+// ScanTombstones is ScanTrash with TrashPosition.ListsTombstones.
+func ScanTombstones(ctx context.Context, trash Trash, path string) iter.Seq2[TrashEntry, error] {
+	return scanEntries(ctx, trash, TrashPosition{Path: []byte(path), ListsTombstones: true})
+}
+
+func scanEntries(ctx context.Context, trash Trash, start TrashPosition) iter.Seq2[TrashEntry, error] {
 	return func(yield func(TrashEntry, error) bool) {
-		for position := (TrashPosition{Path: []byte(path)}); ; {
+		for position := start; ; {
 			entries, err := trash.ListTrash(ctx, position)
 			if err != nil {
 				yield(TrashEntry{}, err)

@@ -30,6 +30,10 @@ func writeTrash(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, cluster.Admin().SetRetention(ctx, deletedTreeRetention))
 	require.NoError(t, files.WriteFile(ctx, deletedFilePath, deletedContent, plainMode))
 	require.NoError(t, files.Symlink(ctx, deletedFilePath, deletedSymlinkPath))
+	// This restore leaves a tombstone.
+	require.NoError(t, files.Remove(ctx, deletedFilePath))
+	output, err := cluster.RunCommand("trash", "restore", deletedFilePath)
+	require.NoError(t, err, output)
 	require.NoError(t, files.RemoveAll(ctx, deletedTreePath))
 	require.NoError(t, files.Close())
 }

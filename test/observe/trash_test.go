@@ -193,7 +193,6 @@ func (i interruptedTrash) RestoreTrash(ctx context.Context, restorations []admin
 	return nil, syscall.ECONNRESET
 }
 
-// This test is an expected failure. See journal/resumed-trash-restore-loses-attributes.md.
 func TestKilledTrashRestoreKeepsHardLinksOfSymbolicLink(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, clustertest.Options{})
@@ -203,12 +202,103 @@ func TestKilledTrashRestoreKeepsHardLinksOfSymbolicLink(t *testing.T) {
 	require.NoError(t, files.Link(t.Context(), "/first", "/second"))
 	require.NoError(t, files.Remove(t.Context(), "/first"))
 	require.NoError(t, files.Remove(t.Context(), "/second"))
+	require.NoError(t, files.Symlink(t.Context(), "target", "/third"))
+	require.NoError(t, files.Link(t.Context(), "/third", "/fourth"))
+	require.NoError(t, files.Remove(t.Context(), "/third"))
+	require.NoError(t, files.Remove(t.Context(), "/fourth"))
 	_, err := undelete.Restore(t.Context(), interruptedTrash{cluster.Admin()}, undelete.Options{Path: "/", IncludesWorkingFiles: true})
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 
 	runCommand(t, cluster, "trash", "restore", "--all", "--since", "1h", "/")
-	info, err := files.Lstat(t.Context(), "/second")
+	for _, path := range []string{"/second", "/fourth"} {
+		info, err := files.Lstat(t.Context(), path)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, info.Sys().(*client.Attributes).LinkCount, path)
+	}
+}
+
+// longNameCount names from getLongName exceed one request of a restore.
+const longNameCount = 120
+
+func getLongName(index int) string { return fmt.Sprintf("/%0250d", index) }
+
+// deleteLinkWithLongNames returns a cluster whose trash holds longNameCount names of one symbolic link.
+func deleteLinkWithLongNames(t *testing.T) (*harness.Cluster, *client.Client) {
+	cluster := harness.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, files.Symlink(t.Context(), "target", getLongName(0)))
+	for index := 1; index < longNameCount; index++ {
+		require.NoError(t, files.Link(t.Context(), getLongName(0), getLongName(index)))
+	}
+	for index := range longNameCount {
+		require.NoError(t, files.Remove(t.Context(), getLongName(index)))
+	}
+	return cluster, files
+}
+
+// This test is an expected failure. See journal/killed-trash-restore-separates-links.md.
+func TestKilledTrashRestoreKeepsHardLinksOfSeveralRequests(t *testing.T) {
+	t.Parallel()
+	cluster, files := deleteLinkWithLongNames(t)
+	_, err := undelete.Restore(t.Context(), interruptedTrash{cluster.Admin()}, undelete.Options{Path: "/", IncludesWorkingFiles: true})
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+
+	runCommand(t, cluster, "trash", "restore", "--all", "--since", "1h", "/")
+	info, err := files.Lstat(t.Context(), getLongName(0))
 	require.NoError(t, err)
-	require.EqualValues(t, 1, info.Sys().(*client.Attributes).LinkCount, "the known issue has changed; update this test and the README")
-	t.Skip("known issue: a restore that is killed between two names of a symbolic link, and then repeated, separates them")
+	require.Less(t, int(info.Sys().(*client.Attributes).LinkCount), longNameCount, "the known issue has changed; update this test and the README")
+	t.Skip("known issue: a restore that is killed between two requests for one symbolic link, and then repeated, separates its names")
+}
+
+func TestTrashRestoreLinksSeveralBatchesOfNamesButNoFileInTheirWay(t *testing.T) {
+	t.Parallel()
+	cluster, files := deleteLinkWithLongNames(t)
+	require.NoError(t, files.Symlink(t.Context(), "other", getLongName(0)))
+
+	_, err := cluster.RunCommand("trash", "restore", "--all", "--since", "1h", "/")
+	require.ErrorContains(t, err, "file exists")
+	for index, expected := range map[int]int{0: 1, 1: longNameCount - 1, longNameCount - 1: longNameCount - 1} {
+		info, err := files.Lstat(t.Context(), getLongName(index))
+		require.NoError(t, err)
+		require.EqualValues(t, expected, info.Sys().(*client.Attributes).LinkCount, "name %d", index)
+	}
+}
+
+func TestTrashRestoreReportsTheOnlyCopyUnderATemporaryNameOfLinux(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, files.Mkdir(t.Context(), "/run", 0o755))
+	require.NoError(t, files.WriteFile(t.Context(), "/run/output", []byte("content"), 0o644))
+	file, err := files.Resolve(t.Context(), "/run/output")
+	require.NoError(t, err)
+	temporaryPath := fmt.Sprintf("/run/.nfs%016x00000001", file.FileID)
+	require.NoError(t, files.Rename(t.Context(), "/run/output", temporaryPath))
+	require.NoError(t, files.RemoveAll(t.Context(), "/run"))
+
+	_, err = cluster.RunCommand("trash", "restore", "/run")
+	require.ErrorContains(t, err, fmt.Sprintf("%q stays in the trash as a program's working file: a Linux NFS host", temporaryPath))
+	runCommand(t, cluster, "trash", "restore", temporaryPath, "--to", "/run/output")
+	content, err := files.ReadFile(t.Context(), "/run/output")
+	require.NoError(t, err)
+	require.Equal(t, "content", string(content))
+}
+
+func TestTrashPurgeKeepsDeletionTimesButNoNames(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, clustertest.Options{})
+	files := cluster.NewClient(client.Options{})
+	runCommand(t, cluster, "trash", "enable", "/")
+	require.NoError(t, files.Mkdir(t.Context(), "/run", 0o755))
+	require.NoError(t, files.WriteFile(t.Context(), "/run/secret", nil, 0o644))
+	require.NoError(t, files.Remove(t.Context(), "/run/secret"))
+	entries, err := cluster.Admin().ListTrash(t.Context(), admin.TrashPosition{Path: []byte("/")})
+	require.NoError(t, err)
+	runCommand(t, cluster, "trash", "purge", "/run")
+	tombstones, err := cluster.Admin().ListTrash(t.Context(), admin.TrashPosition{Path: []byte("/"), ListsTombstones: true})
+	require.NoError(t, err)
+	require.Len(t, tombstones, 1)
+	require.Equal(t, admin.TrashKey{Path: []byte("/run"), DeletionTime: entries[0].DeletionTime}, tombstones[0].TrashKey)
 }

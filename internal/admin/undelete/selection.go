@@ -3,6 +3,7 @@ package undelete
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -25,17 +26,16 @@ type series struct {
 // Other deletions were separate decisions.
 func findLatestSeries(ctx context.Context, trash admin.Trash, treePath, targetPath string) (series, error) {
 	lastTimeBySecond := map[int64]int64{}
-	var latestTime int64
-	for entry, err := range admin.ScanTrash(ctx, trash, treePath) {
-		if err != nil {
-			return series{}, err
-		}
-		second := entry.DeletionTime / int64(time.Second)
-		lastTimeBySecond[second] = max(lastTimeBySecond[second], entry.DeletionTime)
-		latestTime = max(latestTime, entry.DeletionTime)
+	latestTime, err := recordDeletionTimes(admin.ScanTrash(ctx, trash, treePath), lastTimeBySecond)
+	if err != nil {
+		return series{}, err
 	}
 	if len(lastTimeBySecond) == 0 {
 		return series{}, fmt.Errorf("%w: the trash has nothing at or below %q", admin.ErrNotFound, treePath)
+	}
+	// The gap that restored or purged entries leave is no pause.
+	if _, err := recordDeletionTimes(admin.ScanTombstones(ctx, trash, treePath), lastTimeBySecond); err != nil {
+		return series{}, err
 	}
 	result := series{end: latestTime}
 	// An earlier restore may have taken the newest entry of treePath, and left others of its series.
@@ -58,6 +58,19 @@ func findLatestSeries(ctx context.Context, trash admin.Trash, treePath, targetPa
 	slices.Reverse(result.pauseStarts)
 	result.start = startSecond * int64(time.Second)
 	return result, nil
+}
+
+// recordDeletionTimes adds entries to lastTimeBySecond, and returns their latest deletion time.
+func recordDeletionTimes(entries iter.Seq2[admin.TrashEntry, error], lastTimeBySecond map[int64]int64) (latestTime int64, err error) {
+	for entry, err := range entries {
+		if err != nil {
+			return 0, err
+		}
+		second := entry.DeletionTime / int64(time.Second)
+		lastTimeBySecond[second] = max(lastTimeBySecond[second], entry.DeletionTime)
+		latestTime = max(latestTime, entry.DeletionTime)
+	}
+	return latestTime, nil
 }
 
 // selectDeletions applies Options.Since.

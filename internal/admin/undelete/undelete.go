@@ -67,6 +67,8 @@ type restorer struct {
 	failedDeletionByPath map[string]int64
 	// restorationsByID has the names of the symbolic links and special files with several names, which are restored last.
 	restorationsByID map[uint64][]admin.Restoration
+	// linkedPath is the first restored name of the file that restoreNames is restoring, or nil.
+	linkedPath []byte
 	// lastDeletionTime is that of the latest selected entry.
 	lastDeletionTime int64
 	// firstChildByPath has the first selected deletion in each directory.
@@ -90,8 +92,12 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 	r.detector = workingFileDetector{
 		trash: trash, pauseStarts: r.selection.pauseStarts, startTime: r.selection.start,
 		recentFilesByDirectory: map[string][]writtenFile{}, directoryByPath: map[string]existingDirectory{},
+		tombstoneByPath: map[string]admin.TrashEntry{},
 	}
 	if r.summary.EarlierCount, r.summary.LaterCount, err = r.visitSelected(ctx, r.recordEntry); err != nil {
+		return Summary{}, err
+	}
+	if err := r.recordRestoredFiles(ctx); err != nil {
 		return Summary{}, err
 	}
 	r.detector.sortRecentFiles()
@@ -129,6 +135,37 @@ func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) erro
 	return nil
 }
 
+// isPostponed reports whether entry is left to restoreLinkedFiles.
+func (r *restorer) isPostponed(entry admin.TrashEntry) bool {
+	_, hasSeveralNames := r.restorationsByID[entry.FileID]
+	return hasSeveralNames
+}
+
+// recordRestoredFiles gives the detector the files that an earlier restore of the selection has returned beside a postponed entry.
+func (r *restorer) recordRestoredFiles(ctx context.Context) error {
+	if len(r.restorationsByID) == 0 {
+		return nil
+	}
+	hasPostponedEntryByDirectory := map[string]bool{}
+	if _, _, err := r.visitSelected(ctx, func(entry admin.TrashEntry, _ bool) error {
+		if r.isPostponed(entry) {
+			hasPostponedEntryByDirectory[path.Dir(string(entry.Path))] = true
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	for tombstone, err := range admin.ScanTombstones(ctx, r.trash, r.Path) {
+		if err != nil {
+			return err
+		}
+		if tombstone.DeletionTime >= r.selection.start && hasPostponedEntryByDirectory[path.Dir(string(tombstone.Path))] {
+			r.detector.recordTombstone(tombstone)
+		}
+	}
+	return nil
+}
+
 // restoreAncestor restores directory and the directories above it, if they were deleted with or after the selected files.
 func (r *restorer) restoreAncestor(ctx context.Context, directory string) error {
 	if directory == "/" {
@@ -152,16 +189,13 @@ func (r *restorer) restoreAncestor(ctx context.Context, directory string) error 
 // considerEntry restores a selected entry, unless it is a working file or superseded.
 func (r *restorer) considerEntry(ctx context.Context, entry admin.TrashEntry, isOlderVersion bool) error {
 	firstChild, hasChildren := r.firstChildByPath[string(entry.Path)]
-	_, hasSeveralNames := r.restorationsByID[entry.FileID]
 	switch {
 	case entry.IsDirectory && hasChildren && firstChild.DeletionTime < entry.DeletionTime:
 		// An older version is merged into the newest, if that protects its contents as well.
 	case isOlderVersion:
 		return nil
-	case hasSeveralNames && !isShortLived(entry):
-		// An interrupted restore has restored the files beside it, so they are no evidence of a working file.
 	case !r.IncludesWorkingFiles && !hasChildren && string(entry.Path) != r.Path:
-		reason, err := r.detector.findReason(ctx, entry, r.getTargetPath(entry))
+		reason, err := r.detector.findReason(ctx, entry, r.getTargetPath(entry), r.isPostponed(entry))
 		if errors.Is(err, syscall.EEXIST) {
 			r.summary.ErrorCount++
 			r.ReportError(fmt.Errorf("restore %q: %w", r.getTargetPath(entry), err))
@@ -213,22 +247,31 @@ func (r *restorer) restoreEntry(ctx context.Context, entry admin.TrashEntry) err
 		restoration.ModifyTime = r.firstChildByPath[deletedPath].ParentModifyTime
 		return r.restoreDirectory(ctx, restoration)
 	}
-	if _, hasSeveralNames := r.restorationsByID[entry.FileID]; hasSeveralNames {
+	if r.isPostponed(entry) {
 		r.restorationsByID[entry.FileID] = append(r.restorationsByID[entry.FileID], restoration)
 		return nil
 	}
 	return r.addToBatch(ctx, restoration)
 }
 
+func countBatchBytes(restoration admin.Restoration) int {
+	return len(restoration.Path) + len(restoration.Target) + len(restoration.LinkedPath) + restorationOverheadBytes
+}
+
+// sendBatchIfFull sends the batch if next does not fit into it.
+func (r *restorer) sendBatchIfFull(ctx context.Context, next admin.Restoration) error {
+	if r.batchBytes+countBatchBytes(next) <= maxBatchBytes {
+		return nil
+	}
+	return r.sendBatch(ctx)
+}
+
 func (r *restorer) addToBatch(ctx context.Context, restoration admin.Restoration) error {
-	byteCount := len(restoration.Path) + len(restoration.Target) + len(restoration.LinkedPath) + restorationOverheadBytes
-	if r.batchBytes+byteCount > maxBatchBytes {
-		if err := r.sendBatch(ctx); err != nil {
-			return err
-		}
+	if err := r.sendBatchIfFull(ctx, restoration); err != nil {
+		return err
 	}
 	r.batch = append(r.batch, restoration)
-	r.batchBytes += byteCount
+	r.batchBytes += countBatchBytes(restoration)
 	return nil
 }
 
@@ -260,23 +303,17 @@ func (r *restorer) restoreLinkedFiles(ctx context.Context) error {
 	return nil
 }
 
-// restoreNames waits for the result of the first name, because the others must not be linked to a file that was in its way.
+// restoreNames sends as many names as possible in one call, which the server completes even if this process is killed.
 func (r *restorer) restoreNames(ctx context.Context, restorations []admin.Restoration) error {
-	var linkedPath []byte
+	r.linkedPath = nil
 	for _, restoration := range restorations {
-		restoration.LinkedPath = linkedPath
+		// The result of a full batch can set r.linkedPath.
+		if err := r.sendBatchIfFull(ctx, restoration); err != nil {
+			return err
+		}
+		restoration.SharesInode, restoration.LinkedPath = true, r.linkedPath
 		if err := r.addToBatch(ctx, restoration); err != nil {
 			return err
-		}
-		if linkedPath != nil {
-			continue
-		}
-		previousFileCount := r.summary.FileCount
-		if err := r.sendBatch(ctx); err != nil {
-			return err
-		}
-		if r.summary.FileCount > previousFileCount {
-			linkedPath = restoration.Target
 		}
 	}
 	return r.sendBatch(ctx)
@@ -295,6 +332,9 @@ func (r *restorer) sendBatch(ctx context.Context) error {
 func (r *restorer) recordResult(restoration admin.Restoration, result admin.RestorationResult, successCount *int) {
 	if result.Failure == "" {
 		*successCount++
+		if restoration.SharesInode && r.linkedPath == nil {
+			r.linkedPath = restoration.Target
+		}
 		return
 	}
 	r.summary.ErrorCount++

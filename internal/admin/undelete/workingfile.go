@@ -42,6 +42,8 @@ type workingFileDetector struct {
 	prefixFiles []admin.TrashEntry
 	// directoryByPath holds the existing directories above the current target.
 	directoryByPath map[string]existingDirectory
+	// tombstoneByPath holds the newest arguments of recordTombstone.
+	tombstoneByPath map[string]admin.TrashEntry
 }
 
 // existingDirectory is the content of a directory before the restore.
@@ -49,6 +51,8 @@ type existingDirectory struct {
 	fileByName map[string]admin.DirectoryEntry
 	// regularFiles is a result of selectOldestFiles.
 	regularFiles []writtenFile
+	// withoutRestored omits the files that a restore has returned, and that have not been written since. It is nil without tombstones.
+	withoutRestored *existingDirectory
 }
 
 // writtenFile is a file that may depend on the absence of another.
@@ -95,6 +99,14 @@ func (d *workingFileDetector) recordEntry(entry admin.TrashEntry) {
 	}
 }
 
+// recordTombstone is recordEntry for a file that an earlier restore has returned.
+func (d *workingFileDetector) recordTombstone(tombstone admin.TrashEntry) {
+	if _, isOlderVersion := d.tombstoneByPath[string(tombstone.Path)]; !isOlderVersion && !tombstone.IsDirectory {
+		d.tombstoneByPath[string(tombstone.Path)] = tombstone
+		d.recordEntry(tombstone)
+	}
+}
+
 // sortRecentFiles precedes findReason.
 func (d *workingFileDetector) sortRecentFiles() {
 	d.oldestFilesByDirectory = map[string][]writtenFile{}
@@ -106,9 +118,11 @@ func (d *workingFileDetector) sortRecentFiles() {
 
 // findReason returns why entry seems to be a working file, or "". It needs the entries in the order of their paths.
 // It returns EEXIST for a file whose target exists.
-func (d *workingFileDetector) findReason(ctx context.Context, entry admin.TrashEntry, targetPath string) (string, error) {
+//
+// An interrupted restore returns the files beside a postponed entry, so for that entry they count as if they were still in the trash.
+func (d *workingFileDetector) findReason(ctx context.Context, entry admin.TrashEntry, targetPath string, isPostponed bool) (string, error) {
 	reason := d.findReasonInTrash(entry)
-	directory, err := d.getDirectory(ctx, path.Dir(targetPath))
+	directory, err := d.getDirectory(ctx, path.Dir(targetPath), path.Dir(string(entry.Path)))
 	if err != nil {
 		return "", err
 	}
@@ -118,6 +132,9 @@ func (d *workingFileDetector) findReason(ctx context.Context, entry admin.TrashE
 	}
 	if isSillyRenamed(entry) {
 		return "a Linux NFS host gave it this temporary name when it was replaced or removed while open", nil
+	}
+	if isPostponed && !isShortLived(entry) && directory.withoutRestored != nil {
+		directory = *directory.withoutRestored
 	}
 	return cmp.Or(directory.findReason(entry), reason), nil
 }
@@ -130,11 +147,16 @@ func isSillyRenamed(entry admin.TrashEntry) bool {
 // findReasonInTrash compares entry with the deletions that followed it.
 func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 	d.prefixFiles = slices.DeleteFunc(d.prefixFiles, func(other admin.TrashEntry) bool { return !strings.HasPrefix(string(entry.Path), string(other.Path)) })
-	others := d.prefixFiles
+	others := slices.Clone(d.prefixFiles)
 	if !entry.IsDirectory {
 		d.prefixFiles = append(d.prefixFiles, entry)
 	}
 	directory, name := path.Split(string(entry.Path))
+	for _, stem := range listStems(name) {
+		if tombstone, found := d.tombstoneByPath[directory+stem]; found && strings.HasPrefix(name, stem) {
+			others = append(others, tombstone)
+		}
+	}
 	isLock := isShortLived(entry) && isEmpty(entry)
 	for _, other := range others {
 		otherName, isSibling := strings.CutPrefix(string(other.Path), directory)
@@ -178,31 +200,46 @@ func (e existingDirectory) findReason(entry admin.TrashEntry) string {
 	return ""
 }
 
-// getDirectory lists a directory once, before any file is restored into it.
-func (d *workingFileDetector) getDirectory(ctx context.Context, directoryPath string) (existingDirectory, error) {
+// getDirectory lists a directory once, before any file is restored into it from deletedPath.
+func (d *workingFileDetector) getDirectory(ctx context.Context, directoryPath, deletedPath string) (existingDirectory, error) {
 	if directory, found := d.directoryByPath[directoryPath]; found {
 		return directory, nil
 	}
 	maps.DeleteFunc(d.directoryByPath, func(other string, _ existingDirectory) bool { return !strings.HasPrefix(directoryPath, other) })
-	directory := existingDirectory{fileByName: map[string]admin.DirectoryEntry{}}
+	fileByName := map[string]admin.DirectoryEntry{}
 	for position := (admin.ListingPosition{Path: []byte(directoryPath)}); ; {
 		page, err := d.trash.ListDirectory(ctx, position)
 		if err != nil {
-			return directory, fmt.Errorf("list the directory %q: %w", directoryPath, err)
+			return existingDirectory{}, fmt.Errorf("list the directory %q: %w", directoryPath, err)
 		}
 		if len(page) == 0 {
 			break
 		}
 		for _, file := range page {
-			directory.fileByName[string(file.Name)], position.Cookie = file, file.Cookie
-			if file.IsRegular {
-				directory.regularFiles = append(directory.regularFiles, writtenFile{name: string(file.Name), id: file.FileID, modifyTime: file.ModifyTime})
-			}
+			fileByName[string(file.Name)], position.Cookie = file, file.Cookie
 		}
 	}
-	directory.regularFiles = selectOldestFiles(directory.regularFiles)
+	directory := makeExistingDirectory(fileByName)
+	if len(d.tombstoneByPath) > 0 {
+		fileByName = maps.Clone(fileByName)
+		maps.DeleteFunc(fileByName, func(name string, file admin.DirectoryEntry) bool {
+			tombstone := d.tombstoneByPath[path.Join(deletedPath, name)]
+			return tombstone.FileID == file.FileID && tombstone.ModifyTime == file.ModifyTime
+		})
+		directory.withoutRestored = new(makeExistingDirectory(fileByName))
+	}
 	d.directoryByPath[directoryPath] = directory
 	return directory, nil
+}
+
+func makeExistingDirectory(fileByName map[string]admin.DirectoryEntry) existingDirectory {
+	var regularFiles []writtenFile
+	for name, file := range fileByName {
+		if file.IsRegular {
+			regularFiles = append(regularFiles, writtenFile{name: name, id: file.FileID, modifyTime: file.ModifyTime})
+		}
+	}
+	return existingDirectory{fileByName: fileByName, regularFiles: selectOldestFiles(regularFiles)}
 }
 
 // listStems returns the names from which name may be derived: "a.db" and "a" for "a.db-journal" or ".a.db.swp".

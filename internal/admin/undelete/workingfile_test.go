@@ -113,3 +113,33 @@ func TestWorkingFilesStayInTheTrash(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedRestoreDecidesOnLinkedFileAsTheFirstWould(t *testing.T) {
+	const earlier, now = 1_000_000, 9_000_000
+	for name, test := range map[string]struct {
+		// files holds a regular file, and then a symbolic link with several names.
+		files                             []testFile
+		isWrittenAfterRestore, isRestored bool
+	}{
+		"index of an old file":               {files: []testFile{{"a", 1, earlier, now + 10}, {"a.index", 1, earlier, now}}, isRestored: true},
+		"link beside a log of the same tree": {files: []testFile{{"log", 1, now - 5, now + 10}, {"reference", 1, earlier, now}}, isRestored: true},
+		"lock that was released":             {files: []testFile{{"a", 1, now - 30_000, now + 10}, {"a.lock", 1, earlier, now}}},
+		"lock with an unrelated name":        {files: []testFile{{"a", 1, now + 5, now + 10}, {"lock", 1, earlier, now}}},
+		"lock of a file that is in use":      {files: []testFile{{"a", 1, earlier, now + 10}, {"a.lock", 1, earlier, now}}, isWrittenAfterRestore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			trash := newRecordingTrash(test.files)
+			trash.tombstones, trash.entries = trash.entries[:1], trash.entries[1:]
+			trash.entries[0].HasSpecialLinks = true
+			restored := admin.DirectoryEntry{Name: []byte(test.files[0].name), Cookie: 1, FileID: 1, IsRegular: true, ModifyTime: trash.tombstones[0].ModifyTime}
+			if test.isWrittenAfterRestore {
+				restored.ModifyTime = 2 * trash.tombstones[0].DeletionTime
+			}
+			trash.existingFiles = []admin.DirectoryEntry{restored}
+			_, err := Restore(t.Context(), trash, Options{Path: "/run", ReportError: func(err error) { t.Log(err) }})
+			require.NoError(t, err)
+			require.Equal(t, test.isRestored, slices.Contains(trash.restoredNames, test.files[1].name))
+		})
+	}
+}

@@ -14,7 +14,7 @@ const (
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
 	// Namespace covers inodes, directories, xattrs, quotas and the trash.
-	Namespace = 7
+	Namespace = 8
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 8
 	// Client covers the records of clients that may reclaim.

@@ -95,10 +95,11 @@ func makeTrashIndexKey(prefix string, times ...int64) []byte {
 }
 
 func (e *TrashEntry) makeIndexKeys() [2][]byte {
-	return [2][]byte{
-		makeTrashIndexKey(trashAgeKeyPrefix, e.DeletionTime),
-		makeTrashIndexKey(trashExpiryKeyPrefix, e.ExpiryTime, e.DeletionTime),
-	}
+	return [2][]byte{makeTrashIndexKey(trashAgeKeyPrefix, e.DeletionTime), e.makeExpiryKey()}
+}
+
+func (e *TrashEntry) makeExpiryKey() []byte {
+	return makeTrashIndexKey(trashExpiryKeyPrefix, e.ExpiryTime, e.DeletionTime)
 }
 
 // getParentID returns the directory of the deleted name, or 0 if it is unknown. Earlier releases stored the

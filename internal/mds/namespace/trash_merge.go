@@ -38,6 +38,8 @@ func (n *Namespace) MergeTrashEntry(entry *TrashEntry, id object.FileID) error {
 	if err := n.raiseTrashOrigin(id, entry); err != nil {
 		return err
 	}
-	_, err = n.PurgeTrashEntry(entry)
-	return err
+	if _, err := n.PurgeTrashEntry(entry); err != nil {
+		return err
+	}
+	return n.AddTombstone(entry, entry.Path)
 }

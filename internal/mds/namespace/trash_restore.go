@@ -110,6 +110,7 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 		target.directory.ModifyTime = parentModifyTime
 	}
 	t.setRetention(file.ID, entry.retention)
+	t.setTombstone(entry, entry.Path)
 	t.commit(nil, file.ID)
 	return nil
 }

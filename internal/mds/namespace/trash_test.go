@@ -118,3 +118,48 @@ func TestRestoreChecksAncestorsThatHaveLeftTheTrash(t *testing.T) {
 		}
 	}
 }
+
+func TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire(t *testing.T) {
+	f := newFixture(t, Config{})
+	require.NoError(t, f.SetRetention(RootID, time.Hour))
+	file := f.createFile(alice, RootID, "file", TypeRegular, 0o644)
+	for range 2 {
+		_, err := f.Remove(alice, RootID, "file", nil)
+		require.NoError(t, err)
+		entries, err := f.ListTrash("/", TrashKey{}, 2)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		require.NoError(t, f.RestoreTrashEntry(entries[0].TrashKey, TrashRestoration{Target: Location{RootID, "file"}}))
+		f.restart()
+	}
+	var after TrashKey
+	for range 2 {
+		page, err := f.ListTombstones("/", after, 1)
+		require.NoError(t, err)
+		require.Len(t, page, 1)
+		after = page[0].TrashKey
+		require.Equal(t, "/file", after.Path)
+	}
+
+	keys, err := f.ListExpiredTrash(f.Now(), 3)
+	require.NoError(t, err)
+	require.Empty(t, keys)
+	keys, err = f.ListExpiredTrash(f.Now()+time.Hour.Nanoseconds(), 3)
+	require.NoError(t, err)
+	require.Len(t, keys, 2)
+	for _, key := range keys {
+		tombstone, err := f.GetTrashEntry(key)
+		require.NoError(t, err)
+		orphan, err := f.PurgeTrashEntry(&tombstone)
+		require.NoError(t, err)
+		require.Zero(t, orphan)
+	}
+	remaining, err := f.ListTombstones("/", TrashKey{}, 1)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
+	keys, err = f.ListExpiredTrash(f.Now()+time.Hour.Nanoseconds(), 1)
+	require.NoError(t, err)
+	require.Empty(t, keys)
+	require.Zero(t, f.requireInode(file.ID).trashCount)
+	f.checkConsistency()
+}

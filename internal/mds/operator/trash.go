@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
@@ -54,7 +55,11 @@ func (b *Backend) ListTrash(ctx context.Context, position admin.TrashPosition) (
 			return nil, b.finishCall(ctx, err)
 		}
 	}
-	entries, err := b.Namespace.ListTrash(string(position.Path), toTrashKey(position.After), trashPageLength)
+	listEntries := b.Namespace.ListTrash
+	if position.ListsTombstones {
+		listEntries = b.Namespace.ListTombstones
+	}
+	entries, err := listEntries(string(position.Path), toTrashKey(position.After), trashPageLength)
 	for _, entry := range entries {
 		page = append(page, admin.TrashEntry{
 			TrashKey:   admin.TrashKey{Path: []byte(entry.Path), DeletionTime: entry.DeletionTime},
@@ -89,8 +94,15 @@ func (b *Backend) ListDirectory(ctx context.Context, position admin.ListingPosit
 // PurgeTrash implements admin.Backend.
 func (b *Backend) PurgeTrash(ctx context.Context, treePath []byte) (int, error) {
 	entries, err := b.Namespace.ListTrash(string(treePath), namespace.TrashKey{}, trashPageLength)
+	// A series needs only the seconds of its deletions, so the purged names are not kept.
+	hasTombstoneBySecond := map[int64]bool{}
 	for index := range entries {
-		if _, err := b.Trash.PurgeEntry(&entries[index]); err != nil && !errors.Is(err, namespace.ErrNotInTrash) {
+		entry := &entries[index]
+		_, err := b.Trash.PurgeEntry(entry)
+		if second := entry.DeletionTime / int64(time.Second); err == nil && !hasTombstoneBySecond[second] {
+			hasTombstoneBySecond[second], err = true, b.Namespace.AddTombstone(entry, string(treePath))
+		}
+		if err != nil && !errors.Is(err, namespace.ErrNotInTrash) {
 			return 0, b.finishCall(ctx, err)
 		}
 	}
@@ -100,10 +112,16 @@ func (b *Backend) PurgeTrash(ctx context.Context, treePath []byte) (int, error) 
 // RestoreTrash implements admin.Backend.
 func (b *Backend) RestoreTrash(ctx context.Context, restorations []admin.Restoration) ([]admin.RestorationResult, error) {
 	results := make([]admin.RestorationResult, len(restorations))
+	var linkedPath []byte
 	for index, restoration := range restorations {
+		if restoration.SharesInode && len(restoration.LinkedPath) == 0 {
+			restoration.LinkedPath = linkedPath
+		}
 		var err error
 		if results[index].IsMerged, err = b.restoreEntry(restoration); err != nil {
 			results[index].Failure = err.Error()
+		} else if restoration.SharesInode && linkedPath == nil {
+			linkedPath = restoration.Target
 		}
 	}
 	b.AwaitInvalidations()

@@ -1,0 +1,17 @@
+# A killed trash restore separated the names of a symbolic link
+
+**Found by.** The author of [an earlier fix](resumed-trash-restore-loses-attributes.md), which covered only SIGTERM.
+
+**Symptom.** After a restore was killed between two names and then repeated, they were separate files.
+
+**Cause.** The command sent the first name alone, and only it knew the file to which the others had to be linked.
+
+**Fix.** All names go in one request, and the MDS links them to the first that it could restore. It completes a request without its caller.
+
+**Open.** A file whose names exceed one request of 40 KiB can still be separated by a kill, as can one whose request is cut short by an
+MDS failure and never repeated. Both need the new inode on record. `TestKilledTrashRestoreKeepsHardLinksOfSeveralRequests` is the expected failure.
+
+**Cost.** One request less for each such file.
+
+**Tests.** `TestKilledTrashRestoreKeepsHardLinksOfSymbolicLink` showed one link before the fix.
+`TestTrashRestoreLinksSeveralBatchesOfNamesButNoFileInTheirWay` covers a first name that exists again.
