@@ -26,6 +26,7 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 // dispatchOperation executes one operation. The result is nil if the operation
 // has none, and may be a nil pointer after a failure.
 func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
+	c.beginBarrierOperation(arguments)
 	switch args := arguments.(type) {
 	case *nfs4.SequenceArgs:
 		return nil, nfs4.ErrSequencePos

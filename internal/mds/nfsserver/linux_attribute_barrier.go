@@ -14,6 +14,7 @@ import (
 // After its RENAME, REMOVE, SETXATTR or REMOVEXATTR of a file, Linux sets an attribute barrier: it discards the size from each
 // GETATTR that it began earlier. An append sends only one GETATTR, and would then write at the cached size.
 // So a GETATTR that may overlap such an operation gets NFS4ERR_DELAY, and further operations wait for its retry.
+// The file that a RENAME replaces gets a barrier too, as does one whose silly-renamed link is closed.
 
 const (
 	// replyProcessingMargin is the time allowed for a reply to reach the process that waits for it.
@@ -71,25 +72,38 @@ func (t *attributeBarrierTable) acquireBarrier(key attributeBarrierKey) (barrier
 	}
 }
 
-// beginOperation waits for the admissionTime of key, for at most getAttrRetryTimeout. Call finish when its reply is sent.
-func (t *attributeBarrierTable) beginOperation(key attributeBarrierKey) (finish func()) {
-	barrier, release := t.acquireBarrier(key)
+// beginOperation waits for the admissionTime of each of keys, for at most getAttrRetryTimeout in total. Call finish when its reply is sent.
+func (t *attributeBarrierTable) beginOperation(keys ...attributeBarrierKey) (finish func()) {
+	barriers, releases := make([]*attributeBarrier, len(keys)), make([]func(), len(keys))
+	for index, key := range keys {
+		barriers[index], releases[index] = t.acquireBarrier(key)
+	}
 	deadline := time.Now().Add(getAttrRetryTimeout)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for time.Now().Before(barrier.admissionTime) && time.Now().Before(deadline) {
-		delay := min(time.Until(barrier.admissionTime), replyProcessingMargin)
+	for time.Now().Before(deadline) {
+		var delay time.Duration
+		for _, barrier := range barriers {
+			delay = max(delay, time.Until(barrier.admissionTime))
+		}
+		if delay == 0 {
+			break
+		}
 		t.mutex.Unlock()
-		time.Sleep(delay)
+		time.Sleep(min(delay, replyProcessingMargin))
 		t.mutex.Lock()
 	}
-	barrier.operationCount++
+	for _, barrier := range barriers {
+		barrier.operationCount++
+	}
 	return func() {
-		defer release()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		barrier.operationCount--
-		barrier.refusalEndTime = time.Now().Add(replyProcessingMargin)
+		for index, barrier := range barriers {
+			barrier.operationCount--
+			barrier.refusalEndTime = time.Now().Add(replyProcessingMargin)
+			releases[index]()
+		}
 	}
 }
 
@@ -106,22 +120,49 @@ func (t *attributeBarrierTable) admitGetAttr(barrier *attributeBarrier, startTim
 	return true
 }
 
-// findAttributeBarrierFile returns the file for which args makes a Linux host set an attribute barrier.
-func (c *compound) findAttributeBarrierFile(args nfs4.Args) (file object.FileID, found bool) {
-	var location namespace.Location
+// beginBarrierOperation precedes each operation, and waits if args makes a Linux host set an attribute barrier.
+func (c *compound) beginBarrierOperation(args nfs4.Args) {
+	if c.finishBarrierOperation != nil {
+		return
+	}
+	if keys := c.listAttributeBarriers(args); len(keys) > 0 {
+		c.finishBarrierOperation = c.attributeBarriers.beginOperation(keys...)
+	}
+}
+
+// listAttributeBarriers returns the barriers that args may make a Linux host set.
+func (c *compound) listAttributeBarriers(args nfs4.Args) (keys []attributeBarrierKey) {
+	var locations []namespace.Location
 	switch args := args.(type) {
 	case *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
-		return c.current.file, c.sessions.IsLinuxClient(c.client)
+		if c.sessions.IsLinuxClient(c.client) {
+			return []attributeBarrierKey{{c.client, c.current.file}}
+		}
+	case *nfs4.CloseArgs, *nfs4.OpenDowngradeArgs:
+		// Linux sets that barrier before it sends the REMOVE of the temporary name.
+		if c.sessions.IsLinuxClient(c.client) && c.mayHaveSillyRenamedLink(c.current.file) {
+			return []attributeBarrierKey{{c.client, c.current.file}}
+		}
 	case *nfs4.RenameArgs:
-		location = namespace.Location{Directory: c.saved.file, Name: args.OldName}
+		locations = []namespace.Location{{Directory: c.saved.file, Name: args.OldName}, {Directory: c.current.file, Name: args.NewName}}
 	case *nfs4.RemoveArgs:
-		location = namespace.Location{Directory: c.current.file, Name: args.Name}
+		locations = []namespace.Location{{Directory: c.current.file, Name: args.Name}}
 	}
-	if location.Directory == 0 || !c.sessions.IsLinuxClient(c.client) {
-		return 0, false
+	for _, location := range locations {
+		if location.Directory == 0 || !c.sessions.IsLinuxClient(c.client) {
+			return nil
+		}
+		if inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name); err == nil {
+			keys = append(keys, attributeBarrierKey{c.client, inode.ID})
+		}
 	}
-	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
-	return inode.ID, err == nil
+	return keys
+}
+
+// mayHaveSillyRenamedLink reports whether file has lost a name, and has a link for an appender besides a possible temporary one.
+func (c *compound) mayHaveSillyRenamedLink(file object.FileID) bool {
+	inode, err := c.namespace.GetInode(file)
+	return err == nil && inode.LinkCount > 1 && inode.NameRemovalCount > 0
 }
 
 // mayPrecedeLockedAppend reports whether the compound is a lone GETATTR for the size of file,

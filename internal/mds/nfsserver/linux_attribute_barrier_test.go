@@ -19,3 +19,14 @@ func TestAttributeBarrierRefusesOnlyOverlappingGetAttr(t *testing.T) {
 	require.False(t, table.admitGetAttr(barrier, startTime), "GETATTR that arrived before the operation")
 	require.True(t, table.admitGetAttr(barrier, time.Now().Add(replyProcessingMargin)), "retry after replyProcessingMargin")
 }
+
+func TestAttributeBarrierCoversEveryFileOfAnOperation(t *testing.T) {
+	var table attributeBarrierTable
+	source, target := attributeBarrierKey{file: 1}, attributeBarrierKey{file: 2}
+	barrier, release := table.acquireBarrier(target)
+	defer release()
+	finish := table.beginOperation(source, target, target)
+	require.False(t, table.admitGetAttr(barrier, time.Now()), "GETATTR during the operation")
+	finish()
+	require.True(t, table.admitGetAttr(barrier, time.Now().Add(replyProcessingMargin)), "retry after replyProcessingMargin")
+}

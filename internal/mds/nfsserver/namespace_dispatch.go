@@ -9,9 +9,6 @@ import (
 // executeNamespaceOperation executes an operation that creates no open, lock or layout state. The
 // result is nil for an operation that returns only a status.
 func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) {
-	if file, found := c.findAttributeBarrierFile(args); found && c.finishBarrierOperation == nil {
-		c.finishBarrierOperation = c.attributeBarriers.beginOperation(attributeBarrierKey{c.client, file})
-	}
 	switch args := args.(type) {
 	case *nfs4.PutFHArgs:
 		return nil, c.executePutFH(args)
