@@ -15,5 +15,5 @@ would bring back deliberate deletions.
 **Cost.** Namespace format 8, which needs no migration: earlier restores simply have no tombstones. A restored entry leaves two small records until it
 would have expired, and a restore lists those below its path.
 
-**Tests.** `operator/partial-trash-restore-splits-series` failed 3 of 3 runs before the fix, and passes with it.
+**Tests.** `operator/partial-trash-restore-splits-series` failed 3 of 3 runs before the fix, and passed 3 of 3 with it, and 1 of 1 with `INTERRUPT=1`.
 `TestTombstonesContinueASeriesButSelectNone`, `TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire` and `TestTrashPurgeKeepsDeletionTimesButNoNames` have the rules.

@@ -16,3 +16,6 @@ know its other names.
 
 **Undone.** The next independent test could not restore a tree whose links preceded a quota: `operator/trash-restore-refuses-older-link`.
 That is worse than a wrong charge, which a rename corrects. The first script is an expected failure.
+
+**Considered.** The table of hard links does give the remaining name, so a removal could move the charge. It cannot be refused, though, so it
+would bypass the other quota's admission and take bytes that are reserved for accepted writes. This was judged by reading, and not built.

@@ -14,5 +14,5 @@ been written since, counts as if it were still in the trash. A repeated restore 
 
 **Cost.** A restore of a tree with such links lists the trash and its tombstones once more.
 
-**Tests.** `operator/trash-restore-returns-linked-lock` failed 2 of 2 runs before the fix, and passes with it, as does
+**Tests.** `operator/trash-restore-returns-linked-lock` failed 2 of 2 runs before the fix, and passed 3 of 3 with it, as did
 `operator/resumed-trash-restore-omits-linked-symlink`. `TestRepeatedRestoreDecidesOnLinkedFileAsTheFirstWould` has the rule.
