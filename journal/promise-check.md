@@ -52,4 +52,4 @@ Clock skew and systemd remain unchecked. The README's known issues list what is 
 | That test's checks, with 381,894 recorded calls and 246 faults | 30 passed, and `mds/returned-sibling-cannot-rejoin-witnesses` failed. |
 | The checker: Go from seed 84001, FUSE from 84101, Linux from 84201 | 20 of 20, 10 of 10 and 10 of 10 passed. |
 | The original reproducers | 157 of 159 passed. `linux/truncate-waits-after-data-server-pause` failed, and so did `client/open-unkillable-behind-read` without [its two added servers](change-without-log-witness.md). |
-| Simulation: 375,000 schedules of each of eight kinds, from 90000001 | Three failed: 90019787 with a stale read, and 90057856 and 90172093 without progress of writers. Time ran out before any analysis. |
+| Simulation: 375,000 schedules of each of eight kinds, from 90000001 | Three failed: 90019787 with a stale read, and 90057856 and 90172093 without progress of writers. The first was [an error of the model](simulated-flush-without-witnesses.md), and the others [one of the MDS](witness-ahead-after-rollback.md). |

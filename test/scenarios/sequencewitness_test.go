@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -21,6 +22,15 @@ func (c *cluster) createWitnessedLinuxFile() (file *harness.ScriptedFile, server
 		servers = append(servers, c.FindDataServer(mirror.Address).Name)
 	}
 	return file, servers
+}
+
+func (c *cluster) listOtherServers(excluded []string) (names []string) {
+	for index := range c.Config().DataServerCount {
+		if name := fmt.Sprintf("ds%d", index); !slices.Contains(excluded, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (c *cluster) flushAsLinux(mirrors []harness.Mirror, content string) {
@@ -65,7 +75,7 @@ func TestIntactDisksNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 4})
 	file, servers := c.createWitnessedLinuxFile()
-	others := slices.DeleteFunc([]string{"ds0", "ds1", "ds2", "ds3"}, func(name string) bool { return slices.Contains(servers, name) })
+	others := c.listOtherServers(servers)
 	c.flushAsLinux(file.Mirrors, "saved")
 	c.flushAsLinux(file.Mirrors[:1], "saved, and more")
 	c.applyToNodes(c.PauseNode, "mds0")
@@ -81,16 +91,19 @@ func TestIntactDisksNeedNoOperator(t *testing.T) {
 	require.Contains(t, []string{"saved", "saved, and more"}, string(content))
 }
 
+func (c *cluster) requireOnlyRestartedMirrorIsServed(file *harness.ScriptedFile, servers []string) {
+	c.flushAsLinux(file.Mirrors, "saved")
+	c.setServerState(servers[0], admin.ServerMaintenance)
+	c.applyToNodes(c.KillNode, servers...)
+	file.ReturnLayoutWithStatistics(5, 5)
+	file.Close()
+	c.startNodes(servers[1])
+	c.requireReadable(contentByPath{"file": []byte("saved")})
+}
+
 func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
 	runWithFewServers(t, func(c *cluster) {
-		file, servers := c.createWitnessedLinuxFile()
-		c.flushAsLinux(file.Mirrors, "saved")
-		c.setServerState(servers[0], admin.ServerMaintenance)
-		c.applyToNodes(c.KillNode, servers...)
-		file.ReturnLayoutWithStatistics(5, 5)
-		file.Close()
-		c.startNodes(servers[1])
-		c.requireReadable(contentByPath{"file": []byte("saved")})
+		c.requireOnlyRestartedMirrorIsServed(c.createWitnessedLinuxFile())
 	})
 }
 
@@ -116,7 +129,63 @@ func TestLinuxFlushNeedsTheMDSOrTwoWitnesses(t *testing.T) {
 	file, servers := c.createWitnessedLinuxFile()
 	c.applyToNodes(c.PauseNode, "mds0")
 	c.flushAsLinux(file.Mirrors, "saved")
-	c.applyToNodes(c.KillNode, slices.DeleteFunc([]string{"ds0", "ds1", "ds2"}, func(name string) bool { return slices.Contains(servers, name) })...)
+	c.applyToNodes(c.KillNode, c.listOtherServers(servers)...)
 	c.applyToNodes(c.ResumeNode, "mds0")
 	c.flushAsLinux(file.Mirrors, "again")
+}
+
+// The witnesses of the first run are down throughout the second, whose flush the old disk lacks.
+func TestOldDiskIsDetectedWhileEarlierRunIsUnchecked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 4})
+	file, servers := c.createWitnessedLinuxFile()
+	file.ReturnLayoutWithStatistics(5, 5)
+	file.Close()
+	others := c.listOtherServers(servers)
+	c.applyToNodes(c.PauseNode, "mds0")
+	c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
+	c.applyToNodes(c.ResumeNode, "mds0")
+	c.startNodes(servers...)
+	harness.WaitUntil(t, "only the restarted servers are online, and they are unchecked", func() bool {
+		return !slices.ContainsFunc(c.GetStatus().DataServers, func(server admin.DataServer) bool {
+			return server.IsOnline != slices.Contains(servers, server.Name) || server.IsOnline && server.IsWitnessed
+		})
+	})
+
+	second := c.NewScriptedLinuxClient("second writer").CreateFile("second", []byte("first"))
+	image := c.copyDisk(servers[1])
+	c.flushAsLinux(second.Mirrors, "saved")
+	c.applyToNodes(c.KillNode, servers[1], servers[0])
+	c.restoreDisk(servers[1], image)
+	c.startNodes(append(others, servers[1])...)
+	require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 second writer"))
+	files := contentByPath{"second": []byte("saved")}
+	c.requireUnavailable(files)
+	c.startNodes(servers[0])
+	c.requireReadable(files)
+}
+
+// The witnesses keep the sequence number of the replaced disk, which the repaired one has not reached at its restart.
+func TestRepairedOldDiskIsConfirmedAfterNextRestart(t *testing.T) {
+	t.Parallel()
+	const lostFlushCount = 100
+	c := startCluster(t, clustertest.Options{DataServerCount: 3})
+	file, servers := c.createWitnessedLinuxFile()
+	// The third server stays a witness, but cannot become the target of the repair.
+	c.setServerState(c.listOtherServers(servers)[0], admin.ServerDraining)
+	image := c.copyDisk(servers[1])
+	for index := range lostFlushCount {
+		c.flushAsLinux(file.Mirrors, fmt.Sprintf("%5d", index))
+	}
+	file.ReturnLayoutWithStatistics(5, 5)
+	c.WaitUntilVerified()
+	c.applyToNodes(c.KillNode, servers[1])
+	c.restoreDisk(servers[1], image)
+	c.startNodes(servers[1])
+	c.requireIntact(contentByPath{"file": fmt.Appendf(nil, "%5d", lostFlushCount-1)})
+	harness.WaitUntil(t, "the old disk is checked", func() bool { return c.getServerStatus(servers[1]).IsWitnessed })
+	require.ElementsMatch(t, servers, c.listMirrorServers("file"))
+
+	file.GetLayout()
+	c.requireOnlyRestartedMirrorIsServed(file, servers)
 }

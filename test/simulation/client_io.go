@@ -87,7 +87,7 @@ func (c *client) writeBlocks() {
 	commitOnStore := func(s *store, location recovery.Location) error {
 		err := s.commitWrites(location, epoch)
 		if err == nil && c.isLinux {
-			s.witnessedSequence = max(s.witnessedSequence, s.current.sequence)
+			s.recordLinuxFlush()
 		}
 		return err
 	}

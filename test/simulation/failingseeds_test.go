@@ -6,16 +6,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestKnownFailingSchedulesKeepInvariants(t *testing.T) {
-	for invariant, configs := range map[string][]Config{
-		"no stale read":         {{Seed: 90019787, LosesSequenceWitnesses: true}},
-		"writers make progress": {{Seed: 90057856}, {Seed: 90172093, SharesFailureDomains: true}},
-	} {
-		for _, config := range configs {
-			violation := Run(config, Coverage{})
-			require.NotNil(t, violation, "seed %d passed, but is an expected failure", config.Seed)
-			require.Equal(t, invariant, violation.Invariant)
-		}
+func TestRollbackIsDetectedWhileEarlierRunIsUnchecked(t *testing.T) {
+	coverage := Coverage{}
+	require.Nil(t, Run(Config{Seed: 90019787, LosesSequenceWitnesses: true}, coverage))
+	require.Positive(t, coverage["flushes without sequence witnesses"])
+	require.Positive(t, coverage["detected rollbacks"])
+}
+
+func TestRestartIsConfirmedAfterRepairedRollback(t *testing.T) {
+	for _, config := range []Config{{Seed: 90057856}, {Seed: 90172093, SharesFailureDomains: true}} {
+		coverage := Coverage{}
+		require.Nil(t, Run(config, coverage), "seed %d", config.Seed)
+		require.Positive(t, coverage["flushes without sequence witnesses"], "seed %d", config.Seed)
 	}
-	t.Skip("known issue: three schedules violate an invariant")
 }

@@ -44,7 +44,12 @@ type serverRecord struct {
 	bootSequence    uint64
 	rollbackEpoch   object.Epoch
 	isDraining      bool
+	// areWitnessesAhead means that the witnesses have a higher sequence number from before a rollback, and are not assigned.
+	areWitnessesAhead bool
 }
+
+// hasWitnesses reports whether the run boot has sequence witnesses.
+func (r *serverRecord) hasWitnesses() bool { return r.uncheckedRun.boot == 0 && !r.areWitnessesAhead }
 
 // metadataLog models the metastore: submissions are visible at once, and become durable in order.
 type metadataLog struct {

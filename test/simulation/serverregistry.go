@@ -107,6 +107,9 @@ func (m *metadataServer) probeStore(s *store) {
 			view.state = recovery.ServerDown
 			s.scheduleProbe()
 		case record.boot != s.boot:
+			if s.fallbackRun.boot == record.boot {
+				record.sequence = max(record.sequence, s.fallbackRun.sequence)
+			}
 			if s.bootSequence < record.sequence {
 				m.count("detected rollbacks")
 				record.rollbackEpoch = m.AllocateEpoch()
@@ -118,7 +121,7 @@ func (m *metadataServer) probeStore(s *store) {
 				record.earlierRuns[index].sequence = min(record.earlierRuns[index].sequence, s.bootSequence)
 			}
 			record.previousBoot = record.boot
-			if record.uncheckedRun.boot == 0 {
+			if record.hasWitnesses() {
 				record.uncheckedRun = earlierRun{record.boot, s.bootSequence}
 			}
 			record.uncheckedRun.sequence = min(record.uncheckedRun.sequence, s.bootSequence)
@@ -134,6 +137,7 @@ func (m *metadataServer) probeStore(s *store) {
 			view.state, view.isFull, view.isSlow = recovery.ServerUp, s.isFull, s.isSlow
 			s.renewLease()
 			record.sequence = max(record.sequence, s.getDurableDisk().sequence)
+			record.areWitnessesAhead = record.uncheckedRun.boot == 0 && s.witnessedSequence > record.sequence
 			m.reportDamagedObjects(s)
 		}
 	})

@@ -113,6 +113,8 @@ type store struct {
 	admittedTerm  uint64
 	// witnessedSequence stands for the records on a quorum of sequence witnesses, which no rollback of this store changes.
 	witnessedSequence uint64
+	// fallbackRun stands for the sequence number that the metadata server durably records for the latest run without witnesses.
+	fallbackRun earlierRun
 	// current includes unsynced changes. history holds each synced state; the last is the durable one.
 	current disk
 	history []disk
@@ -252,6 +254,16 @@ func (s *store) commitWrites(location recovery.Location, epoch object.Epoch) err
 		s.sync()
 	}
 	return err
+}
+
+// recordLinuxFlush models sequencewitness.Reporter.AwaitRecord, without its wait.
+func (s *store) recordLinuxFlush() {
+	if s.log.durable.servers[s.id-1].hasWitnesses() {
+		s.witnessedSequence = max(s.witnessedSequence, s.current.sequence)
+	} else {
+		s.count("flushes without sequence witnesses")
+		s.fallbackRun = earlierRun{s.boot, s.current.sequence}
+	}
 }
 
 // readBlock returns a block of stored, and records the damage that it finds.

@@ -116,7 +116,7 @@ func (k *witnessKeeper) updateWitnesses(ctx context.Context) {
 		k.checkWitnessedRun(ctx, record)
 	}
 	if record, current := k.getRecord(); current != nil && !record.hasUncheckedRun() {
-		k.updateAssignment(ctx, record.Witnesses, current)
+		k.updateAssignment(ctx, record, current)
 	}
 }
 
@@ -183,9 +183,13 @@ func (s *server) recordRequestedSequences(ctx context.Context, current *connecti
 
 // updateAssignment sends the run behind current its witnesses. Before a change it withdraws
 // the recorded ones, so the server only ever uses witnesses that the durable record names.
-func (k *witnessKeeper) updateAssignment(ctx context.Context, recorded sequenceWitnesses, current *connection) {
+func (k *witnessKeeper) updateAssignment(ctx context.Context, subject serverRecord, current *connection) {
 	r := k.registry
-	next := sequenceWitnesses{Boot: current.header.Boot, Stores: k.chooseWitnesses(recorded.Stores)}
+	recorded := subject.Witnesses
+	stores := subject.selectUsableWitnesses(k.chooseWitnesses(recorded.Stores), func(store object.StoreID) (uint64, error) {
+		return r.GetView(store).readWitnessedSequence(ctx, subject.Store)
+	})
+	next := sequenceWitnesses{Boot: current.header.Boot, Stores: stores}
 	if next != recorded {
 		reply, err := current.AssignWitnesses(ctx, control.WitnessAssignment{Header: current.header, Epoch: r.AllocateEpoch()})
 		if err != nil {
@@ -209,6 +213,26 @@ func (k *witnessKeeper) updateAssignment(ctx context.Context, recorded sequenceW
 	if _, err := current.AssignWitnesses(ctx, assignment); err == nil {
 		k.update(func() { k.assignedWitnesses = next })
 	}
+}
+
+// selectUsableWitnesses omits each new candidate whose sequence number for the store may exceed r.Sequence. A witness keeps
+// that number after a rollback of the store, so the next check would take an intact disk for an old one.
+// It returns none if the rest would form no quorum.
+func (r *serverRecord) selectUsableWitnesses(candidates witnessStores, readSequence func(object.StoreID) (uint64, error)) (selected witnessStores) {
+	usable := slices.DeleteFunc(candidates.listStores(), func(store object.StoreID) bool {
+		if slices.Contains(r.Witnesses.Stores[:], store) {
+			return false
+		}
+		sequence, err := readSequence(store)
+		if err != nil {
+			return !errors.Is(err, control.ErrDamaged) // The next flush replaces a damaged record.
+		}
+		return sequence > r.Sequence
+	})
+	if len(usable) >= control.SequenceWriteQuorum {
+		copy(selected[:], usable)
+	}
+	return selected
 }
 
 // chooseWitnesses keeps the recorded witnesses until this term has tried each of them.

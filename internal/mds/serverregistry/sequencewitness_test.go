@@ -28,6 +28,19 @@ func TestSequenceWitnessesAreReachableSuccessorsInDistinctDomains(t *testing.T) 
 	require.Zero(t, selectSequenceWitnesses(views[:2], 1))
 }
 
+func TestWitnessWithHigherSequenceIsNotAssigned(t *testing.T) {
+	readSequence := func(store object.StoreID) (uint64, error) {
+		return map[object.StoreID]uint64{1: 10, 2: 20, 3: 30}[store], map[object.StoreID]error{4: errUnavailable, 5: control.ErrDamaged}[store]
+	}
+	for sequence, expected := range map[uint64]witnessStores{19: {}, 20: {1, 2}, 30: {1, 3, 2}} {
+		record := serverRecord{Sequence: sequence}
+		require.Equal(t, expected, record.selectUsableWitnesses(witnessStores{1, 3, 2}, readSequence), "sequence %d", sequence)
+	}
+	// An assigned witness has newer flushes than the record.
+	record := serverRecord{Witnesses: sequenceWitnesses{Stores: witnessStores{2, 3}}}
+	require.Equal(t, witnessStores{3, 5}, record.selectUsableWitnesses(witnessStores{3, 4, 5}, readSequence))
+}
+
 func TestOneCheckConfirmsAllLaterRuns(t *testing.T) {
 	var record serverRecord
 	record.beginRun(1, 0)
