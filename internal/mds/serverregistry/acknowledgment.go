@@ -226,7 +226,7 @@ func (p *positionSaver) startSaves(index uint64) {
 	for now := time.Now(); !p.hasEnoughDomains(isExpected); {
 		var expectedDomains []string
 		var fastest *View
-		servers, countsServers := p.servers.Load().list, p.countsServers()
+		servers, hasOneDomain := p.servers.Load().list, p.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount
 		for _, s := range servers {
 			if view := s.view.Load(); view.witnessRole.isInQuorums() && isExpected(view) {
 				expectedDomains = append(expectedDomains, view.FailureDomain)
@@ -235,9 +235,9 @@ func (p *positionSaver) startSaves(index uint64) {
 		for _, s := range servers {
 			view := s.view.Load()
 			state := p.stateByStore[view.Store]
-			isWitness := view.witnessRole.isInQuorums() || countsServers && view.witnessRole == roleOptional
+			isWitness := view.witnessRole.isInQuorums() || hasOneDomain && (view.witnessRole == roleOptional || view.recordedRole == roleJoining)
 			isIdle := isWitness && view.connection != nil && state.pendingIndex == 0 && now.After(state.retryTime)
-			isUseful := !isExpected(view) && (countsServers || !slices.Contains(expectedDomains, view.FailureDomain))
+			isUseful := !isExpected(view) && (hasOneDomain || !slices.Contains(expectedDomains, view.FailureDomain))
 			if isIdle && isUseful && (fastest == nil || state.latency < p.stateByStore[fastest.Store].latency) {
 				fastest = view
 			}

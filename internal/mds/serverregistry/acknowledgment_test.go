@@ -2,6 +2,7 @@ package serverregistry
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,8 +101,8 @@ func TestChangeNeedsTwoServersBesideDomainInMaintenance(t *testing.T) {
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
 }
 
-// startFullMaintenance returns ds1 and ds2 in domain a, and ds3 and ds4 in domain b, all with roleOptional.
-func startFullMaintenance(t *testing.T) (*Registry, []*fakeDataServer) {
+// startMaintenance returns ds1 and ds2 in domain a, and ds3 and ds4 in domain b. The given stores have roleOptional.
+func startMaintenance(t *testing.T, stores ...object.StoreID) (*Registry, []*fakeDataServer) {
 	t.Helper()
 	registry, first := startFakeDataServer(t)
 	fakes := []*fakeDataServer{first}
@@ -110,17 +111,71 @@ func startFullMaintenance(t *testing.T) (*Registry, []*fakeDataServer) {
 		fakes = append(fakes, announceFakeDataServer(t, registry, store, domain))
 		waitForRole(t, registry, store, roleWitness)
 	}
-	for _, name := range []string{"ds1", "ds2", "ds3", "ds4"} {
-		require.NoError(t, registry.SetPolicy(name, PolicyMaintenance))
+	for _, store := range stores {
+		require.NoError(t, registry.SetPolicy(registry.GetView(store).Name, PolicyMaintenance))
 	}
-	for index := range fakes {
-		waitForRole(t, registry, object.StoreID(index+1), roleOptional)
+	for _, store := range stores {
+		waitForRole(t, registry, store, roleOptional)
 	}
 	return registry, fakes
 }
 
+func TestRemovalBesideDomainInMaintenanceNeedsSecondServer(t *testing.T) {
+	// Each case starts while only ds1 stores positions. The others confirm the log prefix of that moment.
+	for name, test := range map[string]struct {
+		deadNames     []string
+		isReactivated bool
+		secondStore   object.StoreID
+	}{
+		"optional server returns":        {deadNames: []string{"ds2"}, secondStore: 3},
+		"dead server returns":            {deadNames: []string{"ds2"}, secondStore: 2},
+		"dead server is reactivated":     {deadNames: []string{"ds2"}, isReactivated: true, secondStore: 2},
+		"optional servers are dead":      {deadNames: []string{"ds3", "ds4"}, secondStore: 2},
+		"one of each domain is dead":     {deadNames: []string{"ds3", "ds2"}, secondStore: 4},
+		"sibling is declared dead first": {deadNames: []string{"ds2", "ds3"}, secondStore: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			registry, fakes := startMaintenance(t, 3, 4)
+			for _, fake := range fakes[1:] {
+				fake.isDiskFailing.Store(true)
+			}
+			for _, name := range test.deadNames {
+				require.NoError(t, registry.SetPolicy(name, PolicyDead))
+				require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded, name)
+			}
+			if test.isReactivated {
+				require.NoError(t, registry.SetPolicy("ds2", PolicyActive))
+				require.ErrorIs(t, acknowledgeChange(t, registry, 2*probeInterval), context.DeadlineExceeded)
+			}
+			fakes[test.secondStore-1].isDiskFailing.Store(false)
+			require.NoError(t, acknowledgeChange(t, registry, time.Minute), "two servers")
+			if test.isReactivated {
+				waitForRole(t, registry, 2, roleWitness)
+				return
+			}
+			require.Eventually(t, func() bool {
+				return !slices.ContainsFunc(registry.ListViews(), func(view *View) bool { return view.recordedRole == roleJoining })
+			}, time.Minute, time.Millisecond)
+			fakes[test.secondStore-1].isDiskFailing.Store(true)
+			require.NoError(t, acknowledgeChange(t, registry, time.Minute), "store %d has the removal", test.secondStore)
+		})
+	}
+}
+
+func TestLastServerBesideDomainInMaintenanceTakesChanges(t *testing.T) {
+	registry, fakes := startMaintenance(t, 3, 4)
+	for _, fake := range fakes[1:] {
+		fake.isDiskFailing.Store(true)
+	}
+	for _, name := range []string{"ds2", "ds3", "ds4"} {
+		require.NoError(t, registry.SetPolicy(name, PolicyDead))
+	}
+	require.NoError(t, acknowledgeChange(t, registry, time.Minute))
+}
+
 func TestChangeNeedsTwoServersAfterDeathInFullMaintenance(t *testing.T) {
-	registry, fakes := startFullMaintenance(t)
+	registry, fakes := startMaintenance(t, 1, 2, 3, 4)
 	for _, fake := range fakes[1:] {
 		fake.isDiskFailing.Store(true)
 	}
@@ -136,7 +191,7 @@ func TestChangeNeedsTwoServersAfterDeathInFullMaintenance(t *testing.T) {
 }
 
 func TestChangeNeedsTwoServersUntilFullMaintenanceHasEnded(t *testing.T) {
-	registry, fakes := startFullMaintenance(t)
+	registry, fakes := startMaintenance(t, 1, 2, 3, 4)
 	fakes[2].isDiskFailing.Store(true)
 	fakes[3].isDiskFailing.Store(true)
 	require.NoError(t, acknowledgeChange(t, registry, time.Minute), "one domain")

@@ -16,15 +16,15 @@ import (
 //
 // Invariant: for each prefix of the log that lacks an acknowledged change, a quorum of the witnesses that the
 // prefix names has a durable position beyond it. Hence the prefix is current if all witnesses outside one domain
-// confirm it. A removal keeps the invariant at once. An addition takes effect after the earlier witnesses have its
-// position, unless no quorum can avoid them. See journal/change-without-log-witness.md.
+// confirm it. A removal keeps the invariant at once, unless it makes the quorums smaller; see deferQuorumChange. An addition takes
+// effect after the earlier witnesses have its position, unless no quorum can avoid them. See journal/change-without-log-witness.md.
 
 type witnessRole uint32
 
 const (
 	roleWitness witnessRole = iota
 	roleExcluded
-	// roleJoining must confirm the metadata, but is in no quorum.
+	// roleJoining must confirm the metadata, but is in no quorum. It also precedes roleExcluded; see deferQuorumChange.
 	roleJoining
 	// roleLeaving is still in quorums, but its confirmation no longer replaces that of another domain.
 	// It also precedes roleWitness while requiresServerPair is true, because a sole witness is a quorum alone.
@@ -87,9 +87,10 @@ func (r *Registry) hasQuorum(isMatch func(*View) bool) bool {
 	if r.countsServers() {
 		counts := r.countWitnessServers(isMatch)
 		return counts.isQuorumOf(r.countWitnessServers(matchAll)) &&
-			(counts.required+counts.optional >= quorumServerCount || !r.requiresServerPair())
+			(counts.getTotal() >= quorumServerCount || !r.requiresServerPair()) && r.hasSecondServer(isMatch)
 	}
-	return r.countWitnessDomains(quorumDomainCount, isMatch) >= r.countWitnessDomains(quorumDomainCount, matchAll)
+	domainCount := r.countWitnessDomains(quorumDomainCount, matchAll)
+	return r.countWitnessDomains(quorumDomainCount, isMatch) >= domainCount && (domainCount == quorumDomainCount || r.hasSecondServer(isMatch))
 }
 
 // AcceptsChanges reports whether a quorum of log witnesses is up or has not been tried yet.
@@ -111,7 +112,7 @@ func (r *Registry) AwaitLogWitnesses(ctx context.Context) {
 	defer cancel()
 	isChanging := func(s *server) bool {
 		view := s.view.Load()
-		return view.State == recovery.ServerUp && view.witnessRole != r.getFinalRole(view)
+		return view.State == recovery.ServerUp && view.witnessRole != r.getFinalRole(view) || view.recordedRole == roleJoining
 	}
 	for slices.ContainsFunc(r.servers.Load().list, isChanging) && r.AcceptsChanges() {
 		if !contexttime.Sleep(ctx, hedgeDelay) {
@@ -151,8 +152,16 @@ func (s *server) updateWitnessRole() {
 	}
 }
 
+// getPendingRole keeps roleJoining for a store that is not expected back, because that role also ends with a quorum.
+func (v *View) getPendingRole() witnessRole {
+	if v.recordedRole == roleJoining {
+		return roleJoining
+	}
+	return v.witnessRole
+}
+
 func (s *server) startRoleChange() {
-	r, pendingRole := s.registry, s.view.Load().witnessRole
+	r, pendingRole := s.registry, s.view.Load().getPendingRole()
 	if pendingRole != roleJoining && pendingRole != roleLeaving || s.isRolePending.Swap(true) {
 		return
 	}
@@ -170,6 +179,8 @@ func (s *server) finishRoleChange(pendingRole witnessRole) {
 	s.updateRecord(func(record *serverRecord) {
 		switch view := s.view.Load(); {
 		case record.WitnessRole != pendingRole:
+		case pendingRole == roleJoining && !view.canJoin():
+			record.WitnessRole = roleExcluded
 		case pendingRole == roleJoining, view.State == recovery.ServerUp && s.registry.getFinalRole(view) == roleWitness:
 			record.WitnessRole = roleWitness
 		default:
@@ -195,11 +206,13 @@ func (s *server) selectWitnessRole() witnessRole {
 		return role
 	case role == roleOptional && view.witnessRole == roleExcluded && r.requiresServerPair():
 		return role // The dead server may not have stored its exclusion, so requiresServerPair must still count it.
+	case role == roleOptional && r.requiresServerPair() && r.countWitnessServers(matchAll).required > 0:
+		return role // The leaving server may have been the sole witness, which no quorum must avoid yet.
 	case role == roleWitness, role == roleOptional && r.requiresServerPair():
 		return roleLeaving
 	case r.countWitnessDomains(quorumDomainCount, matchAll) < quorumDomainCount &&
 		r.countWitnessDomains(1, func(other *View) bool { return other.FailureDomain == view.FailureDomain }) == 0 &&
-		(role == roleOptional || !r.countsServers()):
+		(role == roleOptional || !r.countsServers() && !r.hasDeferredExclusion()):
 		return roleWitness
 	}
 	return roleJoining
@@ -210,7 +223,7 @@ func (s *server) selectWitnessRole() witnessRole {
 func (s *server) isDispensableWitness() bool {
 	r, view := s.registry, s.view.Load()
 	isUp := func(other *View) bool { return other.State == recovery.ServerUp }
-	if s.downTime.IsZero() || time.Since(s.downTime) <= exclusionDelay || !r.hasQuorum(isUp) {
+	if s.downTime.IsZero() || time.Since(s.downTime) <= exclusionDelay || !r.hasQuorum(isUp) || r.hasDeferredExclusion() {
 		return false
 	}
 	if r.countsServers() {

@@ -22,10 +22,12 @@ func (c *witnessCounts) addServer(role witnessRole) {
 	}
 }
 
+func (c witnessCounts) getTotal() int { return c.required + c.optional }
+
 // isQuorumOf requires two servers, of which one is not optional. Unless requiresServerPair is true,
 // a sole such server suffices, and without one any server does.
 func (c witnessCounts) isQuorumOf(all witnessCounts) bool {
-	return c.required >= min(1, all.required) && c.required+c.optional >= min(max(1, all.required), quorumServerCount)
+	return c.required >= min(1, all.required) && c.getTotal() >= min(max(1, all.required), quorumServerCount)
 }
 
 // domainSizes maps a failure domain to a number of its servers.
@@ -65,6 +67,50 @@ func (r *Registry) requiresServerPair() bool {
 		}
 	}
 	return remainingCount >= quorumServerCount && sizes.hasTwoPairs()
+}
+
+// toleratesMissingWitness reports whether hasConfirmationQuorum may accept a prefix of the log without one of two
+// witnesses of a domain, because optional servers confirm it. That witness alone must then take no change.
+func (r *Registry) toleratesMissingWitness() bool {
+	counts := r.countWitnessServers(matchAll)
+	return counts.optional > 0 && counts.required >= quorumServerCount &&
+		r.countWitnessDomains(quorumDomainCount, func(view *View) bool { return view.witnessRole == roleWitness }) < quorumDomainCount
+}
+
+// deferQuorumChange follows each change of s.record. It needs s.mutex, and the views from before the change.
+//
+// It gives roleJoining to a store that has just been declared dead, replaced or moved to another domain, if that could make one
+// witness a quorum. The store is then in no quorum, but hasSecondServer applies until its entry is witnessed, also after a restart.
+// A store that kept its role while it was not expected back must join too, because the prefixes of that time ignore it.
+func (s *server) deferQuorumChange(before *serverRecord) {
+	isRemoved := before.isExpectedBack() && (!s.record.isExpectedBack() || s.record.FailureDomain != before.FailureDomain)
+	isReturned := !before.isExpectedBack() && s.record.isExpectedBack()
+	if before.WitnessRole != roleExcluded && (isReturned || isRemoved && s.registry.toleratesMissingWitness()) {
+		s.record.WitnessRole = roleJoining
+	}
+}
+
+// hasDeferredExclusion reports whether a store has roleJoining, but will not become a witness.
+func (r *Registry) hasDeferredExclusion() bool {
+	return slices.ContainsFunc(r.servers.Load().list, func(s *server) bool {
+		view := s.view.Load()
+		return view.recordedRole == roleJoining && !view.canJoin()
+	})
+}
+
+func (v *View) canJoin() bool {
+	return v.witnessRole == roleJoining && (v.State == recovery.ServerUp || v.State == recovery.ServerConnecting)
+}
+
+// hasSecondServer reports whether isMatch covers two log witnesses, or all stores with roleJoining. Either
+// reveals a prefix from before deferQuorumChange. It is also true if only one log witness is left.
+func (r *Registry) hasSecondServer(isMatch func(*View) bool) bool {
+	isMissing := func(s *server) bool {
+		view := s.view.Load()
+		return view.recordedRole == roleJoining && !isMatch(view)
+	}
+	return !slices.ContainsFunc(r.servers.Load().list, isMissing) ||
+		r.countWitnessServers(isMatch).getTotal() >= quorumServerCount || r.countWitnessServers(matchAll).getTotal() < quorumServerCount
 }
 
 // countsServers reports whether isQuorumOf defines the quorums.

@@ -215,6 +215,7 @@ func (s *server) update(change func()) {
 	defer s.mutex.Unlock()
 	before := s.record
 	change()
+	s.deferQuorumChange(&before)
 	if s.record != before && s.record.Boot != 0 {
 		s.submitRecord()
 	}
