@@ -150,7 +150,7 @@ func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
 		return fmt.Sprintf("the remaining mirror on data server %q has unsaved writes of a revoked client; see mirrorfs accept-unsaved",
 			b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByUnconfirmedMirrors:
-		return fmt.Sprintf("the mirrors differ after a restart, and data server %q may have an old disk; see mirrorfs accept-unsaved",
+		return fmt.Sprintf("the mirrors differ after a restart or the others are dead, and data server %q may have an old disk; see mirrorfs accept-unsaved",
 			b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByFailedCopy:
 		return fmt.Sprintf("copies to data server %q keep failing; the metadata server logs the error", b.Registry.GetView(blocker.Store).Name)

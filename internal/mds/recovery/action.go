@@ -100,8 +100,8 @@ const (
 	BlockedByRevokedWrites
 	// BlockedByFailedCopy means that the copies to Blocker.Store keep failing, and no other server can take its mirror.
 	BlockedByFailedCopy
-	// BlockedByUnconfirmedMirrors means that restarted mirrors differ, and either may be an old disk. The
-	// one on Blocker.Store has more writes, and becomes the source after AcceptRevokedWrites.
+	// BlockedByUnconfirmedMirrors means that the restarted mirror on Blocker.Store may be an old disk, and the others
+	// differ from it or are dead. It supplies the data after AcceptRevokedWrites.
 	BlockedByUnconfirmedMirrors
 )
 

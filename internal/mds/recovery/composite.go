@@ -52,6 +52,9 @@ func (f *File) planComposite(isUsable func(*Mirror) bool) Action {
 	if awaited := f.findMirrorAwaitedBy(parts); awaited != nil {
 		return blockOnServer(awaited)
 	}
+	if index := slices.IndexFunc(parts, (*Mirror).mayHideLinuxWriteLoss); index >= 0 && f.hasDeadMirror((*Mirror).IsComplete) {
+		return f.blockOnConfirmation(parts[index])
+	}
 	if last := parts[len(parts)-1]; last.IsSuspect {
 		f.recordUncomparedSource(last)
 	}

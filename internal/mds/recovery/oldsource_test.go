@@ -49,3 +49,46 @@ func TestMoveReadsTheMirrorThatStays(t *testing.T) {
 		f.requireCopy(object.CopyDifferences, staying, storeC)
 	}
 }
+
+func TestDeathOfOtherMirrorConfirmsNoDisk(t *testing.T) {
+	for name, endWait := range map[string]func(*fixture){
+		"witnesses confirm": func(f *fixture) {
+			f.confirmRestart(storeB)
+			f.requireCopy(object.CopyDifferences, storeB, storeC)
+		},
+		"operator accepts": func(f *fixture) {
+			require.True(f.t, f.AcceptRevokedWrites())
+			f.requireCopy(object.CopyDifferences, storeB, storeC)
+		},
+		"mirror returns": func(f *fixture) {
+			f.appendTo(storeA)
+			f.setState(storeA, ServerUp)
+			f.requireCopy(object.CopyDifferences, storeA, storeB)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFileAfterPowerLoss(t, 2, true)
+			f.LoseClient(writer)
+			require.False(t, f.AcceptRevokedWrites(), "storeA is expected back")
+			f.servers[storeB].IsConfirmationPending = true
+			f.setState(storeA, ServerDead)
+			require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeB}, f.planPastFences().Blocker)
+			f.servers[storeB].IsConfirmationPending = false
+			require.Equal(t, Blocker{Cause: BlockedByUnconfirmedMirrors, Store: storeB}, f.planPastFences().Blocker)
+			_, err := f.GrantRead()
+			require.ErrorIs(t, err, ErrMustWait)
+			endWait(f)
+		})
+	}
+}
+
+func TestCompositeOfUnconfirmedMirrorDoesNotReplaceDeadMirror(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.setState(storeB, ServerUp)
+	f.findMirrorOnStore(storeC).LinuxWriteBoot = f.servers[storeC].Boot
+	f.restartServer(storeC)
+	f.setState(storeA, ServerDead)
+	require.Equal(t, Blocker{Cause: BlockedByUnconfirmedMirrors, Store: storeC}, f.planPastFences().Blocker)
+	require.True(t, f.AcceptRevokedWrites())
+	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+}

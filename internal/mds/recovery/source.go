@@ -139,6 +139,9 @@ func (f *File) planRollbackCheck(source *Mirror, isCompared bool) (action Action
 			if source.mayHideRollback() && (!isCompared || isEarlierSource) && f.getServer(other).State != ServerDead {
 				return blockOnServer(other), true
 			}
+			if source.mayHideLinuxWriteLoss() && !isCompared {
+				return f.blockOnConfirmation(source), true
+			}
 		case other.Coverage != CoveragePartial, other.round.hasHealed, other.isDamaged(), other.hasUnfencedState():
 		case !other.IsSuspect || compareWrites(other, source) >= 0:
 			if other.IsSuspect {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -126,10 +127,14 @@ func (f *File) explainQuarantine(action Action) Action {
 // supply data, at the operator's request. It returns false if there are none.
 func (f *File) AcceptRevokedWrites() bool {
 	unfenced := f.selectMirrors((*Mirror).hasUnfencedState)
+	// A dead mirror supplies nothing, so its revoked writes are not what the repair waits for.
+	if !slices.ContainsFunc(unfenced, func(mirror *Mirror) bool { return f.getServer(mirror).State != ServerDead }) && f.AcceptUnconfirmedMirrors() {
+		return true
+	}
 	for _, mirror := range unfenced {
 		mirror.UnfencedState = UnfencedState{}
 		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
 		f.resetRound()
 	}
-	return len(unfenced) > 0 || f.AcceptUnconfirmedMirrors()
+	return len(unfenced) > 0
 }

@@ -24,6 +24,24 @@ func (m *Mirror) hasUnconfirmedLinuxWrites() bool {
 	return m.LinuxWriteBoot != 0 && m.LinuxWriteBoot != m.Boot
 }
 
+// mayHideLinuxWriteLoss is mayHideRollback for saved writes alone. It includes a disk that its witnesses have proved old.
+func (m *Mirror) mayHideLinuxWriteLoss() bool { return m.IsSuspect && m.hasUnconfirmedLinuxWrites() }
+
+func (f *File) hasDeadMirror(isMatch func(*Mirror) bool) bool {
+	return f.findMirror(func(mirror *Mirror) bool { return isMatch(mirror) && f.getServer(mirror).State == ServerDead }) != nil
+}
+
+// blockOnConfirmation waits for the witnesses of mirror, for another complete mirror, or else for the operator.
+func (f *File) blockOnConfirmation(mirror *Mirror) Action {
+	if f.getServer(mirror).IsConfirmationPending {
+		return blockOnServer(mirror)
+	}
+	if awaited := f.findAwaitedMirror(); awaited != nil {
+		return blockOnServer(awaited)
+	}
+	return Action{Blocker: Blocker{Cause: BlockedByUnconfirmedMirrors, Store: mirror.Store}}
+}
+
 // planConfirmation withholds a best source that may be an old disk, if another candidate differs. A higher write count does
 // not show that source has that one's saved writes, and Linux repeats none. So their witnesses decide, or else the operator.
 func (f *File) planConfirmation(source *Mirror, candidates []*Mirror) (action Action, isNeeded bool) {
@@ -41,22 +59,23 @@ func (f *File) planConfirmation(source *Mirror, candidates []*Mirror) (action Ac
 		// Damage explains the difference, and is the one loss that a file must survive.
 		mayLackSavedWrite = mayLackSavedWrite || rival.round.status.Length > 0 && !rival.isDamaged() && !source.isDamaged()
 	}
-	switch awaited := f.findAwaitedMirror(); {
-	case !mayLackSavedWrite || !source.hasUnconfirmedLinuxWrites():
+	if !mayLackSavedWrite || !source.hasUnconfirmedLinuxWrites() {
 		return Action{}, false
-	case isPending(source):
-		return blockOnServer(source), true
-	case awaited != nil:
-		return blockOnServer(awaited), true
 	}
-	return Action{Blocker: Blocker{Cause: BlockedByUnconfirmedMirrors, Store: source.Store}}, true
+	return f.blockOnConfirmation(source), true
 }
 
-// AcceptUnconfirmedMirrors lets the write count decide between restarted mirrors. It returns false if no such choice can be due.
+// AcceptUnconfirmedMirrors lets the write count decide between restarted mirrors, or lets them
+// replace a dead one. It returns false if no such choice can be due.
 func (f *File) AcceptUnconfirmedMirrors() bool {
-	reachable := f.selectMirrors(func(mirror *Mirror) bool { return mirror.IsComplete() && f.getServer(mirror).State == ServerUp })
-	if len(reachable) < 2 || slices.ContainsFunc(reachable, func(mirror *Mirror) bool { return !mirror.mayHideRollback() }) {
+	isUp := func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerUp }
+	reachable := f.selectMirrors(func(mirror *Mirror) bool { return mirror.IsComplete() && isUp(mirror) })
+	hasDeadMirror := f.hasDeadMirror((*Mirror).ReceivesWrites)
+	if len(reachable) < 2 && !hasDeadMirror || slices.ContainsFunc(reachable, func(mirror *Mirror) bool { return !mirror.mayHideRollback() }) {
 		return false
+	}
+	if hasDeadMirror {
+		reachable = f.selectMirrors(isUp)
 	}
 	unconfirmed := slices.DeleteFunc(reachable, func(mirror *Mirror) bool { return !mirror.hasUnconfirmedLinuxWrites() })
 	for _, mirror := range unconfirmed {
