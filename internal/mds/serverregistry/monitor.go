@@ -90,6 +90,9 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 	if client != nil {
 		defer client.Close()
 	}
+	if errors.Is(err, rpc.ErrProcedureUnavailable) {
+		return fmt.Errorf("it runs an earlier release; upgrade and restart it: %w", err)
+	}
 	if err != nil {
 		return err
 	}
