@@ -84,11 +84,11 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if attempt.isWrite && !isUnlinked {
 		o.nameHistory.addForgottenRemovals(inode)
 	}
-	verdict := o.awaitVerdict(attempt)
+	verdict := o.awaitVerdict(&attempt)
 	if verdict == verdictUnknown && isUnlinked {
 		return attempt.isWrite && heldAccess&openstate.ShareWrite == 0
 	}
-	return verdict == verdictRefuse || o.isCachedPathStale(inode.Parent, refusalByHandle)
+	return verdict == verdictRefuse || !attempt.isUnnamed && o.isCachedPathStale(inode.Parent, refusalByHandle)
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.
@@ -120,9 +120,9 @@ func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (
 	return isStale
 }
 
-func (s *Server) awaitVerdict(attempt openAttempt) openVerdict {
+func (s *Server) awaitVerdict(attempt *openAttempt) openVerdict {
 	for {
-		if verdict := s.nameHistory.judgeOpen(time.Now(), &attempt); verdict != verdictWait {
+		if verdict := s.nameHistory.judgeOpen(time.Now(), attempt); verdict != verdictWait {
 			return verdict
 		}
 		time.Sleep(lookupPollInterval)

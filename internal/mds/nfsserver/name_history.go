@@ -220,6 +220,8 @@ type openAttempt struct {
 	round *refusalRound
 	// precedingRefusal is the result of takePrecedingRefusal for an OPEN for writing.
 	precedingRefusal *refusalRound
+	// isUnnamed is set by judgeOpen for the final attempt of a call without a name, which depends on no directory.
+	isUnnamed bool
 }
 
 // judgeOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
@@ -254,6 +256,7 @@ func (h *nameHistory) judgeOpen(now time.Time, attempt *openAttempt) openVerdict
 		return verdictWait // A new round would refuse the repetitions of the waiters.
 	case round.isUnnamed && attempt.precedingRefusal == round && round.removalCount == history.removalCount && now.Sub(round.deadline) < pathWalkTimeout:
 		round.hasRefusedWaiter = false // This is the call's final attempt, so no later OPEN needs the exemption.
+		attempt.isUnnamed = true
 		return verdictAccept
 	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
 		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:

@@ -29,8 +29,10 @@ func (f *renamedFile) isThirdTruncateRefused(t *testing.T, duringWait, afterWait
 	duringWait(f)
 	require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
 	afterWait(f)
-	f.requireWriteVerdict(t, pathWalkTimeout, verdictAccept)
-	return f.history.refuseTruncate(f.now, openingHost, renamedFileID)
+	final := f.requireWriteVerdict(t, pathWalkTimeout, verdictAccept)
+	isRefused := f.history.refuseTruncate(f.now, openingHost, renamedFileID)
+	require.Equal(t, !isRefused, final.isUnnamed)
+	return isRefused
 }
 
 func newFileWithForgottenRemoval() *renamedFile {
