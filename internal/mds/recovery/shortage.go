@@ -27,6 +27,8 @@ type Shortage struct {
 	GrantEpoch  object.Epoch
 	DomainCount int
 	Deficits    []Deficit
+	// OfflineDeficits are those of the servers that are expected back, by their last reports. No purge is requested for them.
+	OfflineDeficits []Deficit
 }
 
 // SelectDeficits returns the smallest of the deficits that can be covered, one for each missing
@@ -63,7 +65,7 @@ func (f *File) measureShortage() Shortage {
 		}
 	}
 	var usable []Server
-	var deficits []Deficit
+	var deficits, offlineDeficits []Deficit
 	for _, store := range f.environment.ListStores() {
 		server := f.environment.GetServer(store)
 		if server.State == ServerDead || server.IsDraining && f.findMirrorOnStore(store) == nil {
@@ -75,10 +77,15 @@ func (f *File) measureShortage() Shortage {
 			}
 		} else if server.State == ServerUp {
 			deficits = append(deficits, Deficit{Store: store, Server: server, Bytes: missingBytes})
+		} else {
+			offlineDeficits = append(offlineDeficits, Deficit{Store: store, Server: server, Bytes: missingBytes})
 		}
 	}
-	deficits = slices.DeleteFunc(deficits, func(deficit Deficit) bool { return slices.ContainsFunc(usable, deficit.Server.SharesDomain) })
-	return Shortage{File: f.ID, DomainCount: MinimumMirrorCount - len(usable), Deficits: deficits}
+	hasUsableDomain := func(deficit Deficit) bool { return slices.ContainsFunc(usable, deficit.Server.SharesDomain) }
+	return Shortage{
+		File: f.ID, DomainCount: MinimumMirrorCount - len(usable),
+		Deficits: slices.DeleteFunc(deficits, hasUsableDomain), OfflineDeficits: slices.DeleteFunc(offlineDeficits, hasUsableDomain),
+	}
 }
 
 // measureDeficit returns the bytes that server lacks for the file's writer, by its latest report.

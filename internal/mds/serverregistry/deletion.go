@@ -72,10 +72,13 @@ func (r *Registry) CountPendingDeletions() (count int) {
 
 // HasFinishedDeletions reports whether store is known to have run all deletions that were scheduled before scheduleTime.
 func (r *Registry) HasFinishedDeletions(store object.StoreID, scheduleTime time.Time) bool {
-	queue := &r.findServer(store).deletions
+	return !r.findServer(store).deletions.getCompleteTime().Before(scheduleTime)
+}
+
+func (queue *deletionQueue) getCompleteTime() time.Time {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	return !queue.completeTime.Before(scheduleTime)
+	return queue.completeTime
 }
 
 func (s *server) sendDeletions() {

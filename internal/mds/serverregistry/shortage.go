@@ -26,11 +26,19 @@ type releasedSpace struct {
 		unixSeconds int64
 		byteCount   uint64
 	}
+	// queuedBytes sums the deletions up to queuedTime, since the server last had none to run.
+	queuedBytes uint64
+	queuedTime  time.Time
 }
 
-func (r *releasedSpace) addBytes(now time.Time, byteCount uint64) {
+// addBytes takes the completeTime of the server's deletionQueue.
+func (r *releasedSpace) addBytes(now, completeTime time.Time, byteCount uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if completeTime.After(r.queuedTime) {
+		r.queuedBytes = 0
+	}
+	r.queuedBytes, r.queuedTime = r.queuedBytes+byteCount, now
 	bucket := &r.buckets[now.Unix()%releaseSeconds]
 	if bucket.unixSeconds != now.Unix() {
 		bucket.unixSeconds, bucket.byteCount = now.Unix(), 0
@@ -49,6 +57,16 @@ func (r *releasedSpace) sumBytes(now time.Time) (byteCount uint64) {
 	return byteCount
 }
 
+// sumQueuedBytes returns an upper bound of the bytes of this term's deletions that follow completeTime.
+func (r *releasedSpace) sumQueuedBytes(completeTime time.Time) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if completeTime.After(r.queuedTime) {
+		return 0
+	}
+	return r.queuedBytes
+}
+
 // mayOmitDeletions reports whether the server can still be running deletions from before an outage or an earlier term.
 func (r *releasedSpace) mayOmitDeletions() bool {
 	reachableTime := r.reachableTime.Load()
@@ -58,7 +76,7 @@ func (r *releasedSpace) mayOmitDeletions() bool {
 // RecordReleasedSpace makes writers that lack byteCount bytes on store wait for a deletion that is under way.
 func (r *Registry) RecordReleasedSpace(store object.StoreID, byteCount uint64) {
 	if s := r.findServer(store); s != nil {
-		s.released.addBytes(time.Now(), byteCount)
+		s.released.addBytes(time.Now(), s.deletions.getCompleteTime(), byteCount)
 	}
 }
 
@@ -67,20 +85,30 @@ func (r *Registry) SetSpaceSource(request func(recovery.Shortage) bool) {
 	r.spaceSource.Store(&request)
 }
 
-// RequestSpace implements recovery.Environment.
-func (r *Registry) RequestSpace(shortage recovery.Shortage) bool {
-	shortage.Deficits = slices.Clone(shortage.Deficits)
-	for index := range shortage.Deficits {
-		deficit := &shortage.Deficits[index]
+// subtractReleasedBytes returns what remains of deficits after the deletions that sumBytes reports.
+func (r *Registry) subtractReleasedBytes(deficits []recovery.Deficit, sumBytes func(*server) uint64) []recovery.Deficit {
+	deficits = slices.Clone(deficits)
+	for index := range deficits {
+		deficit := &deficits[index]
 		s := r.findServer(deficit.Store)
 		health := &s.view.Load().Health
 		if deficit.Server.IsFull {
 			deficit.Bytes = max(deficit.Bytes, health.LiveBytes/cleaningDivisor)
 		}
 		// Temporary files can release more than the server has ever held at once.
-		deficit.Bytes -= min(deficit.Bytes, s.released.sumBytes(time.Now()), health.UsedBytes)
+		deficit.Bytes -= min(deficit.Bytes, sumBytes(s), health.UsedBytes)
 	}
-	if shortage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes == 0 }) != nil {
+	return deficits
+}
+
+// RequestSpace implements recovery.Environment.
+func (r *Registry) RequestSpace(shortage recovery.Shortage) bool {
+	shortage.Deficits = r.subtractReleasedBytes(shortage.Deficits, func(s *server) uint64 { return s.released.sumBytes(time.Now()) })
+	afterOutage := shortage
+	afterOutage.Deficits = slices.Concat(shortage.Deficits, r.subtractReleasedBytes(shortage.OfflineDeficits, func(s *server) uint64 {
+		return s.released.sumQueuedBytes(s.deletions.getCompleteTime())
+	}))
+	if afterOutage.SelectDeficits(func(deficit recovery.Deficit) bool { return deficit.Bytes == 0 }) != nil {
 		return true
 	}
 	request := r.spaceSource.Load()
