@@ -6,11 +6,11 @@
   append's only GETATTR, which began earlier, and writes at its cached size. We infer this from the related bugs and from the effect of the fix; it was not traced.
 - **Fix:** a lone GETATTR for the size gets `NFS4ERR_DELAY` if it overlaps the same host's RENAME, REMOVE, SETXATTR or REMOVEXATTR of the file, or arrives within 50 ms
   of that reply. Linux retries it as a new request. Further such operations wait for that retry, for up to 1 s, and for 50 ms after a successful GETATTR.
-  This applies while the host has the file open for writing and holds a lock on any file.
+  This applies while the host has the file open ([at first](rename-hides-size-from-locked-reader.md) only for writing) and holds a lock on any file.
 - **Left:** the MDS cannot see when a process handles a reply. One that is not scheduled for over 50 ms after it can still meet the race. No run showed that.
 - **Failed attempt:** the finder returned [no attributes](partial-attributes-lose-locked-append.md) after SETXATTR, and still lost 19 of 461 records.
 - **Elsewhere:** the finder's runs with `link`, `chmod`, `access` and a write to a header, which sends LAYOUTCOMMIT, lost nothing on 6.1 and 6.12, so these are unchanged.
-  The unlink of another hard link lost records too. `linux/unlink-lets-locked-append-overwrite` passed 3 of 3 runs on 6.12. Before the fix covered REMOVE, its runs had these losses in 30 logs: 0 on 6.12, 0 on 6.12, 0 on 6.1. So it does not show that this part is needed.
+  The unlink of another hard link lost records too. The first version of `linux/unlink-lets-locked-append-overwrite` could not fail, because a `stat` refreshed the size. Its replacement is from the independent test, where it lost 24 of 30 records before the fix covered REMOVE, and none after.
   A WRITE through the MDS was not tested.
 - **Tests:** `TestAttributeBarrierRefusesOnlyOverlappingGetAttr`, `linux/rename-lets-locked-append-overwrite` and `linux/setxattr-lets-locked-append-overwrite`.
   Each script failed its one run before the fix. With it each passed 4 of 4, two on each kernel; the earliest runs counted the 50 ms from the execution instead of the reply. A variant with `removexattr` passed its one run.

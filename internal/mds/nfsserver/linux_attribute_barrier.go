@@ -6,7 +6,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -165,18 +164,18 @@ func (c *compound) mayHaveSillyRenamedLink(file object.FileID) bool {
 	return err == nil && inode.LinkCount > 1 && inode.NameRemovalCount > 0
 }
 
-// mayPrecedeLockedAppend reports whether the compound is a lone GETATTR for the size of file,
-// from a Linux host that has it open for writing. The host's lock can be on another file.
-func (c *compound) mayPrecedeLockedAppend(file object.FileID, mask nfs4.Bitmap) bool {
+// mayReadSizeUnderLock reports whether the compound is a lone GETATTR for the size of file,
+// from a Linux host that has it open. The host's lock can be on another file.
+func (c *compound) mayReadSizeUnderLock(file object.FileID, mask nfs4.Bitmap) bool {
 	const operationCount = 3 // SEQUENCE, PUTFH, GETATTR
 	return len(c.operations) == operationCount && mask.Has(nfs4.AttrSize) && c.sessions.IsLinuxClient(c.client) &&
-		c.opens.CountLocks(c.client) > 0 && c.opens.GetAccess(c.client, file)&openstate.ShareWrite != 0
+		c.opens.CountLocks(c.client) > 0 && c.opens.GetAccess(c.client, file) != 0
 }
 
-// executeOrderedGetAttr is executeGetAttr, but refuses a result that an attribute barrier may withhold from a locked append.
+// executeOrderedGetAttr is executeGetAttr, but refuses a result that an attribute barrier may withhold from the holder of a lock.
 func (c *compound) executeOrderedGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
 	file, err := c.getCurrentFile()
-	if err != nil || !c.mayPrecedeLockedAppend(file, args.Mask) {
+	if err != nil || !c.mayReadSizeUnderLock(file, args.Mask) {
 		return c.executeGetAttr(args)
 	}
 	barrier, release := c.attributeBarriers.acquireBarrier(attributeBarrierKey{c.client, file})
