@@ -193,7 +193,7 @@ type DataServer struct {
 	IsFull bool `json:"full"`
 	// IsWitnessed is true while the server has sequence witnesses.
 	IsWitnessed bool `json:"witnessed"`
-	// IsTimedOut is true if the server is dead only because of its outage, so that it would serve again after its return.
+	// IsTimedOut is true if the server is dead only because of its outage and is not draining, so that it would get mirrors again after its return.
 	IsTimedOut bool `json:"timed_out"`
 	// IsEmpty is true if the server is draining or dead and no file has a mirror on it.
 	IsEmpty bool `json:"empty"`

@@ -125,7 +125,7 @@ func describeServer(view *serverregistry.View) admin.DataServer {
 		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
 		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount,
 		IsSlow: view.IsSlow || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.HasSequenceWitnesses,
-		IsTimedOut: state == admin.ServerDead && view.Policy != serverregistry.PolicyDead,
+		IsTimedOut: state == admin.ServerDead && view.Policy != serverregistry.PolicyDead && view.Policy != serverregistry.PolicyDraining,
 	}
 }
 
