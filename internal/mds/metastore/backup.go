@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 )
 
@@ -51,6 +51,11 @@ func Restore(ctx context.Context, directoryPath string, input io.Reader, minimum
 	return info, nil
 }
 
+// CheckEmpty returns nil if Restore accepts directoryPath.
+func CheckEmpty(directoryPath string) error {
+	return directory{vfs.Default, directoryPath}.checkEmpty()
+}
+
 func restoreBackup(ctx context.Context, config Config, input io.Reader, minimumTerm uint64) (info BackupInfo, err error) {
 	config.applyDefaults()
 	dump, err := newDumpReader(input)
@@ -67,12 +72,8 @@ func restoreBackup(ctx context.Context, config Config, input io.Reader, minimumT
 		return info, err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	names, err := root.fileSystem.List(root.path)
-	if err != nil {
+	if err := root.checkEmpty(); err != nil {
 		return info, err
-	}
-	if i := slices.IndexFunc(names, func(name string) bool { return name != lockFileName && name != "lost+found" }); i >= 0 {
-		return info, fmt.Errorf("directory is not empty: it contains %q", names[i])
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)

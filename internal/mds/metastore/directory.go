@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +56,18 @@ func (d directory) listNumbers(prefix string) ([]uint64, error) {
 	}
 	slices.Sort(numbers)
 	return numbers, nil
+}
+
+// checkEmpty accepts an absent directory, and the lock file that a failed restore leaves.
+func (d directory) checkEmpty() error {
+	names, err := d.fileSystem.List(d.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if i := slices.IndexFunc(names, func(name string) bool { return name != lockFileName && name != "lost+found" }); i >= 0 {
+		return fmt.Errorf("directory %s is not empty: it contains %q, expected an absent or empty directory", d.path, names[i])
+	}
+	return nil
 }
 
 func (d directory) syncEntries() error { return durabledir.Sync(d.fileSystem, d.path) }

@@ -8,9 +8,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -67,7 +65,7 @@ type Summary struct {
 // Config.Directory last. Once it has admitted the data servers, they refuse all
 // older metadata; after a failure it can be run again.
 func Run(ctx context.Context, config Config) (summary Summary, err error) {
-	if err := checkEmpty(config.Directory); err != nil {
+	if err := metastore.CheckEmpty(config.Directory); err != nil {
 		return summary, err
 	}
 	workDirectory, err := os.MkdirTemp("", "mirrorfs-restore-")
@@ -92,17 +90,6 @@ func Run(ctx context.Context, config Config) (summary Summary, err error) {
 		return summary, err
 	}
 	return summary, copyMetadata(ctx, store, config.Directory, summary.Term)
-}
-
-func checkEmpty(directory string) error {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }); index >= 0 {
-		return fmt.Errorf("directory %s contains %q, expected an absent or empty directory", directory, entries[index].Name())
-	}
-	return nil
 }
 
 func reconcileMetadata(ctx context.Context, config Config, leader *metastore.Leader, backupTerm uint64) (Summary, error) {
