@@ -39,12 +39,16 @@ type Fence struct {
 	object.Fence
 	Store object.StoreID
 	Boot  object.BootID
+	// QueriesWrittenRanges asks for FenceResult.HasWrittenRanges.
+	QueriesWrittenRanges bool
 }
 
 // FenceResult is the outcome of a Fence.
 type FenceResult struct {
 	Status object.Status
-	Err    error
+	// HasWrittenRanges means that a client has written to the object while it was a partial mirror.
+	HasWrittenRanges bool
+	Err              error
 }
 
 // Copy is a copy between two fenced mirrors.

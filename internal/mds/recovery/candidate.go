@@ -35,6 +35,19 @@ func (f *File) adoptCandidate() {
 	f.markChanged()
 }
 
+// MayHaveBecomePartial reports whether a mirror of a backup with grantEpoch can have been a partial
+// mirror since, given its object's status. An object becomes partial at most once, and only with a new grant.
+func (m *Mirror) MayHaveBecomePartial(status object.Status, grantEpoch object.Epoch) bool {
+	return m.From == 0 && status.WriteEpoch > grantEpoch
+}
+
+// checkCandidate rejects a fenced candidate that has been partial since the backup, because its repair may be unfinished.
+func (f *File) checkCandidate(mirror *Mirror, hasWrittenRanges bool) {
+	if mirror.Coverage == CoverageCandidate && hasWrittenRanges && mirror.MayHaveBecomePartial(mirror.round.status, f.GrantEpoch) {
+		f.markLost(mirror)
+	}
+}
+
 // recordChangesSinceBackup makes the size and the mtime describe the adopted content.
 func (f *File) recordChangesSinceBackup(status object.Status) {
 	if status.Length == f.Length && status.Digest == f.Digest {

@@ -156,7 +156,7 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 				Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose,
 				TruncateLength: mirror.TruncateLength, Baseline: mirror.UnfencedState.getBaseline(),
 			},
-			Store: mirror.Store, Boot: mirror.Boot,
+			Store: mirror.Store, Boot: mirror.Boot, QueriesWrittenRanges: mirror.Coverage == CoverageCandidate,
 		})
 	}
 	return fences
@@ -187,6 +187,7 @@ func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize ui
 		}
 		f.checkUnfencedState(mirror)
 		f.checkAgainstRecord(mirror)
+		f.checkCandidate(mirror, results[index].HasWrittenRanges)
 	}
 	if f.InterruptedWriter != 0 && !f.HasIntent() && !f.MayHaveSavedTail {
 		f.effects.InterruptedWrite = f.findLastWrite()

@@ -77,10 +77,14 @@ func (p objectPair) compareChunk(ctx context.Context, offset uint64) (isEqual bo
 	return true, nil
 }
 
+func (f foundObject) makeCopySource() control.CopySource {
+	return control.CopySource{Header: f.server.header, Epoch: getRestoreEpoch(f.server.header.Term), Object: f.id}
+}
+
 // makeCompareRequest compares the object with an empty one, so that the differences are its data.
 func (f foundObject) makeCompareRequest(offset, subrangeLength uint64) control.CompareRequest {
 	return control.CompareRequest{
-		Source: control.CopySource{Header: f.server.header, Epoch: getRestoreEpoch(f.server.header.Term), Object: f.id},
+		Source: f.makeCopySource(),
 		Offset: offset, SubrangeLength: subrangeLength, Priority: object.CopyUnthrottled,
 		SubrangeCount: uint32(min(control.MaxSubrangeCount, (f.status.Length-offset+subrangeLength-1)/subrangeLength)),
 	}

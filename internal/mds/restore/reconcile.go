@@ -37,7 +37,9 @@ type foundObject struct {
 	isRolledBack bool
 	// isContinuation means that the server's disk is known to have kept all that it held at the backup.
 	isContinuation bool
-	server         *dataServer
+	// wasPartial means that the object has been a partial mirror, and the backup does not record the end of that repair.
+	wasPartial bool
+	server     *dataServer
 }
 
 // backupFile is a file as the backup describes it, with the objects that exist now.
@@ -82,6 +84,7 @@ func (f *backupFile) reconcile() reconciliation {
 	result.record.GrantEpoch, result.record.History = f.record.GrantEpoch, f.record.History
 	// The grants and truncates since the backup are unknown, so no client may repeat an unsaved write.
 	result.record.Succession.TruncateEpoch = f.epoch
+	f.objects = slices.DeleteFunc(slices.Clone(f.objects), f.wasOrphan)
 	if source, found := f.findSource(); found {
 		f.adoptObjects(&result, source)
 	} else if f.hasSavedData() {
@@ -90,6 +93,13 @@ func (f *backupFile) reconcile() reconciliation {
 		result.outcome = OutcomeConflict
 	}
 	return result
+}
+
+// wasOrphan reports whether found is an orphan of an earlier restore, whose epoch TruncateEpoch includes.
+// No write, truncate or deletion has reached it since, so it says nothing about the file.
+func (f *backupFile) wasOrphan(found foundObject) bool {
+	_, isListed := f.findMirror(found)
+	return !isListed && found.id.Serial < f.record.Succession.TruncateEpoch
 }
 
 func (f *backupFile) hasSavedData() bool {
@@ -114,7 +124,7 @@ func (f *backupFile) isComplete(found foundObject) bool {
 	mirror, isListed := f.findMirror(found)
 	// A later write does not prove the repair of a rollback, because a partial mirror receives writes too.
 	isIntact := !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
-	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact && !f.isOlderThanBackup(found)
+	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact && !f.isOlderThanBackup(found) && !f.mayBeUnfinished(found)
 }
 
 // isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.
@@ -162,10 +172,6 @@ func (f *backupFile) findSource() (foundObject, bool) {
 	if len(f.objects) == 0 || f.hasOtherContent(f.objects[0]) || len(f.selectIdentical(f.objects[0])) < int(f.inode.MirrorCount) {
 		return foundObject{}, false
 	}
-	// The orphans of an earlier restore precede its epoch, and are no new content.
-	if _, isListed := f.findMirror(f.objects[0]); !isListed && f.objects[0].id.Serial < f.record.Succession.TruncateEpoch {
-		return foundObject{}, false
-	}
 	return f.objects[0], true
 }
 
@@ -188,6 +194,7 @@ func (f *backupFile) mayHaveRevokedWrites(found foundObject) bool {
 
 // compareSources prefers an undamaged object, then one that no revoked writer could reach,
 // then a changed one, then the latest write. Between equal writes, an applied truncate wins.
+// Objects that still tie differ in unsaved writes. The last criteria make every restore choose the same one.
 func (f *backupFile) compareSources(a, b foundObject) int {
 	getRank := func(isPreferred bool) int {
 		if isPreferred {
@@ -200,7 +207,10 @@ func (f *backupFile) compareSources(a, b foundObject) int {
 		cmp.Compare(getRank(!f.mayHaveRevokedWrites(a)), getRank(!f.mayHaveRevokedWrites(b))),
 		cmp.Compare(getRank(!f.hasVerifiedContent(a)), getRank(!f.hasVerifiedContent(b))),
 		f.findLastWrite(a).Compare(f.findLastWrite(b)),
-		cmp.Compare(b.status.Length, a.status.Length))
+		cmp.Compare(b.status.Length, a.status.Length),
+		cmp.Compare(a.status.DataBlockCount, b.status.DataBlockCount),
+		cmp.Compare(len(f.selectIdentical(a)), len(f.selectIdentical(b))),
+		cmp.Compare(b.id.Serial, a.id.Serial))
 }
 
 // canMirror reports whether other holds the content of source. Two damaged objects of one content can heal each other.
@@ -297,8 +307,12 @@ func (f *backupFile) mayHaveChanged(source foundObject) bool {
 	last := f.findLastWrite(source)
 	// The writer of the backup's time goes on under the same grant.
 	hasUncommittedWrite := f.record.HasIntent() && last.Epoch == f.record.GrantEpoch && last.Compare(f.inode.CommittedWrite) > 0
-	return !f.record.IsUnverified || last.Epoch > f.record.GrantEpoch || hasUncommittedWrite || source.status.Length != f.inode.GetDataEnd() ||
-		f.chooseSize(source) != f.inode.Size
+	// A copy transfers no write, so the only record of a later one can be gone with a mirror.
+	mayHaveMissingWrite := source.status.Length > 0 && slices.ContainsFunc(f.record.Mirrors, func(mirror recovery.Mirror) bool {
+		return wasComplete(&mirror) && !slices.ContainsFunc(f.objects, func(found foundObject) bool { return found.id.Serial == mirror.Serial })
+	})
+	return !f.record.IsUnverified || last.Epoch > f.record.GrantEpoch || hasUncommittedWrite || mayHaveMissingWrite ||
+		source.status.Length != f.inode.GetDataEnd() || f.chooseSize(source) != f.inode.Size
 }
 
 // findPendingTruncate returns the length of a truncate from before the backup that has reached

@@ -146,6 +146,17 @@ func TestOrphansOfAnEarlierRestoreAreNoNewContent(t *testing.T) {
 	requireReconciliation(t, file, OutcomeLost, backupLength, restoreEpoch)
 }
 
+func TestOrphanOfAnEarlierRestoreIsNeitherSourceNorMirror(t *testing.T) {
+	orphan := newObject(3, backupLength, 5)
+	requireResult := func(expectedOutcome Outcome, expectedLength uint64, first, second foundObject) {
+		file := newBackupFile(orphan, first, second)
+		file.record.Succession.TruncateEpoch = 8
+		requireReconciliation(t, file, expectedOutcome, expectedLength, first.id.Serial, second.id.Serial)
+	}
+	requireResult(OutcomeUpdated, 300, newObject(11, 300, 20), newObject(12, 300, 20))
+	requireResult(OutcomeUnchanged, backupLength, newObject(1, backupLength, 5), newObject(2, backupLength, 5))
+}
+
 func TestDamagedObjectsOfOneContentBothStayMirrors(t *testing.T) {
 	file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(2, backupLength, backupEpoch))
 	file.objects[0].status.DamagedBlockCount, file.objects[1].status.DamagedBlockCount = 1, 1
@@ -194,4 +205,17 @@ func TestDamagedObjectWithOtherDigestStaysMirrorOnlyWithEqualWritesAndBlocks(t *
 			}
 		}
 	}
+}
+
+func TestSourceDoesNotDependOnObjectOrder(t *testing.T) {
+	first, second := newObject(1, 300, 20), newObject(2, 300, 20)
+	second.status.Digest = object.Digest{7}
+	requireReconciliation(t, newBackupFile(first, second), OutcomeConflict, 300, 1)
+	requireReconciliation(t, newBackupFile(second, first), OutcomeConflict, 300, 1)
+}
+
+func TestUnverifiedFileIsReportedIfAMirrorIsGone(t *testing.T) {
+	file := newBackupFile(newObject(1, backupLength, backupEpoch), newObject(3, backupLength, 0))
+	file.record.IsUnverified = true
+	requireReconciliation(t, file, OutcomeUpdated, backupLength, 1, 3)
 }

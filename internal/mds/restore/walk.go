@@ -124,6 +124,9 @@ func (w *fileWalk) reconcileFile(ctx context.Context, id object.FileID, objects 
 	if err := file.compareDamagedObjects(func(pair objectPair) (bool, error) { return pair.hasEqualIntactBlocks(ctx) }); err != nil {
 		return err
 	}
+	if err := file.markPartialObjects(func(found foundObject) (bool, error) { return found.hasWrittenRanges(ctx) }); err != nil {
+		return err
+	}
 	result := file.reconcile()
 	if inode.IsOnlyInTrash() && result.outcome == OutcomeLost {
 		w.isPurged[id], result = true, file.makeEmptyResult()

@@ -83,6 +83,10 @@ func (s *server) sendFenceBatch(batch []*pendingFence) {
 	for index, pending := range sent {
 		if pending.result.Err = err; err == nil {
 			pending.result.Status = statuses[index]
+			if fence := pending.fence; fence.QueriesWrittenRanges && statuses[index].Length > 0 {
+				source := control.CopySource{Header: current.header, Epoch: fence.Epoch, Object: fence.Object}
+				pending.result.HasWrittenRanges, pending.result.Err = current.HasWrittenRanges(s.registry.ctx, source, statuses[index].Length)
+			}
 		}
 	}
 }

@@ -123,6 +123,17 @@ func (c *Client) FindDifferences(ctx context.Context, request CompareRequest) (C
 	return callProcedure[CompareReply](ctx, c, procedureFindDifferences, &request, nil)
 }
 
+// HasWrittenRanges reports whether a client has written to the fenced object source, of length bytes, while it was
+// a partial mirror. The data server keeps those ranges after the end of the repair too.
+func (c *Client) HasWrittenRanges(ctx context.Context, source CopySource, length uint64) (bool, error) {
+	source.Mode = object.CopyWrittenRanges
+	reply, err := c.FindDifferences(ctx, CompareRequest{Source: source, SubrangeLength: (length/object.BlockSize + 1) * object.BlockSize, SubrangeCount: 1})
+	if err != nil {
+		return false, fmt.Errorf("list the written ranges of object %s: %w", source.Object, err)
+	}
+	return len(reply.Extents) > 0, nil
+}
+
 // ReadDifferences returns the differing blocks of one chunk. The data of the
 // reply is a prefix of buffer, which must hold request.SubrangeCount blocks.
 func (c *Client) ReadDifferences(ctx context.Context, request CompareRequest, buffer []byte) (CompareReply, error) {

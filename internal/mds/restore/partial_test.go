@@ -1,0 +1,52 @@
+package restore
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// newWrittenObject returns an object of one layout after the backup. length and dataBlockCount determine its content.
+func newWrittenObject(serial, length, dataBlockCount uint64) foundObject {
+	found := newObject(serial, length, 20)
+	found.status.DataBlockCount, found.status.Digest[1] = dataBlockCount, dataBlockCount
+	return found
+}
+
+func markPartialSerials(t *testing.T, file *backupFile, serials ...object.Epoch) *backupFile {
+	t.Helper()
+	require.NoError(t, file.markPartialObjects(func(found foundObject) (bool, error) { return slices.Contains(serials, found.id.Serial), nil }))
+	return file
+}
+
+func TestPartialMirrorRanksBelowMirrorThatWasNeverPartial(t *testing.T) {
+	for _, length := range []uint64{200, 300, 400} {
+		file := newBackupFile(newWrittenObject(1, length, 9), newWrittenObject(2, 300, 5))
+		file.objects[0].status.WriteCount = 1
+		requireReconciliation(t, markPartialSerials(t, file, 1), OutcomeConflict, 300, 2)
+	}
+}
+
+func TestFormerPartialMirrorWithIdenticalObjectIsSource(t *testing.T) {
+	for _, serials := range [][]object.Epoch{{1}, {1, 3}} {
+		file := newBackupFile(newWrittenObject(1, 300, 5), newObject(2, backupLength, backupEpoch), newWrittenObject(3, 300, 5))
+		requireReconciliation(t, markPartialSerials(t, file, serials...), OutcomeConflict, 300, 1, 3)
+	}
+}
+
+func TestFormerPartialMirrorsAreRankedByDataBlockCount(t *testing.T) {
+	file := newBackupFile(newWrittenObject(1, 200, 4), newWrittenObject(2, 300, 5))
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 300, 2)
+	file = newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 5))
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeLost, backupLength, restoreEpoch)
+}
+
+func TestOnlySurvivingMirrorIsNoSourceIfItBecamePartialAfterBackup(t *testing.T) {
+	requireReconciliation(t, markPartialSerials(t, newBackupFile(newWrittenObject(1, 300, 5)), 1), OutcomeLost, backupLength, restoreEpoch)
+	file := newBackupFile(newWrittenObject(1, 300, 5))
+	file.record.Mirrors[0].From = backupEpoch
+	requireReconciliation(t, markPartialSerials(t, file, 1), OutcomeUpdated, 300, 1)
+}
