@@ -36,8 +36,7 @@ func encodeAttributes(attributes *client.Attributes) fuse.Attr {
 
 // fillAttributes prepares a reply. No reply has a timeout, because the kernel could outlast the client's lease with it.
 func (fs *fileSystem) fillAttributes(header *fuse.InHeader, out *fuse.Attr, n *node, attributes *client.Attributes) {
-	fs.recordLoweringReply(header, n)
-	n.recordReportedSize(attributes.Size)
+	fs.recordReply(header, n, attributes.Size)
 	*out = encodeAttributes(attributes)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -71,6 +70,9 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		open = getOpen[openFile](fs, in.Fh())
 		open.confirmForcedSizeAtSeek(in.Pid)
+		if !open.isDirect {
+			n.readerThreads.addThread(in.Pid)
+		}
 		if n.hasCachedAppender() {
 			fs.connection.ReleaseReader() // listTransfers needs the caller's mmap_lock.
 			ctx = withExclusionTimeout(ctx, open.chooseExclusionTimeout(in.Pid))

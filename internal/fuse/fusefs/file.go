@@ -278,6 +278,7 @@ func (f *openFile) readAvailable(ctx context.Context, buffer []byte, offset uint
 func (fs *fileSystem) fillPages(ctx context.Context, open *openFile, in *fuse.ReadIn, buffer []byte) (int, error) {
 	n, requested := open.node, newByteRange(in.Offset, len(buffer))
 	n.wasFetched.Store(true)
+	n.readerThreads.addThread(in.Pid)
 	minSize := n.pages.beginFill(requested, open.file.GetRemoteChange())
 	fs.updateMappableCount(n)
 	count, err := fs.readForFill(ctx, open, in, buffer)

@@ -49,11 +49,18 @@ func (fs *fileSystem) prepareForcedAttributes(ctx context.Context, header *fuse.
 	p := &n.pages
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if isOpen && forced.isOfChild {
+		forced.size = p.sizes.getChildSize()
+		p.sizes.announced = max(p.sizes.announced, forced.size)
+	}
 	if isOpen {
 		forced.size = min(p.sizes.observed, max(forced.size, p.sizes.announced, p.sizes.min))
 	}
 	forced.mayChangeSize = p.sizes.min != forced.size || p.sizes.max != forced.size
 	forced.isLowering.Store(isOpen && p.sizes.max > forced.size)
+	if forced.isLowering.Load() && n.readerCount.Load() > 0 {
+		p.loweringReplies = append(p.loweringReplies, &loweringReply{forced.size, forced.watchedReply})
+	}
 	if isTruncate {
 		p.recordTruncate(observation, forced.size, header.Pid != anonymousThreadID)
 	}
@@ -108,11 +115,7 @@ func (p *pageContents) isLoweringPending() bool {
 // announceSize precedes a raise to observation.observed. It returns once no reply can undo that raise.
 func (fs *fileSystem) announceSize(n *node, observation sizeBounds) {
 	p := &n.pages
-	p.mutex.Lock()
-	if p.sizes.shrinkCount == observation.shrinkCount {
-		p.sizes.announced = max(p.sizes.announced, observation.observed)
-	}
-	p.mutex.Unlock()
+	fs.announceAfterLoweringReplies(n, observation)
 	forced := p.getForcedSize()
 	if forced == nil || forced.size >= observation.observed {
 		return

@@ -65,7 +65,8 @@ func (fs *fileSystem) prepareAttributes(ctx context.Context, attributes *client.
 	}
 	// A program that sees the mtime of another host's overwrite must not find the old data in a page.
 	isOverwritten := n.writerCount.Load() == 0 && !new(n.getAttributes()).ModTime().Equal(attributes.ModifyTime)
-	if sizes.observed >= sizes.unreported && (sizes.observed > sizes.valid || isOverwritten) {
+	mayRaiseSize := sizes.observed >= sizes.unreported || sizes.observed > sizes.getReplyLimit()
+	if mayRaiseSize && (sizes.observed > sizes.valid || isOverwritten) {
 		if err := fs.revalidate(ctx, n); err != nil {
 			return err
 		}

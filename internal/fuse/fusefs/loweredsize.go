@@ -139,9 +139,8 @@ func (fs *fileSystem) answerSizeRequest(ctx context.Context, header *fuse.InHead
 		fs.holdInodeLock(n)
 	}
 	attributes, err := fs.client.GetAttributes(ctx, n.handle)
-	// A larger size would expose padding.
 	if sizes, isOpen := n.observeSize(); isOpen {
-		attributes.Size = min(sizes.observed, max(sizes.max, sizes.announced))
+		attributes.Size = sizes.getChildSize()
 	}
 	if err == nil && isSetAttr {
 		err = fs.prepareForcedAttributes(ctx, header, n, &attributes, true)

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -8,23 +9,33 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// fuse_change_attributes sets the size of a reply, and only later zeroes the last page beyond it, without the
-// inode's lock. After a raise and a fill in between, it would zero bytes that readers can see.
+// maxLoweringReplyCount is the length of pageContents.loweringReplies beyond which the finished ones are merged.
+const maxLoweringReplyCount = 32
 
-// recordLoweringReply precedes a reply with the attributes of n.
-func (fs *fileSystem) recordLoweringReply(header *fuse.InHeader, n *node) {
-	if n.readerCount.Load() == 0 || !n.mayHaveExcessSize() {
-		return
+// loweringReply is a reply that can lower the kernel's size. fuse_change_attributes sets that size, and only later zeroes
+// the last page beyond it, without the inode's lock. After a raise and a fill in between, it would zero bytes that
+// readers can see. So no raise is announced until then, and no reply raises the size beyond sizeBounds.announced.
+type loweringReply struct {
+	size uint64
+	// watchedReply is nil for a result of mergeFinishedReplies.
+	*watchedReply
+}
+
+// recordReply precedes a reply with the attributes of n.
+func (fs *fileSystem) recordReply(header *fuse.InHeader, n *node, size uint64) {
+	n.pages.mergeFinishedReplies()
+	if isOutdated := n.recordReportedSize(size, func() *watchedReply { return fs.watchReply(header) }); isOutdated {
+		if err := fs.voidReplies(n); err != nil {
+			fs.logger.Warn("the kernel can take an outdated size", "file", n.id, "error", err)
+		}
 	}
-	n.pages.hasLoweringReply() // It removes the finished ones.
-	reply := fs.watchReply(header)
-	n.pages.mutex.Lock()
-	defer n.pages.mutex.Unlock()
-	n.pages.loweringReplies = append(n.pages.loweringReplies, reply)
 }
 
 // mayZeroPage is false for a thread that waits for anything but a page, such as the inode's lock in its next call.
-func (r *watchedReply) mayZeroPage() bool {
+func (r *loweringReply) mayZeroPage() bool {
+	if r.watchedReply == nil {
+		return false
+	}
 	if !isClosed(r.sent) {
 		return true
 	}
@@ -36,21 +47,69 @@ func (r *watchedReply) mayZeroPage() bool {
 	return progress.state != "" && !progress.hasConsumedReply(r.getFirstProgress())
 }
 
-func (p *pageContents) hasLoweringReply() bool {
+// mergeFinishedReplies bounds the memory of a file that no raise follows.
+func (p *pageContents) mergeFinishedReplies() {
+	var replies []*loweringReply
 	p.mutex.Lock()
-	replies := slices.Clone(p.loweringReplies)
+	if len(p.loweringReplies) > maxLoweringReplyCount {
+		replies = slices.Clone(p.loweringReplies)
+	}
 	p.mutex.Unlock()
-	finished := slices.DeleteFunc(replies, (*watchedReply).mayZeroPage)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.loweringReplies = slices.DeleteFunc(p.loweringReplies, func(reply *watchedReply) bool { return slices.Contains(finished, reply) })
-	return len(p.loweringReplies) > 0
+	if finished := slices.DeleteFunc(replies, (*loweringReply).mayZeroPage); len(finished) > 1 {
+		smallest := slices.MinFunc(finished, func(a, b *loweringReply) int { return cmp.Compare(a.size, b.size) })
+		p.replaceLoweringReplies(finished, &loweringReply{size: smallest.size})
+	}
 }
 
-// awaitLoweringReplies precedes a raise by a notification. The holder of a page can be waiting for the caller.
-func (fs *fileSystem) awaitLoweringReplies(n *node) {
-	for deadline := time.Now().Add(inodeLockTimeout); n.pages.hasLoweringReply() && time.Now().Before(deadline); {
+func (p *pageContents) replaceLoweringReplies(removed []*loweringReply, added ...*loweringReply) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.loweringReplies = append(slices.DeleteFunc(p.loweringReplies, func(reply *loweringReply) bool { return slices.Contains(removed, reply) }), added...)
+}
+
+// announceAfterLoweringReplies also waits for the readers that can hold a page from before the end of those replies.
+// The timeout ends only the wait for a sleeping thread, because the holder of its page can be waiting for the caller.
+func (fs *fileSystem) announceAfterLoweringReplies(n *node, observation sizeBounds) {
+	deadline := time.Now().Add(inodeLockTimeout)
+	isPending := func(reply *loweringReply) bool {
+		return reply.mayZeroPage() && (time.Now().Before(deadline) || reply.readProgress().state == "R")
+	}
+	for isExpired := false; ; isExpired = time.Now().After(deadline) {
+		replies := n.pages.tryAnnounceSize(observation, isExpired)
+		if len(replies) == 0 {
+			return
+		}
 		fs.connection.ReleaseReader()
+		pollUntilFinished(slices.Clone(replies), isPending)
+		n.readerThreads.awaitRunnableThreads()
+		n.pages.replaceLoweringReplies(replies)
+	}
+}
+
+// pollUntilFinished returns when isPending has been false once for each item. It modifies items.
+func pollUntilFinished[T any](items []T, isPending func(T) bool) {
+	for {
+		if items = slices.DeleteFunc(items, func(item T) bool { return !isPending(item) }); len(items) == 0 {
+			return
+		}
 		time.Sleep(sizeReadBackInterval)
 	}
+}
+
+// tryAnnounceSize returns the replies below observation.observed that prevent the announcement. After a shrink, it does nothing.
+func (p *pageContents) tryAnnounceSize(observation sizeBounds, ignoresReplies bool) (blocking []*loweringReply) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sizes.shrinkCount != observation.shrinkCount {
+		return nil
+	}
+	for _, reply := range p.loweringReplies {
+		if reply.size < observation.observed && !ignoresReplies {
+			blocking = append(blocking, reply)
+		}
+	}
+	if len(blocking) == 0 {
+		p.sizes.announced = max(p.sizes.announced, observation.observed)
+	}
+	return blocking
 }

@@ -76,8 +76,9 @@ type node struct {
 	hasUnsavedPages atomic.Bool
 
 	// writeLock makes a write and its effect on pages one step.
-	writeLock *semaphore.Weighted
-	pages     pageContents
+	writeLock     *semaphore.Weighted
+	pages         pageContents
+	readerThreads readerThreads
 	// splitAppend is nil unless the latest WRITE may be continued.
 	splitAppend atomic.Pointer[splitAppend]
 

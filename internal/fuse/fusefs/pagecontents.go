@@ -29,8 +29,8 @@ type pageContents struct {
 	// writeRaise belongs to the latest WRITE, and notifiedRaises to the notifications in progress.
 	writeRaise     pendingRaise
 	notifiedRaises []*pendingRaise
-	// loweringReplies may still zero the end of a page; see loweringreply.go.
-	loweringReplies []*watchedReply
+	// loweringReplies stay until a raise beyond their size has waited for them.
+	loweringReplies []*loweringReply
 	// hasShortFill means that a fill has had padding since endWrite last dropped pages.
 	hasShortFill bool
 	// wasCached is false as long as the kernel has never had data of the file in a page.

@@ -44,9 +44,26 @@ func (fs *fileSystem) readForFill(ctx context.Context, open *openFile, in *fuse.
 		if (lowered != nil || !n.pages.isLoweringPending()) && n.pages.acceptShortFill(before, lowered, in.Offset+uint64(count)) {
 			return count, nil
 		}
+		fs.dropTruncatedPage(ctx, n, in.Offset)
 		if lowered, err = fs.lowerSizeForFill(ctx, n, in.Pid); err != nil {
 			return 0, err
 		}
+	}
+}
+
+// dropTruncatedPage drops the page with the end of the file, if it precedes the fill at fillOffset. The caller can have
+// spliced that page into a pipe, where a loweringReply would zero it. Another fill can hold its lock, and wait for that reply.
+func (fs *fileSystem) dropTruncatedPage(ctx context.Context, n *node, fillOffset uint64) {
+	sizes, _ := n.observeSize()
+	// The range is empty for a size that is a multiple of pageSize.
+	page := byteRange{sizes.observed, sizes.observed}.expandToPages()
+	// The write-back of a dirty page would undo the truncate.
+	if sizes.max > sizes.observed && page.start < page.end && page.end <= fillOffset && n.readWriterCount.Load() == 0 && n.pages.mayBeFilled(page) {
+		runWithTimeout(ctx, appendTimeout, func() {
+			if err := fs.dropPages(n, page); err != nil {
+				fs.logger.Warn("a spliced page can get zeros", "file", n.id, "error", err)
+			}
+		})
 	}
 }
 
@@ -202,7 +219,6 @@ func (p *pageContents) tryEndWrite(raise pendingRaise) (fileSize uint64, isEnded
 // raiseKernelSize sends no notification if the file has shrunk since observation.
 func (fs *fileSystem) raiseKernelSize(n *node, observation sizeBounds) (isRaised bool, err error) {
 	fs.awaitRefreshes(n)
-	fs.awaitLoweringReplies(n)
 	// The notification raises the size, and can then sleep for a page of a fill.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -13,8 +13,10 @@ type sizeBounds struct {
 	minAppendOffset uint64
 	// max is an upper bound of the kernel's size. raiseCount counts the events that can raise that size beyond observed.
 	max, raiseCount uint64
-	// announced is the target of the latest raise. No later reply to SETATTR or LINK has a smaller size.
+	// announced is the target of the latest raise, or the size in a child's SETATTR. The kernel applies no later reply with a smaller size.
 	announced uint64
+	// minReplied is a lower bound like min, but falls only with a reply, not with an observation.
+	minReplied uint64
 	// unreported is the largest size that the kernel was given since the last reply with attributes, or short read.
 	unreported uint64
 	// observed is the client's size at the latest observation. shrinkCount counts its decreases.
@@ -23,6 +25,14 @@ type sizeBounds struct {
 
 func newSizeBounds(size uint64) sizeBounds {
 	return sizeBounds{min: size, max: size, valid: size, minAppendOffset: size, unreported: size, observed: size}
+}
+
+// getReplyLimit returns the largest size with which a reply raises the kernel's size no further than announced.
+func (s *sizeBounds) getReplyLimit() uint64 { return max(s.min, s.minReplied, s.announced) }
+
+// getChildSize returns the size in a reply to a child. A raise would expose padding, or bytes that a loweringReply will zero.
+func (s *sizeBounds) getChildSize() uint64 {
+	return min(s.observed, max(s.max, s.announced), s.getReplyLimit())
 }
 
 func (p *pageContents) getSizes() sizeBounds {
@@ -34,6 +44,7 @@ func (p *pageContents) getSizes() sizeBounds {
 // recordShrink precedes anything that can lower the kernel's size to size. It requires the mutex.
 func (p *pageContents) recordShrink(size uint64) {
 	s := &p.sizes
+	s.minReplied = max(s.minReplied, s.min)
 	s.min, s.valid, s.minAppendOffset = min(s.min, size), min(s.valid, size), min(s.minAppendOffset, size)
 	s.announced = min(s.announced, size)
 	s.shrinkCount++
@@ -71,14 +82,22 @@ func (n *node) observeSizeLocked() (sizes sizeBounds, isOpen bool) {
 }
 
 // recordReportedSize precedes a reply with attributes. For an open file, observeSize has lowered the bounds.
-func (n *node) recordReportedSize(size uint64) {
-	n.pages.mutex.Lock()
-	defer n.pages.mutex.Unlock()
+// The caller must void an outdated reply.
+func (n *node) recordReportedSize(size uint64, watchReply func() *watchedReply) (isOutdated bool) {
+	p, s := &n.pages, &n.pages.sizes
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if !n.isOpen() {
-		n.pages.recordObservation(size)
+		p.recordObservation(size)
 	}
-	n.pages.raiseMaxSize(size)
-	n.pages.sizes.unreported = size
+	if n.readerCount.Load() > 0 && size < s.max {
+		if isOutdated = size < max(s.min, s.announced); !isOutdated {
+			p.loweringReplies = append(p.loweringReplies, &loweringReply{size, watchReply()})
+		}
+	}
+	p.raiseMaxSize(size)
+	s.minReplied, s.unreported = min(s.minReplied, size), size
+	return isOutdated
 }
 
 // raiseMaxSize accompanies anything that gives the kernel a size. It requires the mutex.
@@ -129,7 +148,7 @@ func (p *pageContents) recordTruncate(observation sizeBounds, size uint64, isWat
 	if size < p.sizes.min {
 		p.recordShrink(size)
 	}
-	p.sizes.min, p.sizes.unreported = size, size
+	p.sizes.min, p.sizes.minReplied, p.sizes.unreported = size, size, size
 	if isWatched || size > p.sizes.max {
 		p.sizes.max = size
 	}
