@@ -79,7 +79,7 @@ func (fs *fileSystem) GetAttr(interrupted <-chan struct{}, in *fuse.GetAttrIn, o
 		}
 	} else {
 		fs.recordPermissionCheck(ctx, in.Pid, n)
-		if n.hasCachedAppender() && readSystemCall(in.Pid).changesXattr() {
+		if n.hasCachedAppender() && readSystemCall(in.Pid).checksPermissionUnderLock() {
 			ctx = withExclusionTimeout(ctx, 0)
 		}
 	}

@@ -33,11 +33,11 @@ func (f *openFile) chooseExclusionTimeout(threadID uint32) time.Duration {
 	}
 }
 
-// changesXattr reports whether the call sets or removes an extended attribute. Its permission check holds the inode's lock.
-func (c systemCall) changesXattr() bool {
+// checksPermissionUnderLock reports whether the call holds the inode's lock during its permission check.
+func (c systemCall) checksPermissionUnderLock() bool {
 	return slices.Contains([]int{
 		syscall.SYS_SETXATTR, syscall.SYS_LSETXATTR, syscall.SYS_FSETXATTR,
-		syscall.SYS_REMOVEXATTR, syscall.SYS_LREMOVEXATTR, syscall.SYS_FREMOVEXATTR,
+		syscall.SYS_REMOVEXATTR, syscall.SYS_LREMOVEXATTR, syscall.SYS_FREMOVEXATTR, syscall.SYS_UTIMENSAT,
 	}, c.number)
 }
 
