@@ -1,4 +1,4 @@
-# A late reply zeroed bytes that were appended after a truncate (partly open)
+# A late reply zeroed bytes that were appended after a truncate
 
 **Found by.** CI under load, in which `client/read-only-mount-keeps-size-after-truncate` failed once.
 
@@ -20,9 +20,5 @@ Each reply takes one more lookup in a map.
 With shorter pauses and 14 runs at a time on 8 cores, 11 of 28 runs had zeros without the fix, and 0 of 28 with it. Without truncates, 0 of
 8 had any.
 
-**The fix is incomplete.** The committed script then got zeros in 9 of 48 runs, 12 at a time beside the whole test suite: 1 to 7 reads in about
-310 truncates. That load has no run without the fix. The remaining cause is unknown, and time ran out, so the script is an intermittent
-failure. Its marker accepts only zeros, and so would not detect the loss of this fix.
-
-**What remains, by reading.** The wait needs `/proc`, and ends after 2 s because the holder of the page can be waiting for the raise. A
-caller that the mount cannot trace, or that is delayed for longer, can still zero those bytes.
+**The fix was incomplete.** The committed script then got zeros in 9 of 48 runs, 12 at a time beside the whole test suite: 1 to 7 reads in about
+310 truncates. [Three more causes](readers-get-pages-zeroed-by-truncate.md) are fixed, and that entry lists what remains.
