@@ -133,7 +133,7 @@ func (m *Manager) queryUncommittedWrites(ctx context.Context, entry *filestate.E
 	}
 	file.ObserveServers()
 	m.Scheduler.Schedule(entry)
-	// There are no queries if every complete mirror is dead. Nobody can read the newer data then either.
+	// There are no queries if every complete mirror is abandoned. Nobody can read the newer data then either.
 	queries := file.PlanStatusQueries()
 	m.Files.Flush(entry)
 	invalidationCount := entry.InvalidationCount

@@ -37,7 +37,7 @@ func (f *File) makeStatusQueries(mirrors []*Mirror) (queries []Fence) {
 }
 
 // IsSavedSizeUnknown reports whether a Linux host may have saved data beyond the recorded size, and the
-// mirrors that could tell are only expected back. A reader with the recorded size would later miss that data.
+// mirrors that could tell may still return. A reader with the recorded size would later miss that data.
 func (f *File) IsSavedSizeUnknown() bool {
 	if !f.MayHaveUncommittedWrites() && !f.HasUndecidedWrites {
 		return false
@@ -48,7 +48,7 @@ func (f *File) IsSavedSizeUnknown() bool {
 		return false
 	}
 	return f.findMirror(func(mirror *Mirror) bool {
-		return mirror.IsComplete() && mirror.LinuxWriteBoot != 0 && !mirror.isQuarantined() && f.getServer(mirror).State != ServerDead
+		return mirror.IsComplete() && mirror.LinuxWriteBoot != 0 && !mirror.isQuarantined() && !f.getServer(mirror).IsAbandoned
 	}) != nil
 }
 

@@ -98,6 +98,17 @@ func TestConfirmedRestartDoesNotCoverAnEarlierOne(t *testing.T) {
 	require.ErrorIs(t, err, ErrMustWait)
 }
 
+func TestSizeOfLinuxWritesStaysUnknownUntilMirrorsAreAbandoned(t *testing.T) {
+	f := newFileAfterPowerLoss(t, 2, true)
+	f.setState(storeA, ServerDead)
+	f.setState(storeB, ServerDead)
+	for _, store := range []object.StoreID{storeA, storeB} {
+		require.True(t, f.IsSavedSizeUnknown(), "store %d has only timed out", store)
+		f.servers[store].IsAbandoned = true
+	}
+	require.False(t, f.IsSavedSizeUnknown())
+}
+
 func TestSizeOfLinuxWritesIsNotTakenFromUnconfirmedMirror(t *testing.T) {
 	require.False(t, newFileAfterPowerLoss(t, 2, false).IsSavedSizeUnknown())
 	f := newFileAfterPowerLoss(t, 2, true)

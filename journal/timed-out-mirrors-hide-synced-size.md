@@ -1,0 +1,18 @@
+# A file got its former size after its mirrors had timed out
+
+**Found by.** The independent test of the core.
+
+**Symptom.** A Linux host called `fdatasync`, and lost power together with both mirrors. After `dead-server-timeout`, `cp` exited with 0 and
+copied nothing. Another host's append took the former size as its offset, and overwrote synced bytes when the servers returned.
+
+**Cause.** The attributes stopped waiting once the mirrors were dead, on the assumption that nobody could read the data any more. But I/O
+waits for a server that has only timed out, and then continues with that size.
+
+**Fix.** The attributes wait until the mirrors are abandoned, as I/O does.
+
+**Cost.** `stat` of such a file waits beyond the timeout, until a mirror returns or the operator declares them dead.
+
+**Not examined.** By reading, the size also ignores the Linux writes on a partial mirror once every complete one is abandoned. No run has shown that.
+
+**Tests.** `linux/timed-out-mirrors-hide-synced-size` and `linux/timed-out-mirrors-let-append-overwrite` each failed 1 of 1 runs before the fix.
+`TestSizeOfLinuxWritesStaysUnknownUntilMirrorsAreAbandoned` has the rule.
