@@ -64,7 +64,9 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 	}
 	// The waiter for which a marked host was recalled can be a truncate, which needs no open.
 	wasRecalled := !entry.ContentionTime.IsZero() && entry.Barrier.Marks[client] != nil
-	return hasOtherWriter || wasRecalled || file.HasIntent() && !file.Intent.IsClosed || entry.Barrier.IsBlockingChanges(client, file.Intent.Client)
+	// A grant would wait for the COMMIT of the host's own flush, which can follow that grant.
+	hasOwnHoles := entry.HiddenTail.HasHoles() && entry.HiddenTail.GetFlushEnd(client) > 0
+	return hasOtherWriter || wasRecalled || hasOwnHoles || file.HasIntent() && !file.Intent.IsClosed || entry.Barrier.IsBlockingChanges(client, file.Intent.Client)
 }
 
 // hasOtherWriter reports whether another client has the file open for writing. It unlocks entry meanwhile.

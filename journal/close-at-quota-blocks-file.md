@@ -1,0 +1,9 @@
+# One Linux writer at a quota blocked its close and other hosts
+
+- **Found by** the independent test of the clients.
+- **Symptom:** without `sync`, a host wrote past a quota, and `fsync` failed. Its `close`, and reads on other hosts, then took 35 s.
+- **Cause,** as inferred from the effect of the fix: a part of the flush went through the MDS, and the refused writes left holes in its hidden tail.
+  The host's next LAYOUTGET waited for the COMMIT of that tail, which Linux sent only with its periodic write-back.
+- **Fix:** a file counts as contended for a host whose own uncommitted flush has holes, so the flush continues through the MDS.
+- **Cost:** that host writes the file through the MDS for up to 2 minutes. This was not timed.
+- **Test:** `linux/close-at-quota-blocks-file` failed 4 of 5 runs before, and passed RUNS with the fix. The finder once saw 93 s, which these runs did not show.
