@@ -26,4 +26,14 @@ If the MDS restarts before the lease has expired, it never learns of that client
 commit for each open, or keeping every deleted file for an hour after any missed grace period.
 A prototype of the second, without a durable record, let that client read its file, and four scripts about space in grace passed. But an unrelated file of 40 MiB,
 removed after grace, still had its objects 30 s later. One dead client would stop every `rm` of an older file from freeing space for an hour, and the MDS would list them all in memory.
-It was discarded as worse than the bug. The first was not built. Expected failure: `TestDeletedFileSurvivesGraceExpiry`.
+It was discarded as worse than the bug. The first was not built.
+
+## A missed grace period
+
+A narrower form of that prototype is now in place. The older files that have no link at the end of grace become expired opens of each client that has missed it, in the existing record.
+That covers a file that was already unlinked at the restart, and one that was removed during grace. A later `rm` frees its space at once.
+
+- **Cost:** with a dead client, unrelated files that were removed during grace keep their space for an hour, unless it runs short.
+- **Left:** a removal after grace, which `TestDeletedFileSurvivesGraceExpiry` now waits for; it remains an expected failure. By the source, also a second restart before grace has ended for the other clients,
+  and the files beyond 262,144 divided by the number of missing clients.
+- **Tests:** `TestUnlinkedFileSurvivesMissedGrace` failed BEFORE, and passed AFTER, as did `TestFileOfMissedGraceYieldsItsSpace`. A removal during grace was checked in one run.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,41 @@ func TestDeletedFileSurvivesLeaseExpiryAndRestart(t *testing.T) {
 	require.Equal(t, "saved", string(content))
 	require.NoError(t, reader.Close())
 	c.waitForObjectCount("ds0", 1)
+}
+
+// waitBeyondGrace returns one shortLeasePeriod after the end of grace, which starts the sweep of the unlinked files.
+func (c *cluster) waitBeyondGrace() {
+	harness.WaitUntil(c.t, "the grace period has ended", func() bool { return !c.GetStatus().Grace.IsActive })
+	time.Sleep(shortLeasePeriod)
+}
+
+// startReaderBeyondGrace returns a cut-off reader that has missed its grace period. Its file has content, and was removed before the restart.
+func startReaderBeyondGrace(t *testing.T, content []byte) (*cluster, *logWriter) {
+	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, GracePeriod: shortLeasePeriod, DataServerCapacityBytes: 64 * mebibyte})
+	c.saveFiles(contentByPath{"log": content})
+	reader := newLogWriter(t, c, "reader", os.O_RDONLY)
+	require.NoError(t, c.client.Remove(c.newContext(), "log"))
+	c.applyToNodes(c.KillNode, "mds0")
+	reader.Block(c.MDSAddresses()...)
+	c.startNodes("mds0")
+	c.waitBeyondGrace()
+	return c, reader
+}
+
+func TestUnlinkedFileSurvivesMissedGrace(t *testing.T) {
+	t.Parallel()
+	c, reader := startReaderBeyondGrace(t, []byte("saved"))
+	reader.Restore(c.MDSAddresses()...)
+	content, err := io.ReadAll(reader.File)
+	require.NoError(t, err)
+	require.Equal(t, "saved", string(content))
+	require.NoError(t, reader.Close())
+	c.waitForObjectCount("ds0", 0)
+}
+
+func TestFileOfMissedGraceYieldsItsSpace(t *testing.T) {
+	t.Parallel()
+	c, reader := startReaderBeyondGrace(t, generateData(1, 40*mebibyte))
+	defer reader.Restore(c.MDSAddresses()...)
+	c.saveFiles(contentByPath{"other": generateData(2, 40*mebibyte)})
 }

@@ -96,12 +96,13 @@ func TestDeletedFileSurvivesGraceExpiry(t *testing.T) {
 	c.applyToNodes(c.KillNode, "mds0")
 	reader.Block(c.MDSAddresses()...)
 	c.startNodes("mds0")
+	c.waitBeyondGrace()
 	require.NoError(t, c.client.Remove(c.newContext(), "log"))
 	c.waitForObjectCount("ds0", 0)
 	reader.Restore(c.MDSAddresses()...)
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
 	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
-	t.Skip("known issue: a deletion destroys the open file of a client that has missed its grace period")
+	t.Skip("known issue: a deletion after grace destroys the open file of a client that has missed its grace period")
 }
 
 // See journal/restart-deletes-kept-file.md.

@@ -13,6 +13,10 @@ func (k stateKeeper) RecordExpiry(client clientstate.Key, ownerID string) {
 	k.server.opens.RecordExpiry(client, ownerID)
 }
 
+func (k stateKeeper) RecordMissedGrace(client clientstate.Key, ownerID string) {
+	k.server.opens.RecordMissedGrace(client, ownerID)
+}
+
 func (s *Server) sweepExpiredOpens() {
 	s.logFailure("sweep expired opens", s.opens.SweepExpiredOpens(s.sessions.HasOwner, s.sessions.GetLeasePeriod()))
 }

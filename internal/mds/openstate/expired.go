@@ -26,6 +26,8 @@ type expiredOpens struct {
 	countByFile map[object.FileID]int
 	// keptFiles is the set of files whose deletion has been postponed.
 	keptFiles map[object.FileID]struct{}
+	// ownerByMissingClient holds the clients that have missed their grace period, until addOrphansAsExpiredOpens.
+	ownerByMissingClient map[clientstate.Key]string
 }
 
 type expiredClient struct {
@@ -58,10 +60,14 @@ func (t *Table) RecordExpiry(client clientstate.Key, ownerID string) {
 	if index == nil {
 		return
 	}
+	t.addExpiredOpens(client, ownerID, slices.Collect(maps.Keys(index.collectFiles())))
+}
+
+func (t *Table) addExpiredOpens(client clientstate.Key, ownerID string, files []object.FileID) {
 	expired := &expiredClient{
 		recordKey: records.MakeKey(records.PrefixExpiredOpens, uint64(client)),
 		ownerID:   ownerID,
-		files:     slices.Collect(maps.Keys(index.collectFiles())),
+		files:     files,
 		endTime:   time.Now().Add(expiredOpenLifetime),
 	}
 	var batch metastore.Batch

@@ -272,12 +272,13 @@ func (t *Table) ReleaseClosedFile(id object.FileID) {
 // the grace period has ended.
 func (t *Table) SweepOrphans() error {
 	t.CompleteReclaim(anyReclaimer)
+	keepErr := t.addOrphansAsExpiredOpens()
 	var releaseErr error
 	scanErr := t.inodes.ScanOrphans(func(id object.FileID) bool {
 		releaseErr = t.ReleaseUnlinkedFile(id)
 		return releaseErr == nil
 	})
-	return errors.Join(scanErr, releaseErr)
+	return errors.Join(keepErr, scanErr, releaseErr)
 }
 
 // mayHaveUnreclaimedOpen reports whether a client that is still in grace could
@@ -297,7 +298,7 @@ func (t *Table) isUnused(f *file) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return inode.LinkCount == 0 && !t.mayHaveUnreclaimedOpen(f) && !t.expired.keepFile(f.id), nil
+	return inode.LinkCount == 0 && !t.mayHaveUnreclaimedOpen(f) && !t.mayBecomeExpiredOpen(f) && !t.expired.keepFile(f.id), nil
 }
 
 // CheckInUse returns nfs4.ErrStale for a file that has no link and no open.

@@ -70,6 +70,7 @@ func (m *Manager) Tick(now time.Time) {
 	for _, key := range m.grace.ListExpiredClients(m.toServiceTime(now)) {
 		// A client may be unable to reclaim until it has the reply to a request of its lost session.
 		if now.Sub(m.GetReplyDelayTime(key)) > m.leasePeriod {
+			m.keeper.RecordMissedGrace(key, m.findClient(key).owner)
 			m.revokeClient(m.findClient(key), "grace period expired")
 		}
 	}

@@ -72,6 +72,8 @@ type StateKeeper interface {
 	HasState(client clientstate.Key) bool
 	// RecordExpiry precedes the ReleaseClient of a client whose lease has expired. It may return with ownerID.
 	RecordExpiry(client clientstate.Key, ownerID string)
+	// RecordMissedGrace precedes the end of the grace period of a client that has not reclaimed. It must not block.
+	RecordMissedGrace(client clientstate.Key, ownerID string)
 	// ReleaseClient discards the state of client. It is called once, without a
 	// lock of the Manager, after the removal of the client's record was
 	// submitted and its last request has ended.

@@ -79,6 +79,8 @@ func (f *fixture) HasState(clientstate.Key) bool { return f.hasState }
 
 func (*fixture) RecordExpiry(clientstate.Key, string) {}
 
+func (*fixture) RecordMissedGrace(clientstate.Key, string) {}
+
 func (f *fixture) ReleaseClient(clientstate.Key) { f.releaseCount.Add(1) }
 
 func (f *fixture) advanceTime(duration time.Duration) {
