@@ -11,7 +11,7 @@
 - **Failed attempt:** the finder returned [no attributes](partial-attributes-lose-locked-append.md) after SETXATTR, and still lost 19 of 461 records.
 - **Elsewhere:** the finder's runs with `link`, `chmod`, `access` and a write to a header, which sends LAYOUTCOMMIT, lost nothing on 6.1 and 6.12, so these are unchanged.
   The unlink of another hard link lost records too. The first version of `linux/unlink-lets-locked-append-overwrite` could not fail, because a `stat` refreshed the size. Its replacement is from the independent test, where it lost 24 of 30 records before the fix covered REMOVE, and none after.
-  A WRITE through the MDS was not tested.
+  A WRITE through the MDS [loses records too](header-write-loses-locked-append.md).
 - **Tests:** `TestAttributeBarrierRefusesOnlyOverlappingGetAttr`, `linux/rename-lets-locked-append-overwrite` and `linux/setxattr-lets-locked-append-overwrite`.
   Each script failed its one run before the fix. With it each passed 4 of 4, two on each kernel; the earliest runs counted the 50 ms from the execution instead of the reply. A variant with `removexattr` passed its one run.
 - **Cost:** a refused `stat` or append takes 100 ms longer. Beside about 30 `setxattr` calls a second on each host, the locked appends in 20 s fell from 453 to about 110.

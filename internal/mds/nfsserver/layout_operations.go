@@ -53,6 +53,9 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		// This grant would keep the bits, and all users of the host would write under it. A WRITE names its own user.
 		return nil, nfs4.ErrLayoutUnavailable
 	}
+	if isWrite && c.divertLockedFlush(&inode, args) {
+		return nil, nfs4.ErrLayoutUnavailable
+	}
 	if c.hasRequest {
 		c.request.NoteLayoutGet(inode.ID)
 		c.recordOpenWithGrant(inode.ID)
@@ -124,6 +127,9 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 		return nil, err
 	}
 	c.current.isWritten = true
+	if args.LastWriteOffset != nil {
+		c.recordLinuxWrite(inode.ID, *args.LastWriteOffset+1)
+	}
 	// A mount commits for all its users at once. The grant has applied the rule that depends on the writer's groups.
 	committer := c.credentials
 	committer.GID = inode.GID

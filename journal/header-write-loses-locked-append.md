@@ -1,0 +1,47 @@
+# A header write under a lock lost another host's record (partly open)
+
+**Found by** the independent test of the clients, without a fault. A Linux host takes the lock, writes a header and appends. The record that another host had saved
+was overwritten or became zeros. An `fstat` after the lock avoids every case.
+
+## Cause
+
+A lock invalidates Linux's size, but does not fetch it. Neither does a write that starts within the cached size.
+
+| The write | Linux then | Result |
+|---|---|---|
+| Ends beyond the cached size | Clears `NFS_INO_INVALID_SIZE` in `nfs_grow_file` | `SEEK_END` sends nothing, and the append overwrites. A trace showed two `nfs_size_grow` events with no GETATTR or LAYOUTCOMMIT between them, on a mount with `sync`. |
+| Covers the cached part of the last page | Fills the rest with zeros, and keeps that page when it learns the size, because the file has a writer | `nfs_can_extend_write` makes the next write send the whole page. |
+| Has `O_DIRECT`, goes through the MDS and reaches the cached size | Takes its end for the size, with an attribute barrier, in `nfs_writeback_check_extend` | The append overwrites. It needs no second thread. |
+
+The finder's guess for the third, a GETATTR without a size, was wrong: Linux sends no GETATTR with a direct WRITE.
+
+## Fix
+
+The MDS tracks each host's cached size, and whether it has received one since its exclusive lock.
+
+- **The size.** Until then, the reply to a WRITE or LAYOUTCOMMIT that leaves the host with too small a size has the current one. A flush that may do so
+  is refused its layout, as for a contended file, because a data server's reply has no attributes. The first version lacked the refusal, and still lost 10 of 10 records.
+- **The zeros.** If the first size after the lock exceeds a cached one that ends within a page, GETATTR omits the change attribute until the unlock, except with OPEN and CLOSE.
+  `NFS_INO_INVALID_CHANGE` then stays set, and Linux extends no write. The MDS cannot see a dirty page, so this applies to plain locked appends too.
+
+**Cost**, not timed: under such a lock each `read` sends a GETATTR. After a refusal the host writes through the MDS for 120 s. Files that grow in whole pages keep the change attribute.
+The size in a LAYOUTCOMMIT can lower that of a host whose other thread extends the file while the reply is in transit, so only a host with a wrong size gets it.
+
+## Still open
+
+| Script in `linux/` | Why |
+|---|---|
+| `unsynced-header-lets-locked-append-overwrite` | No request lies between the LOCK and the choice of the offset. The WRITE equals that of a program that means to overwrite. |
+| `indirect-header-lets-locked-append-overwrite` | The host already has a layout, so its only request is a WRITE to a data server. |
+| `header-write-gives-locked-reader-zeros` | No reply [discards a writer's pages](linux-kernel-limits.md). |
+| `direct-write-lets-locked-append-overwrite` | The reply has no attributes. A refused layout can also bring an `O_DIRECT` write that ends within a page here. |
+
+By the kernel's source, the zeros can also still be stored by a write after the unlock, after an OPEN or a listing has revealed the change attribute, after an MDS restart under the lock, or with pages above 4 KiB. These were not run.
+
+LOCK returns no attributes, and only a state recovery makes Linux fetch them. A recovery at the LOCK [has failed before](locked-truncate-does-nothing.md).
+**A failed attempt** forced one only at a direct WRITE that crosses the cached size. It lost 0 of 3 records, but a recovery marks every file that the host has open for writing:
+the other host's next two appends, to other logs, each took 80 s. Every handover would repeat that, also for programs that never append, so it was not kept.
+
+## Tests
+
+`TestLinuxLockAfterAnotherHostsAppend`, and `linux/first-header-lets-locked-append-overwrite`, `header-write-zeroes-locked-append` and `unsynced-header-zeroes-locked-append`.
