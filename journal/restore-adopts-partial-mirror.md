@@ -27,7 +27,7 @@ but is adopted if the restore reaches no other.
 **The same mistake elsewhere.** The MDS gave an `unavailable` file the partial mirror of the first skipped server that returned. It now asks for the
 ranges with the fence of each candidate, and releases such an object as an orphan. `operator/unavailable-file-adopts-partial-mirror` failed in
 3 of 3 runs without that, and passed 6 of 6 with it. Its first version failed with the fix too: a `cat` that starts while the file is
-still unavailable reads only as many bytes as the backup recorded. The script now waits for the repair.
+still unavailable [read only as many bytes](unavailable-file-has-size-of-backup.md) as the backup recorded. The script now waits for the repair.
 
 **Tests.** `operator/restore-adopts-partial-mirror` failed in 1 of 1 runs before the fix, and passed 3 of 3 with it. `partial_test.go` has
 each rule, and `TestSourceDoesNotDependOnObjectOrder` the tie.

@@ -30,7 +30,7 @@ type RevokedReservation struct {
 }
 
 // Entry is one file. Its fields are valid between Table.Lock and Table.Unlock.
-// It stays in memory while it is pinned, has a write intent or layouts, or may have uncommitted writes.
+// It stays in memory while it is pinned, has a write intent or layouts, may have uncommitted writes, or awaits a candidate.
 type Entry struct {
 	File *recovery.File
 	// Layouts holds the layouts that clients have; package layout maintains it.
@@ -230,7 +230,7 @@ func (t *Table) Unlock(entry *Entry) {
 	shard := &t.shards[entry.id%shardCount]
 	shard.mutex.Lock()
 	entry.pinCount--
-	if entry.pinCount == 0 && len(entry.Layouts) == 0 && (entry.File == nil || !entry.File.HasIntent() && !entry.File.MayHaveUncommittedWrites()) {
+	if entry.pinCount == 0 && len(entry.Layouts) == 0 && (entry.File == nil || !entry.File.HasIntent() && !entry.File.MayHaveUncommittedWrites() && !entry.File.AwaitsCandidate()) {
 		delete(shard.entries, entry.id)
 	}
 	shard.mutex.Unlock()

@@ -35,6 +35,11 @@ func (f *File) adoptCandidate() {
 	f.markChanged()
 }
 
+// AwaitsCandidate reports whether the file still has the size of a restored backup, because no candidate has been adopted.
+func (f *File) AwaitsCandidate() bool {
+	return f.findMirror(func(mirror *Mirror) bool { return mirror.Coverage == CoverageCandidate }) != nil
+}
+
 // MayHaveBecomePartial reports whether a mirror of a backup with grantEpoch can have been a partial
 // mirror since, given its object's status. An object becomes partial at most once, and only with a new grant.
 func (m *Mirror) MayHaveBecomePartial(status object.Status, grantEpoch object.Epoch) bool {

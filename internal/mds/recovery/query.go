@@ -38,7 +38,14 @@ func (f *File) makeStatusQueries(mirrors []*Mirror) (queries []Fence) {
 
 // IsSavedSizeUnknown reports whether a Linux host may have saved data beyond the recorded size, and the
 // mirrors that could tell may still return. A reader with the recorded size would later miss that data.
+// So may any client since a restored backup.
 func (f *File) IsSavedSizeUnknown() bool {
+	if f.AwaitsCandidate() {
+		f.ObserveServers()
+		return f.findMirror(func(mirror *Mirror) bool {
+			return mirror.Coverage == CoverageCandidate && !f.getServer(mirror).IsAbandoned
+		}) != nil
+	}
 	if !f.MayHaveUncommittedWrites() && !f.HasUndecidedWrites {
 		return false
 	}
