@@ -6,4 +6,5 @@
   The host's next LAYOUTGET waited for the COMMIT of that tail, which Linux sent only with its periodic write-back.
 - **Fix:** a file counts as contended for a host whose own uncommitted flush has holes, so the flush continues through the MDS.
 - **Cost:** that host writes the file through the MDS for up to 2 minutes. This was not timed.
-- **Test:** `linux/close-at-quota-blocks-file` failed 4 of 5 runs before, and passed RUNS with the fix. The finder once saw 93 s, which these runs did not show.
+- **Test:** `linux/close-at-quota-blocks-file` failed 6 of 9 runs before, and passed 11 of 11 with the fix.
+  The finder once saw 93 s. With a raised `vm.dirty_expire_centisecs`, the wait was 87 s, which supports the cause.

@@ -36,4 +36,5 @@ That covers a file that was already unlinked at the restart, and one that was re
 - **Cost:** with a dead client, unrelated files that were removed during grace keep their space for an hour, unless it runs short.
 - **Left:** a removal after grace, which `TestDeletedFileSurvivesGraceExpiry` now waits for; it remains an expected failure. By the source, also a second restart before grace has ended for the other clients,
   and the files beyond 262,144 divided by the number of missing clients.
-- **Tests:** `TestUnlinkedFileSurvivesMissedGrace` failed BEFORE, and passed AFTER, as did `TestFileOfMissedGraceYieldsItsSpace`. A removal during grace was checked in one run.
+- **Tests:** `TestUnlinkedFileSurvivesMissedGrace` failed 5 of 5 runs before, and passed 5 of 5. `TestFileOfMissedGraceYieldsItsSpace` guards the cost, and passes with or without the fix.
+  `mds/missed-grace-loses-deleted-file` runs real processes, and also removes a file during grace. It lost both files in 2 of 2 runs before, and passed 6 of 6.

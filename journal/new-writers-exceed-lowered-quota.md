@@ -8,6 +8,6 @@
   Those parts have their own total, which is checked against the limit and recalled like that of the reservations.
 - **Rejected:** counting the other files' whole reservations. Each successor would wait for the dead host's lease.
 - **Cost:** successors ask more often, and wait for each other's recalls near the limit. This was not timed.
-- **Left, by the source:** a successor that is revoked in turn counts as the owner of the whole reservation when it returns.
+- **[Fixed later](paused-successor-exceeds-lowered-quota.md):** a successor that was revoked in turn counted as the owner of the whole reservation.
 - **Tests:** `access/new-writers-exceed-lowered-quota` failed 2 of 2 runs before, and passed 3 of 3. `TestSuccessorStaysWithinLoweredQuotaAfterEviction` failed 2 of 2, and passed 4 of 4.
   `TestSuccessorsShareLoweredLimit` has the rules.

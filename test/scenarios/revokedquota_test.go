@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"testing"
@@ -79,4 +80,41 @@ func TestSuccessorStaysWithinLoweredQuotaAfterEviction(t *testing.T) {
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
 	_, err := successor.WriteContext(c.newContext(), []byte("B"))
 	require.ErrorIs(t, err, syscall.EDQUOT)
+}
+
+// The revoked successor of "log" and the successor of "other" share a lowered quota.
+func TestRevokedSuccessorKeepsItsPartOfLoweredQuota(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 3, RecallTimeout: time.Second, LeasePeriod: 10 * time.Minute, GracePeriod: 10 * time.Minute})
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(mebibyte))}))
+	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
+	writer.saveString("saved")
+	other, err := writer.client.OpenFile(c.newContext(), "other", os.O_WRONLY|os.O_CREATE, 0o644)
+	require.NoError(t, err)
+	_, err = other.Write([]byte("x"))
+	require.NoError(t, err)
+	require.NoError(t, other.Sync())
+	writer.Block(c.MDSAddresses()...)
+	defer writer.Restore(c.MDSAddresses()...)
+	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
+
+	successor := newLogWriter(t, c, "successor", os.O_WRONLY)
+	successor.saveString("savedA")
+	successor.Block(c.MDSAddresses()...)
+	c.overwriteLog(c.client, "S", 0)
+	successor.writeString("B")
+	other, err = c.client.OpenFile(c.newContext(), "other", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = other.Write([]byte("y"))
+	require.NoError(t, err)
+	var filling errgroup.Group
+	filling.Go(func() error {
+		_, err := other.WriteAt(make([]byte, kibibyte-len("savedA")), 0)
+		return errors.Join(err, other.Close())
+	})
+	time.Sleep(2 * time.Second)
+	successor.Restore(c.MDSAddresses()...)
+	require.NoError(t, successor.Close())
+	require.Equal(t, "SavedAB", readLogFile(t, c))
+	require.ErrorIs(t, filling.Wait(), syscall.EDQUOT)
 }

@@ -27,6 +27,8 @@ const shardCount = 256
 type RevokedReservation struct {
 	Epoch     object.Epoch
 	SizeLimit uint64
+	// SuccessorLimit is the part of SizeLimit that was granted while the quota was overcommitted, or zero.
+	SuccessorLimit uint64
 }
 
 // Entry is one file. Its fields are valid between Table.Lock and Table.Unlock.

@@ -27,7 +27,7 @@ const (
 
 // applyEffects sends the recalls that a change of a locked file requires.
 func (m *Manager) applyEffects(entry *filestate.Entry, effects recovery.Effects) {
-	m.retainReservation(entry, effects.RevokedWriter)
+	m.retainReservation(entry, effects.RevokedWriter, effects.RevokedSizeLimit)
 	m.releaseEndedReservation(entry)
 	if entry.IsDeleted() {
 		m.deleteFlushRecords(entry)

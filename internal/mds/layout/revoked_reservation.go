@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
@@ -15,16 +16,18 @@ import (
 const nextGrantTimeout = 5 * time.Second
 
 // retainReservation follows the revocation of client, and precedes releaseEndedReservation.
-func (m *Manager) retainReservation(entry *filestate.Entry, client clientstate.Key) {
+// grantedSize is the size limit of the revoked grant, or NoSizeLimit. The rest of the file's reservation is an earlier writer's.
+func (m *Manager) retainReservation(entry *filestate.Entry, client clientstate.Key, grantedSize uint64) {
 	absent := &entry.File.AbsentWriter
 	if client != absent.Client || entry.Layouts[client] == nil {
 		return
 	}
-	if sizeLimit := m.Namespace.GetReservedSize(entry.File.ID); sizeLimit != namespace.NoSizeLimit {
+	if reservedSize, successorLimit := m.Namespace.GetReservedSize(entry.File.ID); reservedSize != namespace.NoSizeLimit {
+		sizeLimit := min(reservedSize, cmp.Or(grantedSize, reservedSize))
 		if entry.RevokedReservations == nil {
 			entry.RevokedReservations = map[clientstate.Key]filestate.RevokedReservation{}
 		}
-		entry.RevokedReservations[client] = filestate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit}
+		entry.RevokedReservations[client] = filestate.RevokedReservation{Epoch: absent.GrantEpoch, SizeLimit: sizeLimit, SuccessorLimit: min(sizeLimit, successorLimit)}
 	}
 }
 
@@ -48,14 +51,14 @@ func (m *Manager) expireRevokedReservation(entry *filestate.Entry, client client
 	}
 }
 
-// pruneRevokedReservations removes those that no client can use, and returns the highest remaining size limit or NoSizeLimit.
-func (m *Manager) pruneRevokedReservations(entry *filestate.Entry) (sizeLimit uint64) {
+// pruneRevokedReservations removes those that no client can use, and returns the highest remaining limits or NoSizeLimit.
+func (m *Manager) pruneRevokedReservations(entry *filestate.Entry) (sizeLimit, successorLimit uint64) {
 	for client, revoked := range entry.RevokedReservations {
 		if entry.IsDeleted() || entry.File.IsHeldBy(client) || revoked.Epoch <= entry.File.Succession.TruncateEpoch || !m.Sessions.HasClient(client) {
 			delete(entry.RevokedReservations, client)
 		} else {
-			sizeLimit = max(sizeLimit, revoked.SizeLimit)
+			sizeLimit, successorLimit = max(sizeLimit, revoked.SizeLimit), max(successorLimit, revoked.SuccessorLimit)
 		}
 	}
-	return sizeLimit
+	return sizeLimit, successorLimit
 }

@@ -60,10 +60,10 @@ func (m *Manager) restoreReservation(entry *filestate.Entry) {
 // that the quota has refused, so that reservation lasts until the size is recovered from the mirrors.
 func (m *Manager) releaseEndedReservation(entry *filestate.Entry) {
 	hasUnchargedWrites := entry.RefusedSize != 0 && !entry.IsDeleted() && entry.File.MayHaveUncommittedWrites()
-	switch revokedLimit := m.pruneRevokedReservations(entry); {
+	switch revokedLimit, successorLimit := m.pruneRevokedReservations(entry); {
 	case entry.File.GetSizeLimit() != namespace.NoSizeLimit || hasUnchargedWrites:
 	case revokedLimit != namespace.NoSizeLimit:
-		m.Namespace.LowerReservation(entry.File.ID, revokedLimit)
+		m.Namespace.LowerReservation(entry.File.ID, revokedLimit, successorLimit)
 	default:
 		m.Namespace.ReleaseQuota(entry.File.ID)
 	}

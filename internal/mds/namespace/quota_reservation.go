@@ -184,7 +184,8 @@ func (table *quotaTable) reserveForSuccessor(held reservation, inode *Inode, des
 		}
 		sizeLimit = min(held.sizeLimit, q.addExtraBytes(desiredSize, unreservedBytes-growthBytes))
 	}
-	table.reservations.setLimits(q, inode, held.sizeLimit, sizeLimit)
+	// A revoked successor may still use held.successorLimit.
+	table.reservations.setLimits(q, inode, held.sizeLimit, max(sizeLimit, held.successorLimit))
 	return sizeLimit, nil
 }
 
@@ -221,14 +222,15 @@ func (n *Namespace) ReserveQuotaGrowth(inode *Inode, size uint64) error {
 // ReleaseQuota ends the reservation of file id, if it has one.
 func (n *Namespace) ReleaseQuota(id object.FileID) { n.quotas.reservations.removeReservation(id) }
 
-// GetReservedSize returns the size to which the reservation of file id lets it grow, or NoSizeLimit.
-func (n *Namespace) GetReservedSize(id object.FileID) uint64 {
-	return n.quotas.reservations.findReservation(id).sizeLimit
+// GetReservedSize returns the size to which the reservation of file id lets it grow, or NoSizeLimit, and the successors' part of that.
+func (n *Namespace) GetReservedSize(id object.FileID) (sizeLimit, successorLimit uint64) {
+	held := n.quotas.reservations.findReservation(id)
+	return held.sizeLimit, held.successorLimit
 }
 
-// LowerReservation frees the reserved bytes that file id does not need to grow to sizeLimit, and those of a successor.
+// LowerReservation frees the reserved bytes that file id does not need to grow to sizeLimit, and those of its successors beyond successorLimit.
 // The file must not have shrunk.
-func (n *Namespace) LowerReservation(id object.FileID, sizeLimit uint64) {
+func (n *Namespace) LowerReservation(id object.FileID, sizeLimit, successorLimit uint64) {
 	held := n.quotas.reservations.findReservation(id)
 	inode, q := n.findByteLimit(id)
 	if q == nil || q != held.quota {
@@ -237,7 +239,7 @@ func (n *Namespace) LowerReservation(id object.FileID, sizeLimit uint64) {
 	}
 	q.admissionMutex.Lock()
 	defer q.admissionMutex.Unlock()
-	n.quotas.reservations.setLimits(q, &inode, min(held.sizeLimit, sizeLimit), 0)
+	n.quotas.reservations.setLimits(q, &inode, min(held.sizeLimit, sizeLimit), min(held.successorLimit, successorLimit))
 }
 
 // LacksReservation reports whether file id is under a byte limit in which it has no reservation.

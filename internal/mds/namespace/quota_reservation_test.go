@@ -37,7 +37,7 @@ func TestSuccessorsShareLoweredLimit(t *testing.T) {
 	f.requireSizeLimit(second, 140, 0, 140)
 	_, err := f.ReserveQuota(second, 141, 0, 140)
 	require.ErrorIs(t, err, syscall.EAGAIN)
-	f.LowerReservation(first, revokedSizeLimit)
+	f.LowerReservation(first, revokedSizeLimit, 0)
 	f.requireSizeLimit(second, 200, 140, 200)
 	f.requireSizeLimit(second, 201, 200, 200)
 	// The revoked writer returns.

@@ -95,7 +95,9 @@ type Effects struct {
 	// RecalledWriter must be sent a recall.
 	RecalledWriter clientstate.Key
 	// RevokedWriter has been fenced and has lost its intent.
-	RevokedWriter    clientstate.Key
+	RevokedWriter clientstate.Key
+	// RevokedSizeLimit is the argument of SetSizeLimit for the grant of RevokedWriter, if that client may repeat its writes.
+	RevokedSizeLimit uint64
 	IsRepairComplete bool
 }
 

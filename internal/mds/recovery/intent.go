@@ -215,7 +215,7 @@ func (f *File) releaseRevokedIntent() bool {
 	}
 	f.markUnfencedMirrors()
 	f.recordAbsentWriter()
-	f.effects.RevokedWriter = f.Intent.Client
+	f.effects.RevokedWriter, f.effects.RevokedSizeLimit = f.Intent.Client, f.sizeLimit
 	f.effects.IsContentChanged = true
 	f.effects.LastWrite = f.findLastWrite()
 	f.releaseIntent()
