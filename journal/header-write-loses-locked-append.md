@@ -19,22 +19,33 @@ The finder's guess for the third, a GETATTR without a size, was wrong: Linux sen
 
 The MDS tracks each host's cached size, and whether it has received one since its exclusive lock.
 
-- **The size.** Until then, the reply to a WRITE or LAYOUTCOMMIT that leaves the host with too small a size has the current one. A flush that may do so
-  is refused its layout, as for a contended file, because a data server's reply has no attributes. The first version lacked the refusal, and still lost 10 of 10 records.
-- **The zeros.** If the first size after the lock exceeds a cached one that ends within a page, GETATTR omits the change attribute until the unlock, except with OPEN and CLOSE.
-  `NFS_INO_INVALID_CHANGE` then stays set, and Linux extends no write. The MDS cannot see a dirty page, so this applies to plain locked appends too.
+If the file is longer than a cached size that ends within a page, GETATTR omits the change attribute until the unlock, except with OPEN and CLOSE.
+`NFS_INO_INVALID_CHANGE` then stays set, and Linux extends no write. The MDS cannot see a dirty page, so this applies to plain locked appends too.
 
-**Cost**, not timed: under such a lock each `read` sends a GETATTR. After a refusal the host writes through the MDS for 120 s. Files that grow in whole pages keep the change attribute.
-The size in a LAYOUTCOMMIT can lower that of a host whose other thread extends the file while the reply is in transit, so only a host with a wrong size gets it.
+**Cost.** Under such a lock each `read` sends a GETATTR. Without `sync`, 1,000 scattered writes of 8 bytes took 2,002 WRITEs and 110 s on a
+loaded machine, instead of 2 and 0.07 s. Files that grow in whole pages keep the change attribute.
+
+## A reverted fix of the size
+
+The reply to a WRITE or LAYOUTCOMMIT that left the host with too small a size had the current one. A flush that might do so was refused its layout,
+because a data server's reply has no attributes; without that, 10 of 10 records were still lost. This passed `first-header-lets-locked-append-overwrite`,
+but the independent test of the fix found that each half caused a new loss:
+
+- A file's only writer lost synced records in 10 of 10 files, and 28 of 323 with a constant latency of 5 ms. Another host's `stat` had raised the recorded size, and the
+  reply to a LAYOUTCOMMIT then lowered the writer's. No `fstat` avoids that. `linux/layout-commit-shrinks-locked-writer` keeps the case.
+- The refusal sent an `O_DIRECT` header through the MDS, which lost 40 of 40 records instead of none.
+
+After the revert, 2 of 10 files had zeros again. The change attribute is therefore also withheld before the first size, as from the reply to a WRITE.
 
 ## Still open
 
 | Script in `linux/` | Why |
 |---|---|
+| `first-header-lets-locked-append-overwrite` | See the reverted fix. |
 | `unsynced-header-lets-locked-append-overwrite` | No request lies between the LOCK and the choice of the offset. The WRITE equals that of a program that means to overwrite. |
 | `indirect-header-lets-locked-append-overwrite` | The host already has a layout, so its only request is a WRITE to a data server. |
 | `header-write-gives-locked-reader-zeros` | No reply [discards a writer's pages](linux-kernel-limits.md). |
-| `direct-write-lets-locked-append-overwrite` | The reply has no attributes. A refused layout can also bring an `O_DIRECT` write that ends within a page here. |
+| `direct-write-lets-locked-append-overwrite` | The reply has no attributes. |
 
 By the kernel's source, the zeros can also still be stored by a write after the unlock, after an OPEN or a listing has revealed the change attribute, after an MDS restart under the lock, or with pages above 4 KiB. These were not run.
 
@@ -44,4 +55,4 @@ the other host's next two appends, to other logs, each took 80 s. Every handover
 
 ## Tests
 
-`TestLinuxLockAfterAnotherHostsAppend`, and `linux/first-header-lets-locked-append-overwrite`, `header-write-zeroes-locked-append` and `unsynced-header-zeroes-locked-append`.
+`TestLinuxLockAfterAnotherHostsAppend`, and `linux/header-write-zeroes-locked-append` and `unsynced-header-zeroes-locked-append`, which each passed 4 of 4 runs.

@@ -111,19 +111,6 @@ func (m *Manager) divertFlush(ctx context.Context, entry *filestate.Entry, clien
 	return m.grantIndirectLayout(ctx, entry, client)
 }
 
-// DivertFlush implements nfsserver.Layouts.
-func (m *Manager) DivertFlush(client clientstate.Key, file object.FileID) (isDiverted bool) {
-	m.notifyFile(file, func(entry *filestate.Entry) {
-		layout := entry.Layouts[client]
-		hasGrant := layout != nil && layout.HasWrite || entry.File.IsHeldBy(client)
-		if isDiverted = !hasGrant && !m.getClient(client).isFlushConnecting(file) && m.canRefuseFlush(entry, client); isDiverted {
-			m.recordContention(entry)
-			m.recordFlushResult(entry, client, nil)
-		}
-	})
-	return isDiverted
-}
-
 // RecordReplayedCreate implements nfsserver.Layouts.
 func (m *Manager) RecordReplayedCreate(client clientstate.Key, file object.FileID) {
 	m.getClient(client).replayedCreates.Store(file, nil)

@@ -21,8 +21,6 @@ type fileCursor struct {
 	isWritten bool
 	// isReopened follows the OPEN that checkCachedSize has caused.
 	isReopened bool
-	// needsSize follows a write that has left a Linux host with too small a size; see recordLinuxWrite.
-	needsSize bool
 }
 
 func (f *fileCursor) getFile() (object.FileID, error) {

@@ -121,13 +121,12 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, error) {
 	file, err := c.getCurrentFile()
 	mask := c.selectReclaimAttributes(args.Mask)
-	if err == nil && c.isOptionalForLinux() && !c.current.needsSize && c.layouts.HasUnfinishedWrites(file) {
+	if err == nil && c.isOptionalForLinux() && c.layouts.HasUnfinishedWrites(file) {
 		mask = mask.Subtract(contentAttributes)
 	}
 	isProvisional := err == nil && mask.Has(nfs4.AttrProvisionalSize) && c.layouts.HasUnfinishedWrites(file)
 	var minimumSize uint64
-	isOwnSize := c.current.isWritten && !c.current.needsSize
-	if err == nil && !isOwnSize && !c.current.isReopened && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
+	if err == nil && !c.current.isWritten && !c.current.isReopened && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
 		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
 	}
 	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.
@@ -138,7 +137,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
-	if inode.Type == namespace.TypeRegular && !isOwnSize && mask.Has(nfs4.AttrSize) {
+	if inode.Type == namespace.TypeRegular && !c.current.isWritten && mask.Has(nfs4.AttrSize) {
 		inode.Size = max(c.layouts.LimitSize(c.client, inode.ID, inode.Size), minimumSize)
 	}
 	result := &c.attributeResult
@@ -148,7 +147,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if err := c.fillFileAttributes(&result.Attributes, &inode); err != nil {
 		return nil, err
 	}
-	if c.isSizeTrustedByLinux(&inode) && !c.current.needsSize {
+	if c.isSizeTrustedByLinux(&inode) {
 		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrSize))
 	} else if result.Attributes.Mask.Has(nfs4.AttrSize) && c.isCachedByLinux(&inode) {
 		c.opens.RecordRevealedSize(c.client, inode.ID, openstate.SizeVersion{Size: inode.Size, Change: inode.Change})

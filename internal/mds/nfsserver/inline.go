@@ -23,7 +23,7 @@ func (c *compound) canRunInline(arguments nfs4.Args) bool {
 		return true
 	case *nfs4.GetAttrArgs:
 		// Any other GETATTR may ask a data server; see Layouts.RefreshAttributes.
-		return c.current.isWritten && !c.current.needsSize
+		return c.current.isWritten
 	}
 	return false
 }

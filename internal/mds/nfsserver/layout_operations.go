@@ -53,9 +53,6 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 		// This grant would keep the bits, and all users of the host would write under it. A WRITE names its own user.
 		return nil, nfs4.ErrLayoutUnavailable
 	}
-	if isWrite && c.divertLockedFlush(&inode, args) {
-		return nil, nfs4.ErrLayoutUnavailable
-	}
 	if c.hasRequest {
 		c.request.NoteLayoutGet(inode.ID)
 		c.recordOpenWithGrant(inode.ID)

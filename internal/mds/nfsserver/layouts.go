@@ -25,8 +25,6 @@ type Layouts interface {
 	// GetLayout may block for seconds. It is not called before the client's
 	// RECLAIM_COMPLETE. A stateid that is not a layout stateid has been checked.
 	GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
-	// DivertFlush replaces GetLayout for a Linux host's flush if it returns true. The caller must then refuse the layout.
-	DivertFlush(client clientstate.Key, file object.FileID) bool
 	CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error)
 	// CanCommitWithoutWait never blocks. It reports whether CommitLayout needs no disk, client or data server.
 	CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool

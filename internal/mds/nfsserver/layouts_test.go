@@ -201,5 +201,3 @@ func (f *fakeLayouts) RecordReconnect(client clientstate.Key, file object.FileID
 }
 
 func (*fakeLayouts) RecordReplayedCreate(clientstate.Key, object.FileID) {}
-
-func (*fakeLayouts) DivertFlush(clientstate.Key, object.FileID) bool { return true }

@@ -14,14 +14,13 @@ func TestLinuxLockAfterAnotherHostsAppend(t *testing.T) {
 		client           string
 		cachedSize, size uint64
 		lockType         nfs4.LockType
-		expectsDiversion bool
 		expectsChange    bool
 	}{
-		"partial page":   {"Linux NFSv4.2 host", 8, 14, nfs4.LockWrite, true, false},
-		"whole page":     {"Linux NFSv4.2 host", 4096, 8192, nfs4.LockWrite, false, true},
-		"unchanged size": {"Linux NFSv4.2 host", 8, 8, nfs4.LockWrite, false, true},
-		"shared lock":    {"Linux NFSv4.2 host", 8, 14, nfs4.LockRead, false, true},
-		"other client":   {"client", 8, 14, nfs4.LockWrite, false, true},
+		"partial page":   {"Linux NFSv4.2 host", 8, 14, nfs4.LockWrite, false},
+		"whole page":     {"Linux NFSv4.2 host", 4096, 8192, nfs4.LockWrite, true},
+		"unchanged size": {"Linux NFSv4.2 host", 8, 8, nfs4.LockWrite, true},
+		"shared lock":    {"Linux NFSv4.2 host", 8, 14, nfs4.LockRead, true},
+		"other client":   {"client", 8, 14, nfs4.LockWrite, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := newTestServer(t)
@@ -40,21 +39,14 @@ func TestLinuxLockAfterAnotherHostsAppend(t *testing.T) {
 				require.True(t, result.Attributes.Mask.Has(nfs4.AttrSize))
 				return result.Attributes.Mask.Has(nfs4.AttrChange)
 			}
-			isDiverted := func() bool {
-				args := &nfs4.LayoutGetArgs{LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: nfs4.IOModeReadWrite, Length: 4096, StateID: opened.stateID}
-				return client.call(putFile(opened.file), newOperation(args, new(nfs4.LayoutGetResult))) == nfs4.ErrLayoutUnavailable
-			}
 			setSize(test.cachedSize)
 			require.True(t, hasChange())
 			setSize(test.size)
-			require.False(t, isDiverted(), "without a lock")
 			lock, status := client.tryLock(opened, nfs4.LockArgs{Type: test.lockType, Length: nfs4.LengthToEOF})
 			require.Equal(t, nfs4.OK, status)
 
-			require.Equal(t, test.expectsDiversion, isDiverted())
 			require.Equal(t, test.expectsChange, hasChange())
 			require.Equal(t, test.expectsChange, hasChange(), "the page stays cached")
-			require.False(t, isDiverted(), "the host has the size")
 
 			unlock := &nfs4.UnlockArgs{Type: test.lockType, StateID: lock.StateID, Length: nfs4.LengthToEOF}
 			client.mustCall(putFile(opened.file), newOperation(unlock, new(nfs4.UnlockResult)))

@@ -26,38 +26,27 @@ func (t *Table) RecordLockGrant(client clientstate.Key, id object.FileID, isExcl
 	})
 }
 
-// GetUnverifiedSize returns the size that client has cached, and whether it holds a lock and has received no size since.
-func (t *Table) GetUnverifiedSize(client clientstate.Key, id object.FileID) (size uint64, isUnverified bool) {
-	t.visitHolder(client, id, func(_ *file, h *holder) {
-		size, isUnverified = h.cached.size, h.cached.isUnverified && h.countedLocks > 0
-	})
-	return size, isUnverified
+// RecordWriteEnd records a write of client up to endOffset.
+func (t *Table) RecordWriteEnd(client clientstate.Key, id object.FileID, endOffset uint64) {
+	t.visitHolder(client, id, func(_ *file, h *holder) { h.cached.size = max(h.cached.size, endOffset) })
 }
 
-// RecordWriteEnd records a write of client up to endOffset in a file with fileSize bytes.
-// It reports whether Linux now takes endOffset for the size, although the file is longer and the host holds a lock.
-func (t *Table) RecordWriteEnd(client clientstate.Key, id object.FileID, endOffset, fileSize uint64) (hasWrongSize bool) {
-	t.visitHolder(client, id, func(_ *file, h *holder) {
-		if endOffset >= h.cached.size {
-			h.cached.size = endOffset
-			hasWrongSize = h.cached.isUnverified && h.countedLocks > 0 && endOffset < fileSize
-		}
-	})
-	return hasWrongSize
+// mayHaveZeroedPage reports whether the host may have cached zeros in place of data of a file with fileSize bytes.
+// h.revealed is zero while the cached size is unknown after a restart.
+func (h *holder) mayHaveZeroedPage(fileSize uint64) bool {
+	return h.cached.mayHaveZeroedPage ||
+		h.cached.isUnverified && h.cached.size < fileSize && (h.cached.size%minPageSize != 0 || h.revealed == SizeVersion{})
 }
 
-// recordReceivedSize precedes the update of h.revealed, which is zero while the cached size is unknown after a restart.
+// recordReceivedSize precedes the update of h.revealed.
 func (h *holder) recordReceivedSize(size uint64) {
-	if h.cached.isUnverified && h.cached.size < size {
-		h.cached.mayHaveZeroedPage = h.cached.size%minPageSize != 0 || h.revealed == SizeVersion{}
-	}
-	h.cached.size, h.cached.isUnverified = size, false
+	h.cached = cachedSize{size: size, mayHaveZeroedPage: h.mayHaveZeroedPage(size)}
 }
 
 // MayHaveZeroedPage reports whether client is a writer and holds a lock, under which it may have cached zeros in place of another host's data.
-func (t *Table) MayHaveZeroedPage(client clientstate.Key, id object.FileID) (mayHave bool) {
+func (t *Table) MayHaveZeroedPage(client clientstate.Key, id object.FileID, fileSize uint64) (mayHave bool) {
 	t.visitHolder(client, id, func(_ *file, h *holder) {
-		mayHave = h.cached.mayHaveZeroedPage && h.countedLocks > 0 && h.hasWriteOpen()
+		mayHave = h.mayHaveZeroedPage(fileSize) && h.countedLocks > 0 && h.hasWriteOpen()
 	})
 	return mayHave
 }
