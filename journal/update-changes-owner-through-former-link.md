@@ -11,8 +11,8 @@ count, because every update would then copy the file again.
 
 **Rejected.** Comparing the link counts misses a source whose new copy has a second name of its own.
 
-**Cost.** After a `chown` or `chmod` of its source, a file with several names is copied again. Under root squash, which already fails
-each file of another owner, every update repeats that copy. Targets whose sources have separated but are still identical stay linked.
+**Cost.** After a `chown` or `chmod` of its source, a file with several names is copied again, unless
+[all are targets of that source](update-fails-in-read-only-directory.md). Targets whose sources have separated but are still identical stay linked.
 
 **Tests.** `operator/update-changes-owner-through-former-link` failed 2 of 2 runs before the fix, and passed 3 of 3 with it.
 `TestUpdateChangesNoAttributeThroughFormerLink` and `TestUpdateKeepsLinksWhoseModeHasChangedButNotTheirSnapshot` fail without it.

@@ -19,6 +19,10 @@ type inodeKey struct {
 	device, inode uint64
 }
 
+func (e entry) getInodeKey() inodeKey {
+	return inodeKey{e.FileSystem, e.getIdentity().Device, e.getIdentity().Inode}
+}
+
 // firstCopy is the target to which the other names of a source file are linked.
 type firstCopy struct {
 	path string
@@ -57,8 +61,7 @@ func (t *linkTable) removeCopy(targetPath string) {
 
 // claimCopy returns the first copy of source. If isFirst is set, the caller must make it at targetPath.
 func (t *linkTable) claimCopy(source entry, targetPath string) (first *firstCopy, isFirst bool) {
-	identity := source.getIdentity()
-	key := inodeKey{source.FileSystem, identity.Device, identity.Inode}
+	identity, key := source.getIdentity(), source.getInodeKey()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if first = t.copyByInode[key]; first == nil {

@@ -59,6 +59,9 @@ type copier struct {
 	// argumentTemporaries is pendingDirectory.temporaries for the targets of the arguments. It is listed on first use.
 	argumentTemporaries temporaryTable
 
+	postponedMutex sync.Mutex
+	postponedNames map[inodePair][]postponedName
+
 	summaryMutex sync.Mutex
 	summary      Summary
 }
@@ -87,18 +90,20 @@ func Copy(ctx context.Context, sources []Location, destination Location, options
 	if err != nil {
 		return Summary{}, err
 	}
-	c := &copier{options: options, destination: destination, links: newLinkTable()}
+	c := &copier{options: options, destination: destination, links: newLinkTable(), postponedNames: map[inodePair][]postponedName{}}
 	c.workers.SetLimit(cmp.Or(options.ParallelFileCount, DefaultParallelFileCount))
 	isTargetUsed := make(map[string]bool)
 	for _, source := range sources {
 		c.recordError(ctx, c.copyArgument(ctx, source, resolved, isTargetUsed))
 	}
-	c.waitForWorkers()
+	c.waitForWorkers(ctx)
 	return c.summary, context.Cause(ctx)
 }
 
-func (c *copier) waitForWorkers() {
+func (c *copier) waitForWorkers(ctx context.Context) {
 	// Workers record their errors instead of returning them.
+	_ = c.workers.Wait()
+	c.startPostponedUpdates(ctx)
 	_ = c.workers.Wait()
 }
 
@@ -120,8 +125,8 @@ func (c *copier) copyArgument(ctx context.Context, location Location, destinatio
 	isTargetUsed[target.Path] = true
 	if source.info.IsDir() {
 		// An earlier or a later source may be merged into the same directory.
-		c.waitForWorkers()
-		defer c.waitForWorkers()
+		c.waitForWorkers(ctx)
+		defer c.waitForWorkers(ctx)
 	} else {
 		if c.argumentTemporaries == nil {
 			c.argumentTemporaries = c.listTemporaries(ctx, target.getParent())
@@ -142,7 +147,7 @@ func (c *copier) copyEntry(ctx context.Context, source entry, target Location, p
 	c.workers.Go(func() error {
 		defer c.release(ctx, parent)
 		existing, err := c.inspectTarget(ctx, source, target, parent)
-		if err == nil {
+		if err == nil && !c.postponeUpdate(ctx, source, existing, parent) {
 			err = c.copyOrLinkFile(ctx, source, existing)
 		}
 		c.recordError(ctx, err)

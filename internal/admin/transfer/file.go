@@ -73,7 +73,11 @@ func (c *copier) copySpecialFile(ctx context.Context, source, target entry) erro
 	if err := create(); err != nil {
 		return fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, err)
 	}
-	return errors.Join(c.copyAttributes(ctx, source, output.Location), output.publish(ctx))
+	attributeErr := c.copyAttributes(ctx, source, output.Location)
+	if err := c.checkReplacement(ctx, source, target, output, attributeErr); err != nil {
+		return fmt.Errorf("copy %s to %s: %w", source.Path, target.Path, errors.Join(attributeErr, err))
+	}
+	return errors.Join(attributeErr, output.publish(ctx))
 }
 
 // openEntry opens an existing file. The end of ctx also ends a wait for the other side of a local FIFO.
@@ -136,7 +140,9 @@ func (c *copier) writeTarget(ctx context.Context, input io.Reader, source, targe
 	if needsAttributes {
 		attributeErr = c.copyAttributes(ctx, source, output.Location)
 	}
-	err = output.publish(ctx)
+	if err = c.checkReplacement(ctx, source, target, output, attributeErr); err == nil {
+		err = output.publish(ctx)
+	}
 	// A local file system may lack xattrs, and then keeps the marker of an earlier file with this name.
 	if err == nil && output.mode != writeStream && (output.marker != overwriteMarker{} || target.FileSystem == Local{}) {
 		removeMarkerFile(ctx, target.Location)

@@ -71,6 +71,8 @@ type entry struct {
 	info fs.FileInfo
 	// isWrittenThrough means that a symbolic link, a pipe or a device at a target receives the content, and is not replaced.
 	isWrittenThrough bool
+	// hasOneSource means that every name of a target is known to be the target of the same source file.
+	hasOneSource bool
 }
 
 // statEntry returns the entry at location. After an error, its info is nil.

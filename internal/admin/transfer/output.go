@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -27,7 +28,8 @@ type outputFile struct {
 
 func (c *copier) openOutput(ctx context.Context, source, target entry) (*outputFile, error) {
 	switch {
-	case target.info == nil, target.isSymlink(), c.mustSeparateLinks(target), !target.info.Mode().IsRegular() && !target.isWrittenThrough:
+	case target.info == nil, target.isSymlink(), c.mustSeparateLinks(target) && !c.options.IsUpdate,
+		!target.info.Mode().IsRegular() && !target.isWrittenThrough:
 		return createTemporary(ctx, source, target)
 	case !target.info.Mode().IsRegular():
 		file, err := openEntry(ctx, target, os.O_WRONLY)
@@ -51,12 +53,17 @@ func (c *copier) createUpdate(ctx context.Context, source, target entry) (*outpu
 		return nil, err
 	}
 	if resolved != target.Location {
-		// The user has not named this file, so its write protection holds.
-		file, err := openEntry(ctx, target, os.O_WRONLY)
-		if err != nil {
-			return nil, err
+		// The user has not named this file, so its write protection holds against new content.
+		if !c.isCurrent(source, target) {
+			file, err := openEntry(ctx, target, os.O_WRONLY)
+			if err == nil {
+				err = file.Close()
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
-		if err := errors.Join(file.Close(), c.listTemporaries(ctx, resolved.getParent()).removeFiles(ctx, source, resolved)); err != nil {
+		if err := c.listTemporaries(ctx, resolved.getParent()).removeFiles(ctx, source, resolved); err != nil {
 			return nil, err
 		}
 		target.Location = resolved
@@ -154,6 +161,30 @@ func createTemporary(ctx context.Context, source, target entry) (*outputFile, er
 		output.removeUnpublished(ctx)
 	}
 	return output, err
+}
+
+// checkReplacement returns an error if an archive copy must keep target, because output has not got its attributes. The
+// owner of target is accepted too, so that a copy under root squash can update its own files. A missing ACL is
+// accepted, because the mode of output then grants less.
+func (c *copier) checkReplacement(ctx context.Context, source, target entry, output *outputFile, attributeErr error) error {
+	isCurrent := c.isCurrent(source, target)
+	// New content from a user other than root always belongs to that user.
+	needsCheck := isCurrent || attributeErr != nil && os.Geteuid() == 0
+	if !c.options.IsArchive || target.info == nil || output.Path == output.targetPath || !needsCheck {
+		return nil
+	}
+	replacement, err := statEntry(ctx, output.Location, false)
+	if err != nil {
+		return err
+	}
+	actual, expected, former := replacement.getIdentity(), source.getIdentity(), target.getIdentity()
+	if actual.UID != expected.UID && actual.UID != former.UID || actual.GID != expected.GID && actual.GID != former.GID {
+		return fmt.Errorf("the target is unchanged: its replacement has the owner %d:%d, expected %d:%d", actual.UID, actual.GID, expected.UID, expected.GID)
+	}
+	if isCurrent && attributeErr != nil && (!c.isCurrent(source, replacement) || !hasXattrsOf(ctx, replacement, source, userXattrPrefix)) {
+		return errors.New("the target is unchanged: its replacement lacks attributes of the source")
+	}
+	return nil
 }
 
 // publish gives the file the target's name.

@@ -40,7 +40,7 @@ func (c *copier) isComparable(source, target entry) bool {
 // the targets of other files or belong to a snapshot. It ignores an ACL, and an owner that only root could set: no new
 // copy would get those either, so every update would repeat it.
 func (c *copier) wouldChangeOtherNames(ctx context.Context, source, target entry) bool {
-	if !c.options.IsArchive || target.getIdentity().LinkCount < 2 {
+	if !c.options.IsArchive || target.getIdentity().LinkCount < 2 || target.hasOneSource {
 		return false
 	}
 	mode, err := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
@@ -54,6 +54,49 @@ func (c *copier) wouldChangeOtherNames(ctx context.Context, source, target entry
 		}
 	}
 	return err != nil || mode != target.info.Mode() || !hasXattrsOf(ctx, target, source, userXattrPrefix)
+}
+
+// postponedName is a name of a target for which wouldChangeOtherNames depends on the rest of the walk.
+type postponedName struct {
+	source entry
+	target Location
+	parent *pendingDirectory
+}
+
+// inodePair identifies a source file and its target.
+type inodePair struct{ source, target inodeKey }
+
+// postponeUpdate reports whether it has left target to startPostponedUpdates. If all its names prove to be the
+// targets of source, its attributes can change in place, which needs neither space nor a writable directory.
+func (c *copier) postponeUpdate(ctx context.Context, source, target entry, parent *pendingDirectory) bool {
+	if !c.isCurrent(source, target) || source.getIdentity().LinkCount < target.getIdentity().LinkCount || !c.wouldChangeOtherNames(ctx, source, target) {
+		return false
+	}
+	parent.acquire()
+	key := inodePair{source.getInodeKey(), target.getInodeKey()}
+	c.postponedMutex.Lock()
+	defer c.postponedMutex.Unlock()
+	c.postponedNames[key] = append(c.postponedNames[key], postponedName{source, target.Location, parent})
+	return true
+}
+
+// startPostponedUpdates requires that no worker is running.
+func (c *copier) startPostponedUpdates(ctx context.Context) {
+	for key, names := range c.postponedNames {
+		for _, name := range names {
+			c.workers.Go(func() error {
+				defer c.release(ctx, name.parent)
+				target, err := c.inspectTarget(ctx, name.source, name.target, name.parent)
+				if err == nil && ctx.Err() == nil {
+					target.hasOneSource = target.info != nil && target.getInodeKey() == key.target && target.getIdentity().LinkCount == uint64(len(names))
+					err = c.copyOrLinkFile(ctx, name.source, target)
+				}
+				c.recordError(ctx, err)
+				return nil
+			})
+		}
+	}
+	clear(c.postponedNames)
 }
 
 func isCallerInGroup(groupID uint32) bool {
