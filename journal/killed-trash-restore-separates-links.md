@@ -8,8 +8,8 @@
 
 **Fix.** All names go in one request, and the MDS links them to the first that it could restore. It completes a request without its caller.
 
-**Open.** A file whose names exceed one request of 40 KiB can still be separated by a kill, as can one whose request is cut short by an
-MDS failure and never repeated. Both need the new inode on record. `TestKilledTrashRestoreKeepsHardLinksOfSeveralRequests` is the expected failure.
+**Later.** A kill could still separate names that exceed one request of 40 KiB, until the new inode was
+[put on record](partial-trash-restore-separates-links.md). `TestKilledTrashRestoreKeepsHardLinksOfSeveralRequests` covers that.
 
 **Cost.** One request less for each such file.
 

@@ -7,7 +7,7 @@
 **Cause.** `findLatestSeries` took the gap that restored entries leave for a pause. A merge of a directory and `trash purge` left such gaps too.
 
 **Fix.** A restore replaces each entry with a tombstone in the same transaction. Tombstones continue a series but select none, and expire with
-the retention. A purge leaves one for each second of a page, under the purged path, so it keeps no name.
+the retention. A purge leaves one for each second of a page, under [a directory above the entries](purge-keeps-file-name.md).
 
 **Rejected.** Nothing that was stored before says when the restored files were deleted. Joining every gap beside a restored directory
 would bring back deliberate deletions.

@@ -46,7 +46,7 @@ type TrashPosition struct {
 	// Target is only for TrashEntry.IsSuperseded.
 	Target []byte `json:"target,omitempty"`
 	// ListsTombstones lists the deletions whose entries have been restored or purged, until those would have
-	// expired. A purge leaves only some for each second, under the purged path.
+	// expired. A purge leaves only some for each second, as deletions of a directory above them.
 	ListsTombstones bool `json:"tombstones,omitempty"`
 }
 
@@ -67,6 +67,9 @@ type TrashEntry struct {
 	IsSuperseded bool `json:"superseded,omitempty"`
 	// ParentModifyTime is the mtime that the entry's directory had before the deletion.
 	ParentModifyTime int64 `json:"parent_modify_time"`
+	// RestoreTime and IsSingleFile are set only in the tombstone of a Restoration.
+	RestoreTime  int64 `json:"restore_time,omitempty"`
+	IsSingleFile bool  `json:"single_file,omitempty"`
 }
 
 // ListingPosition is a position in the directory at Path. Cookie is 0, or that of the previous entry.
@@ -98,6 +101,8 @@ type Restoration struct {
 	LinkedPath []byte `json:"linked_path,omitempty"`
 	// SharesInode marks the names of one such file within a call. The first that is restored is the default LinkedPath of the others.
 	SharesInode bool `json:"shares_inode,omitempty"`
+	// IsSingleFile means that the restore has selected no file beside this one.
+	IsSingleFile bool `json:"single_file,omitempty"`
 }
 
 // RestorationResult is the outcome of a Restoration.

@@ -237,7 +237,6 @@ func deleteLinkWithLongNames(t *testing.T) (*harness.Cluster, *client.Client) {
 	return cluster, files
 }
 
-// This test is an expected failure. See journal/killed-trash-restore-separates-links.md.
 func TestKilledTrashRestoreKeepsHardLinksOfSeveralRequests(t *testing.T) {
 	t.Parallel()
 	cluster, files := deleteLinkWithLongNames(t)
@@ -247,8 +246,7 @@ func TestKilledTrashRestoreKeepsHardLinksOfSeveralRequests(t *testing.T) {
 	runCommand(t, cluster, "trash", "restore", "--all", "--since", "1h", "/")
 	info, err := files.Lstat(t.Context(), getLongName(0))
 	require.NoError(t, err)
-	require.Less(t, int(info.Sys().(*client.Attributes).LinkCount), longNameCount, "the known issue has changed; update this test and the README")
-	t.Skip("known issue: a restore that is killed between two requests for one symbolic link, and then repeated, separates its names")
+	require.EqualValues(t, longNameCount, info.Sys().(*client.Attributes).LinkCount)
 }
 
 func TestTrashRestoreLinksSeveralBatchesOfNamesButNoFileInTheirWay(t *testing.T) {

@@ -18,6 +18,8 @@ const maxGapSeconds = 60
 // series selects the deletions from start to end, inclusive, in nanoseconds since the Unix epoch.
 type series struct {
 	start, end int64
+	// tombstoneEnd is end, or the time of the last tombstone that continues the series after end.
+	tombstoneEnd int64
 	// pauseStarts holds the ascending times at which the deletions paused for longer than activityWindow.
 	pauseStarts []int64
 }
@@ -37,17 +39,23 @@ func findLatestSeries(ctx context.Context, trash admin.Trash, treePath, targetPa
 	if _, err := recordDeletionTimes(admin.ScanTombstones(ctx, trash, treePath), lastTimeBySecond); err != nil {
 		return series{}, err
 	}
-	result := series{end: latestTime}
+	result := series{end: latestTime, tombstoneEnd: latestTime}
+	seconds := slices.Sorted(maps.Keys(lastTimeBySecond))
+	for _, second := range seconds {
+		if second-result.tombstoneEnd/int64(time.Second) <= maxGapSeconds {
+			result.tombstoneEnd = max(result.tombstoneEnd, lastTimeBySecond[second])
+		}
+	}
 	// An earlier restore may have taken the newest entry of treePath, and left others of its series.
 	page, err := trash.ListTrash(ctx, admin.TrashPosition{Path: []byte(treePath), Target: []byte(targetPath)})
 	if err != nil {
 		return series{}, err
 	}
 	if index := slices.IndexFunc(page, func(entry admin.TrashEntry) bool { return string(entry.Path) == treePath }); index >= 0 && !page[index].IsSuperseded {
-		result.end = page[index].DeletionTime
+		result.end, result.tombstoneEnd = page[index].DeletionTime, page[index].DeletionTime
 	}
-	startSecond := result.end / int64(time.Second)
-	for _, second := range slices.Backward(slices.Sorted(maps.Keys(lastTimeBySecond))) {
+	startSecond := result.tombstoneEnd / int64(time.Second)
+	for _, second := range slices.Backward(seconds) {
 		if gapSeconds := startSecond - second; gapSeconds > 0 && gapSeconds <= maxGapSeconds {
 			if gapSeconds*int64(time.Second) > activityWindow {
 				result.pauseStarts = append(result.pauseStarts, lastTimeBySecond[second])
@@ -76,7 +84,7 @@ func recordDeletionTimes(entries iter.Seq2[admin.TrashEntry, error], lastTimeByS
 // selectDeletions applies Options.Since.
 func (r *restorer) selectDeletions(ctx context.Context) (err error) {
 	if r.selection, err = findLatestSeries(ctx, r.trash, r.Path, r.Target); !r.Since.IsZero() {
-		r.selection = series{start: r.Since.UnixNano(), end: math.MaxInt64}
+		r.selection = series{start: r.Since.UnixNano(), end: math.MaxInt64, tombstoneEnd: math.MaxInt64}
 	}
 	return err
 }

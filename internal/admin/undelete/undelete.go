@@ -73,6 +73,8 @@ type restorer struct {
 	lastDeletionTime int64
 	// firstChildByPath has the first selected deletion in each directory.
 	firstChildByPath map[string]admin.TrashEntry
+	// hasRecordedSiblings means that firstChildByPath is complete for the deleted directories above Path.
+	hasRecordedSiblings bool
 	// batch holds files that are not sent yet.
 	batch      []admin.Restoration
 	batchBytes int
@@ -92,16 +94,17 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 	r.detector = workingFileDetector{
 		trash: trash, pauseStarts: r.selection.pauseStarts, startTime: r.selection.start,
 		recentFilesByDirectory: map[string][]writtenFile{}, directoryByPath: map[string]existingDirectory{},
-		tombstoneByPath: map[string]admin.TrashEntry{},
+		tombstoneByPath: map[string]restoredFile{},
 	}
 	if r.summary.EarlierCount, r.summary.LaterCount, err = r.visitSelected(ctx, r.recordEntry); err != nil {
 		return Summary{}, err
 	}
+	hasSelectedEntries := len(r.firstChildByPath) > 0
 	if err := r.recordRestoredFiles(ctx); err != nil {
 		return Summary{}, err
 	}
 	r.detector.sortRecentFiles()
-	if r.Target == r.Path && len(r.firstChildByPath) > 0 {
+	if r.Target == r.Path && hasSelectedEntries {
 		if err := r.restoreAncestor(ctx, path.Dir(r.Path)); err != nil {
 			return r.summary, err
 		}
@@ -120,6 +123,9 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 }
 
 func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) error {
+	if entry.FileID == 0 {
+		return errors.New("the metadata server runs an earlier release, whose trash entries have no file ID; upgrade it before trash restore")
+	}
 	if isOlderVersion {
 		return nil
 	}
@@ -128,11 +134,15 @@ func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) erro
 		r.restorationsByID[entry.FileID] = nil
 	}
 	r.lastDeletionTime = max(r.lastDeletionTime, entry.DeletionTime)
+	r.recordChild(entry)
+	return nil
+}
+
+func (r *restorer) recordChild(entry admin.TrashEntry) {
 	directory := path.Dir(string(entry.Path))
 	if first, found := r.firstChildByPath[directory]; !found || entry.DeletionTime < first.DeletionTime {
 		r.firstChildByPath[directory] = entry
 	}
-	return nil
 }
 
 // isPostponed reports whether entry is left to restoreLinkedFiles.
@@ -141,29 +151,70 @@ func (r *restorer) isPostponed(entry admin.TrashEntry) bool {
 	return hasSeveralNames
 }
 
-// recordRestoredFiles gives the detector the files that an earlier restore of the selection has returned beside a postponed entry.
+// recordRestoredFiles adds what the entries that an earlier restore has taken from the selection would have contributed.
 func (r *restorer) recordRestoredFiles(ctx context.Context) error {
-	if len(r.restorationsByID) == 0 {
-		return nil
-	}
-	hasPostponedEntryByDirectory := map[string]bool{}
-	if _, _, err := r.visitSelected(ctx, func(entry admin.TrashEntry, _ bool) error {
-		if r.isPostponed(entry) {
-			hasPostponedEntryByDirectory[path.Dir(string(entry.Path))] = true
+	lastPostponedTimeByDirectory := map[string]int64{}
+	if len(r.restorationsByID) > 0 {
+		if _, _, err := r.visitSelected(ctx, func(entry admin.TrashEntry, _ bool) error {
+			if directory := path.Dir(string(entry.Path)); r.isPostponed(entry) {
+				lastPostponedTimeByDirectory[directory] = max(lastPostponedTimeByDirectory[directory], entry.DeletionTime)
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
-		return nil
-	}); err != nil {
-		return err
 	}
 	for tombstone, err := range admin.ScanTombstones(ctx, r.trash, r.Path) {
 		if err != nil {
 			return err
 		}
-		if tombstone.DeletionTime >= r.selection.start && hasPostponedEntryByDirectory[path.Dir(string(tombstone.Path))] {
-			r.detector.recordTombstone(tombstone)
+		if tombstone.DeletionTime < r.selection.start {
+			continue
+		}
+		if lastTime, found := lastPostponedTimeByDirectory[path.Dir(string(tombstone.Path))]; found {
+			r.detector.recordTombstone(tombstone, lastTime)
+		}
+		if tombstone.DeletionTime <= r.selection.tombstoneEnd {
+			r.detector.recordWriteTime(tombstone)
+			r.recordRestoredChild(tombstone)
 		}
 	}
 	return nil
+}
+
+// recordRestoredChild ignores a file that returned before the selected deletions ended, because its directory may have been changed since.
+func (r *restorer) recordRestoredChild(tombstone admin.TrashEntry) {
+	if tombstone.RestoreTime > r.lastDeletionTime {
+		r.recordChild(tombstone)
+	}
+}
+
+// recordSiblings calls recordChild for the directories above r.Path, as a restore of the deleted
+// directory ancestor would. Their first deletions, which have their former mtimes, may be outside r.Path.
+func (r *restorer) recordSiblings(ctx context.Context, ancestor admin.TrashEntry) (err error) {
+	tree := &restorer{Options: Options{Path: string(ancestor.Path)}, trash: r.trash}
+	tree.selection, err = findLatestSeries(ctx, r.trash, tree.Path, tree.Path)
+	if err != nil || ancestor.DeletionTime != tree.selection.end {
+		return err
+	}
+	r.hasRecordedSiblings = true
+	isSibling := func(entry admin.TrashEntry) bool {
+		return entry.DeletionTime >= tree.selection.start && strings.HasPrefix(r.Path, path.Dir(string(entry.Path))+"/")
+	}
+	for tombstone, err := range admin.ScanTombstones(ctx, r.trash, tree.Path) {
+		if err != nil {
+			return err
+		} else if isSibling(tombstone) {
+			r.recordRestoredChild(tombstone)
+		}
+	}
+	_, _, err = tree.visitSelected(ctx, func(entry admin.TrashEntry, isOlderVersion bool) error {
+		if !isOlderVersion && isSibling(entry) {
+			r.recordChild(entry)
+		}
+		return nil
+	})
+	return err
 }
 
 // restoreAncestor restores directory and the directories above it, if they were deleted with or after the selected files.
@@ -176,8 +227,13 @@ func (r *restorer) restoreAncestor(ctx context.Context, directory string) error 
 	}
 	entries, err := r.trash.ListTrash(ctx, admin.TrashPosition{Path: []byte(directory)})
 	// Only the versions that contained the selected files have the right owner and mode.
-	for _, version := range slices.Backward(entries) {
+	for index, version := range slices.Backward(entries) {
 		if string(version.Path) == directory && version.IsDirectory && version.DeletionTime >= r.selection.start {
+			if index == 0 && !r.hasRecordedSiblings {
+				if err := r.recordSiblings(ctx, version); err != nil {
+					return err
+				}
+			}
 			if err := r.restoreEntry(ctx, version); err != nil || version.DeletionTime >= r.lastDeletionTime {
 				return err
 			}
@@ -247,6 +303,7 @@ func (r *restorer) restoreEntry(ctx context.Context, entry admin.TrashEntry) err
 		restoration.ModifyTime = r.firstChildByPath[deletedPath].ParentModifyTime
 		return r.restoreDirectory(ctx, restoration)
 	}
+	restoration.IsSingleFile = deletedPath == r.Path
 	if r.isPostponed(entry) {
 		r.restorationsByID[entry.FileID] = append(r.restorationsByID[entry.FileID], restoration)
 		return nil

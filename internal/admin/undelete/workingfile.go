@@ -43,7 +43,14 @@ type workingFileDetector struct {
 	// directoryByPath holds the existing directories above the current target.
 	directoryByPath map[string]existingDirectory
 	// tombstoneByPath holds the newest arguments of recordTombstone.
-	tombstoneByPath map[string]admin.TrashEntry
+	tombstoneByPath map[string]restoredFile
+}
+
+// restoredFile is the tombstone of a file beside a postponed entry.
+type restoredFile struct {
+	admin.TrashEntry
+	// isSelectedTogether means that the restore of the file had selected the postponed entries beside it too.
+	isSelectedTogether bool
 }
 
 // existingDirectory is the content of a directory before the restore.
@@ -51,7 +58,7 @@ type existingDirectory struct {
 	fileByName map[string]admin.DirectoryEntry
 	// regularFiles is a result of selectOldestFiles.
 	regularFiles []writtenFile
-	// withoutRestored omits the files that a restore has returned, and that have not been written since. It is nil without tombstones.
+	// withoutRestored omits the files with restoredFile.isSelectedTogether that have not been written since. It is nil without tombstones.
 	withoutRestored *existingDirectory
 }
 
@@ -91,18 +98,25 @@ func (f writtenFile) describeDependence() string {
 
 // recordEntry must receive every selected entry before sortRecentFiles.
 func (d *workingFileDetector) recordEntry(entry admin.TrashEntry) {
+	d.recordWriteTime(entry)
 	if !entry.IsDirectory && entry.ModifyTime <= entry.DeletionTime {
-		d.latestWriteTime = max(d.latestWriteTime, entry.ModifyTime)
 		if directory, name := path.Split(string(entry.Path)); entry.ModifyTime >= d.startTime-activityWindow {
 			d.recentFilesByDirectory[directory] = append(d.recentFilesByDirectory[directory], writtenFile{name, entry.FileID, entry.ModifyTime, entry.DeletionTime})
 		}
 	}
 }
 
+func (d *workingFileDetector) recordWriteTime(entry admin.TrashEntry) {
+	if !entry.IsDirectory && entry.ModifyTime <= entry.DeletionTime {
+		d.latestWriteTime = max(d.latestWriteTime, entry.ModifyTime)
+	}
+}
+
 // recordTombstone is recordEntry for a file that an earlier restore has returned.
-func (d *workingFileDetector) recordTombstone(tombstone admin.TrashEntry) {
+// lastPostponedTime is the latest deletion time of the postponed entries beside it.
+func (d *workingFileDetector) recordTombstone(tombstone admin.TrashEntry, lastPostponedTime int64) {
 	if _, isOlderVersion := d.tombstoneByPath[string(tombstone.Path)]; !isOlderVersion && !tombstone.IsDirectory {
-		d.tombstoneByPath[string(tombstone.Path)] = tombstone
+		d.tombstoneByPath[string(tombstone.Path)] = restoredFile{tombstone, !tombstone.IsSingleFile && tombstone.RestoreTime > lastPostponedTime}
 		d.recordEntry(tombstone)
 	}
 }
@@ -154,7 +168,7 @@ func (d *workingFileDetector) findReasonInTrash(entry admin.TrashEntry) string {
 	directory, name := path.Split(string(entry.Path))
 	for _, stem := range listStems(name) {
 		if tombstone, found := d.tombstoneByPath[directory+stem]; found && strings.HasPrefix(name, stem) {
-			others = append(others, tombstone)
+			others = append(others, tombstone.TrashEntry)
 		}
 	}
 	isLock := isShortLived(entry) && isEmpty(entry)
@@ -224,7 +238,7 @@ func (d *workingFileDetector) getDirectory(ctx context.Context, directoryPath, d
 		fileByName = maps.Clone(fileByName)
 		maps.DeleteFunc(fileByName, func(name string, file admin.DirectoryEntry) bool {
 			tombstone := d.tombstoneByPath[path.Join(deletedPath, name)]
-			return tombstone.FileID == file.FileID && tombstone.ModifyTime == file.ModifyTime
+			return tombstone.isSelectedTogether && tombstone.FileID == file.FileID && tombstone.ModifyTime == file.ModifyTime
 		})
 		directory.withoutRestored = new(makeExistingDirectory(fileByName))
 	}

@@ -132,6 +132,7 @@ func TestRepeatedRestoreDecidesOnLinkedFileAsTheFirstWould(t *testing.T) {
 			trash := newRecordingTrash(test.files)
 			trash.tombstones, trash.entries = trash.entries[:1], trash.entries[1:]
 			trash.entries[0].HasSpecialLinks = true
+			trash.tombstones[0].RestoreTime = trash.tombstones[0].DeletionTime + 1
 			restored := admin.DirectoryEntry{Name: []byte(test.files[0].name), Cookie: 1, FileID: 1, IsRegular: true, ModifyTime: trash.tombstones[0].ModifyTime}
 			if test.isWrittenAfterRestore {
 				restored.ModifyTime = 2 * trash.tombstones[0].DeletionTime

@@ -25,7 +25,7 @@ const (
 	unsettledKeyPrefix = "nu" // file ID -> nothing; see quotaCharge
 
 	retentionKeyPrefix   = "nR" // directory ID -> retention in nanoseconds
-	trashKeyPrefix       = "nT" // path, 0, complement of the deletion time -> trashRecord; see also tombstonePrefix
+	trashKeyPrefix       = "nT" // path, 0, complement of the deletion time -> trashRecord; see also tombstonePrefix and successorPath
 	trashAgeKeyPrefix    = "nA" // deletion time -> path
 	trashExpiryKeyPrefix = "nX" // expiry time, deletion time -> path
 	trashOriginKeyPrefix = "nO" // directory ID -> TrashOrigin

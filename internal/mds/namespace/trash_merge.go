@@ -41,5 +41,5 @@ func (n *Namespace) MergeTrashEntry(entry *TrashEntry, id object.FileID) error {
 	if _, err := n.PurgeTrashEntry(entry); err != nil {
 		return err
 	}
-	return n.AddTombstone(entry, entry.Path)
+	return n.addTombstone(makeRestoreTombstone(entry, n.Now(), false), nil)
 }

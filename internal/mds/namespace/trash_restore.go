@@ -21,6 +21,8 @@ type TrashRestoration struct {
 	ModifyTime int64
 	// LinkedFile, unless it is 0, is the restored copy of the entry's symbolic link or special file, which had several names.
 	LinkedFile object.FileID
+	// IsSingleFile means that the restore has selected no file beside this one. The tombstone records it.
+	IsSingleFile bool
 }
 
 // RestoreTrashEntry gives the file of an entry a name again. It replaces nothing, and checks no
@@ -38,7 +40,11 @@ func (n *Namespace) RestoreTrashEntry(key TrashKey, restoration TrashRestoration
 	}
 	if entry.Inode.Type != TypeRegular && entry.Inode.Type != TypeDirectory {
 		// Another name may have kept the file, or have been restored already.
-		if linked, err := n.GetInode(cmp.Or(restoration.LinkedFile, entry.Inode.ID)); err == nil && linked.Type == entry.Inode.Type {
+		latestID, err := n.findLatestSuccessor(entry.Inode.ID)
+		if err != nil {
+			return err
+		}
+		if linked, err := n.GetInode(cmp.Or(restoration.LinkedFile, latestID)); err == nil && linked.Type == entry.Inode.Type {
 			return n.linkTrashEntry(&entry, 0, linked.ID, restoration)
 		}
 	}
@@ -101,6 +107,11 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 		file.LinkCount++
 	}
 	now := n.Now()
+	if newID != 0 && file.Type != TypeDirectory {
+		if err := t.setSuccessor(entry, newID, now); err != nil {
+			return err
+		}
+	}
 	if err := t.setEntry(&target, file, now); err != nil {
 		return err
 	}
@@ -110,7 +121,7 @@ func (n *Namespace) linkTrashEntry(entry *TrashEntry, newID, linkedID object.Fil
 		target.directory.ModifyTime = parentModifyTime
 	}
 	t.setRetention(file.ID, entry.retention)
-	t.setTombstone(entry, entry.Path)
+	t.setExpiringRecord(makeRestoreTombstone(entry, now, restoration.IsSingleFile))
 	t.commit(nil, file.ID)
 	return nil
 }

@@ -163,3 +163,45 @@ func TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire(t *testing.T) {
 	require.Zero(t, f.requireInode(file.ID).trashCount)
 	f.checkConsistency()
 }
+
+func TestRestoreLinksToLatestSuccessorWhoseRecordExpires(t *testing.T) {
+	f := newFixture(t, Config{})
+	require.NoError(t, f.SetRetention(RootID, time.Hour))
+	fifo := f.createFile(alice, RootID, "first", TypeFIFO, 0o644)
+	removeName := func(name string) {
+		_, err := f.Remove(alice, RootID, name, nil)
+		require.NoError(t, err)
+	}
+	restoreName := func(name string) {
+		entries, err := f.ListTrash("/"+name, TrashKey{}, 1)
+		require.NoError(t, err)
+		require.NoError(t, f.RestoreTrashEntry(entries[0].TrashKey, TrashRestoration{Target: Location{RootID, name}}))
+		f.restart()
+	}
+	_, err := f.Link(alice, fifo.ID, RootID, "second", nil)
+	require.NoError(t, err)
+	removeName("first")
+	removeName("second")
+	restoreName("second")
+	removeName("second")
+	restoreName("first")
+	restoreName("second")
+	restored, err := f.ResolvePath("/first")
+	require.NoError(t, err)
+	require.EqualValues(t, 2, restored.LinkCount)
+
+	keys, err := f.ListExpiredTrash(f.Now()+time.Hour.Nanoseconds(), 10)
+	require.NoError(t, err)
+	require.Len(t, keys, 5, "3 tombstones and 2 successor records")
+	for _, key := range keys {
+		record, err := f.GetTrashEntry(key)
+		require.NoError(t, err)
+		_, err = f.PurgeTrashEntry(&record)
+		require.NoError(t, err)
+	}
+	latestID, err := f.findLatestSuccessor(fifo.ID)
+	require.NoError(t, err)
+	require.Equal(t, fifo.ID, latestID)
+	require.Equal(t, restored, f.requireInode(restored.ID))
+	f.checkConsistency()
+}

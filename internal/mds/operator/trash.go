@@ -69,6 +69,9 @@ func (b *Backend) ListTrash(ctx context.Context, position admin.TrashPosition) (
 			IsSuperseded:    entry.Path == string(position.Path) && entry.DeletionTime < origin.DeletionTime,
 			HasSpecialLinks: entry.Inode.LinkCount > 1 && entry.Inode.Type != namespace.TypeRegular && entry.Inode.Type != namespace.TypeDirectory,
 		})
+		if last := &page[len(page)-1]; position.ListsTombstones {
+			last.RestoreTime, last.IsSingleFile = entry.GetRestoreDetails()
+		}
 	}
 	return page, b.finishCall(ctx, err)
 }
@@ -95,12 +98,22 @@ func (b *Backend) ListDirectory(ctx context.Context, position admin.ListingPosit
 func (b *Backend) PurgeTrash(ctx context.Context, treePath []byte) (int, error) {
 	entries, err := b.Namespace.ListTrash(string(treePath), namespace.TrashKey{}, trashPageLength)
 	// A series needs only the seconds of its deletions, so the purged names are not kept.
+	directoryPath := string(treePath)
+	if tree, err := b.Namespace.ResolvePath(directoryPath); err != nil || tree.Type != namespace.TypeDirectory {
+		directoryPath = path.Dir(directoryPath)
+	}
 	hasTombstoneBySecond := map[int64]bool{}
 	for index := range entries {
 		entry := &entries[index]
+		// An earlier restore or purge may have left the name in a tombstone.
+		if _, err := b.Namespace.ResolvePath(entry.Path); err != nil {
+			if err := b.Namespace.MoveTombstones(entry.Path, directoryPath); err != nil {
+				return 0, b.finishCall(ctx, err)
+			}
+		}
 		_, err := b.Trash.PurgeEntry(entry)
 		if second := entry.DeletionTime / int64(time.Second); err == nil && !hasTombstoneBySecond[second] {
-			hasTombstoneBySecond[second], err = true, b.Namespace.AddTombstone(entry, string(treePath))
+			hasTombstoneBySecond[second], err = true, b.Namespace.AddTombstone(entry, directoryPath)
 		}
 		if err != nil && !errors.Is(err, namespace.ErrNotInTrash) {
 			return 0, b.finishCall(ctx, err)
@@ -149,7 +162,7 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 	}
 	restoreErr := b.Namespace.RestoreTrashEntry(key, namespace.TrashRestoration{
 		Target:          namespace.Location{Directory: directory.ID, Name: name},
-		KeepsParentTime: restoration.KeepsParentTime, ModifyTime: restoration.ModifyTime, LinkedFile: linked.ID,
+		KeepsParentTime: restoration.KeepsParentTime, ModifyTime: restoration.ModifyTime, LinkedFile: linked.ID, IsSingleFile: restoration.IsSingleFile,
 		// The operator has chosen any other target.
 		RequiresSameOwner: bytes.Equal(restoration.Target, restoration.Path),
 	})
