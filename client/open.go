@@ -180,8 +180,22 @@ func (o *openCall) apply(compound *nfs4client.Compound) {
 		// This read layout may predate the read-write one, and list a mirror that it lacks.
 	case compound.HasSucceeded(nfs4.OpLayoutGet):
 		// The first I/O asks again for a layout that is unusable, and reports the error.
-		_ = s.acceptLayout(&o.layoutArgs, &o.layout, o.wasCreated())
+		_ = s.acceptLayout(&o.layoutArgs, &o.layout, o.isUnchangedAtGrant())
 	}
+}
+
+// isUnchangedAtGrant reports whether the open has created the file, and no client has changed its content before the grant.
+// The attributes precede the LAYOUTGET, which can wait for another client's writes.
+func (o *openCall) isUnchangedAtGrant() bool {
+	if !o.wasCreated() {
+		return false
+	}
+	granted, err := decodeLayout(&o.layout)
+	if err != nil {
+		return false
+	}
+	granted.cancel()
+	return granted.fileSize == 0 && granted.epochs.OtherWriter == 0 && granted.epochs.Truncate == 0
 }
 
 func (o *openCall) wasCreated() bool {
