@@ -202,14 +202,18 @@ func (c *Client) Unlink(ctx context.Context, name string) error {
 // RemoveAll removes name and everything below it. A missing name is no error,
 // and the root is refused.
 func (c *Client) RemoveAll(ctx context.Context, name string) error {
-	return wrapPathError("remove", name, c.runOnEntry(ctx, name, func(parent location, leaf string) error {
+	err := c.runOnEntry(ctx, name, func(parent location, leaf string) error {
 		if requiresDirectory(name) {
 			if err := c.checkDirectoryEntry(ctx, parent, leaf); errors.Is(err, syscall.ENOTDIR) {
 				return err
 			}
 		}
 		return c.removeTree(ctx, parent, leaf)
-	}))
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // A directory of the path is missing.
+	}
+	return wrapPathError("remove", name, err)
 }
 
 // runOnEntry is runInParent for an operation that removes the entry, which a final "." does not name.
