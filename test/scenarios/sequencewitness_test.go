@@ -3,7 +3,9 @@ package scenarios
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -188,4 +190,42 @@ func TestRepairedOldDiskIsConfirmedAfterNextRestart(t *testing.T) {
 
 	file.GetLayout()
 	c.requireOnlyRestartedMirrorIsServed(file, servers)
+}
+
+// The witnesses record the flush, and return after the dead server timeout.
+func TestLateWitnessesConfirmOnlyIntactDisk(t *testing.T) {
+	t.Parallel()
+	for name, isDiskOld := range map[string]bool{"intact disk": false, "old disk": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, clustertest.Options{DataServerCount: 4, DeadServerTimeout: time.Second})
+			file, servers := c.createWitnessedLinuxFile()
+			others := c.listOtherServers(servers)
+			c.applyToNodes(c.PauseNode, "mds0")
+			image := c.copyDisk(servers[0])
+			c.flushAsLinux(file.Mirrors, "saved")
+			c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
+			if isDiskOld {
+				c.restoreDisk(servers[0], image)
+			}
+			c.applyToNodes(c.ResumeNode, "mds0")
+			c.startNodes(servers[0])
+			require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
+			harness.WaitUntil(t, "status offers accept-unsaved and names the missing witnesses", func() bool {
+				reasons := fmt.Sprint(c.GetStatus().BlockedRepairs)
+				// A slow flush also sends its sequence number to the paused MDS, which then detects the old disk itself.
+				isMirrorLost := isDiskOld && strings.Contains(reasons, "no reachable mirror")
+				return isMirrorLost || strings.Contains(reasons, "accept-unsaved") && strings.Contains(reasons, "sequence witnesses")
+			})
+
+			c.startNodes(others...)
+			files := contentByPath{"file": []byte("saved")}
+			if isDiskOld {
+				harness.WaitUntil(t, "the old disk is checked", func() bool { return c.getServerStatus(servers[0]).IsWitnessed })
+				c.requireUnavailable(files)
+				c.startNodes(servers[1])
+			}
+			c.requireReadable(files)
+		})
+	}
 }

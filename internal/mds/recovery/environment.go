@@ -30,7 +30,7 @@ type Server struct {
 	FailureDomain string
 	// Boot is the run that was admitted last, and PreviousBoot the one that was admitted before it.
 	Boot, PreviousBoot object.BootID
-	// IsConfirmationPending means that the sequence witnesses of an earlier run have not decided yet.
+	// IsConfirmationPending means that the sequence witnesses of an earlier run have not decided yet, and are expected to.
 	IsConfirmationPending bool
 	// RollbackEpoch is when the store was last found to have lost durable writes.
 	RollbackEpoch object.Epoch

@@ -127,10 +127,11 @@ func (s *server) getRecord() (serverRecord, *connection) {
 }
 
 // checkWitnessedRun asks the witnesses of a finished run whether the admitted disk has all its writes.
-// It clears them from the record once they have decided that, or never can.
+// It clears them from the record once they have decided that, or never can. A witness that has only timed out still can.
 func (k *witnessKeeper) checkWitnessedRun(ctx context.Context, checked serverRecord) {
 	missingCount := 0
 	lostCount := 0
+	timedOutCount := 0
 	isOld := false
 	for _, store := range checked.Witnesses.Stores.listStores() {
 		witness := k.registry.GetView(store)
@@ -139,14 +140,17 @@ func (k *witnessKeeper) checkWitnessedRun(ctx context.Context, checked serverRec
 			isOld = isOld || !checked.hasSurvived(checked.Witnesses.Boot, sequence)
 			continue
 		}
-		if missingCount++; witness.State == recovery.ServerDead || errors.Is(err, control.ErrDamaged) {
+		if missingCount++; witness.IsAbandoned || errors.Is(err, control.ErrDamaged) {
 			lostCount++
+		} else if witness.State == recovery.ServerDead {
+			timedOutCount++
 		}
 	}
 	hasQuorum := missingCount < control.SequenceWriteQuorum
 	if isOld {
 		k.registry.config.Logger.Error("data server has an old disk; files that Linux hosts were writing need another mirror", "server", checked.Name)
 	} else if !hasQuorum && lostCount < control.SequenceWriteQuorum {
+		k.update(func() { k.isConfirmationOverdue = lostCount+timedOutCount >= control.SequenceWriteQuorum })
 		return
 	}
 	k.updateRecord(func(record *serverRecord) {
@@ -158,7 +162,18 @@ func (k *witnessKeeper) checkWitnessedRun(ctx context.Context, checked serverRec
 		}
 		record.Sequence = max(record.Sequence, record.BootSequence)
 		record.Witnesses = sequenceWitnesses{Boot: record.Boot}
+		k.isConfirmationOverdue = false
 	})
+}
+
+// ListMissingWitnesses returns the names of the offline sequence witnesses whose return can still confirm the disk of store.
+func (r *Registry) ListMissingWitnesses(store object.StoreID) (names []string) {
+	for _, witnessStore := range r.GetView(store).uncheckedWitnesses.listStores() {
+		if witness := r.GetView(witnessStore); witness.State != recovery.ServerUp && !witness.IsAbandoned {
+			names = append(names, witness.Name)
+		}
+	}
+	return names
 }
 
 func (v *View) readWitnessedSequence(ctx context.Context, subject object.StoreID) (uint64, error) {

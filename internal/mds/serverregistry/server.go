@@ -146,6 +146,8 @@ type View struct {
 	// recordedRole is serverRecord.WitnessRole, which a dead or replaced store keeps.
 	recordedRole  witnessRole
 	confirmedRuns []object.BootID
+	// uncheckedWitnesses are the sequence witnesses of a finished run, until its check ends.
+	uncheckedWitnesses witnessStores
 	// connection is nil unless the server is up.
 	connection *connection
 }
@@ -191,6 +193,8 @@ type server struct {
 	version    string
 	// assignedWitnesses are the latest that the server has accepted in this term.
 	assignedWitnesses sequenceWitnesses
+	// isConfirmationOverdue means that the check of a finished run needs a witness that has timed out.
+	isConfirmationOverdue bool
 	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
 	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
@@ -246,7 +250,10 @@ func (s *server) publish() {
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, witnessRole: record.getWitnessRole(),
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
-	view.IsConfirmationPending = record.hasUncheckedRun()
+	view.IsConfirmationPending = record.hasUncheckedRun() && !s.isConfirmationOverdue
+	if record.hasUncheckedRun() {
+		view.uncheckedWitnesses = record.Witnesses.Stores
+	}
 	view.recordedRole = record.WitnessRole
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot && record.Witnesses == s.assignedWitnesses
@@ -255,7 +262,7 @@ func (s *server) publish() {
 	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {
 		view.EvacuationCount++
 	}
-	if s.view.Swap(view).Server != view.Server {
+	if s.view.Swap(view).Server != view.Server || previous.uncheckedWitnesses != view.uncheckedWitnesses {
 		s.registry.notifyChange()
 	}
 }
