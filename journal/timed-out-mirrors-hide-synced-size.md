@@ -12,7 +12,8 @@ waits for a server that has only timed out, and then continues with that size.
 
 **Cost.** `stat` of such a file waits beyond the timeout, until a mirror returns or the operator declares them dead.
 
-**Not examined.** By reading, the size also ignores the Linux writes on a partial mirror once every complete one is abandoned. No run has shown that.
+**The same mistake elsewhere.** The size also ignored [the Linux writes on a partial mirror](partial-mirror-hides-synced-size.md), and
+[sequence witnesses](late-witness-confirms-nothing.md) counted as lost after a timeout.
 
 **Tests.** `linux/timed-out-mirrors-hide-synced-size` and `linux/timed-out-mirrors-let-append-overwrite` each failed 1 of 1 runs before the fix.
 `TestSizeOfLinuxWritesStaysUnknownUntilMirrorsAreAbandoned` has the rule.

@@ -133,7 +133,7 @@ func (m *Manager) queryUncommittedWrites(ctx context.Context, entry *filestate.E
 	}
 	file.ObserveServers()
 	m.Scheduler.Schedule(entry)
-	// There are no queries if every complete mirror is abandoned. Nobody can read the newer data then either.
+	// There are no queries if every complete mirror is abandoned. The repair then takes the size from the partial ones.
 	queries := file.PlanStatusQueries()
 	m.Files.Flush(entry)
 	invalidationCount := entry.InvalidationCount

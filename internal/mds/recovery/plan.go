@@ -57,6 +57,9 @@ func (f *File) planMirrors() Action {
 	if f.Evidence != 0 {
 		action = f.explainQuarantine(f.planRepair())
 		f.round.hasNoSource = action.Blocker.Cause == BlockedByNoSource
+		if f.isDataLost() {
+			f.recoverSalvagedSize()
+		}
 		if f.HasUndecidedWrites && f.isDataLost() {
 			f.HasUndecidedWrites = false
 			f.markChanged()

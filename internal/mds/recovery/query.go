@@ -55,8 +55,18 @@ func (f *File) IsSavedSizeUnknown() bool {
 		return false
 	}
 	return f.findMirror(func(mirror *Mirror) bool {
-		return mirror.IsComplete() && mirror.LinuxWriteBoot != 0 && !mirror.isQuarantined() && !f.getServer(mirror).IsAbandoned
+		return mirror.IsComplete() && f.maySupplyLinuxWrites(mirror) || f.mayHavePartialTail(mirror)
 	}) != nil
+}
+
+func (f *File) maySupplyLinuxWrites(mirror *Mirror) bool {
+	return mirror.LinuxWriteBoot != 0 && !mirror.isQuarantined() && !f.getServer(mirror).IsAbandoned
+}
+
+// mayHavePartialTail reports whether mirror is partial, and may supply data that Linux has saved beyond the recorded size.
+func (f *File) mayHavePartialTail(mirror *Mirror) bool {
+	mayBeLonger := !mirror.isFenced() || mirror.round.status.Length > f.round.recordedSize
+	return f.MayHaveSavedTail && mirror.Coverage == CoveragePartial && mirror.ReceivesWrites() && mayBeLonger && f.maySupplyLinuxWrites(mirror)
 }
 
 // IsUnrepairable follows a Plan that cause has blocked. It reports whether only the operator or a dead server can end that.

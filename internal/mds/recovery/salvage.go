@@ -60,6 +60,15 @@ func (f *File) PlanSalvage() Salvage {
 	return salvage
 }
 
+// recoverSalvagedSize makes the inode cover the Linux writes on the partial mirrors of a file that will get no source.
+func (f *File) recoverSalvagedSize() {
+	for _, mirror := range f.selectMirrors(f.mayHavePartialTail) {
+		f.round.recordedSize = max(f.round.recordedSize, mirror.round.status.Length)
+		f.effects.MinimumSize = f.round.recordedSize
+		f.invalidateReaders()
+	}
+}
+
 func (m *Mirror) hasSalvageableBlocks() bool {
 	isTarget := m.Coverage == CoverageEmpty || m.Coverage == CoveragePartial
 	return isTarget && m.HasCurrentBlocks && m.canSupplyData() && m.round.status.DataBlockCount > 0

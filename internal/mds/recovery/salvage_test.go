@@ -41,3 +41,19 @@ func TestOnlyCurrentBlocksOfAnUnfinishedCopyAreSalvaged(t *testing.T) {
 		})
 	}
 }
+
+func TestSizeCoversLinuxWritesOnPartialMirror(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.MayHaveSavedTail, f.findMirrorOnStore(storeC).LinuxWriteBoot = true, f.servers[storeC].Boot
+	f.statuses[storeC] = object.Status{Length: 1000}
+	f.setState(storeA, ServerDead)
+	f.setState(storeB, ServerDead)
+	f.servers[storeA].IsAbandoned = true
+	require.True(t, f.IsSavedSizeUnknown(), "the partial mirror is unfenced")
+	require.Equal(t, BlockedByNoSource, f.planPastFences().Blocker.Cause)
+	require.True(t, f.IsSavedSizeUnknown(), "the replaced mirror has only timed out")
+	f.servers[storeB].IsAbandoned = true
+	require.Equal(t, BlockedByNoSource, f.Plan().Blocker.Cause)
+	require.EqualValues(t, 1000, f.TakeEffects().MinimumSize)
+	require.False(t, f.IsSavedSizeUnknown())
+}
