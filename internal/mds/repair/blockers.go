@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -50,13 +51,29 @@ func (s *Scheduler) ListBlockers() map[object.FileID]recovery.Blocker {
 func (s *Scheduler) ListUnrepairableFiles() (files []object.FileID) {
 	blockers := s.ListBlockers()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for id := range blockers {
 		if s.blockers[id].isUnrepairable {
 			files = append(files, id)
 		}
 	}
-	return files
+	s.mutex.Unlock()
+	return slices.DeleteFunc(files, s.hasOutageSinceChange)
+}
+
+// hasOutageSinceChange reports whether a mirror is on a server that has only timed out, and that failed after the
+// file's ctime. The removal of such a file was no reaction to that outage, so nobody has given up on the server.
+func (s *Scheduler) hasOutageSinceChange(id object.FileID) bool {
+	entry, err := s.Files.Lock(id)
+	if err != nil {
+		return false
+	}
+	defer s.Files.Unlock(entry)
+	inode, err := s.Namespace.GetInode(id)
+	return err == nil && slices.ContainsFunc(entry.File.Mirrors, func(mirror recovery.Mirror) bool {
+		view := s.Registry.GetView(mirror.Store)
+		isTimedOut := view.State == recovery.ServerDead && !view.IsAbandoned
+		return mirror.Coverage != recovery.CoverageEmpty && isTimedOut && view.DownTime.UnixNano() > inode.ChangeTime
+	})
 }
 
 // refillBlockers plans the queue again once half of the remembered files have left it, as by their

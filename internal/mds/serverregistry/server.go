@@ -137,6 +137,8 @@ type View struct {
 	Version string
 	// HasSequenceWitnesses means that the current run has its recorded witnesses. The metadata server can be the only one.
 	HasSequenceWitnesses bool
+	// DownTime is when the server became unreachable, or zero. After a change of leader it can be later.
+	DownTime time.Time
 	// Health is the latest probe reply.
 	Health control.ProbeReply
 	// Disk is zero until the server has described it in this term.
@@ -254,6 +256,7 @@ func (s *server) publish() {
 	if record.hasUncheckedRun() {
 		view.uncheckedWitnesses = record.Witnesses.Stores
 	}
+	view.DownTime = s.downTime
 	view.recordedRole = record.WitnessRole
 	view.confirmedRuns = record.listConfirmedRuns()
 	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot && record.Witnesses == s.assignedWitnesses
