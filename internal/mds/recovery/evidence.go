@@ -70,7 +70,7 @@ func (f *File) ReportWriteErrors(client clientstate.Key, stores []object.StoreID
 		f.addEvidence(EvidenceStaleReport, 0)
 		return false
 	}
-	f.reserveNextGrant(client)
+	f.reserveGrantForRepetition(client)
 	for _, store := range stores {
 		f.findMirrorOnStore(store).HasError = true
 		f.addEvidence(EvidenceErrorReport, store)

@@ -151,6 +151,10 @@ func (f *File) ReturnIntent(client clientstate.Key) {
 	if !f.IsHeldBy(client) || f.holder < holderReclaimed || f.holder == holderRevoked {
 		return
 	}
+	if f.InterruptedWriter == client && !f.reservation.willRepeat {
+		// The client will not repeat the writes of its error report, so no commit will cover them.
+		f.AbsentWriter = AbsentWriter{}
+	}
 	f.ObserveServers()
 	f.releaseIntent()
 	if f.Evidence == 0 {

@@ -33,11 +33,7 @@ func (f *File) ReturnUnfinished(client clientstate.Key) {
 	if !f.IsHeldBy(client) {
 		return
 	}
-	absent := f.AbsentWriter
-	if f.reserveNextGrant(client); f.InterruptedWriter == client {
-		// The next grant's commits cover the unfinished writes, but those may extend the file before that.
-		f.AbsentWriter = absent
-		f.RecordChangedRange(absent.Size, absent.Size+1)
+	if f.reserveGrantForRepetition(client); f.InterruptedWriter == client {
 		f.reservation.willRepeat = true
 		f.ReturnIntent(client)
 	} else {
@@ -74,6 +70,16 @@ func (f *File) reserveNextGrant(client clientstate.Key) {
 	if client != ServerWriter && f.reservation.usedDuration < maxReservedDuration {
 		f.InterruptedWriter, f.AbsentWriter = client, AbsentWriter{}
 		f.markChanged()
+	}
+}
+
+// reserveGrantForRepetition is reserveNextGrant for a holder that will repeat its unfinished writes. It keeps the AbsentWriter.
+func (f *File) reserveGrantForRepetition(client clientstate.Key) {
+	absent := f.AbsentWriter
+	if f.reserveNextGrant(client); f.InterruptedWriter == client {
+		// The next grant's commits cover the unfinished writes, but those may extend the file before that.
+		f.AbsentWriter = absent
+		f.RecordChangedRange(absent.Size, absent.Size+1)
 	}
 }
 

@@ -221,6 +221,54 @@ func TestWriterResumesOnlyDisjointOverwriteAfterReservationTimeout(t *testing.T)
 	require.False(t, canResumeAfterReservationTimeout(t, 1, func(f *fixture) { f.ReleaseReservation(writer) }))
 }
 
+func TestAbsentWriterResumesOnlyDisjointOverwriteAfterErrorReport(t *testing.T) {
+	repeatWriteAt := func(offset uint64) func(*fixture) {
+		return func(f *fixture) {
+			f.ReturnUnfinished(otherWriter)
+			f.AddWaiter(otherWriter)
+			f.runToEnd(true)
+			_, err := f.GrantWrite(Intent{Client: otherWriter, UsesWriteBack: true}, nil)
+			require.NoError(f.t, err)
+			f.RemoveWaiter(otherWriter)
+			f.RecordChangedRange(offset, offset+1)
+			f.ReturnIntent(otherWriter)
+		}
+	}
+	for name, test := range map[string]struct {
+		afterReport func(*fixture)
+		canResume   bool
+	}{
+		"repeated write of another byte":  {repeatWriteAt(1), true},
+		"repeated write of the same byte": {repeatWriteAt(0), false},
+		"discarded write":                 {func(f *fixture) { f.ReturnIntent(otherWriter); repeatWriteAt(1)(f) }, false},
+		"expired reservation":             {func(f *fixture) { f.ReturnUnfinished(otherWriter) }, false},
+		"lost client":                     {func(f *fixture) { f.LoseClient(otherWriter) }, false},
+		"ignored recall":                  {func(f *fixture) { f.Plan(); f.now = f.now.Add(time.Minute) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newVerifiedFile(t, 2)
+			awaitGrant := func(client clientstate.Key) Grant {
+				f.AddWaiter(client)
+				f.runToEnd(true)
+				f.RemoveWaiter(client)
+				grant, err := f.GrantWrite(Intent{Client: client, UsesWriteBack: true}, nil)
+				require.NoError(t, err)
+				return grant
+			}
+			firstGrant := awaitGrant(writer)
+			f.ReturnUnfinished(writer)
+			otherGrant := awaitGrant(otherWriter)
+			// The mirrors' write count differs from this one, as it does after an uncommitted write.
+			f.RecordCommittedWrite(object.WritePosition{Epoch: otherGrant.Epoch, Count: 1})
+			require.True(t, f.ReportWriteErrors(otherWriter, []object.StoreID{otherGrant.Mirrors[0].Store}))
+			test.afterReport(f)
+
+			grant := f.ResumeOverwrites(awaitGrant(writer), object.Range{Length: 1})
+			require.Equal(t, test.canResume, grant.GetEpochs().OtherWriter <= firstGrant.Epoch)
+		})
+	}
+}
+
 // Expected failure; see journal/cutoff-after-layout-return-discards-overwrite.md.
 func TestOverwriteSurvivesRestartBeforeReservationTimeout(t *testing.T) {
 	canResume := canResumeAfterReservationTimeout(t, 1, (*fixture).restartMetadataServer)
