@@ -11,6 +11,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
 // maxChangeTimeAge limits how long a ctime precedes the save of its write, so that an incremental backup can rely on it.
@@ -18,8 +19,8 @@ const maxChangeTimeAge = 50 * time.Second
 
 // CommitLayout records a writer's size and mtime. It is honored for as long as
 // the intent lasts, with a stateid from before a restart too. After that the
-// size has been, or will be, recovered from the mirrors.
-func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+// size has been, or will be, recovered from the mirrors, and only a repeated commit can succeed.
+func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs, clearSetIDBits func() error) (*nfs4.LayoutCommitResult, error) {
 	var end uint64
 	if args.LastWriteOffset != nil {
 		if *args.LastWriteOffset >= object.MaxLength {
@@ -44,7 +45,14 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		if args.Reclaim {
 			return nil, nfs4.ErrReclaimBad
 		}
+		if m.isCommitRepeated(entry, client, args.Body) {
+			return &nfs4.LayoutCommitResult{}, nil
+		}
 		return nil, nfs4.ErrBadLayout
+	}
+	// No crash may keep the commit together with the bits, because its repetition changes nothing.
+	if err := clearSetIDBits(); err != nil {
+		return nil, err
 	}
 	// The Go client announces an append with a range in which nothing is written yet, so it has no receipts.
 	if args.LastWriteOffset == nil && args.Length > 0 && args.Length != nfs4.LengthToEOF && !entry.File.Intent.SavesWithoutCommit {
@@ -83,6 +91,21 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	}
 	m.recallDuringCommit(entry, client)
 	return result, nil
+}
+
+// isCommitRepeated reports whether an earlier commit has saved all writes that encodedBody names. After a refusal, the
+// client would commit them under a new grant, which undoes an mtime or a set-ID bit that was set since.
+// It still needs the refusal to learn of a revoked layout, or of another client's write or truncate.
+func (m *Manager) isCommitRepeated(entry *filestate.Entry, client clientstate.Key, encodedBody []byte) bool {
+	if layout := entry.Layouts[client]; layout != nil && layout.HasWrite {
+		return false
+	}
+	var body nfs4.CommitBody
+	if xdr.Unmarshal(encodedBody, &body) != nil || !entry.File.IsLatestFinishedGrant(client, body.LastWrite.Epoch) {
+		return false
+	}
+	inode, err := m.Namespace.GetInode(entry.File.ID)
+	return err == nil && inode.CommittedWrite == body.LastWrite
 }
 
 // CanCommitWithoutWait implements nfsserver.Layouts. It refuses every Linux host, because the

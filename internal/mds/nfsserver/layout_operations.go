@@ -119,7 +119,13 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 		return nil, nfs4.ErrFBig
 	}
 	args.StateID = c.resolveStateID(args.StateID)
-	result, err := c.layouts.CommitLayout(c.client, inode.ID, args)
+	file, groupID := inode.ID, inode.GID
+	result, err := c.layouts.CommitLayout(c.client, file, args, func() error {
+		// A mount commits for all its users at once. The grant has applied the rule that depends on the writer's groups.
+		committer := c.credentials
+		committer.GID = groupID
+		return c.namespace.ClearSetIDBits(committer, file)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -127,10 +133,7 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 	if args.LastWriteOffset != nil {
 		c.recordLinuxWrite(inode.ID, *args.LastWriteOffset+1)
 	}
-	// A mount commits for all its users at once. The grant has applied the rule that depends on the writer's groups.
-	committer := c.credentials
-	committer.GID = inode.GID
-	return result, c.namespace.ClearSetIDBits(committer, inode.ID)
+	return result, nil
 }
 
 func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {

@@ -25,7 +25,8 @@ type Layouts interface {
 	// GetLayout may block for seconds. It is not called before the client's
 	// RECLAIM_COMPLETE. A stateid that is not a layout stateid has been checked.
 	GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
-	CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error)
+	// CommitLayout calls clearSetIDBits before it records the commit. It does not if the intent has ended.
+	CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs, clearSetIDBits func() error) (*nfs4.LayoutCommitResult, error)
 	// CanCommitWithoutWait never blocks. It reports whether CommitLayout needs no disk, client or data server.
 	CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool
 	// ReturnLayout applies the stateid rules of RFC 9737. file is 0 unless the

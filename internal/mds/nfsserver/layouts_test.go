@@ -80,12 +80,12 @@ func (f *fakeLayouts) GetLayout(_ context.Context, client clientstate.Key, file 
 	return &nfs4.LayoutGetResult{StateID: fakeLayoutStateID}, nil
 }
 
-func (f *fakeLayouts) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
+func (f *fakeLayouts) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs, clearSetIDBits func() error) (*nfs4.LayoutCommitResult, error) {
 	f.recordCall(layoutCall{method: "CommitLayout", client: client, file: file, stateID: args.StateID})
 	if f.waitInCommit != nil {
 		f.waitInCommit()
 	}
-	return new(nfs4.LayoutCommitResult), nil
+	return new(nfs4.LayoutCommitResult), clearSetIDBits()
 }
 
 func (f *fakeLayouts) CanCommitWithoutWait(clientstate.Key, object.FileID) bool {

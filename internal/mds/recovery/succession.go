@@ -35,6 +35,13 @@ func (f *File) recordWriter(client clientstate.Key, previousEpoch object.Epoch) 
 	}
 }
 
+// IsLatestFinishedGrant reports whether client's grant with epoch has ended without
+// a reservation of the next one, and no grant or truncate has followed it.
+func (r *Record) IsLatestFinishedGrant(client clientstate.Key, epoch object.Epoch) bool {
+	isLatest := r.Succession.LastWriter == client && epoch == r.GrantEpoch && epoch > r.Succession.TruncateEpoch
+	return isLatest && !r.HasIntent() && r.InterruptedWriter == 0
+}
+
 // recordTruncate stores nothing for a file without a grant since its last truncate.
 func (f *File) recordTruncate() {
 	if f.GrantEpoch > f.Succession.TruncateEpoch {
