@@ -22,6 +22,27 @@ type lockOwner struct {
 	// stateID has sequence 0, which stands for the current one.
 	stateID nfs4.StateID
 	ranges  rangelock.Set
+	// rangesByFile divides ranges by the open that each byte was last locked through. It is replaced, never modified.
+	rangesByFile map[*File]rangelock.Set
+	// isClosePending means that UnlockAndClose has left the release of the locks to the close of file.
+	isClosePending bool
+}
+
+func (o *lockOwner) removeRange(removed rangelock.Range) {
+	remainingByFile := make(map[*File]rangelock.Set)
+	for file, ranges := range o.rangesByFile {
+		if remaining := ranges.ReplaceRange(removed); len(remaining) > 0 && !file.isClosed {
+			remainingByFile[file] = remaining
+		}
+	}
+	o.ranges, o.rangesByFile = o.ranges.ReplaceRange(removed), remainingByFile
+}
+
+// addLock records a lock that was taken through o.file.
+func (o *lockOwner) addLock(locked rangelock.Lock) {
+	o.removeRange(locked.Range)
+	o.ranges = o.ranges.ReplaceRange(locked.Range, locked)
+	o.rangesByFile[o.file] = o.rangesByFile[o.file].ReplaceRange(locked.Range, rangelock.Lock{Range: locked.Range})
 }
 
 // lockState holds a file's locks. Requests that change them run one at a time.
@@ -32,6 +53,9 @@ type lockState struct {
 	weaken func()
 	// downgrade, if not nil, is the request in progress for a read lock of an owner that has locks.
 	downgrade *pendingDowngrade
+	// rebindingFile, if not nil, is the open of a lock request in progress whose owner last locked through another open.
+	// Its CLOSE must wait, because it would release that owner's locks before a canceled request is undone.
+	rebindingFile *File
 }
 
 // pendingDowngrade can still be denied, so a reclaim asks for the owner's write locks first. Only
@@ -173,6 +197,74 @@ func (f *File) Unlock(ctx context.Context, lock Lock) error {
 	}, nil)))
 }
 
+// IsLocked reports whether lock.Owner holds any byte of the range of lock. It sends no request.
+func (f *File) IsLocked(lock Lock) bool {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.isLocked(lock)
+}
+
+// HoldsLocks reports whether an owner holds a byte that it last locked through this File. It sends no request.
+func (f *File) HoldsLocks() bool {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	for _, owner := range f.state.locks.ownerByID {
+		if len(owner.rangesByFile[f]) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// UnlockAndClose is like Close, but also releases the bytes that were last locked
+// through this File by an owner that has since locked others through another File.
+func (f *File) UnlockAndClose() (err error) {
+	for _, ownerID := range f.beginLockRelease() {
+		call, endCall := f.state.beginLockCall(ownerID, true)
+		err = cmp.Or(err, f.changeLocks(context.Background(), call, Lock{Owner: ownerID}, f.unlockOwnRanges, nil))
+		endCall()
+	}
+	return cmp.Or(f.Close(), f.wrapError("unlock", translateError(err)))
+}
+
+// beginLockRelease returns the owners with locks through f that are bound to another open, or that a call in
+// progress may bind to one. For the other owners of f, it makes later lock calls wait for the close.
+func (f *File) beginLockRelease() (ownerIDs []uint64) {
+	s := f.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ownerID, owner := range s.locks.ownerByID {
+		if len(owner.rangesByFile[f]) == 0 {
+			continue
+		}
+		ownerName := encodeLockOwner(0, ownerID).Owner
+		if owner.file != f || slices.ContainsFunc(s.locks.queue.calls, func(call *lockCall) bool { return call.owner == ownerName }) {
+			ownerIDs = append(ownerIDs, ownerID)
+		} else {
+			owner.isClosePending = true
+		}
+	}
+	return ownerIDs
+}
+
+// unlockOwnRanges releases the bytes that lock.Owner last locked through f.
+func (f *File) unlockOwnRanges(lock Lock) (err error) {
+	for _, held := range f.state.copyLockOwner(lock.Owner).rangesByFile[f] {
+		err = cmp.Or(err, f.requestUnlock(newLock(lock.Owner, held)))
+	}
+	return err
+}
+
+// copyLockOwner returns the zero value for an owner without locks. It must be called without the mutex.
+func (s *fileState) copyLockOwner(ownerID uint64) lockOwner {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if owner := s.locks.ownerByID[ownerID]; owner != nil {
+		return *owner
+	}
+	return lockOwner{}
+}
+
 // getLockedWriteError returns the error of the discarded writes that the owner's locks in the
 // range may have protected. Under a write lock, they can be those of another File.
 func (f *File) getLockedWriteError(lock Lock) error {
@@ -187,8 +279,8 @@ func (f *File) getLockedWriteError(lock Lock) error {
 
 // changeLocks runs request exclusively. Once begun, request completes even if ctx
 // ends, so that the client's record of its locks stays equal to the server's. If it
-// then succeeds, undo, which may be nil, receives the owner's earlier ranges.
-func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, request func(Lock) error, undo func(Lock, rangelock.Set) error) error {
+// then succeeds, undo, which may be nil, receives the owner's earlier state.
+func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, request func(Lock) error, undo func(Lock, lockOwner) error) error {
 	if lock.Offset == math.MaxUint64 {
 		return syscall.EINVAL
 	}
@@ -203,12 +295,23 @@ func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, reque
 			return err
 		}
 	}
+	// A LOCK before the CLOSE of the owner's other open would bind the locks of that open to f.
+	if !call.isUnlock {
+		if err := s.waitUntil(ctx, func() bool {
+			owner := s.locks.ownerByID[lock.Owner]
+			return owner == nil || owner.file == f || !owner.isClosePending && !owner.file.isClosing
+		}); err != nil {
+			return err
+		}
+	}
 	if err := s.awaitAdmission(ctx, call); err != nil {
 		return err
 	}
-	var earlier rangelock.Set
+	var earlier lockOwner
 	if owner := s.locks.ownerByID[lock.Owner]; owner != nil {
-		earlier = owner.ranges
+		if earlier = *owner; owner.file != f && !call.isUnlock {
+			s.locks.rebindingFile = f
+		}
 	}
 	var isFinished, isAbandoned bool
 	var requestErr error
@@ -222,7 +325,7 @@ func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, reque
 			err = undo(lock, earlier)
 			s.mutex.Lock()
 		}
-		requestErr, isFinished = err, true
+		requestErr, isFinished, s.locks.rebindingFile = err, true, nil
 		s.locks.queue.admitNext()
 	}()
 	if err := s.waitUntil(ctx, func() bool { return isFinished }); err != nil && !isFinished {
@@ -232,21 +335,60 @@ func (f *File) changeLocks(ctx context.Context, call *lockCall, lock Lock, reque
 	return requestErr
 }
 
-// undoLock gives up what lock has added to the earlier ranges of its owner. A
-// downgrade stays, because another owner may already share the range.
-func (f *File) undoLock(lock Lock, earlier rangelock.Set) (err error) {
+// undoLock gives up what lock has added to the earlier ranges of its owner, and binds the owner
+// to its earlier open. A downgrade stays, because another owner may already share the range.
+func (f *File) undoLock(lock Lock, earlier lockOwner) (err error) {
 	locked := lock.toRangeLock()
 	added := rangelock.Set{locked}
-	for _, held := range earlier {
+	for _, held := range earlier.ranges {
 		added = added.ReplaceRange(held.Range)
 		if held.Overlaps(locked.Range) && !held.IsExclusive && locked.IsExclusive {
-			err = errors.Join(err, f.requestLock(newLock(lock.Owner, held), false))
+			err = errors.Join(err, earlier.file.restoreLock(newLock(lock.Owner, held)))
 		}
 	}
 	for _, part := range added {
 		err = errors.Join(err, f.requestUnlock(newLock(lock.Owner, part)))
 	}
+	if earlier.file == nil {
+		return err
+	}
+	return errors.Join(err, f.restoreBinding(lock.Owner, earlier))
+}
+
+// restoreBinding binds an owner to earlier.file again, after a canceled request has bound it to f.
+func (f *File) restoreBinding(ownerID uint64, earlier lockOwner) (err error) {
+	s := f.state
+	if current := s.copyLockOwner(ownerID); len(current.ranges) > 0 && current.file != earlier.file {
+		// The server binds an owner to the open of its latest LOCK, even if that changes no range.
+		err = earlier.file.restoreLock(newLock(ownerID, current.ranges[0]))
+	}
+	s.mutex.Lock()
+	owner := s.locks.ownerByID[ownerID]
+	if owner != nil {
+		owner.rangesByFile = earlier.rangesByFile
+	}
+	// Without the canceled request, the close of earlier.file would have released the locks.
+	mustRelease := owner != nil && owner.file != earlier.file && earlier.file.isClosing
+	if mustRelease {
+		err = s.saveAndWait(s.client.lifetime)
+	}
+	s.mutex.Unlock()
+	if mustRelease && err == nil {
+		return f.requestUnlock(Lock{Owner: ownerID})
+	}
 	return err
+}
+
+// restoreLock requests a lock on bytes that its owner already holds.
+func (f *File) restoreLock(lock Lock) error {
+	for attempt := 0; ; attempt++ {
+		if err := f.requestLock(lock, false); !errors.Is(err, nfs4.ErrDelay) && !errors.Is(err, nfs4.ErrGrace) {
+			return err
+		}
+		if err := nfs4client.WaitBeforeRetry(f.state.client.lifetime, attempt); err != nil {
+			return err
+		}
+	}
 }
 
 // isLocked reports whether the owner of lock holds any byte of its range.
@@ -308,9 +450,9 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			}
 			owner := &lockOwner{file: f, stateID: nfs4.StateID{Other: result.StateID.Other}}
 			if old := s.locks.ownerByID[lock.Owner]; old != nil && old.stateID.Other == result.StateID.Other {
-				owner.ranges = old.ranges
+				owner.ranges, owner.rangesByFile = old.ranges, old.rangesByFile
 			}
-			owner.ranges = owner.ranges.ReplaceRange(locked.Range, locked)
+			owner.addLock(locked)
 			if s.locks.ownerByID == nil {
 				s.locks.ownerByID = make(map[uint64]*lockOwner)
 			}
@@ -363,7 +505,7 @@ func (f *File) requestUnlock(lock Lock) error {
 			if owner = s.locks.ownerByID[lock.Owner]; owner == nil {
 				return
 			}
-			s.locks.weaken = func() { owner.ranges = owner.ranges.ReplaceRange(unlocked) }
+			s.locks.weaken = func() { owner.removeRange(unlocked) }
 			compound.Add(&s.putFH, nil)
 			args := &nfs4.UnlockArgs{Type: nfs4.LockWrite, StateID: owner.stateID, Offset: unlocked.First, Length: unlocked.GetLength()}
 			compound.Add(args, &nfs4.UnlockResult{})
@@ -378,7 +520,7 @@ func (f *File) requestUnlock(lock Lock) error {
 			if isUnlocked = compound.HasSucceeded(nfs4.OpUnlock); !isUnlocked {
 				return
 			}
-			if owner.ranges = owner.ranges.ReplaceRange(unlocked); len(owner.ranges) == 0 {
+			if owner.removeRange(unlocked); len(owner.ranges) == 0 {
 				delete(s.locks.ownerByID, lock.Owner)
 			}
 		},

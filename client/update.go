@@ -83,7 +83,8 @@ func (s *fileState) isReturnDue() bool {
 
 // isReadyToClose reports whether a commit is all that file's close still waits for.
 func (s *fileState) isReadyToClose(file *File) bool {
-	return file.isClosing && (file.closeAfter <= s.writes.log.GetRemoved() || file.closeAfter <= s.writes.log.GetCommittable().Last)
+	return file.isClosing && file != s.locks.rebindingFile &&
+		(file.closeAfter <= s.writes.log.GetRemoved() || file.closeAfter <= s.writes.log.GetCommittable().Last)
 }
 
 // isCloseDue holds a CLOSE back while it would end the layouts before their writes and reports.

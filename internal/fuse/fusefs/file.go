@@ -333,12 +333,15 @@ func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	fs.openByID.Delete(in.Fh)
 	open.removeFromNode()
 	fs.updateMappableCount(open.node)
-	if hasLockOwners := open.node.locks.recordClose(open, true); !hasLockOwners {
+	if hasLockOwners := open.node.locks.recordClose(open); !hasLockOwners && !open.file.HoldsLocks() {
 		fs.releasedFiles.addFile(open)
 		return
 	}
+	open.node.locks.releaseCount.Add(1)
+	defer open.node.locks.releaseCount.Add(-1)
 	fs.connection.PrepareToWait(in.Unique)
-	if err := open.file.Close(); err != nil && !errors.Is(err, client.ErrClientClosed) {
+	// The kernel reuses the owner ID of flock and OFD locks, so a later open may already have locked with it.
+	if err := open.file.UnlockAndClose(); err != nil && !errors.Is(err, client.ErrClientClosed) {
 		fs.logger.Error("closing a file failed", "file", open.node.id, "error", err)
 	}
 	open.node.locks.removeOwnersOf(open)

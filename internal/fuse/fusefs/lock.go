@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,16 +34,16 @@ type lockOwners struct {
 	ownerByID map[uint64]lockOwner
 	// unlockDoneByOwner holds a channel that is closed when releaseProcessLocks has ended.
 	unlockDoneByOwner map[uint64]chan struct{}
+	// releaseCount is the number of RELEASE requests in progress that may free locks.
+	releaseCount atomic.Int32
 }
 
 type lockOwner struct {
 	// open is the file that the owner last locked through.
 	open            *openFile
 	mayHoldForWrite bool
-	// closedAt is the time when a descriptor of open was last closed.
+	// closedAt is the time when a descriptor of open, or of the preceding open with this owner ID, was last closed.
 	closedAt time.Time
-	// isInRelease means that the RELEASE of open is being served.
-	isInRelease bool
 }
 
 func (l *lockOwners) add(open *openFile, lock client.Lock) {
@@ -51,7 +52,12 @@ func (l *lockOwners) add(open *openFile, lock client.Lock) {
 	if l.ownerByID == nil {
 		l.ownerByID = make(map[uint64]lockOwner)
 	}
-	l.ownerByID[lock.Owner] = lockOwner{open: open, mayHoldForWrite: l.ownerByID[lock.Owner].mayHoldForWrite || lock.Type == client.WriteLock}
+	previous := l.ownerByID[lock.Owner]
+	owner := lockOwner{open: open, mayHoldForWrite: previous.mayHoldForWrite || lock.Type == client.WriteLock}
+	if previous.open != open {
+		owner.closedAt = previous.closedAt
+	}
+	l.ownerByID[lock.Owner] = owner
 }
 
 func (l *lockOwners) get(ownerID uint64) (owner lockOwner, found bool) {
@@ -61,10 +67,13 @@ func (l *lockOwners) get(ownerID uint64) (owner lockOwner, found bool) {
 	return owner, found
 }
 
-func (l *lockOwners) remove(ownerID uint64) {
+// removeIfUnlocked removes an owner that holds no lock of either kind. The flock and OFD locks of an open have the same owner ID.
+func (l *lockOwners) removeIfUnlocked(open *openFile, ownerID uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.ownerByID, ownerID)
+	if !open.file.IsLocked(client.Lock{Owner: ownerID}) {
+		delete(l.ownerByID, ownerID)
+	}
 }
 
 func (l *lockOwners) removeOwnersOf(open *openFile) {
@@ -74,12 +83,12 @@ func (l *lockOwners) removeOwnersOf(open *openFile) {
 }
 
 // recordClose reports whether an owner last locked through open.
-func (l *lockOwners) recordClose(open *openFile, isRelease bool) (hasOwners bool) {
+func (l *lockOwners) recordClose(open *openFile) (hasOwners bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for ownerID, owner := range l.ownerByID {
 		if owner.open == open {
-			owner.closedAt, owner.isInRelease = time.Now(), isRelease
+			owner.closedAt = time.Now()
 			l.ownerByID[ownerID], hasOwners = owner, true
 		}
 	}
@@ -91,11 +100,11 @@ func (l *lockOwners) isReleaseExpected(requestedAt time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, owner := range l.ownerByID {
-		if owner.isInRelease || (time.Since(owner.closedAt) < releaseTimeout && time.Since(requestedAt) < releaseTimeout) {
+		if time.Since(owner.closedAt) < releaseTimeout && time.Since(requestedAt) < releaseTimeout {
 			return true
 		}
 	}
-	return false
+	return l.releaseCount.Load() > 0
 }
 
 func decodeLock(in *fuse.LkIn) client.Lock {
@@ -149,7 +158,7 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return fs.unlock(ctx, open, lock)
 	}
-	if lock.Type == client.ReadLock {
+	if owner, _ := open.node.locks.get(lock.Owner); owner.mayHoldForWrite && lock.Type == client.ReadLock {
 		// This may downgrade a write lock.
 		if err := fs.writeLockedPages(ctx, open, lock.Owner); err != nil {
 			return err
@@ -213,8 +222,8 @@ func (fs *fileSystem) unlock(ctx context.Context, open *openFile, lock client.Lo
 		return ctx.Err()
 	}
 	err := open.file.Unlock(ctx, lock)
-	if err == nil && (lock.Offset == flockOffset || (lock.Offset == 0 && lock.Length == flockOffset)) {
-		open.node.locks.remove(lock.Owner)
+	if err == nil {
+		open.node.locks.removeIfUnlocked(open, lock.Owner)
 	}
 	return cmp.Or(err, writeErr)
 }
@@ -222,17 +231,22 @@ func (fs *fileSystem) unlock(ctx context.Context, open *openFile, lock client.Lo
 // writeLockedPages hands the pages that an owner may have dirtied through a mapping
 // to the client, which saves them before it gives up a lock.
 func (fs *fileSystem) writeLockedPages(ctx context.Context, open *openFile, ownerID uint64) error {
-	if owner, _ := open.node.locks.get(ownerID); !owner.mayHoldForWrite {
+	owner, found := open.node.locks.get(ownerID)
+	if !found {
 		return nil
 	}
-	return cmp.Or(fs.writeMappedPages(ctx, open.node), open.getWriteBackError())
+	// As in the client, a shared lock of a read-only open reports no discarded writes.
+	if err := fs.writeMappedPages(ctx, open.node); err != nil || !owner.mayHoldForWrite && !open.isWritable {
+		return err
+	}
+	return open.getWriteBackError()
 }
 
 // releaseProcessLocks releases the fcntl locks of a process that closes any descriptor of the file.
 // If the process is killed, the release continues after its exit.
 func (fs *fileSystem) releaseProcessLocks(ctx context.Context, open *openFile, ownerID uint64) error {
 	locks := &open.node.locks
-	locks.recordClose(open, false)
+	locks.recordClose(open)
 	if _, found := locks.get(ownerID); !found {
 		return nil
 	}
