@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A cached append takes the kernel's size as its offset, and copies its data there before any request. After a raise in between,
@@ -41,6 +43,19 @@ func (c systemCall) checksPermissionUnderLock() bool {
 	}, c.number)
 }
 
+// isOpenUnderInodeLock reports whether ctx is that of the OPEN which FS_IOC_SETFLAGS or FS_IOC_FSSETXATTR sends
+// under the inode's lock. The kernel reads nothing through that open.
+func isOpenUnderInodeLock(ctx context.Context) bool {
+	const setExtendedFlagsCommand = 0x401c5820 // FS_IOC_FSSETXATTR
+	request, isRequest := ctx.(*requestContext)
+	if !isRequest || request.opcode != openOpcode {
+		return false
+	}
+	call := readSystemCall(request.threadID)
+	command := uint32(call.arguments[1])
+	return call.number == syscall.SYS_IOCTL && (command == unix.FS_IOC_SETFLAGS || command == setExtendedFlagsCommand)
+}
+
 func (n *node) hasCachedAppender() bool {
 	n.opensMutex.Lock()
 	defer n.opensMutex.Unlock()
@@ -60,6 +75,9 @@ func (fs *fileSystem) excludeCachedAppends(ctx context.Context, n *node) (maxSiz
 		return sizes.observed, func() {}
 	}
 	fs.connection.ReleaseReader()
+	if isOpenUnderInodeLock(ctx) {
+		return math.MaxUint64, func() {}
+	}
 	released, expired := make(chan struct{}), time.After(timeout)
 	for {
 		select {

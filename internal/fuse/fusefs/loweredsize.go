@@ -36,10 +36,14 @@ func (n *node) mayHaveExcessSize() bool {
 	return sizes.max > sizes.observed
 }
 
-// lowerKernelSize returns once the kernel's size is at most the file's. The thread must not hold the inode's lock.
+// lowerKernelSize returns once the kernel's size is at most the file's. The thread must not hold the inode's lock,
+// except in an OPEN that needs no size.
 func (fs *fileSystem) lowerKernelSize(ctx context.Context, n *node, threadID uint32) error {
 	var requestEnd <-chan singleflight.Result
 	for n.mayHaveExcessSize() || n.pages.isLoweringPending() {
+		if isOpenUnderInodeLock(ctx) {
+			return nil
+		}
 		if n.mayHaveExcessSize() && (n.hasAppender() || !fs.readBackKernelSize(n, threadID)) && requestEnd == nil {
 			requestEnd = fs.startSizeRequest(n)
 		}

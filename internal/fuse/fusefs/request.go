@@ -12,15 +12,26 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
 
+// The opcodes of linux/fuse.h.
+const (
+	openOpcode  = 14
+	flushOpcode = 25
+)
+
 // beginRequest returns a context with the caller's credentials. Call end before replying.
 //
 // The context ends only if the caller is being killed, as on a hard NFS mount. The
 // kernel interrupts a request for every handled signal too, but programs do not
 // expect EINTR from a file, and an interrupted change may have taken effect.
 func (fs *fileSystem) beginRequest(interrupted <-chan struct{}, header *fuse.InHeader) (ctx context.Context, end func()) {
+	if header.Opcode == flushOpcode {
+		if n := fs.nodes.get(header.NodeId); n != nil {
+			n.readerThreads.removeThread(header.Pid)
+		}
+	}
 	request := &requestContext{
 		Context: fs.credentials.getContext(header.Caller), connection: fs.connection,
-		requestID: header.Unique, threadID: header.Pid, interrupted: interrupted,
+		requestID: header.Unique, opcode: header.Opcode, threadID: header.Pid, interrupted: interrupted,
 	}
 	return request, request.end
 }
@@ -32,6 +43,7 @@ type requestContext struct {
 	context.Context
 	connection  *fusedevice.Connection
 	requestID   uint64
+	opcode      uint32
 	threadID    uint32
 	interrupted <-chan struct{}
 

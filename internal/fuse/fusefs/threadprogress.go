@@ -25,9 +25,9 @@ const (
 type threadProgress struct {
 	// state is the letter in /proc/ID/stat, or "" if it is unknown.
 	state string
-	// tickCount is the processor time, in hundredths of a second.
-	tickCount uint64
-	readAt    time.Time
+	// tickCount is the processor time, in hundredths of a second. userTickCount is its part in user space.
+	tickCount, userTickCount uint64
+	readAt                   time.Time
 }
 
 func readThreadProgress(threadID uint32) threadProgress {
@@ -44,7 +44,7 @@ func readThreadProgress(threadID uint32) threadProgress {
 	progress.state = fields[stateIndex]
 	userTickCount, _ := strconv.ParseUint(fields[userTimeIndex], 10, 64)
 	systemTickCount, _ := strconv.ParseUint(fields[systemTimeIndex], 10, 64)
-	progress.tickCount = userTickCount + systemTickCount
+	progress.tickCount, progress.userTickCount = userTickCount+systemTickCount, userTickCount
 	return progress
 }
 
@@ -56,6 +56,11 @@ func (p threadProgress) hasConsumedReply(first threadProgress) bool {
 	return p.isAtRest() ||
 		(first.state != "" && p.tickCount > first.tickCount+consumptionTickCount) ||
 		(p.state != "R" && p.readAt.Sub(first.readAt) > maxUninterruptibleDuration)
+}
+
+// hasRunInUserSpace needs more than one tick, because the kernel estimates the user time from samples.
+func (p threadProgress) hasRunInUserSpace(first threadProgress) bool {
+	return first.state != "" && p.userTickCount > first.userTickCount+consumptionTickCount
 }
 
 // watchedReply is a reply that its caller applies at some time after it has woken.
