@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"encoding/binary"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,11 +13,21 @@ import (
 const maxPathAttempts = 16
 
 // ResolvePath returns the inode at filePath, relative to the root. It checks no permission and
-// follows no symbolic link.
+// follows no symbolic link, so ".." after one gives ENOTDIR.
 func (n *Namespace) ResolvePath(filePath string) (Inode, error) {
+	var ancestors []Inode
 	inode, err := n.GetInode(RootID)
-	for name := range strings.SplitSeq(path.Clean("/"+filePath), "/") {
-		if err == nil && name != "" {
+	for name := range strings.SplitSeq(filePath, "/") {
+		switch {
+		case err != nil, name == "", name == ".":
+		case name == ".." && inode.Type != TypeDirectory:
+			return Inode{}, syscall.ENOTDIR
+		case name == "..":
+			if last := len(ancestors) - 1; last >= 0 {
+				inode, ancestors = ancestors[last], ancestors[:last]
+			}
+		default:
+			ancestors = append(ancestors, inode)
 			inode, err = n.Lookup(Credentials{}, inode.ID, name)
 		}
 	}
