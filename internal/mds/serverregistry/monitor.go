@@ -149,7 +149,12 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 	}
 	for _, other := range r.servers.Load().list {
 		if view := other.view.Load(); other != s && view.Name == identity.Name && view.connection == nil {
-			other.updateRecord(func(record *serverRecord) { record.IsReplaced = true })
+			other.update(func() {
+				// A concurrent admission may have renamed or connected the store since view.
+				if other.record.Name == identity.Name && other.connection == nil {
+					other.record.IsReplaced = true
+				}
+			})
 		}
 	}
 	// The admission makes the server forget its boot sequence number, a sign of a rollback.
@@ -230,6 +235,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
 			s.record.Sequence = max(s.record.Sequence, health.Sequence)
 			s.record.OfflineDuration = 0
+			s.record.IsReplaced = false // A store with the same name, or RemoveServer, may have set it during the admission.
 			if s.record.History.Precedes(health.History) {
 				s.record.History = health.History
 			}
