@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -85,6 +86,12 @@ func (v *Verifier) CheckFile(ctx context.Context, file object.FileID, visit func
 		}
 	}
 	check.reportDifferences()
+	if len(check.result.Problems) > 0 {
+		// The deletion of the file during the check also makes reads fail.
+		if _, err := v.locator.GetMirrors(ctx, file); errors.Is(err, admin.ErrNotFound) {
+			return FileResult{}, err
+		}
+	}
 	if !set.IsVerified {
 		for index := range check.result.Problems {
 			check.result.Problems[index] += " (the file is open for writing, or its verification or repair is pending)"
