@@ -136,8 +136,9 @@ func (s *Scheduler) measureLoads() (loads []*serverLoad) {
 // moveExcess relocates files of source until it is at its share. It yields to other repairs.
 func (s *Scheduler) moveExcess(ctx context.Context, source *serverLoad, loads []*serverLoad) error {
 	var updateErr error
+	var checkedVersion uint64
 	scanErr := s.Files.ScanStore(source.store, func(id object.FileID) bool {
-		for ctx.Err() == nil && s.isBacklogLong() {
+		for ctx.Err() == nil && (s.isBacklogLong() || s.hasUnqueuedFilesAtRisk(&checkedVersion)) {
 			s.waitForCheck(nil)
 		}
 		if ctx.Err() != nil {
@@ -153,6 +154,20 @@ func (s *Scheduler) isBacklogLong() bool {
 	counts := s.Files.GetCounts()
 	isLong := counts.LastCopies > 0 || counts.PendingRepairs >= maxRebalanceFileCount || counts.RepairBytes >= maxRebalanceBytes
 	return isLong && s.hasRunnableRepairs()
+}
+
+// hasUnqueuedFilesAtRisk reports whether an offline server leaves a file at risk that isBacklogLong does not count.
+// The count reads that server's files, so it is skipped at checkedVersion, the registry version of the latest false result.
+func (s *Scheduler) hasUnqueuedFilesAtRisk(checkedVersion *uint64) bool {
+	version := s.Registry.GetRegistryVersion()
+	if version == *checkedVersion {
+		return false
+	}
+	if offline := s.Files.CountOfflineFiles(); offline.AtRiskCount > offline.LastCopyCount {
+		return true
+	}
+	*checkedVersion = version
+	return false
 }
 
 // hasRunnableRepairs reports whether a pending repair is not blocked. A rebalance must not
