@@ -130,13 +130,19 @@ func findInterruptedServer(initial, final Status) string {
 
 // checkQuorum returns the reason why the MDS would stop serving, or the empty string.
 func (c *Client) checkQuorum(ctx context.Context, status Status, stoppedMembers []Member, stoppedStores []object.StoreID) (string, error) {
-	remainingCount := 0
+	remainingCount, partitionedCount := 0, 0
 	for _, member := range status.Members {
 		isStopped := slices.ContainsFunc(stoppedMembers, func(stopped Member) bool { return stopped.ID == member.ID })
 		if !isStopped && member.State.isCurrent() {
 			remainingCount++
+		} else if !isStopped && member.State == MemberPartitioned {
+			partitionedCount++
 		}
 	}
+	if remainingCount == 0 && partitionedCount > 1 {
+		return "the metadata server would lose its quorum: the remaining members cannot reach each other", nil
+	}
+	remainingCount += partitionedCount // Each is connected to the leader.
 	if majority := len(status.Members)/2 + 1; remainingCount < majority {
 		return fmt.Sprintf("the metadata server would lose its quorum: it needs %d current members, and would have %d", majority, remainingCount), nil
 	}

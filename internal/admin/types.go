@@ -112,6 +112,8 @@ const (
 	MemberFollower    MemberState = "follower"
 	MemberCatchingUp  MemberState = "catching up"
 	MemberUnreachable MemberState = "unreachable"
+	// MemberPartitioned is the state of both followers if they have caught up, but one cannot reach the other.
+	MemberPartitioned MemberState = "partitioned"
 )
 
 func (s MemberState) isCurrent() bool { return s == MemberLeader || s == MemberFollower }

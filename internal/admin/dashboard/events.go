@@ -36,7 +36,7 @@ func listConditions(status *admin.Status) conditions {
 	}
 	for _, member := range status.Members {
 		described := condition{Text: member.Name + " is in sync", Severity: admin.SeverityGood}
-		if member.State == admin.MemberUnreachable || member.State == admin.MemberCatchingUp {
+		if member.State == admin.MemberUnreachable || member.State == admin.MemberCatchingUp || member.State == admin.MemberPartitioned {
 			described = condition{Text: fmt.Sprintf("%s is %s", member.Name, member.State), Severity: admin.SeverityWarning}
 		}
 		current[fmt.Sprintf("member %d", member.ID)] = described

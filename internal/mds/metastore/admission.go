@@ -23,6 +23,8 @@ type memberReport struct {
 	Certificate certificate
 	// Version is that of the program, padded with zeros.
 	Version paddedVersion
+	// ConnectedPeerIDs has the members to which this one has a link, and zero for each other peer.
+	ConnectedPeerIDs [replicatedMemberCount - 1]uint64
 }
 
 // admission decides what a starting member, whose disk may be empty or rolled back, may do. It

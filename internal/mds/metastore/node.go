@@ -352,7 +352,7 @@ func (n *node) stepRaft(message *raftpb.Message) {
 func (n *node) publishState() {
 	n.committedIndex.Store(n.state.Commit)
 	n.report.setValue(memberReport{
-		Version:     ownVersion,
+		Version: ownVersion, ConnectedPeerIDs: n.listConnectedPeers(),
 		Incarnation: n.incarnation, Term: n.state.Term, Last: n.lastID, LineageID: n.state.LineageID,
 		IsSeed:  n.state.SeedIndex != 0 && n.state.SeedIndex == n.lastID.Index,
 		IsVoter: n.state.IsVoter, IsWaiting: n.raft == nil, Certificate: n.certificate,

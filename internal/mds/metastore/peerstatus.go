@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -12,6 +13,8 @@ type PeerStatus struct {
 	// Version is that of the program in the latest report, or empty.
 	Version                 string
 	IsReachable, IsCaughtUp bool
+	// ReachesAllPeers means that the member's latest report lists a link to both others.
+	ReachesAllPeers bool
 }
 
 // GetPeerStatuses returns the other members by ID. The map is empty unless this member leads.
@@ -40,11 +43,22 @@ func (n *node) getPeerStatuses() map[uint64]PeerStatus {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if other := n.peersByID[id]; other != nil {
 			statuses[id] = PeerStatus{
-				Version:     other.report.Version.String(),
-				IsReachable: other.outbox != nil,
-				IsCaughtUp:  progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && !n.leadership.gate.mayBeExcluded(id),
+				Version:         other.report.Version.String(),
+				IsReachable:     other.outbox != nil && slices.Contains(other.report.ConnectedPeerIDs[:], n.config.MemberID),
+				ReachesAllPeers: !slices.Contains(other.report.ConnectedPeerIDs[:], 0),
+				IsCaughtUp:      progress.State == tracker.StateReplicate && progress.Match >= n.state.Commit && !n.leadership.gate.mayBeExcluded(id),
 			}
 		}
 	})
 	return statuses
+}
+
+// listConnectedPeers returns memberReport.ConnectedPeerIDs.
+func (n *node) listConnectedPeers() (ids [replicatedMemberCount - 1]uint64) {
+	for index, id := range n.admission.peerIDs {
+		if n.peersByID[id].outbox != nil {
+			ids[index] = id
+		}
+	}
+	return ids
 }

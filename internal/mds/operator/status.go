@@ -93,6 +93,11 @@ func (b *Backend) listDataServers() (servers []admin.DataServer, err error) {
 
 func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
 	peers, err := b.Store.GetPeerStatuses(ctx)
+	areAllCurrent, areAllConnected := true, true
+	for _, peer := range peers {
+		areAllCurrent = areAllCurrent && peer.IsReachable && peer.IsCaughtUp
+		areAllConnected = areAllConnected && peer.ReachesAllPeers
+	}
 	members := slices.Clone(b.Members)
 	for index := range members {
 		member := &members[index]
@@ -105,6 +110,8 @@ func (b *Backend) listMembers(ctx context.Context) ([]admin.Member, error) {
 			member.State = admin.MemberUnreachable
 		case !peer.IsCaughtUp:
 			member.State = admin.MemberCatchingUp
+		case areAllCurrent && !areAllConnected:
+			member.State = admin.MemberPartitioned
 		default:
 			member.State = admin.MemberFollower
 		}
