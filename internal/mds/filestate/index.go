@@ -107,7 +107,7 @@ func getPriority(file *recovery.File, stored Priority) Priority {
 		return PriorityVerification
 	case file.Evidence == 0:
 		return priorityNone
-	case stored == PriorityLastCopy || file.CountAvailableCopies() <= 1:
+	case stored == PriorityLastCopy && file.CountFencedCopies() <= 1 || file.CountAvailableCopies() <= 1:
 		return PriorityLastCopy
 	case file.Evidence&recovery.EvidenceDamage != 0 && len(file.Mirrors) <= recovery.MinimumMirrorCount:
 		// CountAvailableCopies learns of the damage only from the fence, which a backlog or a writer delays.
