@@ -232,6 +232,9 @@ func (r *Registry) RemoveServer(store object.StoreID) error {
 	s.update(func() {
 		if isOnline = s.connection != nil; !isOnline {
 			s.record.IsReplaced = true
+			if s.record.Policy != PolicyDead {
+				s.record.Policy = PolicyDraining // The store must receive no mirror if it returns.
+			}
 			s.requestOrphanCollection()
 		}
 	})
