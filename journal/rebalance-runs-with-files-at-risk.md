@@ -8,6 +8,6 @@
 
 **Fix.** A rebalance also waits for the files at risk that `CountOfflineFiles` finds outside that queue.
 
-**Cost.** It waits until the server returns or is dead, also in maintenance, and meanwhile repeats that count as `status --watch` does.
+**Cost.** It waits until the server returns or is dead, and meanwhile repeats that count as `status --watch` does.
 
 **Tests.** `operator/rebalance-runs-with-files-at-risk` fails without the fix and passes with it.
