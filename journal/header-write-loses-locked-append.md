@@ -1,4 +1,4 @@
-# A header write under a lock lost another host's record (partly open)
+# A header write under a lock lost another host's record (open)
 
 **Found by** the independent test of the clients, without a fault. A Linux host takes the lock, writes a header and appends. The record that another host had saved
 was overwritten or became zeros. An `fstat` after the lock avoids every case.
@@ -15,16 +15,6 @@ A lock invalidates Linux's size, but does not fetch it. Neither does a write tha
 
 The finder's guess for the third, a GETATTR without a size, was wrong: Linux sends no GETATTR with a direct WRITE.
 
-## Fix
-
-The MDS tracks each host's cached size, and whether it has received one since its exclusive lock.
-
-If the file is longer than a cached size that ends within a page, GETATTR omits the change attribute until the unlock, except with OPEN and CLOSE.
-`NFS_INO_INVALID_CHANGE` then stays set, and Linux extends no write. The MDS cannot see a dirty page, so this applies to plain locked appends too.
-
-**Cost.** Under such a lock each `read` sends a GETATTR. Without `sync`, 1,000 scattered writes of 8 bytes took 2,002 WRITEs and 110 s on a
-loaded machine, instead of 2 and 0.07 s. Files that grow in whole pages keep the change attribute.
-
 ## A reverted fix of the size
 
 The reply to a WRITE or LAYOUTCOMMIT that left the host with too small a size had the current one. A flush that might do so was refused its layout,
@@ -35,24 +25,27 @@ but the independent test of the fix found that each half caused a new loss:
   reply to a LAYOUTCOMMIT then lowered the writer's. No `fstat` avoids that. `linux/layout-commit-shrinks-locked-writer` keeps the case.
 - The refusal sent an `O_DIRECT` header through the MDS, which lost 40 of 40 records instead of none.
 
-After the revert, 2 of 10 files had zeros again. The change attribute is therefore also withheld before the first size, as from the reply to a WRITE.
+## A reverted fix of the zeros
+
+If the file was longer than a host's cached size, which ended within a page, GETATTR omitted the change attribute until the unlock.
+`NFS_INO_INVALID_CHANGE` then stayed set, and Linux extended no write. Both scripts of the zeros passed 4 of 4 runs. Two independent tests found:
+
+- A GETATTR does not name its mount, so a second mount of that host missed invalidations. Its write undid another host's saved overwrite in 5 of 5 files,
+  even after a new open. `linux/lock-lets-second-mount-undo-write` keeps the case.
+- Without `sync`, 1,000 scattered writes of 8 bytes took 2,002 WRITEs and 10 to 110 s, instead of 2 and 0.07 s.
+
+A program can avoid the original loss with `fstat`, but not the new one.
 
 ## Still open
 
 | Script in `linux/` | Why |
 |---|---|
-| `first-header-lets-locked-append-overwrite` | See the reverted fix. |
+| `first-header-lets-locked-append-overwrite`, `header-write-zeroes-locked-append`, `unsynced-header-zeroes-locked-append` | See the reverted fixes. |
 | `unsynced-header-lets-locked-append-overwrite` | No request lies between the LOCK and the choice of the offset. The WRITE equals that of a program that means to overwrite. |
 | `indirect-header-lets-locked-append-overwrite` | The host already has a layout, so its only request is a WRITE to a data server. |
 | `header-write-gives-locked-reader-zeros` | No reply [discards a writer's pages](linux-kernel-limits.md). |
 | `direct-write-lets-locked-append-overwrite` | The reply has no attributes. |
 
-By the kernel's source, the zeros can also still be stored by a write after the unlock, after an OPEN or a listing has revealed the change attribute, after an MDS restart under the lock, or with pages above 4 KiB. These were not run.
-
 LOCK returns no attributes, and only a state recovery makes Linux fetch them. A recovery at the LOCK [has failed before](locked-truncate-does-nothing.md).
 **A failed attempt** forced one only at a direct WRITE that crosses the cached size. It lost 0 of 3 records, but a recovery marks every file that the host has open for writing:
 the other host's next two appends, to other logs, each took 80 s. Every handover would repeat that, also for programs that never append, so it was not kept.
-
-## Tests
-
-`TestLinuxLockAfterAnotherHostsAppend`, and `linux/header-write-zeroes-locked-append` and `unsynced-header-zeroes-locked-append`, which each passed 4 of 4 runs.

@@ -11,6 +11,8 @@ waits for a server that has only timed out, and then continues with that size.
 **Fix.** The attributes wait until the mirrors are abandoned, as I/O does.
 
 **Cost.** `stat` of such a file waits beyond the timeout, until a mirror returns or the operator declares them dead.
+The independent test of this fix found that `rm` and `mv` wait too, and that a waiting `stat` blocks its directory on Linux. That is open
+(`linux/timed-out-mirrors-block-removal`), and no fix was attempted. This fix stays, because the loss was worse.
 
 **The same mistake elsewhere.** The size also ignored [the Linux writes on a partial mirror](partial-mirror-hides-synced-size.md), and
 [sequence witnesses](late-witness-confirms-nothing.md) counted as lost after a timeout.

@@ -152,12 +152,11 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	} else if result.Attributes.Mask.Has(nfs4.AttrSize) && c.isCachedByLinux(&inode) {
 		c.opens.RecordRevealedSize(c.client, inode.ID, openstate.SizeVersion{Size: inode.Size, Change: inode.Change})
 	}
-	switch {
-	case mask.Has(nfs4.AttrChange) && inode.Type == namespace.TypeDirectory:
+	if mask.Has(nfs4.AttrChange) && inode.Type == namespace.TypeDirectory {
 		c.recordObservation(namespace.Location{Directory: inode.ID})
-	case c.mustWithholdChange(&inode):
+	} else if c.mustWithholdChange(&inode) {
 		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrChange))
-	case mask.Has(nfs4.AttrChange):
+	} else if mask.Has(nfs4.AttrChange) {
 		if err := c.recordRevealedChange(&inode); err != nil {
 			return nil, err
 		}
