@@ -154,8 +154,6 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	}
 	if mask.Has(nfs4.AttrChange) && inode.Type == namespace.TypeDirectory {
 		c.recordObservation(namespace.Location{Directory: inode.ID})
-	} else if c.mustWithholdChange(&inode) {
-		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrChange))
 	} else if mask.Has(nfs4.AttrChange) {
 		if err := c.recordRevealedChange(&inode); err != nil {
 			return nil, err

@@ -98,14 +98,9 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	}
 	if args.Stability == nfs4.Unstable && c.sessions.IsLinuxClient(c.client) {
 		result.Stability = nfs4.Unstable // The COMMIT then tells the end of the flush.
-		err = c.layouts.WriteUnstable(c.newIOContext(), c.client, file, args.Offset, data)
-	} else {
-		err = c.layouts.Write(c.newIOContext(), c.client, file, args.Offset, data)
+		return result, c.layouts.WriteUnstable(c.newIOContext(), c.client, file, args.Offset, data)
 	}
-	if err == nil {
-		c.recordLinuxWrite(file, args.Offset+uint64(len(data)))
-	}
-	return result, err
+	return result, c.layouts.Write(c.newIOContext(), c.client, file, args.Offset, data)
 }
 
 // commitData has nothing to flush, because writeData leaves nothing unstable.

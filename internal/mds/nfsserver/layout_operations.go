@@ -130,9 +130,6 @@ func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommit
 		return nil, err
 	}
 	c.current.isWritten = true
-	if args.LastWriteOffset != nil {
-		c.recordLinuxWrite(inode.ID, *args.LastWriteOffset+1)
-	}
 	return result, nil
 }
 

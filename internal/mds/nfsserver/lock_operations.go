@@ -63,9 +63,6 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 
 		RepeatsDowngrade: args.Reclaim && c.sessions.IsLinuxClient(c.client),
 	})
-	if err == nil && !args.Reclaim && c.sessions.IsLinuxClient(c.client) {
-		c.opens.RecordLockGrant(c.client, file, lock.IsExclusive)
-	}
 	denied, err := c.describeConflict(err)
 	if !isBlocking && !args.Reclaim && (err == nil || errors.Is(err, nfs4.ErrDenied)) {
 		c.layouts.RecordLockAttempt(c.client, file)

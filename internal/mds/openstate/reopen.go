@@ -26,7 +26,6 @@ func (t *Table) RecordTruncate(id object.FileID, previous SizeVersion) {
 func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version SizeVersion) {
 	t.visitHolder(client, id, func(_ *file, h *holder) {
 		if version.Change >= h.revealed.Change {
-			h.recordReceivedSize(version.Size)
 			h.revealed = version
 		}
 	})
@@ -38,16 +37,13 @@ func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID, size u
 	t.visitHolder(client, id, func(f *file, h *holder) {
 		previous := f.beforeTruncate.Load()
 		// A writer raises its cached size by itself.
-		isOutdated = previous != nil && h.revealed.Change <= previous.Change && (h.hasWriteOpen() || size < max(h.revealed.Size, previous.Size))
+		isWriter := slices.ContainsFunc(h.opens, func(o *open) bool { return o.access&ShareWrite != 0 })
+		isOutdated = previous != nil && h.revealed.Change <= previous.Change && (isWriter || size < max(h.revealed.Size, previous.Size))
 		for _, o := range h.opens {
 			o.isReopening = o.isReopening && (isOutdated || o.isReopenRequested)
 		}
 	})
 	return isOutdated
-}
-
-func (h *holder) hasWriteOpen() bool {
-	return slices.ContainsFunc(h.opens, func(o *open) bool { return o.access&ShareWrite != 0 })
 }
 
 // RequestReopen returns NFS4ERR_BAD_STATEID if there is an open behind stateID. That open then fails

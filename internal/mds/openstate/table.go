@@ -132,7 +132,6 @@ type holder struct {
 	unlinkRemovalCount uint32
 	// revealed is the newest size that the client has received.
 	revealed SizeVersion
-	cached   cachedSize
 }
 
 // New loads the durable locks and denials. It must precede the first file
