@@ -6,7 +6,7 @@
 
 **Cause.** `Namespace.ResolvePath` removed `..` lexically. `explain`, `move-mirror`, `accept-unsaved` and `quota` use it too.
 
-**Fix.** It looks up every component, and `..` after anything but a directory gives `ENOTDIR`. The `trash` commands have [the same mistake](trash-path-selects-other-file.md) in other code.
+**Fix.** It looks up every component, and `..` after anything but a directory gives `ENOTDIR`. The `trash` commands had [the same mistake](trash-path-selects-other-file.md) in other code.
 
 **Cost.** Such a path is refused, like any other through a symbolic link.
 

@@ -1,11 +1,13 @@
-# `trash` commands select another path after a symbolic link
+# `trash` commands selected another path after a symbolic link
 
 **Found by.** The search for other cases of [the mistake in `ResolvePath`](operator-path-selects-other-file.md).
 
-**Symptom.** `trash purge /lab/latest/../sample` purges `/lab/sample`, while `rm` with that path removes `/lab/run/sample`.
+**Symptom.** `trash purge /lab/latest/../sample` purged `/lab/sample`, while `rm` with that path removes `/lab/run/sample`.
 
-**Cause.** `cmd/mirrorfs/trash.go` applies `path.Clean` to the argument and to `--to`, because the trash is indexed by path.
+**Cause.** `cmd/mirrorfs/trash.go` applied `path.Clean` to the argument and to `--to`, because the trash is indexed by path.
 
-**Fix.** None yet. Refusing a `..` component would suffice.
+**Fix.** Both refuse a `..` component.
 
-**Tests.** `operator/trash-path-selects-other-file` is expected to fail.
+**Cost.** It is also refused after a directory.
+
+**Tests.** `operator/trash-path-selects-other-file` fails without the fix and passes with it.

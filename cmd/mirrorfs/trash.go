@@ -8,6 +8,8 @@ import (
 	"io"
 	"iter"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -78,8 +80,21 @@ func (g *globalFlags) runWithTrashPath(run func(*cobra.Command, *admin.Client, s
 		if isEmptyPath(argument) {
 			return errEmptyPath
 		}
-		return run(command, operator, path.Clean(toRemotePath(argument)))
+		treePath, err := parseTrashPath(argument)
+		if err != nil {
+			return err
+		}
+		return run(command, operator, treePath)
 	})
+}
+
+// parseTrashPath refuses "..", because the component before it may be a symbolic link, even a deleted one.
+func parseTrashPath(argument string) (string, error) {
+	remotePath := toRemotePath(argument)
+	if slices.Contains(strings.Split(remotePath, "/"), "..") {
+		return "", fmt.Errorf(`path %q has a ".." component, expected none in a trash command`, argument)
+	}
+	return path.Clean(remotePath), nil
 }
 
 func newEnableTrashCommand(global *globalFlags) *cobra.Command {
@@ -198,7 +213,10 @@ such as journals and locks, are listed and stay in the trash: their return could
 				options.Since = time.Now().Add(-maxAge)
 			}
 			if target != "" {
-				options.Target = path.Clean(toRemotePath(target))
+				var err error
+				if options.Target, err = parseTrashPath(target); err != nil {
+					return err
+				}
 			}
 			summary, err := undelete.Restore(command.Context(), operator, options)
 			if err != nil {
