@@ -10,7 +10,7 @@
 
 **Rejected.** The new ID in the tombstone would not be found by a restore of another directory, because tombstones are stored by path.
 
-**Cost.** Two small records for each restored symbolic link or special file, for one retention. They belong to namespace format 8, and need no migration.
+**Cost.** Two small records for each restored symbolic link or special file, for [at least](short-retention-separates-links.md) one retention. They belong to namespace format 8, and need no migration.
 
 **Tests.** `operator/partial-trash-restore-separates-links` failed 1 of 1 runs before the fix, and passed 5 of 5 with it.
 `TestRestoreLinksToLatestSuccessorWhoseRecordExpires` has a second deletion and the expiry.

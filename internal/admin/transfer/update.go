@@ -3,11 +3,14 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 )
 
 // isNewer reports whether an update keeps target because it was changed after source, other than by an interrupted overwrite.
@@ -83,12 +86,17 @@ func (c *copier) postponeUpdate(ctx context.Context, source, target entry, paren
 // startPostponedUpdates requires that no worker is running.
 func (c *copier) startPostponedUpdates(ctx context.Context) {
 	for key, names := range c.postponedNames {
+		// Only the first link count is comparable with len(names), because the replacement of a name lowers it.
+		var firstCheck sync.Once
+		var hadOneSource bool
 		for _, name := range names {
 			c.workers.Go(func() error {
 				defer c.release(ctx, name.parent)
 				target, err := c.inspectTarget(ctx, name.source, name.target, name.parent)
 				if err == nil && ctx.Err() == nil {
-					target.hasOneSource = target.info != nil && target.getInodeKey() == key.target && target.getIdentity().LinkCount == uint64(len(names))
+					hasOneSource := target.info != nil && target.getInodeKey() == key.target && target.getIdentity().LinkCount == uint64(len(names))
+					firstCheck.Do(func() { hadOneSource = hasOneSource })
+					target.hasOneSource = hadOneSource && hasOneSource
 					err = c.copyOrLinkFile(ctx, name.source, target)
 				}
 				c.recordError(ctx, err)
@@ -110,6 +118,17 @@ func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	c.recordSkip(source, &c.summary.CurrentCount)
 	if !c.options.IsArchive || target.hasOwnerOf(source) && target.info.Mode() == source.info.Mode() && hasXattrsOf(ctx, target, source, "") {
 		return nil
+	}
+	err := c.copyAttributes(ctx, source, target.Location)
+	isShared := target.getIdentity().LinkCount > 1 && !target.hasOneSource
+	if !errors.Is(err, syscall.EACCES) || !target.info.Mode().IsRegular() || isShared {
+		return err
+	}
+	// Even the owner needs write permission to set an xattr. The second copyAttributes sets the final mode.
+	const ownerWritePermission = 0o200
+	mode, modeErr := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
+	if modeErr != nil || target.FileSystem.SetAttributes(ctx, target.Path, mode.Perm()|ownerWritePermission, source.info.ModTime()) != nil {
+		return err
 	}
 	return c.copyAttributes(ctx, source, target.Location)
 }

@@ -84,6 +84,8 @@ type Namespace struct {
 	// directoryMoveMutex is held by every rename that gives a directory a new parent, so the
 	// ancestors that the holder reads cannot change.
 	directoryMoveMutex sync.Mutex
+	// successorMutex is held by a trash restore from findLatestSuccessor to its commit. It precedes the inode locks.
+	successorMutex sync.Mutex
 }
 
 // superblock is the record that describes all other records of the package.

@@ -39,6 +39,8 @@ func (n *Namespace) RestoreTrashEntry(key TrashKey, restoration TrashRestoration
 		}
 	}
 	if entry.Inode.Type != TypeRegular && entry.Inode.Type != TypeDirectory {
+		n.successorMutex.Lock()
+		defer n.successorMutex.Unlock()
 		// Another name may have kept the file, or have been restored already.
 		latestID, err := n.findLatestSuccessor(entry.Inode.ID)
 		if err != nil {

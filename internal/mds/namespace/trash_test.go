@@ -164,6 +164,32 @@ func TestTombstoneIsListedSeparatelyUntilItsEntryWouldExpire(t *testing.T) {
 	f.checkConsistency()
 }
 
+func TestConcurrentRestoresCreateOneSuccessor(t *testing.T) {
+	f := newFixture(t, Config{})
+	require.NoError(t, f.SetRetention(RootID, time.Hour))
+	for index := range 1000 {
+		names := []string{fmt.Sprint("first", index), fmt.Sprint("second", index)}
+		fifo := f.createFile(alice, RootID, names[0], TypeFIFO, 0o644)
+		_, linkErr := f.Link(alice, fifo.ID, RootID, names[1], nil)
+		_, firstErr := f.Remove(alice, RootID, names[0], nil)
+		_, secondErr := f.Remove(alice, RootID, names[1], nil)
+		entries, listErr := f.ListTrash("/", TrashKey{}, 2)
+		require.NoError(t, errors.Join(linkErr, firstErr, secondErr, listErr))
+		restoreErrors := make([]error, len(entries))
+		var tasks sync.WaitGroup
+		for entryIndex, entry := range entries {
+			tasks.Go(func() {
+				restoreErrors[entryIndex] = f.RestoreTrashEntry(entry.TrashKey, TrashRestoration{Target: Location{RootID, names[entryIndex]}})
+			})
+		}
+		tasks.Wait()
+		require.NoError(t, errors.Join(restoreErrors...))
+		restored, err := f.ResolvePath("/" + names[0])
+		require.NoError(t, err)
+		require.EqualValues(t, 2, restored.LinkCount)
+	}
+}
+
 func TestRestoreLinksToLatestSuccessorWhoseRecordExpires(t *testing.T) {
 	f := newFixture(t, Config{})
 	require.NoError(t, f.SetRetention(RootID, time.Hour))

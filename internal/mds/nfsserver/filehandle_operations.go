@@ -73,7 +73,10 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 	case err != nil || inode.LinkCount > 0 || c.isLayoutUpdateNext():
 		return err
 	}
-	// The trash keeps the inode of a deleted file, but only ESTALE makes Linux look up a cached name again.
+	// The trash or an expired open keeps the inode of a deleted file, but only ESTALE makes Linux look up a cached name again.
+	if c.sessions.IsLinuxClient(c.client) && c.opens.IsKeptOnlyForOtherOwners(file, c.sessions.GetOwnerID(c.client)) {
+		return nfs4.ErrStale
+	}
 	return c.opens.CheckInUse(file)
 }
 

@@ -118,6 +118,14 @@ func (t *Table) HasExpiredOpenByOwner(id object.FileID, ownerID string) bool {
 	})
 }
 
+// IsKeptOnlyForOtherOwners reports whether the unlinked file id has only expired opens, and none of the client with ownerID.
+func (t *Table) IsKeptOnlyForOtherOwners(id object.FileID, ownerID string) bool {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	return f.openCount == 0 && !t.mayHaveUnreclaimedOpen(f) && !t.mayBecomeExpiredOpen(f) &&
+		t.HasExpiredOpen(id) && !t.HasExpiredOpenByOwner(id, ownerID)
+}
+
 // HasKeptFiles reports whether ReleaseExpiredOpens may free space. It takes no lock of a file.
 func (t *Table) HasKeptFiles() bool {
 	t.expired.mutex.Lock()
