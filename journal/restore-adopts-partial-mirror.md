@@ -20,7 +20,7 @@ become partial since the backup is a source only with evidence that its repair e
 another server always did. A truncate that only such a mirror has applied is undone, and reported as a conflict. One more call is made
 for each object in question.
 
-**Limits, by reading.** If every mirror of a layout has been partial since the backup, the number of data blocks decides, which unsaved
+**Limits, by reading.** If every mirror of a layout has been partial since the backup, the number of data blocks decides [first](restore-prefers-stale-to-repaired-mirrors.md), which unsaved
 writes can distort. A copy in place that no client wrote to leaves no ranges. Such an object loses to every mirror with later writes,
 but is adopted if the restore reaches no other.
 

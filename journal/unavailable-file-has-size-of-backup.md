@@ -9,7 +9,7 @@ gave 4 of its 8 bytes, without an error.
 
 **Fix.** `IsSavedSizeUnknown` also holds while a candidate's server has not been declared dead, and such a file's entry stays in memory.
 
-**Cost.** `stat` of such a file waits until a server returns or all are declared dead. The restore's steps therefore remove the
-servers that are gone before the files are handled.
+**Cost.** `stat` of such a file waits until a server returns or all are declared dead. The restore's steps therefore declare the
+servers that are gone dead before the files are handled.
 
 **Test.** `operator/unavailable-file-has-size-of-backup` failed in 2 of 2 runs without the fix. It passes with it, and with `CONTROL=1`.

@@ -42,15 +42,16 @@ func (m *Manager) RefreshAttributes(ctx context.Context, client clientstate.Key,
 	return m.refreshInode(ctx, entry, client)
 }
 
-// HasUnfinishedWrites reports whether file may have uncommitted writes of a Linux host, a pending hole, or an interrupted flush.
-// Otherwise RefreshAttributes changes nothing until such a host opens the file for writing.
+// HasUnfinishedWrites reports whether file may have uncommitted writes of a Linux host, a pending hole, an interrupted flush,
+// or writes since a restored backup. Otherwise RefreshAttributes changes nothing until such a host opens the file for writing.
 func (m *Manager) HasUnfinishedWrites(file object.FileID) bool {
 	entry := m.Files.LockIfUncommitted(file)
 	if entry == nil {
 		return false
 	}
 	defer m.Files.Unlock(entry)
-	return entry.File.MayHaveUncommittedWrites() || len(entry.Barrier.Marks) > 0 || hasPendingServerHole(entry, 0, object.MaxLength)
+	return entry.File.MayHaveUncommittedWrites() || entry.File.AwaitsCandidate() ||
+		len(entry.Barrier.Marks) > 0 || hasPendingServerHole(entry, 0, object.MaxLength)
 }
 
 // QuerySyncedSize implements nfsserver.Layouts.

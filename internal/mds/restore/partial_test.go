@@ -40,8 +40,30 @@ func TestFormerPartialMirrorWithIdenticalObjectIsSource(t *testing.T) {
 func TestFormerPartialMirrorsAreRankedByDataBlockCount(t *testing.T) {
 	file := newBackupFile(newWrittenObject(1, 200, 4), newWrittenObject(2, 300, 5))
 	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 300, 2)
-	file = newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 5))
+	file = newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 4))
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 200, 1)
+}
+
+func TestFormerPartialMirrorsWithEqualBlockCountsAreRankedByLengthAndWriteCount(t *testing.T) {
+	file := newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 5))
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 300, 2)
+	file = newBackupFile(newWrittenObject(1, 300, 5), newWrittenObject(2, 300, 5))
+	file.objects[1].status.Digest[1]++
 	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeLost, backupLength, restoreEpoch)
+	file.objects[1].status.WriteCount++
+	requireReconciliation(t, file, OutcomeConflict, 300, 2)
+}
+
+func TestAdoptedMirrorRecordsThatItMayHaveBeenPartial(t *testing.T) {
+	for writeEpoch, expectedEpoch := range map[object.Epoch]object.Epoch{backupEpoch: 0, backupEpoch + 1: restoreEpoch} {
+		file := newBackupFile(newObject(1, backupLength, writeEpoch), newObject(2, backupLength, writeEpoch))
+		file.record.Mirrors[0].From = backupEpoch
+		epochBySerial := map[object.Epoch]object.Epoch{}
+		for _, mirror := range file.reconcile().record.Mirrors {
+			epochBySerial[mirror.Serial] = mirror.From
+		}
+		require.Equal(t, map[object.Epoch]object.Epoch{1: backupEpoch, 2: expectedEpoch}, epochBySerial)
+	}
 }
 
 func TestOnlySurvivingMirrorIsNoSourceIfItBecamePartialAfterBackup(t *testing.T) {

@@ -272,11 +272,22 @@ func (f *backupFile) selectIdentical(source foundObject) []foundObject {
 	return identical
 }
 
+// findPartialEpoch returns Mirror.From for found. It is nonzero if the object may have written ranges, so that
+// the object does not become partial again, and a later restore does not attribute those ranges to an unfinished repair.
+func (f *backupFile) findPartialEpoch(found foundObject) object.Epoch {
+	mirror, _ := f.findMirror(found)
+	if mirror.MayHaveBecomePartial(found.status, f.record.GrantEpoch) {
+		return f.epoch
+	}
+	return mirror.From
+}
+
 func (f *backupFile) adoptObjects(result *reconciliation, source foundObject) {
 	record := &result.record
 	for _, found := range f.selectIdentical(source) {
 		record.Mirrors = append(record.Mirrors, recovery.Mirror{
 			Store: found.store, Serial: found.id.Serial, TruncateLength: object.NoTruncate, Boot: found.boot, RollbackEpoch: found.rollbackEpoch,
+			From: f.findPartialEpoch(found),
 		})
 		if found.status.DamagedBlockCount > 0 {
 			record.Evidence, record.IsUnverified = record.Evidence|recovery.EvidenceDamage, true
