@@ -68,6 +68,18 @@ func (f *File) hasDamagedSource() bool {
 	return f.round.hasSource && f.findMirrorBySerial(f.Source).isDamaged()
 }
 
+// confirmPartialMirror lets a restarted partial mirror join layouts again after a finished copy from a damaged
+// source, which it can never equal. The copy has replaced every block for which the source could reveal a
+// rollback. A mirror with an UnfencedState stays suspect: the other blocks may hold revoked writes.
+func (f *File) confirmPartialMirror(mirror *Mirror) {
+	isCurrentPartial := mirror.Coverage == CoveragePartial && mirror.ReceivesWrites()
+	if isCurrentPartial && mirror.IsSuspect && mirror.round.isExhausted && mirror.canSupplyData() {
+		mirror.IsSuspect = false
+		mirror.clearUnwitnessedWrites()
+		f.markChanged()
+	}
+}
+
 func (f *File) isExpectedBack(mirror *Mirror) bool {
 	state := f.getServer(mirror).State
 	return state == ServerDown || state == ServerConnecting

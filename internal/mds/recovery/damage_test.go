@@ -130,3 +130,28 @@ func TestUnfencedMirrorOfRevokedWriterSuppliesNoBlock(t *testing.T) {
 	f.planPastFences()
 	require.Equal(t, []object.StoreID{storeA}, listStores(f.LocateBlockSources()))
 }
+
+func TestRestartedPartialMirrorRejoinsAfterCopyFromDamagedSource(t *testing.T) {
+	for _, hasRevokedWrite := range []bool{false, true} {
+		f := newFileWithPartialMirror(t)
+		f.setState(storeB, ServerDead)
+		f.setState(storeD, ServerDead)
+		f.statuses[storeA].DamagedBlockCount = 1
+		f.restartServer(storeC)
+		if hasRevokedWrite {
+			f.findMirrorOnStore(storeC).UnfencedState = UnfencedState{RevokeTime: unknownRevokeTime, HasBaseline: true}
+		}
+		f.AddWaiter(writer)
+		f.runCopy(f.requireCopy(object.CopyDifferences, storeA, storeC), false)
+		f.requireCopy(object.CopyDifferences, storeA, storeC)
+		f.requireNoGrant(writer)
+		f.runToEnd(true)
+		if hasRevokedWrite {
+			f.requireNoGrant(writer)
+			continue
+		}
+		grant := f.requireGrant(writer)
+		require.Equal(t, []object.StoreID{storeA, storeC}, listStores(grant.Mirrors))
+		require.True(t, grant.Mirrors[1].IsPartial)
+	}
+}

@@ -63,6 +63,7 @@ func (f *File) planRepair() Action {
 			f.publish(mirror)
 			mirror.isDamageReported = mirror.isDamaged()
 		}
+		f.confirmPartialMirror(mirror)
 		switch {
 		case !f.isRetained(mirror):
 		case isIdentical || mirror.round.isExhausted:
