@@ -8,5 +8,5 @@
 - **Cost:** that host writes the file through the MDS for up to 2 minutes. This was not timed.
 - **Test:** `linux/close-at-quota-blocks-file` failed 6 of 9 runs before, and passed 11 of 11 with the fix.
   The finder once saw 93 s. With a raised `vm.dirty_expire_centisecs`, the wait was 87 s, which supports the cause.
-- **Test change:** on an overloaded machine, a passing run took 17 s of the 20 s limit. The script now raises that setting and allows 60 s.
-  In that form it failed 3 of 3 runs without the fix, and passed 6 of 6 with it.
+- **A reverted test change:** on an overloaded machine, a passing run took 17 s of the 20 s limit. A version with that setting and a limit of 60 s
+  was judged less strict by the independent test of the fix.
