@@ -158,7 +158,7 @@ func (fs *fileSystem) changeLock(interrupted <-chan struct{}, in *fuse.LkIn, isB
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return fs.unlock(ctx, open, lock)
 	}
-	if owner, _ := open.node.locks.get(lock.Owner); owner.mayHoldForWrite && lock.Type == client.ReadLock {
+	if lock.Type == client.ReadLock {
 		// This may downgrade a write lock.
 		if err := fs.writeLockedPages(ctx, open, lock.Owner); err != nil {
 			return err
@@ -231,15 +231,11 @@ func (fs *fileSystem) unlock(ctx context.Context, open *openFile, lock client.Lo
 // writeLockedPages hands the pages that an owner may have dirtied through a mapping
 // to the client, which saves them before it gives up a lock.
 func (fs *fileSystem) writeLockedPages(ctx context.Context, open *openFile, ownerID uint64) error {
-	owner, found := open.node.locks.get(ownerID)
-	if !found {
+	// The write-back drops the file's cached pages, which a reader's unlock must not do: journal/shared-unlock-loses-direct-read.md.
+	if owner, _ := open.node.locks.get(ownerID); !owner.mayHoldForWrite {
 		return nil
 	}
-	// As in the client, a shared lock of a read-only open reports no discarded writes.
-	if err := fs.writeMappedPages(ctx, open.node); err != nil || !owner.mayHoldForWrite && !open.isWritable {
-		return err
-	}
-	return open.getWriteBackError()
+	return cmp.Or(fs.writeMappedPages(ctx, open.node), open.getWriteBackError())
 }
 
 // releaseProcessLocks releases the fcntl locks of a process that closes any descriptor of the file.
