@@ -87,9 +87,14 @@ func (v *Verifier) CheckFile(ctx context.Context, file object.FileID, visit func
 	}
 	check.reportDifferences()
 	if len(check.result.Problems) > 0 {
-		// The deletion of the file during the check also makes reads fail.
-		if _, err := v.locator.GetMirrors(ctx, file); errors.Is(err, admin.ErrNotFound) {
+		// The deletion of the file or of a mirror during the check also makes reads fail.
+		current, err := v.locator.GetMirrors(ctx, file)
+		if errors.Is(err, admin.ErrNotFound) {
 			return FileResult{}, err
+		}
+		// visit must receive each chunk only once.
+		if err == nil && visit == nil && check.result.DifferingByteCount == 0 && hasRemovedMirror(set, current) {
+			return v.CheckFile(ctx, file, nil)
 		}
 	}
 	if !set.IsVerified {
@@ -98,6 +103,16 @@ func (v *Verifier) CheckFile(ctx context.Context, file object.FileID, visit func
 		}
 	}
 	return check.result, nil
+}
+
+func hasRemovedMirror(previous, current admin.MirrorSet) bool {
+	return slices.ContainsFunc(previous.Mirrors, func(mirror admin.MirrorHandle) bool {
+		return !slices.ContainsFunc(current.Mirrors, func(other admin.MirrorHandle) bool { return isSameObject(mirror, other) })
+	})
+}
+
+func isSameObject(a, b admin.MirrorHandle) bool {
+	return a.ServerName == b.ServerName && a.Object == b.Object
 }
 
 func (c *fileCheck) addProblem(format string, arguments ...any) {
@@ -208,8 +223,7 @@ func (c *fileCheck) renewHandle(ctx context.Context, cursor *mirrorCursor) bool 
 		return false
 	}
 	for _, mirror := range set.Mirrors {
-		isSameObject := mirror.ServerName == cursor.ServerName && mirror.Object == cursor.Object
-		if isSameObject && len(mirror.Handle) > 0 && !bytes.Equal(mirror.Handle, cursor.Handle) {
+		if isSameObject(mirror, cursor.MirrorHandle) && len(mirror.Handle) > 0 && !bytes.Equal(mirror.Handle, cursor.Handle) {
 			cursor.MirrorHandle = mirror
 			return true
 		}

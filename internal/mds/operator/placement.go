@@ -18,7 +18,8 @@ const childPageLength = 1024
 
 // RemoveServer implements admin.Backend.
 func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
-	result := fmt.Errorf("%w %q", serverregistry.ErrUnknownServer, serverName)
+	// All disks of a host are checked first, so that a refusal changes none.
+	var removable []*serverregistry.View
 	for _, view := range b.Registry.ListViews() {
 		if !(admin.DataServer{Name: view.Name}).HasName(serverName) {
 			continue
@@ -31,14 +32,24 @@ func (b *Backend) RemoveServer(ctx context.Context, serverName string) error {
 			return fmt.Errorf("%w: files still have mirrors on the dead data server %q; wait for their repair, and remove those that status lists as blocked", admin.ErrBadRequest, view.Name)
 		case !isEmpty:
 			return fmt.Errorf("%w: files have mirrors on data server %q; drain it first", admin.ErrBadRequest, view.Name)
+		case describeServer(view).IsOnline:
+			return newOnlineServerError(view.Name)
 		}
+		removable = append(removable, view)
+	}
+	result := fmt.Errorf("%w %q", serverregistry.ErrUnknownServer, serverName)
+	for _, view := range removable {
 		if result = b.Registry.RemoveServer(view.Store); errors.Is(result, serverregistry.ErrServerOnline) {
-			return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, view.Name)
+			return newOnlineServerError(view.Name)
 		} else if result != nil {
 			break
 		}
 	}
 	return b.finishCall(ctx, result)
+}
+
+func newOnlineServerError(serverName string) error {
+	return fmt.Errorf("%w: data server %q is online; stop it first", admin.ErrBadRequest, serverName)
 }
 
 // SetRebalancing implements admin.Backend.

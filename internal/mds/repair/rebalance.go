@@ -91,7 +91,7 @@ type serverLoad struct {
 // rebalanceServers makes passes until one finds no move.
 func (s *Scheduler) rebalanceServers(ctx context.Context) error {
 	for passCount := 0; s.waitUntilIdle(ctx) && passCount < maxRebalancePassCount; passCount++ {
-		before := s.GetRebalanceStatus().MovedCount
+		before, registryVersion := s.GetRebalanceStatus().MovedCount, s.Registry.GetRegistryVersion()
 		loads := s.measureLoads()
 		for _, source := range slices.Clone(loads) {
 			if source.excessBytes > balanceTolerance*source.shareBytes {
@@ -100,7 +100,8 @@ func (s *Scheduler) rebalanceServers(ctx context.Context) error {
 				}
 			}
 		}
-		if s.GetRebalanceStatus().MovedCount == before {
+		// A server that has returned during the pass is missing from loads.
+		if s.GetRebalanceStatus().MovedCount == before && s.Registry.GetRegistryVersion() == registryVersion {
 			break
 		}
 	}
