@@ -425,6 +425,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 	var result nfs4.LockResult
 	var attributes nfs4.GetAttrResult
 	var isLocked bool
+	var ownerAtSend *lockOwner
 	err := s.client.session.Send(s.client.lifetime, nfs4client.Request{
 		Credential: f.credential,
 		Build: func(compound *nfs4client.Compound) {
@@ -437,6 +438,7 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 			}
 			compound.Add(args, &result)
 			compound.Add(getAttributesArgs, &attributes)
+			ownerAtSend = s.locks.ownerByID[lock.Owner]
 			if owner := s.locks.ownerByID[lock.Owner]; owner != nil && lock.Type == ReadLock {
 				s.locks.downgrade = &pendingDowngrade{owner: owner, locked: locked}
 			}
@@ -449,7 +451,9 @@ func (f *File) requestLock(lock Lock, isBlocking bool) error {
 				return
 			}
 			owner := &lockOwner{file: f, stateID: nfs4.StateID{Other: result.StateID.Other}}
-			if old := s.locks.ownerByID[lock.Owner]; old != nil && old.stateID.Other == result.StateID.Other {
+			// The reply to a later CLOSE of the owner's earlier open may have removed the owner.
+			// An unchanged stateid shows that the server has kept its ranges and bound them to f.
+			if old := cmp.Or(s.locks.ownerByID[lock.Owner], ownerAtSend); old != nil && old.stateID.Other == result.StateID.Other {
 				owner.ranges, owner.rangesByFile = old.ranges, old.rangesByFile
 			}
 			owner.addLock(locked)
