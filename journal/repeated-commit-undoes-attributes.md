@@ -17,4 +17,4 @@ leaves that step to the repetition. No format and no client changes. No attempt 
 **Test.** `mds/repeated-commit-undoes-attributes` failed 1 run of 1 before the fix, and passed 6 of 6 with it. The finder's script with
 two FUSE mounts failed before and passed afterwards, in one run each. It was not kept, because it needs a write to finish within 100 ms of a recall.
 
-[One case](superseded-commit-clears-set-id.md) remains.
+[Other cases](superseded-commit-clears-set-id.md) remain.

@@ -14,3 +14,11 @@ epoch of the last `chmod` could decide that, together with a kind of grant that 
 After a truncate or another grant, the refusal is also what makes the client discard the data that it has read ahead.
 
 **Test.** `mds/superseded-commit-clears-set-id` is an expected failure. It failed 6 runs of 6, and its control passed.
+
+## After the lease or the grace period
+
+The independent test of that fix found another trigger, which needs no second writer. The reply to a close is lost, and the writer stays
+cut off beyond its lease, or beyond the grace period of a restart. Its repeated commit then clears another host's set-UID bit and also replaces
+its explicit mtime with the time of the write. This also happened before that fix. The cause was not traced, and no fix was attempted.
+
+**Test.** `mds/commit-after-lease-undoes-attributes` is an expected failure. It failed 6 runs of 6, and its control passed. The grace period has no test.

@@ -3,6 +3,7 @@
 // Closes a file while the MDS's replies are dropped, changes its attributes on a second client, and restarts the MDS.
 // Usage: repeated_commit CLUSTER_DIRECTORY MDS_ADDRESS
 // With OTHER_WRITE=1, the second client overwrites the file before it changes the attributes.
+// With EXPIRE_LEASE=1, a partition that outlasts the writer's lease replaces the restart.
 package main
 
 import (
@@ -21,7 +22,17 @@ import (
 // dropsReplies makes the writer's connections to the MDS lose incoming data.
 var dropsReplies atomic.Bool
 
+// isPartitioned makes the writer's connections to the MDS fail.
+var isPartitioned atomic.Bool
+
 type lossyConnection struct{ net.Conn }
+
+func (c lossyConnection) Write(buffer []byte) (int, error) {
+	if isPartitioned.Load() {
+		c.Conn.Close()
+	}
+	return c.Conn.Write(buffer)
+}
 
 func (c lossyConnection) Read(buffer []byte) (int, error) {
 	for {
@@ -57,6 +68,10 @@ func main() {
 		}}))
 	observer := requireValue(client.Dial(ctx, []string{address}, client.Options{}))
 	requireValue(0, observer.Chmod(ctx, ".", 0o777))
+	expiresLease, leaseLock := os.Getenv("EXPIRE_LEASE") == "1", client.Lock{Type: client.WriteLock}
+	if expiresLease {
+		requireValue(0, requireValue(writer.Create(ctx, "lease")).Lock(ctx, leaseLock))
+	}
 	// A write by root would keep the set-ID bits.
 	file := requireValue(writer.Create(client.WithCredentials(ctx, client.Credentials{UID: 5001, GID: 5001}), "output"))
 	requireValue(file.Write([]byte("header\n")))
@@ -75,9 +90,17 @@ func main() {
 	requireValue(0, observer.Chmod(ctx, "output", expectedMode))
 	expectedTime := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 	requireValue(0, observer.Chtimes(ctx, "output", expectedTime, expectedTime))
-	controlMDS("kill")
-	dropsReplies.Store(false)
-	controlMDS("start")
+	if expiresLease {
+		isPartitioned.Store(true)
+		// The MDS grants leaseLock when the writer's lease has expired.
+		requireValue(0, requireValue(observer.OpenFile(ctx, "lease", os.O_RDWR, 0)).Lock(ctx, leaseLock))
+		dropsReplies.Store(false)
+		isPartitioned.Store(false)
+	} else {
+		controlMDS("kill")
+		dropsReplies.Store(false)
+		controlMDS("start")
+	}
 	requireValue(0, <-closeResult)
 	info := requireValue(observer.Stat(ctx, "output"))
 	if !info.ModTime().Equal(expectedTime) {
