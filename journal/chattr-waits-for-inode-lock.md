@@ -9,6 +9,7 @@
 **Fix.** Before such a wait, an OPEN reads its caller's system call. For these ioctls it raises the size at once, and leaves a lowering to the next reader.
 
 **Tests.** `client/chattr-after-truncate-hangs` and `client/setxattr-beside-cached-appender-stalls` both failed before.
+The independent test of this fix found the same hang in `file_setattr`, which is now recognized too (`client/file-setattr-after-truncate-hangs`).
 
 **Open for untraced callers**, whose OPEN looks like any other. `client/seek-beside-cached-appender-stalls` and `client/untraced-chattr-after-truncate-hangs` are the expected failures.
 The `chattr` program opens the file first, so it hangs only if the truncate falls between its two calls.

@@ -9,7 +9,7 @@ A reply with a smaller size makes the kernel zero that range in place, some time
 |---|---|---|
 | Only notifications waited for such a reply. In all three traces, the file had regrown, and the reply to a child of the mount raised the size from 18 or 180,018 bytes. A fill followed, and then the zeroing. | A raise is announced only after the wait. A child gets no larger size than the kernel has or that was announced, and other callers raise it by notification first. A reply below the announced size is voided. | `TestChildKeepsLoweredSizeUntilRaiseIsAnnounced`. Variants of the script with shorter pauses: reads had zeros in 5 of 42 runs before, and in 0 of 56 after. |
 | Before Linux 6.18, `filemap_read` holds earlier pages while it sleeps for a fill, and reads the size afterwards. A woken reader that ran only after the next raise copied the zeroed page, although it was dropped. | The first raise after a lowering reply waits until each runnable reader of the file has slept or run on. | `client/woken-reader-returns-zeroed-page`. With only the first fix, 141 of 7,688 reads had zeros on 6.12, and 7 of 6,413 on 6.1. None had any after. |
-| `sendfile` sends no GETATTR. It put a cached page into its pipe, and its fill of the next page lowered the size. | That fill first drops the page with the end of the file, [even if it is dirty](sendfile-beside-read-writer-gives-zeros.md). The call then copies the old bytes, as from a file that is cached whole. | `client/sendfile-after-truncate-gives-zeros` copied 4,087 zeros before. |
+| `sendfile` sends no GETATTR. It put a cached page into its pipe, and its fill of the next page lowered the size. | That fill first drops the page with the end of the file, [unless it may be dirty](sendfile-beside-read-writer-gives-zeros.md). The call then copies the old bytes, as from a file that is cached whole. | `client/sendfile-after-truncate-gives-zeros` copied 4,087 zeros before. |
 
 **Wrong guesses.** Three tests for the second cause passed on Linux 7.3, which no longer sleeps there. Followers without truncates had no zeros in about 490,000 reads.
 

@@ -16,4 +16,4 @@ The fastest of four touches took 2.11 s before, and 0.02 s after. [`chattr`](cha
 failed 1 of 1 runs before, and passed 3 of 3 after. Both include the touch.
 
 The shortest of four repetitions, which they took for a while, passed a build that stalled every fifth call. One slow call now extends its series from 5 to 20.
-Three slow calls fail, if the same steps on another file went on meanwhile.
+Three slow calls fail, if the same steps on another mount went on meanwhile. A probe on the same mount hid a stall of that whole mount.

@@ -1,4 +1,4 @@
-# `sendfile` gave zeros after a truncate beside an `O_RDWR` descriptor
+# `sendfile` gave zeros after a truncate beside an `O_RDWR` descriptor (open)
 
 **Found by** the independent test of the [fix for zeroed pages](readers-get-pages-zeroed-by-truncate.md).
 
@@ -6,9 +6,9 @@
 
 **Cause.** `dropTruncatedPage` skipped a page that a mapping could have dirtied, because its write-back would have undone the truncate.
 
-**Fix.** It drops that page too, and write-backs during the drop end at the file's size. Marking the rest of the page as outdated would instead
-lose a store that follows a concurrent extension.
+**A reverted fix** dropped that page too, and ended write-backs during the drop at the file's size. Its independent test found that it lost mapped stores:
+318 of 563 when the other host extended the file again, and another when `munmap` no longer waited for the save.
+Marking the rest of the page as outdated would also lose a store that follows a concurrent extension.
 
-**Test.** `client/sendfile-beside-read-writer-gives-zeros`. Half of its rounds have a dirty page, whose store must be saved without extending the file.
-
-**Cost.** The fill waits for that write-back, for at most 100 ms.
+**Tests.** `client/sendfile-beside-read-writer-gives-zeros` is the expected failure. `client/msync-during-truncated-page-drop-loses-store` failed 3 of 3 runs
+with that fix, and passed 3 of 3 without it.

@@ -43,17 +43,19 @@ func (c systemCall) checksPermissionUnderLock() bool {
 	}, c.number)
 }
 
-// isOpenUnderInodeLock reports whether ctx is that of the OPEN which FS_IOC_SETFLAGS or FS_IOC_FSSETXATTR sends
+// isOpenUnderInodeLock reports whether ctx is that of the OPEN which FS_IOC_SETFLAGS, FS_IOC_FSSETXATTR or file_setattr sends
 // under the inode's lock. The kernel reads nothing through that open.
 func isOpenUnderInodeLock(ctx context.Context) bool {
 	const setExtendedFlagsCommand = 0x401c5820 // FS_IOC_FSSETXATTR
+	const fileSetAttrCallNumber = 469          // Since Linux 6.17
 	request, isRequest := ctx.(*requestContext)
 	if !isRequest || request.opcode != openOpcode {
 		return false
 	}
 	call := readSystemCall(request.threadID)
 	command := uint32(call.arguments[1])
-	return call.number == syscall.SYS_IOCTL && (command == unix.FS_IOC_SETFLAGS || command == setExtendedFlagsCommand)
+	return call.number == fileSetAttrCallNumber ||
+		call.number == syscall.SYS_IOCTL && (command == unix.FS_IOC_SETFLAGS || command == setExtendedFlagsCommand)
 }
 
 func (n *node) hasCachedAppender() bool {

@@ -47,8 +47,6 @@ type node struct {
 	inodeLockRequests chan chan struct{}
 	// refreshCount counts the children of lowerSizeForFill.
 	refreshCount atomic.Int32
-	// truncatedPageDropCount counts the invalidations of dropTruncatedPage that are in progress.
-	truncatedPageDropCount atomic.Int32
 
 	// mutex guards attributes, which the kernel was last given, and the fields up to opensMutex.
 	mutex           sync.Mutex

@@ -57,12 +57,10 @@ func (fs *fileSystem) dropTruncatedPage(ctx context.Context, n *node, fillOffset
 	sizes, _ := n.observeSize()
 	// The range is empty for a size that is a multiple of pageSize.
 	page := byteRange{sizes.observed, sizes.observed}.expandToPages()
-	if sizes.max > sizes.observed && page.start < page.end && page.end <= fillOffset && n.pages.mayBeFilled(page) {
+	// The write-back of a dirty page would undo the truncate.
+	if sizes.max > sizes.observed && page.start < page.end && page.end <= fillOffset && n.readWriterCount.Load() == 0 && n.pages.mayBeFilled(page) {
 		runWithTimeout(ctx, appendTimeout, func() {
-			n.truncatedPageDropCount.Add(1)
-			err := fs.dropPages(n, page)
-			n.truncatedPageDropCount.Add(-1)
-			if err = errors.Join(err, n.saveDroppedPages(context.WithoutCancel(ctx))); err != nil {
+			if err := fs.dropPages(n, page); err != nil {
 				fs.logger.Warn("a spliced page can get zeros", "file", n.id, "error", err)
 			}
 		})

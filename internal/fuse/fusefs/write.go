@@ -217,11 +217,6 @@ func (f *openFile) writeStoredRanges(offset uint64, data []byte) error {
 	if err := f.node.checkMappingLocks(); err != nil {
 		return err
 	}
-	if f.node.truncatedPageDropCount.Load() > 0 {
-		// The kernel still has its size from before the truncate, which the whole page would undo.
-		size := f.file.GetKnownSize()
-		data = data[:min(uint64(len(data)), size-min(offset, size))]
-	}
 	for _, stored := range f.node.pages.selectStoredRanges(offset, data) {
 		if _, err := f.file.WriteAt(data[stored.start-offset:stored.end-offset], int64(stored.start)); err != nil {
 			return err
