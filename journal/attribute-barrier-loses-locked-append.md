@@ -7,7 +7,9 @@
 - **Fix:** a lone GETATTR for the size gets `NFS4ERR_DELAY` if it overlaps the same host's RENAME, REMOVE, SETXATTR or REMOVEXATTR of the file, or arrives within 50 ms
   of that reply. Linux retries it as a new request. Further such operations wait for that retry, for up to 1 s, and for 50 ms after a successful GETATTR.
   This applies while the host has the file open ([at first](rename-hides-size-from-locked-reader.md) only for writing) and holds a lock on any file.
-- **Left:** the MDS cannot see when a process handles a reply. One that is not scheduled for over 50 ms after it can still meet the race. No run showed that.
+- **Left:** the MDS cannot see when a process handles a reply. One that is not scheduled for over 50 ms after it can still meet the race.
+  At load averages around 100, `linux/close-of-replaced-link-lets-locked-append-overwrite` lost 1 of 30 records in one of three runs. `linux/rename-hides-size-from-locked-reader` got
+  2 and 7 old sizes of 150, and a third run ended without a result. That cause is inferred. Both are intermittent failures for up to 2 and 15, so the 5 and 50 without the fixes still fail.
 - **Failed attempt:** the finder returned [no attributes](partial-attributes-lose-locked-append.md) after SETXATTR, and still lost 19 of 461 records.
 - **Elsewhere:** the finder's runs with `link`, `chmod`, `access` and a write to a header, which sends LAYOUTCOMMIT, lost nothing on 6.1 and 6.12, so these are unchanged.
   The unlink of another hard link lost records too. The first version of `linux/unlink-lets-locked-append-overwrite` could not fail, because a `stat` refreshed the size. Its replacement is from the independent test, where it lost 24 of 30 records before the fix covered REMOVE, and none after.

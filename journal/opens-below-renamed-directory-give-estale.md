@@ -8,3 +8,4 @@
 - **Cost:** if a `stat` sends that LOOKUP, it repeats it, and the open can fail as before. By the source, Linux also detaches a mount that was made on that very file in those 2 s.
 - **Elsewhere:** the same refusal [does not work](former-name-write-in-exemption.md) for the final attempts of refused waiters.
 - **Tests:** `linux/concurrent-opens-below-renamed-directory-give-estale` failed 2 of 40 opens in one run before. It passed 4 of 4 runs, one on 6.1. `TestOneLookupIsRefusedAfterTheRefusalOfAPath` has the rule.
+- **Still open:** on a loaded machine, one of nine later runs had 1 failed open. Its cause was not traced. The script is an intermittent failure for that count only.
