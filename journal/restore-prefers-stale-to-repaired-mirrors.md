@@ -1,4 +1,4 @@
-# A restore preferred a stale mirror to two repaired ones
+# A restore preferred a stale mirror to two repaired ones (open)
 
 **Found by.** The independent test of the restore fixes.
 
@@ -7,10 +7,11 @@ a small unsaved append on one of the two. The restore adopted the third, and mad
 
 **Cause.** A regression of the [fix for partial mirrors](restore-adopts-partial-mirror.md): `mayBeUnfinished` rejected both if their numbers of data blocks were equal.
 
-**Fix.** The length and then the number of writes decide that tie. Accepting both was rejected by reading: the shorter would win as an applied truncate, even if unfinished.
+**A reverted fix** decided that tie by the length and then the number of writes. Its independent test showed that one unsaved write then made an unfinished
+mirror win, with 150 MB of outdated bytes in a file of 400 MiB. Accepting both was rejected by reading: the shorter would win as an applied truncate, even if unfinished.
 
-**Cost and limits, by reading.** No object records the end of its repair. If all mirrors of a layout were repaired, an unsaved write can make an unfinished
-one win. None wins if all three numbers are equal, or if the backup does not list the first in that order. The file is then reported as `conflict` or `lost`, and the other objects are orphans.
+**Open.** No object records the end of its repair, so an exact fix needs a new format. The file is reported as `conflict` or `lost`, and the other objects are orphans.
+The fix for partial mirrors stays, because its bug gave zeros and needed only one repair.
 
-**Tests.** `operator/restore-prefers-stale-to-repaired-mirrors` failed in 2 of 4 runs without the fix, because its trigger depends on timing.
-`TestFormerPartialMirrorsWithEqualBlockCountsAreRankedByLengthAndWriteCount` has each rule. It replaces a case that expected the loss of such a file.
+**Tests.** `operator/restore-prefers-stale-to-repaired-mirrors` is an intermittent failure: it failed in 2 of 4 runs, because its trigger depends on timing.
+`TestFormerPartialMirrorsWithEqualBlockCountsAreNoSource` has the rule.

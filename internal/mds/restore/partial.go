@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"slices"
 )
@@ -57,13 +56,5 @@ func (f *backupFile) mayBeUnfinished(found foundObject) bool {
 	}
 	// Every layout has a complete mirror, and an unfinished copy lacks blocks or has outdated ones.
 	return len(differing) == 0 ||
-		slices.ContainsFunc(differing, func(other foundObject) bool { return compareDataAmounts(other, found) >= 0 })
-}
-
-// compareDataAmounts orders two mirrors of one layout. An unsaved write can change the length or the content without adding a block.
-func compareDataAmounts(a, b foundObject) int {
-	return cmp.Or(
-		cmp.Compare(a.status.DataBlockCount, b.status.DataBlockCount),
-		cmp.Compare(a.status.Length, b.status.Length),
-		cmp.Compare(a.status.WriteCount, b.status.WriteCount))
+		slices.ContainsFunc(differing, func(other foundObject) bool { return other.status.DataBlockCount >= found.status.DataBlockCount })
 }

@@ -44,14 +44,14 @@ func TestFormerPartialMirrorsAreRankedByDataBlockCount(t *testing.T) {
 	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 200, 1)
 }
 
-func TestFormerPartialMirrorsWithEqualBlockCountsAreRankedByLengthAndWriteCount(t *testing.T) {
+func TestFormerPartialMirrorsWithEqualBlockCountsAreNoSource(t *testing.T) {
 	file := newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 5))
-	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 300, 2)
+	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeLost, backupLength, restoreEpoch)
 	file = newBackupFile(newWrittenObject(1, 300, 5), newWrittenObject(2, 300, 5))
 	file.objects[1].status.Digest[1]++
 	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeLost, backupLength, restoreEpoch)
 	file.objects[1].status.WriteCount++
-	requireReconciliation(t, file, OutcomeConflict, 300, 2)
+	requireReconciliation(t, file, OutcomeLost, backupLength, restoreEpoch)
 }
 
 func TestAdoptedMirrorRecordsThatItMayHaveBeenPartial(t *testing.T) {
