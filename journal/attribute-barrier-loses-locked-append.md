@@ -9,7 +9,11 @@
   This applies while the host has the file open ([at first](rename-hides-size-from-locked-reader.md) only for writing) and holds a lock on any file.
 - **Left:** the MDS cannot see when a process handles a reply. One that is not scheduled for over 50 ms after it can still meet the race.
   At load averages around 100, `linux/close-of-replaced-link-lets-locked-append-overwrite` lost 1 of 30 records in one of three runs. `linux/rename-hides-size-from-locked-reader` got
-  2 and 7 old sizes of 150, and a third run ended without a result. That cause is inferred. Both are intermittent failures for up to 2 and 15, so the 5 and 50 without the fixes still fail.
+  2 and 7 old sizes of 150, passed three runs, and gave no result in one of 20 scripts on 8 busy cores, probably from its timeout. That cause is inferred.
+  Both are intermittent failures for up to 2 and 15, against 5 and 50 without the fixes, so the first would miss the loss of its fix in an estimated 8% of runs.
+  The scripts for a rename, a replaced link, an unlink and `setxattr` have not failed, but have the same race, and are marked for up to 2.
+- **Attempt at that remainder:** a margin of 250 ms passed 3 of 3 runs, but so did 50 ms beside it. It cut the `setxattr` calls beside a `stat` loop from 167 to 51,
+  and no margin ends the race, so it was not adopted. The margin also starts just before the reply is sent, which was left unchanged.
 - **Failed attempt:** the finder returned [no attributes](partial-attributes-lose-locked-append.md) after SETXATTR, and still lost 19 of 461 records.
 - **Elsewhere:** the finder's runs with `link`, `chmod`, `access` and a write to a header, which sends LAYOUTCOMMIT, lost nothing on 6.1 and 6.12, so these are unchanged.
   The unlink of another hard link lost records too. The first version of `linux/unlink-lets-locked-append-overwrite` could not fail, because a `stat` refreshed the size. Its replacement is from the independent test, where it lost 24 of 30 records before the fix covered REMOVE, and none after.
