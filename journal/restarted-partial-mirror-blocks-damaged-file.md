@@ -12,3 +12,5 @@
 - **Cost:** the writer waits for one whole copy after such a restart.
 - **Not examined:** a restarted complete mirror that is damaged in the same block as the source, with no spare server.
 - **Tests:** `TestRestartedPartialMirrorRejoinsAfterCopyFromDamagedSource`, `mds/restarted-partial-mirror-blocks-damaged-file`.
+- **Still open:** the independent test of this fix found the same hang with four servers, after a second partial mirror restarts (`mds/second-partial-mirror-blocks-damaged-file`).
+  By reading, `planRepair` counts the replaced, exhausted mirror as identical. No fix was attempted. One of its five load runs with three servers hung too, for an unknown cause.

@@ -9,6 +9,7 @@ reached only that mirror. The file gave `EIO`, and its complete object was an or
 
 **Fix.** An adopted mirror keeps `From`. One that may have become partial since the backup gets the epoch of the restore.
 
-**Cost, by reading.** That includes every mirror with a write under a later grant than the backup's. If it is later replaced beside a writer, it is copied in full instead of in place.
+**Cost.** That includes every mirror with a write under a later grant than the backup's. If it is later replaced beside a writer, it is copied in full instead of in place.
+The independent test of this fix saw that in 2 of 2 runs.
 
 **Tests.** `operator/second-restore-rejects-repaired-mirror` failed in 1 of 1 runs without the fix. `TestAdoptedMirrorRecordsThatItMayHaveBeenPartial` has each case.
