@@ -45,7 +45,9 @@ func TestAppendFollowsOwnWriteWithoutLayoutCommit(t *testing.T) {
 
 // checkAppendAfterLateCommitReply saves an append while the LAYOUTCOMMIT of the previous one has no reply.
 func checkAppendAfterLateCommitReply(t *testing.T, g *guest) {
-	m := g.mountWithoutOptions(t, clustertest.Options{})
+	cluster := clustertest.Start(t, clustertest.Options{})
+	// With expired attributes, the second append would wait for the paused MDS, which resumes only after it.
+	m := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], "actimeo=600")
 	file := m.openFile(outputName, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_DSYNC)
 	require.NoError(t, file.Write(0, []byte("first\n")))
 	require.NoError(t, m.cluster.PauseNode("mds0"))
