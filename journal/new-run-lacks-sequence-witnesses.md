@@ -18,5 +18,5 @@ because a server may only use witnesses that the durable record names.
 **Tests.** `TestServerGainsSequenceWitnessesWithoutAnInterval` fails without the fix. The kernel test is unchanged. With the interval raised
 to 10 s, it hung without the fix (1 run, Linux 6.12), and passed with it (3 runs on each kernel).
 
-**A deadlock of that test.** It later hung on an overloaded machine, with the second append in `__nfs_revalidate_inode`: the attributes had expired
-after 3 s, and the test resumes the MDS only after that append. Its mount now has `actimeo=600`. The steps and assertions are unchanged.
+**A deadlock of that test.** It later hung on an overloaded machine, with the second append in `__nfs_revalidate_inode`: the attributes had probably expired
+after 3 s, and the test resumes the MDS only after that append. Its mount now has `actimeo=600`. The steps and assertions are unchanged, and it passed with 5 s added before that append.

@@ -53,3 +53,30 @@ Clock skew and systemd remain unchecked. The README's known issues list what is 
 | The checker: Go from seed 84001, FUSE from 84101, Linux from 84201 | 20 of 20, 10 of 10 and 10 of 10 passed. |
 | The original reproducers | 157 of 159 passed. `linux/truncate-waits-after-data-server-pause` failed, and so did `client/open-unkillable-behind-read` without [its two added servers](change-without-log-witness.md). |
 | Simulation: 375,000 schedules of each of eight kinds, from 90000001 | Three failed: 90019787 with a stale read, and 90057856 and 90172093 without progress of writers. The first was [an error of the model](simulated-flush-without-witnesses.md), and the others [one of the MDS](witness-ahead-after-rollback.md). |
+
+## At 9a6de2cc and f1cdaf63
+
+An independent test of the core recorded about 1.7 million Go and FUSE calls under 2,225 faults at 9a6de2cc. Its checker detected all 382 planted errors.
+The names are those of the list of promises.
+
+| Result | Promises |
+|---|---|
+| Broken | DUR-2, REP-2 and AVL-1 by a damaged baseline, which is open; NAME-5 and DUR-5, partly fixed; GO-7, fixed. One mtime that was 15 ms late was not traced. |
+| Held | P1, the fences of P2, P3, P4, F3; DUR-1, 3, 4, 6 and 7; DATA-1 to 11; NAME-1 to 4 and 7; REP-1, 3, 4 and 6; AVL-2 to 6; GO-1, 3 to 6 and 10; FUSE-1, 3 and 4; QUOTA-1 to 3; TRASH-1 and 2; MON-9 |
+| Not checked | All others, among them the Linux client, `cp`, backups, upgrades, security and the protocol |
+
+"Held" describes that record only. Directed tests broke several of those promises, and the README lists what is still open.
+These are all later runs. The only change of the product after f1cdaf63 is [a revert in the restore](restore-prefers-stale-to-repaired-mirrors.md).
+
+| Run | Commit | Result |
+|---|---|---|
+| Six of that test's loads, with 417,332 calls and 441 faults | e92eb270 | No violation. Of its four scripts, that for the damaged baseline failed. |
+| The checker: Go from seed 86001, FUSE from 86101, Linux from 86201 | f1cdaf63 | 20 of 20, 10 of 10 and 10 of 10 passed. |
+| Simulation: 375,000 schedules of each of eight kinds, from 91000001 | f1cdaf63 | All passed. |
+| The nightly run at the lab's counts, through a restart with 1 and 3 members | eeeae180 | 6 of 6 passed. |
+
+The original reproducers ran only as their copies in CI. At load averages of 150 to 290, these tests failed, and are unchanged:
+
+- `TestMountReconnectsFromPrivilegedPort` timed out in two runs, and a guest of `TestIOContinuesThroughDataServerFaults` did not boot in one.
+- `TestOtherHostReadsWhatCloseHasWritten/paused_then_mds_restart` once read the right content, but saw no CLOSE. The last write had ended during Linux's state recovery.
+- `TestPromisesHoldUnderRandomFaults` once got `ErrAppendInterrupted` after a call of 25 s. That resembles [the known stall](slow-client-loses-writes.md), but was not traced.
