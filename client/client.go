@@ -1,161 +1,46 @@
 package client
 
-import (
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"log/slog"
-	"sync/atomic"
-	"time"
+import "github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
-	"github.com/marrick-sequencing/mirrorfs/internal/auth/privilege"
-	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
-	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
-	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/writeback"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
+// The types of the API.
+type (
+	AttributeUpdate  = fsclient.AttributeUpdate
+	Attributes       = fsclient.Attributes
+	Client           = fsclient.Client
+	Credentials      = fsclient.Credentials
+	DirectoryEntry   = fsclient.DirectoryEntry
+	ErrorReport      = fsclient.ErrorReport
+	File             = fsclient.File
+	FileSystemStatus = fsclient.FileSystemStatus
+	Handle           = fsclient.Handle
+	IDRange          = fsclient.IDRange
+	LayoutEvent      = fsclient.LayoutEvent
+	Lock             = fsclient.Lock
+	LockType         = fsclient.LockType
+	Options          = fsclient.Options
+	Trace            = fsclient.Trace
 )
 
+// The constants of the API.
 const (
-	closeTimeout = 30 * time.Second
-	// shutdownConcurrency is the number of files that Shutdown closes at a time.
-	shutdownConcurrency = 256
+	XattrCreate            = fsclient.XattrCreate
+	XattrReplace           = fsclient.XattrReplace
+	DefaultMaxUnsavedBytes = fsclient.DefaultMaxUnsavedBytes
+	ReadLock               = fsclient.ReadLock
+	WriteLock              = fsclient.WriteLock
 )
 
-// Client is a connection to one cluster, with its own lease.
-type Client struct {
-	// lifetime bounds all background work. Abort cancels it.
-	lifetime context.Context
-	cancel   context.CancelFunc
-
-	session     *nfs4client.Session
-	dataServers *mirrorio.Pool
-	name        string
-	root        Handle
-	credential  *rpc.Credential
-	trace       Trace
-	logger      *slog.Logger
-
-	// cache is nil without Options.CachesDirectories.
-	cache           *metadataCache
-	files           fileTable
-	devices         deviceCache
-	unsavedMemory   writeback.Budget
-	readAheadMemory *semaphore.Weighted
-	openCount       atomic.Uint64
-}
-
-// ErrNotAdmitted is the error of Dial if the export rules refuse the connection.
-var ErrNotAdmitted = errors.New("no export rule admits this host and user: the host needs a rule, and " +
-	"a process that cannot bind a port below 1024 needs root, a mount, or the export option insecure")
-
-// Dial connects to the metadata servers at addresses (host:port). It retries until
-// ctx ends or a server refuses it; ctx has no effect on the returned client.
-func Dial(ctx context.Context, addresses []string, options Options) (*Client, error) {
-	if len(addresses) == 0 {
-		return nil, fmt.Errorf("dial mirrorfs: addresses is empty: %w", fs.ErrInvalid)
-	}
-	options.setDefaults()
-	dialMetadataServer := options.DialContext
-	if dialMetadataServer == nil {
-		dialMetadataServer = privilege.DialContext
-	}
-	c := &Client{
-		dataServers:     mirrorio.NewPool(options.DialContext),
-		name:            options.Name,
-		credential:      options.Credentials.toWire(),
-		trace:           options.Trace,
-		logger:          options.Logger,
-		unsavedMemory:   writeback.Budget{LimitBytes: options.MaxUnsavedBytes},
-		readAheadMemory: semaphore.NewWeighted(maxReadAheadPerClient),
-	}
-	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	config := nfs4client.Config{
-		Addresses:   addresses,
-		OwnerID:     options.Name,
-		Credential:  c.credential,
-		DialContext: dialMetadataServer,
-		State:       stateHolder{c},
-		Logger:      options.Logger,
-	}
-	config.NotifyLock = c.notifyLock
-	config.HasUnsavedWrites = c.unsavedMemory.IsInUse
-	if options.CachesDirectories {
-		c.cache = newMetadataCache(c)
-		config.InvalidateCache = c.cache.applyInvalidations
-		config.ExtendBatch = c.cache.extendBatch
-	}
-	c.session = nfs4client.NewSession(config)
-	root, err := c.session.Start(ctx)
-	if err == nil && c.cache != nil {
-		err = c.cache.openStream(ctx)
-	}
-	if err != nil {
-		c.Abort()
-		if errors.Is(err, rpc.ErrAuthTooWeak) {
-			err = fmt.Errorf("%w: %w", ErrNotAdmitted, err)
-		}
-		return nil, fmt.Errorf("dial mirrorfs at %v: %w", addresses, err)
-	}
-	c.root = Handle(root)
-	if c.cache != nil {
-		go c.cache.checkIdleOpens()
-	}
-	return c, nil
-}
-
-// Close is Shutdown with a timeout of 30 seconds.
-func (c *Client) Close() error {
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	return c.Shutdown(ctx)
-}
-
-// Shutdown saves and closes every open file, ends the session and releases all
-// resources. It returns the first failure to save a file.
-func (c *Client) Shutdown(ctx context.Context) error {
-	if c.lifetime.Err() != nil {
-		return ErrClientClosed
-	}
-	defer c.Abort()
-	var group errgroup.Group
-	group.SetLimit(shutdownConcurrency)
-	for _, file := range c.files.listOpenFiles() {
-		group.Go(func() error {
-			file.beginClose()
-			return wrapPathError("close", file.name, file.awaitClose(ctx))
-		})
-	}
-	err := group.Wait()
-	c.session.Destroy(ctx)
-	return err
-}
-
-// Abort drops all connections and unsaved writes, as a crash would. The server
-// releases the client's state when its lease expires.
-func (c *Client) Abort() {
-	c.cancel()
-	c.session.Close()
-	c.dataServers.Close()
-	for _, state := range c.files.list() {
-		state.mutex.Lock()
-		state.advanceAndUnlock()
-	}
-}
-
-// call runs one request with the credentials of ctx. build may run several times.
-func (c *Client) call(ctx context.Context, build func(*nfs4client.Compound)) error {
-	return translateError(c.callSession(ctx, nfs4client.Request{Credential: c.getCredential(ctx), Build: build}))
-}
-
-// callAt runs one operation on the file at target.
-func (c *Client) callAt(ctx context.Context, target location, operation nfs4.Operation) error {
-	return c.call(ctx, func(compound *nfs4client.Compound) {
-		target.appendTo(compound)
-		compound.Add(operation.Args, operation.Result)
-	})
-}
+// The errors and functions of the API.
+var (
+	ErrNotAtEnd           = fsclient.ErrNotAtEnd
+	ErrClientClosed       = fsclient.ErrClientClosed
+	ErrDataLost           = fsclient.ErrDataLost
+	ErrAppendInterrupted  = fsclient.ErrAppendInterrupted
+	ErrLockLost           = fsclient.ErrLockLost
+	ErrNotAdmitted        = fsclient.ErrNotAdmitted
+	ToErrno               = fsclient.ToErrno
+	WithCredentials       = fsclient.WithCredentials
+	WithExpectedDirectory = fsclient.WithExpectedDirectory
+	WithProvisionalSize   = fsclient.WithProvisionalSize
+	Dial                  = fsclient.Dial
+)

@@ -62,7 +62,7 @@ var cacheMutations = []mutation{
 	newCacheClusterMutation("cache: watch a file that is open for writing", "TestAttributesOfFileWithWriterAreNotCached", "answered from the cache",
 		patch{cacheWatchPath, "return !c.cacheLeases.HasStream(writer)", "return false"}),
 	newCacheClusterMutation("cache: reuse another user's open", "TestIdleOpenIsReusedOnlyIfOpenWouldHaveSameResult", "permission denied",
-		patch{"client/idleopen.go", " && isSameIdentity(idle.credential, caller)", ""}),
+		patch{"internal/clientcore/fsclient/idleopen.go", " && isSameIdentity(idle.credential, caller)", ""}),
 	newCacheClusterMutation("cache: retain an open that has locks", "TestCloseOfReusedOpenReleasesItsLocks", "Should be false",
-		patch{"client/lock.go", "f.origin = openOrigin{}", ""}),
+		patch{"internal/clientcore/fsclient/lock.go", "f.origin = openOrigin{}", ""}),
 }

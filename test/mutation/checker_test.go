@@ -31,9 +31,9 @@ var (
 	keepAppendsBesideOverwrite = patch{writeBackGrantFile, "return DataLost",
 		"if !wasTruncated && slices.ContainsFunc(unwritten, func(r record) bool { return r.isAppend }) { return Kept }\nreturn DataLost"}
 	inventReportInReclaim = []patch{
-		{"client/recovery.go", "func collectOpenReclaims(s *fileState, tasks *taskList) {",
+		{"internal/clientcore/fsclient/recovery.go", "func collectOpenReclaims(s *fileState, tasks *taskList) {",
 			"func collectOpenReclaims(s *fileState, tasks *taskList) {\nif s.layouts.write != nil && len(s.reports) == 0 { s.reportFailures(s.layouts.write, invented) }"},
-		{"client/report.go", "func getFailures(", "var invented = []mirrorio.Failure{{Operation: mirrorio.OperationWrite, Length: 1, Err: nfs3.ErrIO}}\nfunc getFailures("},
+		{"internal/clientcore/fsclient/report.go", "func getFailures(", "var invented = []mirrorio.Failure{{Operation: mirrorio.OperationWrite, Length: 1, Err: nfs3.ErrIO}}\nfunc getFailures("},
 	}
 )
 

@@ -32,7 +32,7 @@ var writeBackMutations = []mutation{
 	},
 	{
 		name:        "skip the confirmation of a read after the end of the lease",
-		patches:     []patch{{"client/readconfirmation.go", "if current.isWritable ||", "if true ||"}},
+		patches:     []patch{{"internal/clientcore/fsclient/readconfirmation.go", "if current.isWritable ||", "if true ||"}},
 		testPackage: scenariosPackage, testName: "TestReadReturnsNoWriteOfARevokedWriter/lease_ends_unnoticed",
 		expectedMessage: "later",
 	},

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
 // Callers outside the mount's PID namespace share one thread ID, so the order of their requests identifies no rename.
@@ -42,7 +42,7 @@ func (fs *fileSystem) recordPossibleSource(n *node, entry entryName) {
 }
 
 // releaseSources reports whether no rename can have found n under another name than entry. It waits for up to timeout.
-func (fs *fileSystem) releaseSources(ctx context.Context, n *node, entry entryName, attributes *client.Attributes, timeout time.Duration) (isReleased bool) {
+func (fs *fileSystem) releaseSources(ctx context.Context, n *node, entry entryName, attributes *fsclient.Attributes, timeout time.Duration) (isReleased bool) {
 	n.mutex.Lock()
 	sources := slices.Clone(n.possibleSources)
 	n.mutex.Unlock()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
 )
@@ -20,7 +20,7 @@ const credentialLifetime = time.Second
 // callerContext is a context with a caller's credentials.
 type callerContext struct {
 	context.Context
-	client.Credentials
+	fsclient.Credentials
 	capabilities *capability.Set
 }
 
@@ -28,7 +28,7 @@ type callerContext struct {
 // lack supplementary groups and capabilities. A revoked one grants nothing meanwhile: the
 // kernel checks permissions first. RefreshCredentials finds a new one.
 type credentialCache struct {
-	client     *client.Client
+	client     *fsclient.Client
 	generation atomic.Pointer[credentialGeneration]
 }
 
@@ -62,8 +62,8 @@ func (c *credentialCache) getContext(caller fuse.Caller) *callerContext {
 
 func (c *credentialCache) readContext(caller fuse.Caller) *callerContext {
 	status := readThreadStatus(caller.Pid)
-	credentials := client.Credentials{UID: caller.Uid, GID: caller.Gid, Groups: status.getGroups()}
-	ctx := client.WithCredentials(context.Background(), credentials)
+	credentials := fsclient.Credentials{UID: caller.Uid, GID: caller.Gid, Groups: status.getGroups()}
+	ctx := fsclient.WithCredentials(context.Background(), credentials)
 	capabilities := readNamespaceCapabilities(caller.Pid, status)
 	if capabilities != nil {
 		ctx = c.client.WithCapabilities(ctx, uint64(capabilities.Mask), capabilities.Users, capabilities.Groups)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
 // The offsets after "." and "..". Those after other entries are the server's
@@ -29,7 +29,7 @@ type openDirectory struct {
 
 	mutex sync.Mutex
 	// page holds the entries that follow pageOffset.
-	page       []client.DirectoryEntry
+	page       []fsclient.DirectoryEntry
 	pageOffset uint64
 	isLastPage bool
 }
@@ -80,7 +80,7 @@ func (d *openDirectory) listDotEntries(offset uint64) []fuse.DirEntry {
 }
 
 // seek makes page hold some of the entries after offset, and none only at the end.
-func (d *openDirectory) seek(ctx context.Context, files *client.Client, offset uint64) error {
+func (d *openDirectory) seek(ctx context.Context, files *fsclient.Client, offset uint64) error {
 	cookie := offset
 	if offset <= dotDotOffset {
 		// A listing that starts again must show the present entries.
@@ -103,7 +103,7 @@ func (d *openDirectory) skipTo(offset uint64) bool {
 	if offset == d.pageOffset {
 		return true
 	}
-	index := slices.IndexFunc(d.page, func(entry client.DirectoryEntry) bool { return entry.Cookie == offset })
+	index := slices.IndexFunc(d.page, func(entry fsclient.DirectoryEntry) bool { return entry.Cookie == offset })
 	if index >= 0 {
 		d.page, d.pageOffset = d.page[index+1:], offset
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
@@ -64,6 +64,6 @@ func (fs *fileSystem) lookUpPrivateName(header *fuse.InHeader, suffix string, ou
 		return fuse.ENOENT
 	}
 	out.NodeId, out.Attr = n.id, n.getAttributes()
-	fs.nodes.acquire(&client.Attributes{FileID: n.id, Handle: n.handle, Size: out.Size})
+	fs.nodes.acquire(&fsclient.Attributes{FileID: n.id, Handle: n.handle, Size: out.Size})
 	return fuse.OK
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
@@ -143,7 +143,7 @@ func (fs *fileSystem) lookUpPresentPath(directory *node, childName string, user 
 	ctx, cancel := context.WithTimeout(user, reattachTimeout)
 	defer cancel()
 	path := childName
-	for current := (client.Attributes{FileID: directory.id, Handle: directory.handle}); current.FileID != fuse.FUSE_ROOT_ID; {
+	for current := (fsclient.Attributes{FileID: directory.id, Handle: directory.handle}); current.FileID != fuse.FUSE_ROOT_ID; {
 		parent, err := fs.client.Lookup(ctx, current.Handle, "..")
 		// By now the kernel has forgotten a detached directory that no process uses.
 		if err != nil || fs.nodes.get(directory.id) == nil {
@@ -167,7 +167,7 @@ func (fs *fileSystem) lookUpPresentPath(directory *node, childName string, user 
 }
 
 // findEntryName returns the name of a subdirectory. It lists parent only if the name has changed.
-func (fs *fileSystem) findEntryName(ctx context.Context, parent client.Handle, directoryID uint64) (string, error) {
+func (fs *fileSystem) findEntryName(ctx context.Context, parent fsclient.Handle, directoryID uint64) (string, error) {
 	if directory := fs.nodes.get(directoryID); directory != nil {
 		name, _ := directory.getDirectoryName()
 		if found, err := fs.client.Lookup(ctx, parent, name); err == nil && found.FileID == directoryID {

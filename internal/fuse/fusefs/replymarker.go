@@ -6,19 +6,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
 // replyMarker shows without /proc that the kernel has applied a forcedSize. It is a random
 // number in the nanoseconds of the reply's atime. stat sends a GETATTR, and so never returns it.
 type replyMarker struct {
 	nanoseconds uint32
-	attributes  client.Attributes
+	attributes  fsclient.Attributes
 	// isReleased means that a later reply may have replaced it.
 	isReleased atomic.Bool
 }
 
-func addReplyMarker(attributes *client.Attributes) *replyMarker {
+func addReplyMarker(attributes *fsclient.Attributes) *replyMarker {
 	nanoseconds := rand.Uint32N(uint32(time.Second))
 	attributes.AccessTime = time.Unix(attributes.AccessTime.Unix(), int64(nanoseconds))
 	return &replyMarker{nanoseconds: nanoseconds, attributes: *attributes}
@@ -36,7 +36,7 @@ func (fs *fileSystem) isMarkerCached(n *node, marker *replyMarker) bool {
 }
 
 // mustKeepMarker reports whether the kernel should ignore a reply, which has nothing that it needs; see mustKeepPages.
-func (n *node) mustKeepMarker(attributes *client.Attributes) bool {
+func (n *node) mustKeepMarker(attributes *fsclient.Attributes) bool {
 	forced := n.pages.getForcedSize()
 	if forced == nil || forced.marker == nil {
 		return false
