@@ -1,46 +1,57 @@
 package client
 
-import "github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+import (
+	"context"
 
-// The types of the API.
-type (
-	AttributeUpdate  = fsclient.AttributeUpdate
-	Attributes       = fsclient.Attributes
-	Client           = fsclient.Client
-	Credentials      = fsclient.Credentials
-	DirectoryEntry   = fsclient.DirectoryEntry
-	ErrorReport      = fsclient.ErrorReport
-	File             = fsclient.File
-	FileSystemStatus = fsclient.FileSystemStatus
-	Handle           = fsclient.Handle
-	IDRange          = fsclient.IDRange
-	LayoutEvent      = fsclient.LayoutEvent
-	Lock             = fsclient.Lock
-	LockType         = fsclient.LockType
-	Options          = fsclient.Options
-	Trace            = fsclient.Trace
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 )
 
-// The constants of the API.
-const (
-	XattrCreate            = fsclient.XattrCreate
-	XattrReplace           = fsclient.XattrReplace
-	DefaultMaxUnsavedBytes = fsclient.DefaultMaxUnsavedBytes
-	ReadLock               = fsclient.ReadLock
-	WriteLock              = fsclient.WriteLock
-)
+// Client is a connection to one cluster, with its own lease.
+type Client fsclient.Client
 
-// The errors and functions of the API.
-var (
-	ErrNotAtEnd           = fsclient.ErrNotAtEnd
-	ErrClientClosed       = fsclient.ErrClientClosed
-	ErrDataLost           = fsclient.ErrDataLost
-	ErrAppendInterrupted  = fsclient.ErrAppendInterrupted
-	ErrLockLost           = fsclient.ErrLockLost
-	ErrNotAdmitted        = fsclient.ErrNotAdmitted
-	ToErrno               = fsclient.ToErrno
-	WithCredentials       = fsclient.WithCredentials
-	WithExpectedDirectory = fsclient.WithExpectedDirectory
-	WithProvisionalSize   = fsclient.WithProvisionalSize
-	Dial                  = fsclient.Dial
-)
+func (c *Client) core() *fsclient.Client { return (*fsclient.Client)(c) }
+
+// Dial connects to the metadata servers at addresses (host:port). It retries until
+// ctx ends or a server refuses it; ctx has no effect on the returned client.
+func Dial(ctx context.Context, addresses []string, options Options) (*Client, error) {
+	core, err := fsclient.Dial(ctx, addresses, fsclient.Options{
+		Name:              options.Name,
+		Credentials:       options.Credentials,
+		DialContext:       options.DialContext,
+		MaxUnsavedBytes:   options.MaxUnsavedBytes,
+		CachesDirectories: options.CachesDirectories,
+		Trace:             options.Trace,
+		Logger:            options.Logger,
+	})
+	return (*Client)(core), err
+}
+
+// WithCredentials returns a context whose calls use credentials. I/O on an open
+// file uses the credentials that opened it.
+func WithCredentials(ctx context.Context, credentials Credentials) context.Context {
+	return fsclient.WithCredentials(ctx, credentials)
+}
+
+// WithCapabilities adds the capabilities that a process has in a Linux user namespace to the credentials
+// of ctx. mask is its effective set. The capabilities apply only to files whose owner is in
+// users and whose group is in groups, which have at most 340 ranges each.
+func (c *Client) WithCapabilities(ctx context.Context, mask uint64, users, groups []IDRange) context.Context {
+	return c.core().WithCapabilities(ctx, mask, users, groups)
+}
+
+// Close is Shutdown with a timeout of 30 seconds.
+func (c *Client) Close() error {
+	return c.core().Close()
+}
+
+// Shutdown saves and closes every open file, ends the session and releases all
+// resources. It returns the first failure to save a file.
+func (c *Client) Shutdown(ctx context.Context) error {
+	return c.core().Shutdown(ctx)
+}
+
+// Abort drops all connections and unsaved writes, as a crash would. The server
+// releases the client's state when its lease expires.
+func (c *Client) Abort() {
+	c.core().Abort()
+}

@@ -92,7 +92,7 @@ func TestIdleOpenIsReusedOnlyIfOpenWouldHaveSameResult(t *testing.T) {
 	require.NoError(t, h.openFromCache(handle).Close())
 
 	writer := openFile(t, h.other, "file", os.O_RDWR)
-	require.True(t, h.openForReading(ctx, handle).IsUpdatedRemotely())
+	require.True(t, toCoreFile(h.openForReading(ctx, handle)).IsUpdatedRemotely())
 	writeAt(t, writer, []byte("new "+reusedContent), 0)
 	require.NoError(t, writer.Close())
 	requireRemainingContent(t, h.openFromCache(handle), "new "+reusedContent)

@@ -136,7 +136,7 @@ func TestLockReturnsTheAttributesOfEarlierSaves(t *testing.T) {
 	require.NoError(t, f.peer.WriteFile(ctx, "file", []byte("saved"), 0o644))
 	require.NoError(t, file.TryLock(ctx, client.Lock{}))
 	recorder := &waitRecorder{Context: ctx}
-	attributes, err := file.GetAttributesAtLock(recorder)
+	attributes, err := toCoreFile(file).GetAttributesAtLock(recorder)
 	require.NoError(t, err)
 	require.EqualValues(t, len("saved"), attributes.Size)
 	require.False(t, recorder.hasWaited.Load())
@@ -150,7 +150,7 @@ func TestLockAfterCloseInBackgroundInheritsNoRanges(t *testing.T) {
 	// The CLOSE waits for this write.
 	_, err := first.Write(make([]byte, 4<<20))
 	require.NoError(t, err)
-	first.CloseInBackground()
+	toCoreFile(first).CloseInBackground()
 	require.NoError(t, second.TryLock(t.Context(), client.Lock{Offset: 100, Length: 10}))
 	require.NoError(t, contender.TryLock(t.Context(), closedLock))
 }
@@ -160,16 +160,16 @@ func TestUnlockAndCloseReleasesOnlyTheRangesOfItsFile(t *testing.T) {
 	first, second, contender := createFile(t, f.files, "file"), createFile(t, f.files, "file"), createFile(t, f.peer, "file")
 	require.NoError(t, first.TryLock(t.Context(), client.Lock{Length: 30}))
 	require.NoError(t, second.TryLock(t.Context(), client.Lock{Offset: 10, Length: 10}))
-	require.True(t, first.HoldsLocks())
-	require.NoError(t, first.UnlockAndClose())
+	require.True(t, toCoreFile(first).HoldsLocks())
+	require.NoError(t, toCoreFile(first).UnlockAndClose())
 
 	for offset, expected := range map[uint64]bool{0: false, 10: true, 20: false} {
 		lock := client.Lock{Type: client.WriteLock, Offset: offset, Length: 10}
 		_, hasConflict, err := contender.TestLock(t.Context(), lock)
 		require.NoError(t, err)
 		require.Equal(t, expected, hasConflict, "offset %d", offset)
-		require.Equal(t, expected, second.IsLocked(lock), "offset %d", offset)
+		require.Equal(t, expected, toCoreFile(second).IsLocked(lock), "offset %d", offset)
 	}
 	require.NoError(t, second.Unlock(t.Context(), client.Lock{}))
-	require.False(t, second.HoldsLocks())
+	require.False(t, toCoreFile(second).HoldsLocks())
 }

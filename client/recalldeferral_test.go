@@ -17,7 +17,7 @@ func TestRecallDeferralDelaysOtherWriterForOneSecond(t *testing.T) {
 	files := cluster.NewClient(client.Options{})
 	holder := openFile(t, files, "log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 	other := openFile(t, cluster.NewClient(client.Options{}), "log", os.O_WRONLY|os.O_APPEND|os.O_SYNC)
-	holder.SetRecallDeferral(true)
+	toCoreFile(holder).SetRecallDeferral(true)
 	_, err := holder.Write([]byte("holder,"))
 	require.NoError(t, err)
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusefs"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
@@ -51,7 +52,7 @@ func TestCreateIsNotRepeatedAfterLeaseLossAndDeletion(t *testing.T) {
 	mountPoint := t.TempDir()
 	var server errgroup.Group
 	server.Go(func() error {
-		return fusefs.Serve(ctx, files, mountPoint, fusefs.Options{LogRequests: true, Logger: slog.New(slog.NewTextHandler(observer, nil))})
+		return fusefs.Serve(ctx, (*fsclient.Client)(files), mountPoint, fusefs.Options{LogRequests: true, Logger: slog.New(slog.NewTextHandler(observer, nil))})
 	})
 	t.Cleanup(func() { assert.NoError(t, server.Wait()) })
 	waitUntil(t, "the file system is mounted", observer.isMounted.Load)

@@ -4,4 +4,5 @@
 // (nfs4client), the I/O to mirrors (mirrorio) and unsaved writes (writeback).
 //
 // Package client documents the guarantees, and exposes the stable part of this API.
+// Its tests cover this package.
 package fsclient
