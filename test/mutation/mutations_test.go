@@ -10,11 +10,11 @@ const (
 var (
 	replyWithoutSync = patch{"internal/mds/nfsserver/durability.go", "c.leader.RunAfterDurable(finish)", "finish(nil)"}
 	admitFencedWrite = patch{"internal/ds/fencing/fencing.go", "access.Mode == Write && access.Epoch < s.MinimumEpoch", "false"}
-	repairCleanFile  = patch{recoveryDirectory + "intent.go", "f.holder = holderReclaimed", "f.revokeIntent(EvidenceMissingReclaim)"}
+	repairCleanFile  = patch{recoveryDirectory + "intent.go", "q.holder.state = holderReclaimed", "q.revokeIntent(EvidenceMissingReclaim)"}
 	// A fence at the writer's own epoch excludes nobody, yet the data servers accept the copy.
 	skipFence = []patch{
-		{recoveryDirectory + "plan.go", "f.round.epoch = f.environment.AllocateEpoch()", "f.round.epoch = f.GrantEpoch"},
-		{recoveryDirectory + "order.go", "planned.Epoch <= f.GrantEpoch", "false"},
+		{recoveryDirectory + "plan.go", "p.round.epoch = p.environment.AllocateEpoch()", "p.round.epoch = p.GrantEpoch"},
+		{recoveryDirectory + "order.go", "planned.Epoch <= p.GrantEpoch", "false"},
 	}
 )
 
@@ -37,9 +37,9 @@ var clusterMutations = []mutation{
 	{
 		name: "copy under an open intent",
 		patches: []patch{
-			{recoveryDirectory + "plan.go", "f.HasIntent() && f.holder != holderRevoked", "f.HasIntent() && f.holder != holderRevoked && f.Evidence == 0"},
-			{recoveryDirectory + "repair.go", "f.HasIntent() && !f.releaseRevokedIntent()", "false"},
-			{recoveryDirectory + "order.go", "if f.HasIntent() {", "if false {"},
+			{recoveryDirectory + "plan.go", "p.HasIntent() && !p.grants.holder.isRevoked()", "p.HasIntent() && !p.grants.holder.isRevoked() && p.Evidence == 0"},
+			{recoveryDirectory + "repair.go", "p.HasIntent() && !p.grants.releaseRevokedIntent()", "false"},
+			{recoveryDirectory + "order.go", "if p.HasIntent() {", "if false {"},
 		},
 		testPackage: promisesPackage, testName: "TestP2CopyWaitsForWriteIntent",
 		expectedMessage: "copy started under an open write intent",
@@ -64,21 +64,21 @@ var clusterMutations = []mutation{
 	},
 	{
 		name: "accept a stale report",
-		patches: []patch{{recoveryDirectory + "evidence.go", "if !isCurrent {",
-			"stores = slices.DeleteFunc(stores, func(s object.StoreID) bool { return f.findMirrorOnStore(s) == nil })\nif !isCurrent && false {"}},
+		patches: []patch{{recoveryDirectory + "intent.go", "if !isCurrent {",
+			"stores = slices.DeleteFunc(stores, func(s object.StoreID) bool { return q.findMirrorOnStore(s) == nil })\nif !isCurrent && false {"}},
 		testPackage: promisesPackage, testName: "TestF3StaleReportIsRejectedAndFileIsRepaired",
 		expectedMessage: "stale report selected the source",
 	},
 	{
 		name:        "drop a stale report",
-		patches:     []patch{{recoveryDirectory + "evidence.go", "f.addEvidence(EvidenceStaleReport, 0)", ""}},
+		patches:     []patch{{recoveryDirectory + "intent.go", "q.trust.addEvidence(EvidenceStaleReport, 0)", ""}},
 		testPackage: promisesPackage, testName: "TestF3StaleReportIsRejectedAndFileIsRepaired",
 		expectedMessage: "stale report caused no repair",
 	},
 	{
 		name: "treat a missing reclaim as clean",
-		patches: []patch{{recoveryDirectory + "intent.go", "func (f *File) revokeIntent(reason Evidence) {",
-			"func (f *File) revokeIntent(reason Evidence) {\nif reason == EvidenceMissingReclaim { f.releaseIntent(); return }"}},
+		patches: []patch{{recoveryDirectory + "intent.go", "func (q *grantQueue) revokeIntent(reason Evidence) {",
+			"func (q *grantQueue) revokeIntent(reason Evidence) {\nif reason == EvidenceMissingReclaim { q.releaseIntent(); return }"}},
 		testPackage: promisesPackage, testName: "TestP3SuspectFileIsRepaired",
 		expectedMessage: "was not repaired",
 	},
@@ -96,8 +96,8 @@ var clusterMutations = []mutation{
 	},
 	{
 		name: "grant over an unreclaimed intent",
-		patches: []patch{{recoveryDirectory + "intent.go",
-			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: f.Intent.Client}}", "f.holder = holderRevoked"}},
+		patches: []patch{{recoveryDirectory + "recall.go",
+			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: q.Intent.Client}}", "q.holder.revoke()"}},
 		testPackage: promisesPackage, testName: "TestP5LayoutWaitsForReclaimOfPreviousWriter",
 		expectedMessage: "layout granted over an unreclaimed write intent",
 	},

@@ -29,17 +29,17 @@ type AbsentWriter struct {
 }
 
 // recordAbsentWriter precedes the release of a revoked intent.
-func (f *File) recordAbsentWriter() {
-	f.retainAbsentWriter()
-	f.AbsentWriter = AbsentWriter{}
-	if f.Intent.UsesWriteBack && f.Evidence&(EvidenceRecallTimeout|EvidenceClientLost|EvidenceMissingReclaim) != 0 {
-		f.AbsentWriter = f.newAbsentWriter(f.Intent.Client, f.round.recordedSize)
+func (q *grantQueue) recordAbsentWriter() {
+	q.retainAbsentWriter()
+	q.AbsentWriter = AbsentWriter{}
+	if q.Intent.UsesWriteBack && q.Evidence&(EvidenceRecallTimeout|EvidenceClientLost|EvidenceMissingReclaim) != 0 {
+		q.AbsentWriter = q.newAbsentWriter(q.Intent.Client, q.round.recordedSize)
 	}
 }
 
 // newAbsentWriter returns the record for client, which must have had the latest grant.
-func (f *File) newAbsentWriter(client clientstate.Key, size uint64) AbsentWriter {
-	return AbsentWriter{Client: client, OtherWriterEpoch: f.Succession.OtherWriterEpoch, Size: size, GrantEpoch: f.GrantEpoch}
+func (q *grantQueue) newAbsentWriter(client clientstate.Key, size uint64) AbsentWriter {
+	return AbsentWriter{Client: client, OtherWriterEpoch: q.Succession.OtherWriterEpoch, Size: size, GrantEpoch: q.GrantEpoch}
 }
 
 // clampRange maps the bytes from Size on to the one at Size. The range from start to end must not be empty.
@@ -49,13 +49,13 @@ func (w *AbsentWriter) clampRange(start, end uint64) (clampedStart, clampedEnd u
 
 // RecordChangedRange records that a commit of the holder covers writes from the offset start up to end.
 // For ServerWriter, the record must be durable before the write.
-func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
-	if f.AbsentWriter.Client == 0 || start >= end {
+func (q *grantQueue) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
+	if q.AbsentWriter.Client == 0 || start >= end {
 		return false
 	}
-	start, end = f.AbsentWriter.clampRange(start, end)
+	start, end = q.AbsentWriter.clampRange(start, end)
 	var ranges []object.Range
-	for _, other := range f.AbsentWriter.ChangedRanges {
+	for _, other := range q.AbsentWriter.ChangedRanges {
 		switch {
 		case other.Offset <= start && end <= other.GetEnd():
 			return false
@@ -69,8 +69,8 @@ func (f *File) RecordChangedRange(start, end uint64) (isRecordChanged bool) {
 	if len(ranges) > maxChangedRangeCount {
 		ranges = mergeClosestRanges(ranges)
 	}
-	f.AbsentWriter.ChangedRanges = ranges
-	f.markChanged()
+	q.AbsentWriter.ChangedRanges = ranges
+	q.markChanged()
 	return true
 }
 
@@ -98,28 +98,28 @@ func (w *AbsentWriter) canRepeat(unsaved object.Range) bool {
 
 // ResumeOverwrites follows GrantWrite, and returns the grant for a holder whose unsaved writes
 // are all within unsaved. That range is empty if it cannot repeat them.
-func (f *File) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
-	absent := f.AbsentWriter
+func (q *grantQueue) ResumeOverwrites(grant Grant, unsaved object.Range) Grant {
+	absent := q.AbsentWriter
 	if absent.Client == 0 {
 		return grant
 	}
-	earlier := f.getEarlierAbsentWriter()
+	earlier := q.getEarlierAbsentWriter()
 	switch canResume := absent.canRepeat(unsaved); {
-	case f.IsHeldBy(absent.Client):
-		if f.restoreAbsentWriter(earlier); canResume {
-			f.Succession.OtherWriterEpoch = absent.OtherWriterEpoch
+	case q.IsHeldBy(absent.Client):
+		if q.restoreAbsentWriter(earlier); canResume {
+			q.Succession.OtherWriterEpoch = absent.OtherWriterEpoch
 		}
-	case f.IsHeldBy(earlier.Client):
-		if f.earlierAbsentWriter = (earlierAbsentWriter{}); canResume && earlier.canRepeat(unsaved) {
-			f.Succession.OtherWriterEpoch = earlier.OtherWriterEpoch
+	case q.IsHeldBy(earlier.Client):
+		if q.earlierAbsentWriter = (earlierAbsentWriter{}); canResume && earlier.canRepeat(unsaved) {
+			q.Succession.OtherWriterEpoch = earlier.OtherWriterEpoch
 		}
 	case canResume && absent.GrantEpoch != 0:
 		// After a lease expiry the writer has a new key. No grant after GrantEpoch conflicts with unsaved, whoever the holder is.
-		f.Succession.OtherWriterEpoch = min(f.Succession.OtherWriterEpoch, absent.GrantEpoch)
+		q.Succession.OtherWriterEpoch = min(q.Succession.OtherWriterEpoch, absent.GrantEpoch)
 	default:
 		return grant
 	}
-	grant.succession = f.Succession
-	f.markChanged()
+	grant.succession = q.Succession
+	q.markChanged()
 	return grant
 }

@@ -10,8 +10,8 @@ import (
 // adoptCandidate makes the best fenced CoverageCandidate mirror complete, with
 // those that are identical to it. The others may hold newer data than it does,
 // so they are released as orphans: no copy overwrites them and nothing deletes them.
-func (f *File) adoptCandidate() {
-	fenced := f.selectMirrors(func(mirror *Mirror) bool { return mirror.Coverage == CoverageCandidate && mirror.isFenced() })
+func (t *mirrorTrust) adoptCandidate() {
+	fenced := t.selectMirrors(func(mirror *Mirror) bool { return mirror.Coverage == CoverageCandidate && mirror.isFenced() })
 	if len(fenced) == 0 {
 		return
 	}
@@ -23,21 +23,21 @@ func (f *File) adoptCandidate() {
 			mirror.Coverage = CoverageFull
 		}
 	}
-	f.Source = best.Serial
-	f.MayHaveSavedTail = true // The size is that of the backup.
-	f.recordChangesSinceBackup(best.round.status)
-	f.Mirrors = slices.DeleteFunc(f.Mirrors, func(mirror Mirror) bool {
+	t.Source = best.Serial
+	t.MayHaveSavedTail = true // The size is that of the backup.
+	t.recordChangesSinceBackup(best.round.status)
+	t.Mirrors = slices.DeleteFunc(t.Mirrors, func(mirror Mirror) bool {
 		if mirror.Coverage != CoverageFull {
-			f.effects.Released = append(f.effects.Released, mirror)
+			t.effects.Released = append(t.effects.Released, mirror)
 		}
 		return mirror.Coverage != CoverageFull
 	})
-	f.markChanged()
+	t.markChanged()
 }
 
 // AwaitsCandidate reports whether the file still has the size of a restored backup, because no candidate has been adopted.
-func (f *File) AwaitsCandidate() bool {
-	return f.findMirror(func(mirror *Mirror) bool { return mirror.Coverage == CoverageCandidate }) != nil
+func (t *mirrorTrust) AwaitsCandidate() bool {
+	return t.findMirror(func(mirror *Mirror) bool { return mirror.Coverage == CoverageCandidate }) != nil
 }
 
 // MayHaveBecomePartial reports whether a mirror of a backup with grantEpoch can have been a partial
@@ -47,48 +47,40 @@ func (m *Mirror) MayHaveBecomePartial(status object.Status, grantEpoch object.Ep
 }
 
 // checkCandidate rejects a fenced candidate that has been partial since the backup, because its repair may be unfinished.
-func (f *File) checkCandidate(mirror *Mirror, hasWrittenRanges bool) {
-	if mirror.Coverage == CoverageCandidate && hasWrittenRanges && mirror.MayHaveBecomePartial(mirror.round.status, f.GrantEpoch) {
-		f.markLost(mirror)
+func (t *mirrorTrust) checkCandidate(mirror *Mirror, hasWrittenRanges bool) {
+	if mirror.Coverage == CoverageCandidate && hasWrittenRanges && mirror.MayHaveBecomePartial(mirror.round.status, t.GrantEpoch) {
+		t.markLost(mirror)
 	}
 }
 
 // recordChangesSinceBackup makes the size and the mtime describe the adopted content.
-func (f *File) recordChangesSinceBackup(status object.Status) {
-	if status.Length == f.Length && status.Digest == f.Digest {
+func (t *mirrorTrust) recordChangesSinceBackup(status object.Status) {
+	if status.Length == t.Length && status.Digest == t.Digest {
 		return
 	}
-	if status.Length < f.Length {
-		f.Length, f.effects.TruncatedSize, f.round.recordedSize = status.Length, status.Length, status.Length
+	if status.Length < t.Length {
+		t.Length, t.effects.TruncatedSize, t.round.recordedSize = status.Length, status.Length, status.Length
 	}
-	f.effects.LastWrite = LastWrite{Position: status.GetLastWrite()}
-	f.effects.IsContentChanged, f.effects.HasUnknownWriter = true, true
-	f.invalidateReaders()
+	t.effects.LastWrite = LastWrite{Position: status.GetLastWrite()}
+	t.effects.IsContentChanged, t.effects.HasUnknownWriter = true, true
+	t.invalidateReaders()
 }
 
 // releaseCandidate makes the object of an untrusted candidate an orphan, which can
 // be extracted. A new, empty mirror takes its place, so that the file reads as lost.
-func (f *File) releaseCandidate(mirror *Mirror) {
-	f.effects.Released = append(f.effects.Released, *mirror)
-	replacement := f.makeMirror(mirror.Store, CoverageLost)
-	if f.Source == mirror.Serial {
-		f.Source = replacement.Serial
+func (t *mirrorTrust) releaseCandidate(mirror *Mirror) {
+	t.effects.Released = append(t.effects.Released, *mirror)
+	replacement := t.makeMirror(mirror.Store, CoverageLost)
+	if t.Source == mirror.Serial {
+		t.Source = replacement.Serial
 	}
 	*mirror = replacement
 }
 
-// DestroyMirrors is DropAllMirrors for a file that has lost its last reference.
-func (f *File) DestroyMirrors() {
-	if f.OutlivesDeletion {
-		f.effects.Released, f.Mirrors = append(f.effects.Released, f.Mirrors...), nil
-	}
-	f.DropAllMirrors()
-}
-
 // RecordUndeletion follows the restore of the file from the trash.
-func (f *File) RecordUndeletion() {
-	if f.OutlivesDeletion {
-		f.OutlivesDeletion = false
-		f.markChanged()
+func (t *mirrorTrust) RecordUndeletion() {
+	if t.OutlivesDeletion {
+		t.OutlivesDeletion = false
+		t.markChanged()
 	}
 }

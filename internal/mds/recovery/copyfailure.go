@@ -29,51 +29,46 @@ type copyFailures struct {
 }
 
 // recordCopyFailure follows a copy of the current round that has not brought target closer to its source.
-func (f *File) recordCopyFailure(failed Copy, target *Mirror, err error) {
-	now, failures := f.environment.Now(), &target.failures
+func (p *repairPlanner) recordCopyFailure(failed Copy, target *Mirror, err error) {
+	now, failures := p.environment.Now(), &target.failures
 	if failures.count++; failures.count == 1 {
 		failures.firstTime = now
 	}
 	if failures.count >= maxCopyFailureCount && now.Sub(failures.firstTime) >= minCopyFailureDuration {
-		failures.isSuspended, f.suspensionEnd = true, now.Add(suspensionDuration)
+		failures.isSuspended, p.suspensionEnd = true, now.Add(suspensionDuration)
 	}
 	if failed.Mode == object.CopyWrittenRanges && errors.Is(err, control.ErrDamaged) {
-		f.hasOverlayMetDamage = true
+		p.hasOverlayMetDamage = true
 	}
-	f.hasPauseFailed = true
-	if f.hasRefusedWriter {
-		f.hasRefusedWriter, f.copyRetryTime = false, now.Add(f.timing.ReservationTimeout)
+	p.hasPauseFailed = true
+	if p.grants.hasRefusedWriter {
+		p.grants.hasRefusedWriter, p.copyRetryTime = false, now.Add(p.timing.ReservationTimeout)
 	}
-	f.resetRound()
-	f.notBefore = now.Add(f.timing.RetryDelay)
+	p.resetRound()
+	p.round.notBefore = now.Add(p.timing.RetryDelay)
 }
 
 // IsCopyAwaited reports whether a writer waits for the running copy.
-func (f *File) IsCopyAwaited() bool { return f.hasRefusedWriter }
+func (p *repairPlanner) IsCopyAwaited() bool { return p.grants.hasRefusedWriter }
 
 func (m *Mirror) isSuspended() bool { return m.failures.isSuspended }
 
-// refusesCopies reports whether another copy to mirror is expected to fail.
-func (f *File) refusesCopies(mirror *Mirror) bool {
-	return mirror.isSuspended() || mirror.failures.count > 0 && f.isOnFullServer(mirror)
-}
-
-func (f *File) isSuspensionOver() bool {
-	return !f.suspensionEnd.IsZero() && !f.environment.Now().Before(f.suspensionEnd)
+func (p *repairPlanner) isSuspensionOver() bool {
+	return !p.suspensionEnd.IsZero() && !p.environment.Now().Before(p.suspensionEnd)
 }
 
 // resumeTargets gives each suspended target one more attempt.
-func (f *File) resumeTargets() {
-	f.suspensionEnd = time.Time{}
-	for index := range f.Mirrors {
-		f.Mirrors[index].failures.isSuspended = false
+func (p *repairPlanner) resumeTargets() {
+	p.suspensionEnd = time.Time{}
+	for index := range p.Mirrors {
+		p.Mirrors[index].failures.isSuspended = false
 	}
-	f.resetRound()
+	p.resetRound()
 }
 
 // chooseCopySource returns source, or after a failed copy to target the next mirror with the same content.
-func (f *File) chooseCopySource(source, target *Mirror) *Mirror {
-	sources := append([]*Mirror{source}, f.selectMirrors(func(mirror *Mirror) bool {
+func (p *repairPlanner) chooseCopySource(source, target *Mirror) *Mirror {
+	sources := append([]*Mirror{source}, p.selectMirrors(func(mirror *Mirror) bool {
 		return mirror != source && mirror.isFenced() && mirror.round.status.HasSameContent(source.round.status)
 	})...)
 	return sources[target.failures.count%len(sources)]

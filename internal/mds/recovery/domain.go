@@ -18,16 +18,16 @@ func sharesDomain(environment Environment, mirror *Mirror, others []*Mirror) boo
 }
 
 // selectOnePerDomain returns the first of mirrors in each failure domain.
-func (f *File) selectOnePerDomain(mirrors []*Mirror) (selected []*Mirror) {
+func (s *fileState) selectOnePerDomain(mirrors []*Mirror) (selected []*Mirror) {
 	for _, mirror := range mirrors {
-		if !sharesDomain(f.environment, mirror, selected) {
+		if !sharesDomain(s.environment, mirror, selected) {
 			selected = append(selected, mirror)
 		}
 	}
 	return selected
 }
 
-func (f *File) countDomains(mirrors []*Mirror) int { return len(f.selectOnePerDomain(mirrors)) }
+func (s *fileState) countDomains(mirrors []*Mirror) int { return len(s.selectOnePerDomain(mirrors)) }
 
 // FindMisplacedMirror returns a mirror that is in the failure domain of an earlier one, or nil.
 func (r *Record) FindMisplacedMirror(environment Environment) *Mirror {
@@ -40,23 +40,4 @@ func (r *Record) FindMisplacedMirror(environment Environment) *Mirror {
 		}
 	}
 	return nil
-}
-
-// checkDomains starts a repair if two mirrors are in one failure domain, as after a change of a server's domain.
-func (f *File) checkDomains() {
-	if f.Evidence != 0 {
-		return
-	}
-	if mirror := f.FindMisplacedMirror(f.environment); mirror != nil {
-		f.addEvidence(EvidenceRelocation, mirror.Store)
-	}
-}
-
-// checkMirrorCount starts a repair if PlaceMirrors has found too few servers, and reports whether it did.
-func (f *File) checkMirrorCount() bool {
-	isMissing := f.Evidence == 0 && len(f.Mirrors) < int(f.MirrorCount)
-	if isMissing {
-		f.addEvidence(EvidenceMirrorCount, 0)
-	}
-	return isMissing
 }

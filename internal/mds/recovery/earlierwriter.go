@@ -12,42 +12,42 @@ type earlierAbsentWriter struct {
 }
 
 // RecordCommittedWrite records that RecordChangedRange has received the holder's writes up to last.
-func (f *File) RecordCommittedWrite(last object.WritePosition) {
-	if last.Epoch == f.committedWrite.Epoch {
-		f.committedWrite.Count = max(f.committedWrite.Count, last.Count)
+func (q *grantQueue) RecordCommittedWrite(last object.WritePosition) {
+	if last.Epoch == q.committedWrite.Epoch {
+		q.committedWrite.Count = max(q.committedWrite.Count, last.Count)
 	}
 }
 
 // retainAbsentWriter keeps Record.AbsentWriter through the holder's revocation, if the fenced mirrors have only committed writes.
-func (f *File) retainAbsentWriter() {
-	f.earlierAbsentWriter = earlierAbsentWriter{}
-	absent := f.AbsentWriter
-	if absent.Client == 0 || f.round.recordedSize < absent.Size || f.committedWrite.Epoch != f.GrantEpoch {
+func (q *grantQueue) retainAbsentWriter() {
+	q.earlierAbsentWriter = earlierAbsentWriter{}
+	absent := q.AbsentWriter
+	if absent.Client == 0 || q.round.recordedSize < absent.Size || q.committedWrite.Epoch != q.GrantEpoch {
 		return
 	}
-	intact := f.findMirror(func(mirror *Mirror) bool {
-		return mirror.isFenced() && f.wasGranted(mirror) && isCertainlyComplete(mirror)
+	intact := q.findMirror(func(mirror *Mirror) bool {
+		return mirror.isFenced() && q.wasGranted(mirror) && isCertainlyComplete(mirror)
 	})
-	if intact != nil && f.findLastWrite().Position.Count == f.committedWrite.Count {
+	if intact != nil && q.findLastWrite().Position.Count == q.committedWrite.Count {
 		// An unacknowledged write on another mirror may yet extend the file.
-		f.RecordChangedRange(absent.Size, absent.Size+1)
-		f.earlierAbsentWriter = earlierAbsentWriter{f.AbsentWriter, f.GrantEpoch}
+		q.RecordChangedRange(absent.Size, absent.Size+1)
+		q.earlierAbsentWriter = earlierAbsentWriter{q.AbsentWriter, q.GrantEpoch}
 	}
 }
 
 // getEarlierAbsentWriter returns the zero value unless the invariant of earlierAbsentWriter applies.
-func (f *File) getEarlierAbsentWriter() AbsentWriter {
-	if f.earlierAbsentWriter.successorEpoch != f.AbsentWriter.GrantEpoch {
+func (q *grantQueue) getEarlierAbsentWriter() AbsentWriter {
+	if q.earlierAbsentWriter.successorEpoch != q.AbsentWriter.GrantEpoch {
 		return AbsentWriter{}
 	}
-	return f.earlierAbsentWriter.AbsentWriter
+	return q.earlierAbsentWriter.AbsentWriter
 }
 
 // restoreAbsentWriter replaces the record of a writer that has returned with earlier, which inherits its ChangedRanges.
-func (f *File) restoreAbsentWriter(earlier AbsentWriter) {
-	laterRanges := f.AbsentWriter.ChangedRanges
-	f.AbsentWriter, f.earlierAbsentWriter = earlier, earlierAbsentWriter{}
+func (q *grantQueue) restoreAbsentWriter(earlier AbsentWriter) {
+	laterRanges := q.AbsentWriter.ChangedRanges
+	q.AbsentWriter, q.earlierAbsentWriter = earlier, earlierAbsentWriter{}
 	for _, changed := range laterRanges {
-		f.RecordChangedRange(changed.Offset, changed.GetEnd())
+		q.RecordChangedRange(changed.Offset, changed.GetEnd())
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -34,18 +33,13 @@ type Grant struct {
 func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error) {
 	f.ObserveServers()
 	isHolder := f.IsHeldBy(intent.Client)
-	if isHolder && f.Intent.IsClosed {
-		f.Intent.IsClosed = false
-		f.markChanged()
-	}
+	f.reopenIntent(intent.Client)
 	switch {
 	case f.isDataLost():
 		return Grant{}, ErrDataLost
-	case isHolder && f.holder == holderActive:
+	case isHolder && f.holder.state == holderActive:
 		return f.DescribeGrant(), nil
-	case isHolder && (f.holder != holderReclaimed || f.Evidence != 0):
-		return Grant{}, ErrMustWait
-	case !isHolder && (f.HasIntent() || !f.hasNextGrant(intent.Client)), f.isCopying:
+	case !f.isNextWriter(intent.Client), f.round.phase == phaseCopying:
 		return Grant{}, ErrMustWait
 	}
 	if err := f.checkDamagedWrites(intent.Client); err != nil {
@@ -62,60 +56,46 @@ func (f *File) GrantWrite(intent Intent, avoided []object.StoreID) (Grant, error
 		return Grant{}, err
 	}
 	previousEpoch := f.GrantEpoch
-	switch {
+	if err := f.prepareGrant(intent); err != nil {
+		return Grant{}, err
+	}
+	f.yieldToWriter()
+	f.recordHolder(intent, previousEpoch)
+	f.trackGrant(intent)
+	f.markChanged()
+	return f.DescribeGrant(), nil
+}
+
+// prepareGrant allocates the next GrantEpoch, if the mirrors are ready for the writes of intent.
+func (f *File) prepareGrant(intent Intent) error {
+	switch isHolder := f.IsHeldBy(intent.Client); {
 	case f.Evidence != 0:
-		if err := f.prepareDegradedGrant(); err != nil {
-			return Grant{}, err
-		}
+		return f.prepareDegradedGrant()
 	case f.findMirror(func(mirror *Mirror) bool { return mirror.hasTruncate() || mirror.IsSuspect }) != nil:
-		return Grant{}, ErrMustWait
+		return ErrMustWait
 	case f.InterruptedWriter != 0 && !f.reservation.willRepeat && f.IsUnverified && !isHolder:
 		// The client may have discarded its unfinished writes, so the size must first cover those that landed.
-		return Grant{}, ErrMustWait
+		return ErrMustWait
 	case f.MayHaveSavedTail && intent.UsesWriteBack && !isHolder:
 		// The size must first cover the previous writer's tail, or this client's could not be removed.
-		f.notBefore = time.Time{}
-		return Grant{}, ErrMustWait
-	default:
-		f.GrantEpoch = f.environment.AllocateEpoch()
+		f.round.notBefore = time.Time{}
+		return ErrMustWait
 	}
+	f.GrantEpoch = f.environment.AllocateEpoch()
+	return nil
+}
 
-	now := f.environment.Now()
-	stalledVersion := f.stalledVersion
+// yieldToWriter ends the round for a new grant. A stall outlasts it, because
+// the writer would otherwise be recalled for a repair that can do nothing.
+func (f *File) yieldToWriter() {
+	stalledVersion := f.round.stalledVersion
 	if f.checkMirrorCount() {
 		stalledVersion = f.environment.GetRegistryVersion()
 	}
 	f.LimitExtras(0)
 	f.resetRound()
-	if !isHolder {
-		f.Intent = intent
-		f.sizeLimit = 0
-	}
-	f.committedWrite = object.WritePosition{}
-	if !isHolder && f.InterruptedWriter != intent.Client {
-		f.earliestWriteTime = now.UnixNano()
-		f.committedWrite.Epoch = f.GrantEpoch
-	}
-	f.MayHaveSavedTail = f.MayHaveSavedTail || !intent.UsesWriteBack
-	f.recordWriter(intent.Client, previousEpoch)
-	if !intent.UsesWriteBack && intent.Client != ServerWriter {
-		f.AbsentWriter = AbsentWriter{}
-	}
-	f.IsUnverified, f.extendedHold = true, 0
-	f.consumeReservation(intent)
-	f.holder, f.holderTime, f.hasSeenOutage, f.hasHolderClosed = holderActive, now, false, false
-	f.pauseAt, f.notBefore, f.stalledVersion = now.Add(f.timing.WriteInterval), time.Time{}, stalledVersion
-	f.isPauseOptional, f.hasPauseFailed = f.Evidence != 0, false
-	f.hasRefusedWriter = false
-	f.markChanged()
-	return f.DescribeGrant(), nil
-}
-
-// CanRelayWrite reports whether DescribeGrant still equals the layout that client has. After new evidence,
-// it could omit a lost mirror, or give a restarted one writes that hide its rollback.
-func (f *File) CanRelayWrite(client clientstate.Key) bool {
-	hasNewEvidence := f.Evidence != 0 && !f.isPauseOptional
-	return f.IsHeldBy(client) && (f.holder == holderActive || f.holder == holderRecalled) && !hasNewEvidence
+	f.round.notBefore, f.round.stalledVersion = time.Time{}, stalledVersion
+	f.hasPauseFailed = false
 }
 
 // DescribeGrant returns the layout of the current intent.
@@ -126,27 +106,6 @@ func (f *File) DescribeGrant() Grant {
 		IsWriteOnly: f.Evidence != 0,
 		succession:  f.Succession,
 	}
-}
-
-// PlaceMirrors chooses the servers of a file that has no mirrors. It changes
-// nothing unless it finds at least MinimumMirrorCount of them.
-func (f *File) PlaceMirrors() bool {
-	earlierEffects := f.effects
-	for range f.MirrorCount {
-		f.addMirror(CoverageFull, f.selectPeers())
-	}
-	if len(f.Mirrors) < MinimumMirrorCount {
-		f.Mirrors, f.effects = nil, earlierEffects
-		return false
-	}
-	f.Source = f.Mirrors[0].Serial
-	return true
-}
-
-// isDegraded reports whether a writer would fail or be slow on mirror.
-func (f *File) isDegraded(mirror *Mirror) bool {
-	server := f.getServer(mirror)
-	return server.IsFull || server.IsSlow || slices.Contains(f.avoided, mirror.Store)
 }
 
 // replaceUnusableMirrors starts a repair if the writer cannot use all the mirrors.
@@ -175,39 +134,11 @@ func (f *File) replaceUnusableMirrors() error {
 	return nil
 }
 
-// selectWriteMirrors returns the mirrors of a layout for a file under repair,
-// and whether they include one that is certainly complete.
-func (f *File) selectWriteMirrors() (selected []*Mirror, hasComplete bool) {
-	for _, includesDegraded := range []bool{false, true} {
-		selected = f.selectMirrors(func(mirror *Mirror) bool {
-			return mirror.canJoinLayout() && mirror.isFenced() && f.getServer(mirror).isWritable() &&
-				(includesDegraded || !f.isDegraded(mirror))
-		})
-		hasComplete = slices.ContainsFunc(selected, isCertainlyComplete)
-		if hasComplete && f.countDomains(selected) >= MinimumMirrorCount {
-			break
-		}
-	}
-	return selected, hasComplete
-}
-
-func isCertainlyComplete(mirror *Mirror) bool { return mirror.IsComplete() && !mirror.IsSuspect }
-
-// canGrantDegraded reports whether a layout can be formed before the repair completes.
-func (f *File) canGrantDegraded() bool {
-	selected, hasComplete := f.selectWriteMirrors()
-	if !hasComplete || f.countDomains(selected) >= MinimumMirrorCount {
-		return hasComplete
-	}
-	_, found := f.chooseServer(selected, nil)
-	return found
-}
-
 // prepareDegradedGrant lets a writer run between two pauses of a repair. Copy
 // targets join the layout as partial mirrors, and the omitted mirrors stop
 // covering new writes.
 func (f *File) prepareDegradedGrant() error {
-	if !f.round.isPauseOver {
+	if f.round.phase != phasePauseOver {
 		return ErrMustWait
 	}
 	if !f.canGrantDegraded() {
@@ -284,63 +215,4 @@ func (f *File) recycleReplacedMirrors() {
 		}
 	}
 	f.dropMirrors(func(mirror *Mirror) bool { return slices.Contains(outdated, mirror.Serial) })
-}
-
-// GrantRead returns the mirrors that a reader may use; the file must have
-// mirrors. While they may differ, that is the source alone, so that a reader
-// does not cache bytes that a repair then overwrites.
-func (f *File) GrantRead() ([]Location, error) {
-	f.ObserveServers()
-	f.checkMirrorCount()
-	locations, err := f.locateReadableMirrors()
-	if extras := f.locateReadableExtras(); len(extras) > 0 {
-		return append(locations, extras...), nil
-	}
-	return locations, err
-}
-
-func (f *File) locateReadableMirrors() ([]Location, error) {
-	readable := f.selectMirrors(func(mirror *Mirror) bool {
-		return isCertainlyComplete(mirror) && !mirror.hasTruncate() && f.getServer(mirror).State == ServerUp
-	})
-	if len(readable) == 0 {
-		readable = f.selectWitnessedMirrors()
-	}
-	if fast := slices.DeleteFunc(slices.Clone(readable), func(mirror *Mirror) bool { return f.getServer(mirror).IsSlow }); len(fast) > 0 {
-		readable = fast
-	}
-	if len(readable) == 0 {
-		return nil, f.explainUnreadable()
-	}
-	if f.IsVerified() {
-		return f.locateAll(readable), nil
-	}
-	source := f.findMirrorBySerial(f.Source)
-	if !slices.Contains(readable, source) {
-		if f.round.hasSource || f.getServer(source).State == ServerConnecting {
-			return f.locateSourceIfReadable(source)
-		}
-		source = readable[0]
-		f.designateSource(source)
-	}
-	return []Location{f.Locate(source)}, nil
-}
-
-// locateSourceIfReadable serves a reader when the source must not change.
-func (f *File) locateSourceIfReadable(source *Mirror) ([]Location, error) {
-	if f.getServer(source).State != ServerUp {
-		return nil, ErrMustWait
-	}
-	return []Location{f.Locate(source)}, nil
-}
-
-// designateSource makes mirror the one that readers use.
-func (f *File) designateSource(mirror *Mirror) {
-	if f.Source == mirror.Serial {
-		return
-	}
-	f.Source = mirror.Serial
-	f.effects.IsContentChanged = f.effects.IsContentChanged || f.IsUnverified
-	f.invalidateReaders()
-	f.markChanged()
 }

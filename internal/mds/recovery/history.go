@@ -44,16 +44,16 @@ type Event struct {
 }
 
 // recordEvent appends event to the history. Consecutive copies to one server merge.
-func (f *File) recordEvent(event Event) {
-	event.UnixNanoseconds = f.environment.Now().UnixNano()
-	if last := len(f.History) - 1; last >= 0 && event.Kind == EventCopy &&
-		f.History[last].Kind == EventCopy && f.History[last].Store == event.Store {
-		event.Value += f.History[last].Value
-		f.History = f.History[:last]
+func (s *fileState) recordEvent(event Event) {
+	event.UnixNanoseconds = s.environment.Now().UnixNano()
+	if last := len(s.History) - 1; last >= 0 && event.Kind == EventCopy &&
+		s.History[last].Kind == EventCopy && s.History[last].Store == event.Store {
+		event.Value += s.History[last].Value
+		s.History = s.History[:last]
 	}
-	if len(f.History) == maxHistoryLength {
-		f.History = slices.Delete(f.History, 0, 1)
+	if len(s.History) == maxHistoryLength {
+		s.History = slices.Delete(s.History, 0, 1)
 	}
-	f.History = append(f.History, event)
-	f.markChanged()
+	s.History = append(s.History, event)
+	s.markChanged()
 }

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -31,59 +33,19 @@ type Intent struct {
 	IsClosed bool
 }
 
-// holderState is the state of the client that holds the intent.
-type holderState uint8
-
-const (
-	// holderUnreclaimed has sent nothing for the file since the restart.
-	holderUnreclaimed holderState = iota
-	// holderReclaiming has reclaimed its open and may still report errors.
-	holderReclaiming
-	// holderReclaimed has completed its reclaim. It has no layout, but may have a commit to send.
-	holderReclaimed
-	// holderActive has a layout.
-	holderActive
-	// holderRecalled must return its layout by File.holderTime.
-	holderRecalled
-	// holderRevoked loses the intent as soon as it is fenced.
-	holderRevoked
-)
-
-// HasIntent reports whether any client may be writing to the mirrors.
-func (r *Record) HasIntent() bool { return r.Intent.Client != 0 }
-
-// IsHeldBy reports whether client holds the file's intent.
-func (r *Record) IsHeldBy(client clientstate.Key) bool {
-	return r.HasIntent() && r.Intent.Client == client
-}
-
 // SetSizeLimit follows a grant. It sets the size up to which the file's quota lets the holder write, or zero for any size.
-func (f *File) SetSizeLimit(sizeLimit uint64) {
-	if f.sizeLimit != sizeLimit {
-		f.sizeLimit = sizeLimit
-		f.markChanged()
+func (q *grantQueue) SetSizeLimit(sizeLimit uint64) {
+	if q.sizeLimit != sizeLimit {
+		q.sizeLimit = sizeLimit
+		q.markChanged()
 	}
-}
-
-// GetSizeLimit returns the argument of SetSizeLimit for as long as the file may grow, and then zero.
-func (r *Record) GetSizeLimit() uint64 {
-	if !r.mayGrow() {
-		return 0
-	}
-	return r.sizeLimit
-}
-
-// mayGrow reports whether a commit, or the recovery of an uncommitted size, can still raise the size.
-// An interrupted writer repeats writes that it has accepted, even after a repair has verified the file without them.
-func (r *Record) mayGrow() bool {
-	return r.HasIntent() || r.HasUndecidedWrites || r.InterruptedWriter != 0 || r.IsUnverified && r.hasPendingAppend()
 }
 
 // ReclaimOpen records that client reclaimed an open for writing. The verdict
 // waits for CompleteReclaim, because an error report may follow.
-func (f *File) ReclaimOpen(client clientstate.Key) {
-	if f.IsHeldBy(client) && f.holder == holderUnreclaimed {
-		f.holder = holderReclaiming
+func (q *grantQueue) ReclaimOpen(client clientstate.Key) {
+	if q.IsHeldBy(client) && q.holder.state == holderUnreclaimed {
+		q.holder.state = holderReclaiming
 	}
 }
 
@@ -92,200 +54,192 @@ func (f *File) ReclaimOpen(client clientstate.Key) {
 //
 // The epoch need not rise, because the client asks only if it has abandoned no write under the
 // layout. Any evidence means that a recall was due or that a fence may exist.
-func (f *File) ReclaimLayout(client clientstate.Key, layoutID uint64, epoch object.Epoch) bool {
-	f.ObserveServers()
+func (q *grantQueue) ReclaimLayout(client clientstate.Key, layoutID uint64, epoch object.Epoch) bool {
+	q.trust.ObserveServers()
 	// The ID of a layout is allocated before its epoch, from the same counter.
-	isLatestGrant := epoch == f.GrantEpoch && layoutID >= f.Intent.LayoutID && layoutID < uint64(epoch)
-	isReclaiming := f.IsHeldBy(client) && f.holder == holderReclaiming && !f.hasReclaimedLayout
-	if !isLatestGrant || !isReclaiming || f.Evidence != 0 || f.InterruptedWriter != 0 || f.Intent.IsClosed || f.Intent.SavesWithoutCommit {
+	isLatestGrant := epoch == q.GrantEpoch && layoutID >= q.Intent.LayoutID && layoutID < uint64(epoch)
+	isReclaiming := q.IsHeldBy(client) && q.holder.state == holderReclaiming
+	if !isLatestGrant || !isReclaiming || q.Evidence != 0 || q.InterruptedWriter != 0 || q.Intent.IsClosed || q.Intent.SavesWithoutCommit {
 		return false
 	}
-	f.hasReclaimedLayout = true
+	q.holder.state = holderReclaimingLayout
 	return true
 }
 
 // CompleteReclaim gives the verdict on client's intent and reports whether the
 // intent was reclaimed. A reclaimed intent continues; any other is evidence.
-func (f *File) CompleteReclaim(client clientstate.Key) bool {
-	if !f.IsHeldBy(client) {
+func (q *grantQueue) CompleteReclaim(client clientstate.Key) bool {
+	if !q.IsHeldBy(client) {
 		return false
 	}
-	if f.holder == holderReclaiming {
-		f.holder = holderReclaimed
-		if f.hasReclaimedLayout {
-			f.holder = holderActive
-		}
-		return true
-	}
-	if f.holder == holderUnreclaimed && f.Intent.IsClosed {
+	switch state := q.holder.state; {
+	case state == holderReclaiming:
+		q.holder.state = holderReclaimed
+	case state == holderReclaimingLayout:
+		q.holder.state = holderActive
+	case state != holderUnreclaimed:
+		return false
+	case q.Intent.IsClosed:
 		// No reclaim is missing, because the client had no open to reclaim. The intent ends as in CloseIntent.
-		f.holder = holderRevoked
-		f.hasHolderClosed = true
-		return true
+		q.holder.state = holderClosed
+	default:
+		q.revokeIntent(EvidenceMissingReclaim)
+		return false
 	}
-	if f.holder == holderUnreclaimed {
-		f.revokeIntent(EvidenceMissingReclaim)
-	}
-	return false
+	return true
 }
 
 // LoseClient records that client is gone without returning its layout. It
 // reports whether the intent was still waiting for a reclaim.
-func (f *File) LoseClient(client clientstate.Key) (wasUnreclaimed bool) {
-	f.ReleaseReservation(client)
+func (q *grantQueue) LoseClient(client clientstate.Key) (wasUnreclaimed bool) {
+	q.ReleaseReservation(client)
 	// After a close, the pending fence and comparison do not depend on the client.
-	if !f.IsHeldBy(client) || f.hasHolderClosed {
+	if !q.IsHeldBy(client) || q.holder.state == holderClosed {
 		return false
 	}
-	if f.holder == holderUnreclaimed || f.holder == holderReclaiming {
-		f.revokeIntent(EvidenceMissingReclaim)
+	if q.holder.isInGrace() {
+		q.revokeIntent(EvidenceMissingReclaim)
 		return true
 	}
-	f.revokeIntent(EvidenceClientLost)
+	q.revokeIntent(EvidenceClientLost)
 	return false
 }
 
 // ReturnIntent ends the intent of a client that returned its layout. The file
 // stays unverified, because a client can lose its error reports.
-func (f *File) ReturnIntent(client clientstate.Key) {
-	if !f.IsHeldBy(client) || f.holder < holderReclaimed || f.holder == holderRevoked {
+func (q *grantQueue) ReturnIntent(client clientstate.Key) {
+	if !q.IsHeldBy(client) || q.holder.isInGrace() || q.holder.isRevoked() {
 		return
 	}
-	if f.InterruptedWriter == client && !f.reservation.willRepeat {
+	if q.InterruptedWriter == client && !q.reservation.willRepeat {
 		// The client will not repeat the writes of its error report, so no commit will cover them.
-		f.AbsentWriter = AbsentWriter{}
+		q.AbsentWriter = AbsentWriter{}
 	}
-	f.ObserveServers()
-	f.releaseIntent()
-	if f.Evidence == 0 {
-		f.notBefore = f.environment.Now().Add(f.timing.VerificationDelay)
+	q.trust.ObserveServers()
+	q.releaseIntent()
+	if q.Evidence == 0 {
+		q.round.notBefore = q.environment.Now().Add(q.timing.VerificationDelay)
 	}
 }
 
 // AbandonIntent ends the intent of a live client that no longer knows its
 // layout. Its writes may be in flight, so the mirrors are fenced and compared first.
-func (f *File) AbandonIntent(client clientstate.Key) {
-	if f.IsHeldBy(client) && f.holder >= holderReclaimed {
-		f.holder = holderRevoked
+func (q *grantQueue) AbandonIntent(client clientstate.Key) {
+	if q.IsHeldBy(client) && !q.holder.isInGrace() {
+		q.holder.revoke()
 	}
 }
 
 // CloseIntent is AbandonIntent for a client that has closed the file. If that client then
 // ends before the fence, the file needs no repair.
-func (f *File) CloseIntent(client clientstate.Key) {
-	f.AbandonIntent(client)
-	if f.IsHeldBy(client) && f.holder == holderRevoked {
-		f.hasHolderClosed = true
+func (q *grantQueue) CloseIntent(client clientstate.Key) {
+	q.AbandonIntent(client)
+	if q.IsHeldBy(client) && q.holder.isRevoked() {
+		q.holder.state = holderClosed
 	}
 }
 
 // MarkIntentClosed sets Intent.IsClosed, if client holds the intent.
-func (f *File) MarkIntentClosed(client clientstate.Key) {
-	if f.IsHeldBy(client) && !f.Intent.IsClosed {
-		f.Intent.IsClosed = true
-		f.markChanged()
+func (q *grantQueue) MarkIntentClosed(client clientstate.Key) {
+	if q.IsHeldBy(client) && !q.Intent.IsClosed {
+		q.Intent.IsClosed = true
+		q.markChanged()
 	}
 }
 
 // IsFencingLostWriter reports whether a lost client can still change what readers
 // see, until a fence that a reachable mirror makes possible.
-func (f *File) IsFencingLostWriter() bool {
-	return f.holder == holderRevoked && f.Evidence&(EvidenceClientLost|EvidenceMissingReclaim) != 0 &&
-		f.findMirror(func(mirror *Mirror) bool {
-			state := f.getServer(mirror).State
-			return f.wasGranted(mirror) && (state == ServerUp || state == ServerConnecting)
+func (q *grantQueue) IsFencingLostWriter() bool {
+	return q.holder.isRevoked() && q.Evidence&(EvidenceClientLost|EvidenceMissingReclaim) != 0 &&
+		q.findMirror(func(mirror *Mirror) bool {
+			state := q.getServer(mirror).State
+			return q.wasGranted(mirror) && (state == ServerUp || state == ServerConnecting)
 		}) != nil
 }
 
-func (f *File) revokeIntent(reason Evidence) {
-	f.holder, f.HasUndecidedWrites = holderRevoked, true
-	f.addEvidence(reason, 0)
+func (q *grantQueue) revokeIntent(reason Evidence) {
+	q.holder.revoke()
+	q.HasUndecidedWrites = true
+	q.trust.addEvidence(reason, 0)
 }
 
-func (f *File) releaseIntent() {
-	if f.Evidence != 0 {
-		f.recordEvent(Event{Kind: EventRelease})
+func (q *grantQueue) releaseIntent() {
+	if q.Evidence != 0 {
+		q.recordEvent(Event{Kind: EventRelease})
 	}
-	f.Intent = Intent{}
-	f.holder = holderUnreclaimed
-	f.markChanged()
+	q.Intent = Intent{}
+	q.holder.state = holderUnreclaimed
+	q.markChanged()
 }
 
 // releaseRevokedIntent releases the intent once its holder can save nothing
 // more, which a fence on any one mirror of its layout ensures, or the loss of all of them.
-func (f *File) releaseRevokedIntent() bool {
-	if f.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && f.wasGranted(mirror) }) == nil && f.hasUnexaminedMirror() {
+func (q *grantQueue) releaseRevokedIntent() bool {
+	if q.findMirror(func(mirror *Mirror) bool { return mirror.isFenced() && q.wasGranted(mirror) }) == nil && q.trust.hasUnexaminedMirror() {
 		return false
 	}
-	f.markUnfencedMirrors()
-	f.recordAbsentWriter()
-	f.effects.RevokedWriter, f.effects.RevokedSizeLimit = f.Intent.Client, f.sizeLimit
-	f.effects.IsContentChanged = true
-	f.effects.LastWrite = f.findLastWrite()
-	f.releaseIntent()
+	q.trust.markUnfencedMirrors()
+	q.recordAbsentWriter()
+	q.effects.RevokedWriter, q.effects.RevokedSizeLimit = q.Intent.Client, q.sizeLimit
+	q.effects.IsContentChanged = true
+	q.effects.LastWrite = q.findLastWrite()
+	q.releaseIntent()
 	return true
 }
 
-// wasGranted reports whether the latest layout listed mirror, which may have lost data since.
-func (f *File) wasGranted(mirror *Mirror) bool {
-	return mirror.Until == 0 && mirror.Coverage != CoverageEmpty && mirror.Serial < f.GrantEpoch
-}
-
-// RecordRecallAnswer records that client has accepted or postponed a recall of its layout.
-func (f *File) RecordRecallAnswer(client clientstate.Key) {
-	if f.IsHeldBy(client) {
-		f.answeredRecallEpoch = f.GrantEpoch
+// reopenIntent undoes MarkIntentClosed.
+func (q *grantQueue) reopenIntent(client clientstate.Key) {
+	if q.IsHeldBy(client) && q.Intent.IsClosed {
+		q.Intent.IsClosed = false
+		q.markChanged()
 	}
 }
 
-// planRecall takes the intent from its holder if a waiter or a repair needs the
-// file. Its result applies unless it leaves the holder revoked.
-func (f *File) planRecall() Action {
-	now := f.environment.Now()
-	hasRepairWork := f.Evidence != 0 && !f.isStalled()
-	if f.holder != holderRecalled && !hasRepairWork && !f.hasConflictingWaiter() {
-		if suspended := f.findMirror((*Mirror).isSuspended); suspended != nil && f.Evidence != 0 {
-			return Action{Kind: ActionWait, Until: f.suspensionEnd, Blocker: blockOnFailedCopy(suspended)}
-		}
-		// A file that was placed on too few servers is stalled without any round, which would report that.
-		if f.Evidence == EvidenceMirrorCount && len(f.Mirrors) < int(f.MirrorCount) {
-			return Action{Blocker: Blocker{Cause: BlockedByNoTarget}}
-		}
-		return Action{}
+// ReportWriteErrors records a client's write errors on the given servers and
+// reports whether it accepted them. A report is rejected unless its client holds
+// the intent and it names only mirrors of that intent (RFC 9737 section 2). A
+// rejected report still causes a repair, but never influences the source.
+func (q *grantQueue) ReportWriteErrors(client clientstate.Key, stores []object.StoreID) bool {
+	if len(q.Mirrors) == 0 {
+		return false
 	}
-	switch f.holder {
-	case holderUnreclaimed, holderReclaiming:
-		return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: f.Intent.Client}}
-	case holderReclaimed:
-		// The holder has no layout to recall, so it cannot finish its writes first.
-		f.holder = holderRevoked
-		f.reserveNextGrant(f.Intent.Client)
-	case holderActive:
-		recallTime := f.pauseAt
-		if f.hasConflictingWaiter() {
-			recallTime = f.holderTime.Add(f.timing.MinimumHold)
-			if !hasRepairWork {
-				recallTime = recallTime.Add(f.extendedHold)
-			}
-		}
-		if now.Before(recallTime) {
-			return Action{Kind: ActionWait, Until: recallTime}
-		}
-		f.holder, f.holderTime = holderRecalled, now.Add(f.getRecallTimeout())
-		f.effects.RecalledWriter = f.Intent.Client
-	case holderRecalled:
-		f.holderTime = f.extendByReplyDelay(f.holderTime, f.Intent.Client, f.getRecallTimeout())
-		if f.Intent.UsesWriteBack {
-			f.holderTime = f.extendByActivity(f.holderTime, f.Intent.Client, f.getRecallTimeout())
-		}
-		if !now.Before(f.holderTime) {
-			f.revokeIntent(EvidenceRecallTimeout)
-			// A holder that answers is connected. A failover may have delayed the recall or
-			// the return, or a write hangs. Linux does not depend on consecutive grants.
-			if f.answeredRecallEpoch == f.GrantEpoch && !f.Intent.SavesWithoutCommit {
-				f.reserveNextGrant(f.Intent.Client)
-			}
-		}
+	isCurrent := q.IsHeldBy(client) && !slices.ContainsFunc(stores, func(store object.StoreID) bool {
+		mirror := q.findMirrorOnStore(store)
+		return mirror == nil || !mirror.ReceivesWrites()
+	})
+	if !isCurrent {
+		q.trust.addEvidence(EvidenceStaleReport, 0)
+		return false
 	}
-	return Action{Kind: ActionWait, Until: f.holderTime, Blocker: Blocker{Cause: BlockedByRecall, Client: f.Intent.Client}}
+	q.reserveGrantForRepetition(client)
+	for _, store := range stores {
+		q.findMirrorOnStore(store).HasError = true
+		q.trust.addEvidence(EvidenceErrorReport, store)
+	}
+	return true
+}
+
+// RecordUnconfirmedReceipt records a commit of writes that the run boot of store acknowledged, and that
+// its admitted run may lack. It returns false if the commit must be refused, because that store has
+// been an uncompared source since, or can still become one. Write counts do not prevent that choice:
+// with concurrent writes, unsaved ones can offset the acknowledged ones that an old disk lacks.
+func (q *grantQueue) RecordUnconfirmedReceipt(store object.StoreID, boot object.BootID) bool {
+	q.trust.ObserveServers()
+	mirror := q.findMirrorOnStore(store)
+	mayBecomeSource := mirror != nil && mirror.IsSuspect && mirror.ReceivesWrites()
+	if mayBecomeSource || slices.ContainsFunc(q.UncomparedSources, func(source UncomparedSource) bool {
+		return source.Store == store && source.mayFollowRun(boot, q.environment.GetServer(store))
+	}) {
+		// The client may discard its writes, so a fence must recover the size before the next grant.
+		// That fence can end the intent before the client's layout return asks for the next grant.
+		if q.HasIntent() {
+			q.reserveNextGrant(q.Intent.Client)
+			q.AbandonIntent(q.Intent.Client)
+		}
+		return false
+	}
+	if mirror != nil {
+		q.trust.markUnwitnessed(mirror)
+	}
+	return true
 }

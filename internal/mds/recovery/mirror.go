@@ -116,3 +116,5 @@ type Location struct {
 	MinimumSequence uint64
 	IsPartial       bool
 }
+
+func isCertainlyComplete(mirror *Mirror) bool { return mirror.IsComplete() && !mirror.IsSuspect }

@@ -13,12 +13,12 @@ import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 //
 // An interrupted client repeats its writes under a later grant too. Its sendTime, which is otherwise
 // zero, then shows whether its clock is right. They still follow another client's write at current.
-func (f *File) ChooseModifyTime(writeTime, sendTime, current, now int64) int64 {
+func (q *grantQueue) ChooseModifyTime(writeTime, sendTime, current, now int64) int64 {
 	isRepeated := writeTime != 0 && writeTime == current
-	if !isRepeated && f.earliestWriteTime < sendTime && max(writeTime, sendTime, current) < now {
+	if !isRepeated && q.earliestWriteTime < sendTime && max(writeTime, sendTime, current) < now {
 		return max(writeTime, current+1)
 	}
-	isTooEarly := writeTime <= f.earliestWriteTime && !isRepeated || writeTime < current && current <= now
+	isTooEarly := writeTime <= q.earliestWriteTime && !isRepeated || writeTime < current && current <= now
 	if isTooEarly || writeTime > now {
 		return now
 	}
@@ -35,15 +35,15 @@ type LastWrite struct {
 }
 
 // findLastWrite returns the LastWrite of the current intent's latest grant.
-func (f *File) findLastWrite() (last LastWrite) {
-	for index := range f.Mirrors {
-		mirror := &f.Mirrors[index]
-		if status := mirror.round.status; mirror.isFenced() && status.WriteEpoch == f.GrantEpoch {
-			writeTime := f.environment.GetClockSample(mirror.Store).convertServerTime(status.WriteTime, f.environment.Now())
+func (q *grantQueue) findLastWrite() (last LastWrite) {
+	for index := range q.Mirrors {
+		mirror := &q.Mirrors[index]
+		if status := mirror.round.status; mirror.isFenced() && status.WriteEpoch == q.GrantEpoch {
+			writeTime := q.environment.GetClockSample(mirror.Store).convertServerTime(status.WriteTime, q.environment.Now())
 			last = LastWrite{
-				Position:   object.WritePosition{Epoch: f.GrantEpoch, Count: max(last.Position.Count, status.WriteCount)},
+				Position:   object.WritePosition{Epoch: q.GrantEpoch, Count: max(last.Position.Count, status.WriteCount)},
 				Time:       max(last.Time, writeTime),
-				MayBeSaved: f.Intent.SavesWithoutCommit,
+				MayBeSaved: q.Intent.SavesWithoutCommit,
 			}
 		}
 	}
@@ -51,9 +51,9 @@ func (f *File) findLastWrite() (last LastWrite) {
 }
 
 // FindWriteTime returns a lower bound of the time of the last write under the current grant, in Unix nanoseconds, or zero.
-func (f *File) FindWriteTime(store object.StoreID, status object.Status) int64 {
-	if !f.HasIntent() || status.WriteEpoch != f.GrantEpoch {
+func (q *grantQueue) FindWriteTime(store object.StoreID, status object.Status) int64 {
+	if !q.HasIntent() || status.WriteEpoch != q.GrantEpoch {
 		return 0
 	}
-	return f.environment.GetClockSample(store).convertServerTime(status.WriteTime, f.environment.Now())
+	return q.environment.GetClockSample(store).convertServerTime(status.WriteTime, q.environment.Now())
 }

@@ -23,26 +23,22 @@ var (
 //
 // No intent is granted from here until ApplyCopy. Both data servers check the
 // epoch again for every block.
-func (f *File) StartCopy(planned Copy) error {
-	isExtra := f.findExtra(func(extra *Mirror) bool { return extra.Serial == planned.Target.Object.Serial && !extra.IsComplete() }) != nil
-	if f.Evidence == 0 && !isExtra || f.durableVersion < f.version {
+func (p *repairPlanner) StartCopy(planned Copy) error {
+	isExtra := p.findExtra(func(extra *Mirror) bool { return extra.Serial == planned.Target.Object.Serial && !extra.IsComplete() }) != nil
+	if p.Evidence == 0 && !isExtra || p.durableVersion < p.version {
 		return fmt.Errorf("file %d: evidence %q, version %d, durable version %d: %w",
-			f.ID, f.Evidence, f.version, f.durableVersion, ErrEvidenceNotDurable)
+			p.ID, p.Evidence, p.version, p.durableVersion, ErrEvidenceNotDurable)
 	}
 	for _, location := range []Location{planned.Source, planned.Target} {
-		mirror := f.findMirrorBySerial(location.Object.Serial)
-		if mirror == nil || mirror.round.fenceEpoch != planned.Epoch || planned.Epoch <= f.GrantEpoch {
+		mirror := p.findMirrorBySerial(location.Object.Serial)
+		if mirror == nil || mirror.round.fenceEpoch != planned.Epoch || planned.Epoch <= p.GrantEpoch {
 			return fmt.Errorf("object %v: copy epoch %d, writer epoch %d: %w",
-				location.Object, planned.Epoch, f.GrantEpoch, ErrWriterNotFenced)
+				location.Object, planned.Epoch, p.GrantEpoch, ErrWriterNotFenced)
 		}
 	}
-	if f.HasIntent() {
-		return fmt.Errorf("file %d: client %d: %w", f.ID, f.Intent.Client, ErrWriteIntentOpen)
+	if p.HasIntent() {
+		return fmt.Errorf("file %d: client %d: %w", p.ID, p.Intent.Client, ErrWriteIntentOpen)
 	}
-	f.isCopying = true
-	f.round.isPauseOver = false
-	if f.round.copyStart.IsZero() {
-		f.round.copyStart = f.environment.Now()
-	}
+	p.round.startCopy(p.environment.Now())
 	return nil
 }

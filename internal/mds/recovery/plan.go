@@ -1,162 +1,184 @@
 package recovery
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+import (
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// repairPlanner takes a file through the rounds of a verification or a repair; see repairRound.
+// Its own fields are what one round must remember of the earlier ones, so that it does not repeat their failure.
+//
+// Invariant: a round fences every reachable mirror, then releases a revoked intent, then chooses the
+// source, and only then copies from it. A source chosen before the fences could lack a write that
+// the old writer still saves. StartCopy checks that order again.
+type repairPlanner struct {
+	*fileState
+	placer *mirrorPlacer
+	trust  *mirrorTrust
+	tail   *tailTracker
+	grants *grantQueue
+
+	// missingTarget is the placement for which the stalled repair found no server, or nil.
+	missingTarget *Placement
+	// hasPauseFailed means that the latest copy since the latest grant has failed.
+	hasPauseFailed bool
+	// copyRetryTime is the end of the time after a failed copy in which a refused writer can ask again before the next one starts.
+	copyRetryTime time.Time
+	// hasOverlayMetDamage means that a damaged block has failed a CopyWrittenRanges.
+	hasOverlayMetDamage bool
+	// suspensionEnd is zero unless a target is suspended; see copyfailure.go.
+	suspensionEnd time.Time
+}
 
 // Plan advances the file as far as it can without I/O and returns the next
 // step. The caller performs one action of a file at a time.
-func (f *File) Plan() Action {
-	if f.hadDeadline {
-		f.extendDeadlinesByPause()
+func (p *repairPlanner) Plan() Action {
+	p.grants.extendDeadlinesByPause()
+	action := p.planMirrors()
+	if p.grants.isReservationUnclaimed() {
+		action = p.planReservationTimeout(action)
 	}
-	action := f.planMirrors()
-	if f.isReservationUnclaimed() {
-		action = f.planReservationTimeout(action)
-	}
-	f.hadDeadline = f.holder == holderRecalled || !f.reservation.deadline.IsZero()
-	if f.hadDeadline {
-		f.pausedDuration = f.timing.GetPausedDuration()
-	}
+	p.grants.recordPausedDuration()
 	return action
 }
 
-// extendDeadlinesByPause keeps a pause of the server from counting against a client, whose
-// return or request may be waiting in a socket buffer.
-func (f *File) extendDeadlinesByPause() {
-	pause := max(0, f.timing.GetPausedDuration()-f.pausedDuration)
-	if f.holder == holderRecalled {
-		f.holderTime = f.holderTime.Add(pause)
-	}
-	if !f.reservation.deadline.IsZero() {
-		f.reservation.deadline = f.reservation.deadline.Add(pause)
-	}
-}
-
-func (f *File) planMirrors() Action {
-	f.ObserveServers()
-	if f.HasIntent() && f.holder != holderRevoked {
-		if action := f.planRecall(); f.holder != holderRevoked {
+func (p *repairPlanner) planMirrors() Action {
+	p.trust.ObserveServers()
+	if p.HasIntent() && !p.grants.holder.isRevoked() {
+		if action := p.planWhileHeld(); !p.grants.holder.isRevoked() {
 			return action
 		}
 	}
-	if f.IsVerified() {
-		f.RemoveTornAppend()
+	if p.IsVerified() {
+		p.tail.RemoveTornAppend()
 	}
-	if f.IsVerified() {
-		if action := f.planExtras(); f.IsVerified() {
-			return f.postponeCall(action)
+	if p.IsVerified() {
+		if action := p.planExtras(); p.IsVerified() {
+			return p.postponeCall(action)
 		}
 	}
-	f.round.isPauseOver = false
-	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerConnecting }); mirror != nil {
+	p.round.resumePause()
+	if mirror := p.findMirror(func(mirror *Mirror) bool { return p.getServer(mirror).State == ServerConnecting }); mirror != nil {
 		return blockOnServer(mirror)
 	}
 	var action Action
-	if f.Evidence == 0 {
-		action = f.planVerification()
+	if p.Evidence == 0 {
+		action = p.planVerification()
 	}
-	if f.Evidence != 0 {
-		action = f.explainQuarantine(f.planRepair())
-		f.round.hasNoSource = action.Blocker.Cause == BlockedByNoSource
-		if f.isDataLost() {
-			f.recoverSalvagedSize()
+	if p.Evidence != 0 {
+		action = p.trust.explainQuarantine(p.planRepair())
+		p.round.recordBlocker(action.Blocker.Cause)
+		if p.trust.isDataLost() {
+			p.trust.recoverSalvagedSize()
 		}
-		if f.HasUndecidedWrites && f.isDataLost() {
-			f.HasUndecidedWrites = false
-			f.markChanged()
+		if p.HasUndecidedWrites && p.trust.isDataLost() {
+			p.HasUndecidedWrites = false
+			p.markChanged()
 		}
 	}
-	if f.IsVerified() {
-		return f.planMirrors() // A repair may have interrupted the copy to an extra mirror.
+	if p.IsVerified() {
+		return p.planMirrors() // A repair may have interrupted the copy to an extra mirror.
 	}
-	return f.postponeCall(action)
+	return p.postponeCall(action)
+}
+
+// planWhileHeld returns the next step for a file whose holder is not revoked.
+func (p *repairPlanner) planWhileHeld() Action {
+	hasRepairWork := p.Evidence != 0 && !p.isStalled()
+	if hasRepairWork || p.grants.needsRecall() {
+		return p.grants.planRecall(hasRepairWork)
+	}
+	if suspended := p.findMirror((*Mirror).isSuspended); suspended != nil && p.Evidence != 0 {
+		return Action{Kind: ActionWait, Until: p.suspensionEnd, Blocker: blockOnFailedCopy(suspended)}
+	}
+	// A file that was placed on too few servers is stalled without any round, which would report that.
+	if p.Evidence == EvidenceMirrorCount && len(p.Mirrors) < int(p.MirrorCount) {
+		return Action{Blocker: Blocker{Cause: BlockedByNoTarget}}
+	}
+	return Action{}
 }
 
 // postponeCall returns the step that must precede a fence or a copy, or else action.
-func (f *File) postponeCall(action Action) Action {
+func (p *repairPlanner) postponeCall(action Action) Action {
 	if action.Kind != ActionFence && action.Kind != ActionCopy {
 		return action
 	}
-	if f.environment.Now().Before(f.notBefore) {
-		return Action{Kind: ActionWait, Until: f.notBefore}
+	if p.environment.Now().Before(p.round.notBefore) {
+		return Action{Kind: ActionWait, Until: p.round.notBefore}
 	}
-	if f.durableVersion < f.version {
-		return Action{Kind: ActionSync, Version: f.version}
+	if p.durableVersion < p.version {
+		return Action{Kind: ActionSync, Version: p.version}
 	}
 	return action
 }
 
 // ApplySync records that the record of an ActionSync is durable.
-func (f *File) ApplySync(action Action) { f.durableVersion = max(f.durableVersion, action.Version) }
+func (p *repairPlanner) ApplySync(action Action) {
+	p.durableVersion = max(p.durableVersion, action.Version)
+}
 
 // planVerification fences and compares the mirrors of a file without evidence.
 // A difference, or an outage that holds up a truncate, a revocation or the size of unfinished writes, is evidence.
-func (f *File) planVerification() Action {
-	if mirror := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State != ServerUp }); mirror != nil {
-		if f.HasIntent() || f.InterruptedWriter != 0 || f.findMirror((*Mirror).hasTruncate) != nil {
-			f.addEvidence(EvidenceServerFailure, mirror.Store)
+func (p *repairPlanner) planVerification() Action {
+	if mirror := p.findMirror(func(mirror *Mirror) bool { return p.getServer(mirror).State != ServerUp }); mirror != nil {
+		if p.HasIntent() || p.InterruptedWriter != 0 || p.findMirror((*Mirror).hasTruncate) != nil {
+			p.trust.addEvidence(EvidenceServerFailure, mirror.Store)
 		}
 		return blockOnServer(mirror)
 	}
-	if fences := f.listMissingFences(object.FenceToVerify); len(fences) > 0 {
+	if fences := p.listMissingFences(object.FenceToVerify); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
-	if f.HasIntent() {
-		f.releaseRevokedIntent()
+	if p.HasIntent() {
+		p.grants.releaseRevokedIntent()
 	}
-	status := f.Mirrors[0].round.status
-	if mirror := f.findMirror(func(mirror *Mirror) bool { return !mirror.round.status.HasSameContent(status) }); mirror != nil {
-		f.addEvidence(EvidenceDivergence, mirror.Store)
+	status := p.Mirrors[0].round.status
+	if mirror := p.findMirror(func(mirror *Mirror) bool { return !mirror.round.status.HasSameContent(status) }); mirror != nil {
+		p.trust.addEvidence(EvidenceDivergence, mirror.Store)
 		return Action{}
 	}
-	f.markVerified(status)
+	p.markVerified(status)
 	return Action{}
 }
 
 // markVerified records that all mirrors durably hold the content that status describes.
-func (f *File) markVerified(status object.Status) {
-	for index := range f.Mirrors {
-		f.Mirrors[index].IsSuspect = false
-		f.Mirrors[index].clearUnwitnessedWrites()
+func (p *repairPlanner) markVerified(status object.Status) {
+	for index := range p.Mirrors {
+		p.Mirrors[index].IsSuspect = false
+		p.Mirrors[index].clearUnwitnessedWrites()
 	}
-	if f.Length != status.Length || f.Digest != status.Digest {
-		f.LimitExtras(0)
+	if p.Length != status.Length || p.Digest != status.Digest {
+		p.LimitExtras(0)
 	}
-	f.Length, f.Digest = status.Length, status.Digest
-	f.IsUnverified, f.Evidence = false, 0
-	f.Adopted = AdoptedContent{}
-	f.recoverSize(status.Length)
-	f.resetRound()
-	f.markChanged()
-	f.effects.HasBecomeVerified = true
-	f.effects.DataBytes = status.DataBlockCount * object.BlockSize
-}
-
-// recoverSize makes the inode cover writes whose layout commit was lost.
-func (f *File) recoverSize(length uint64) {
-	if length = f.excludeTornAppend(length); length > f.round.recordedSize {
-		f.effects.MinimumSize = length
-	}
-	f.MayHaveSavedTail = false
+	p.Length, p.Digest = status.Length, status.Digest
+	p.IsUnverified, p.Evidence = false, 0
+	p.Adopted = AdoptedContent{}
+	p.tail.recoverSize(status.Length)
+	p.resetRound()
+	p.markChanged()
+	p.effects.HasBecomeVerified = true
+	p.effects.DataBytes = status.DataBlockCount * object.BlockSize
 }
 
 // listMissingFences returns a fence for each reachable mirror that this round has not fenced.
-func (f *File) listMissingFences(purpose object.FencePurpose) []Fence {
-	return f.listFences(purpose, f.selectMirrors(func(*Mirror) bool { return true }))
+func (p *repairPlanner) listMissingFences(purpose object.FencePurpose) []Fence {
+	return p.listFences(purpose, p.selectMirrors(func(*Mirror) bool { return true }))
 }
 
 // listFences is listMissingFences for the given mirrors.
-func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fence {
+func (p *repairPlanner) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fence {
 	var fences []Fence
 	for _, mirror := range mirrors {
-		if mirror.isFenced() || f.getServer(mirror).State != ServerUp {
+		if mirror.isFenced() || p.getServer(mirror).State != ServerUp {
 			continue
 		}
-		if f.round.epoch == 0 {
-			f.round.epoch = f.environment.AllocateEpoch()
+		if p.round.epoch == 0 {
+			p.round.epoch = p.environment.AllocateEpoch()
 		}
 		fences = append(fences, Fence{
 			Fence: object.Fence{
-				Object: f.Locate(mirror).Object, Epoch: f.round.epoch, Purpose: purpose,
+				Object: p.Locate(mirror).Object, Epoch: p.round.epoch, Purpose: purpose,
 				TruncateLength: mirror.TruncateLength, Baseline: mirror.UnfencedState.getBaseline(),
 			},
 			Store: mirror.Store, Boot: mirror.Boot, QueriesWrittenRanges: mirror.Coverage == CoverageCandidate,
@@ -168,59 +190,50 @@ func (f *File) listFences(purpose object.FencePurpose, mirrors []*Mirror) []Fenc
 // ApplyFences records the results of an ActionFence, one for each fence.
 // recordedSize is the inode's size. Results that a grant, a truncate or new
 // evidence has overtaken are discarded.
-func (f *File) ApplyFences(action Action, results []FenceResult, recordedSize uint64) {
-	f.ObserveServers()
+func (p *repairPlanner) ApplyFences(action Action, results []FenceResult, recordedSize uint64) {
+	p.trust.ObserveServers()
 	for index, fence := range action.Fences {
-		mirror := f.findMirrorBySerial(fence.Object.Serial)
-		if fence.Epoch != f.round.epoch || mirror == nil {
+		mirror := p.findMirrorBySerial(fence.Object.Serial)
+		if fence.Epoch != p.round.epoch || mirror == nil {
 			continue
 		}
 		if results[index].Err != nil {
-			f.notBefore = f.environment.Now().Add(f.timing.RetryDelay)
+			p.round.notBefore = p.environment.Now().Add(p.timing.RetryDelay)
 			continue
 		}
-		f.round.recordedSize = recordedSize
+		p.round.recordedSize = recordedSize
 		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status}
 		if mirror.hasTruncate() {
 			mirror.TruncateLength = object.NoTruncate
-			f.markChanged()
+			p.markChanged()
 		}
-		if f.Evidence != 0 {
-			f.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
+		if p.Evidence != 0 {
+			p.recordEvent(Event{Kind: EventFence, Store: mirror.Store, Value: uint64(fence.Epoch)})
 		}
-		f.checkUnfencedState(mirror)
-		f.checkAgainstRecord(mirror)
-		f.checkCandidate(mirror, results[index].HasWrittenRanges)
+		p.trust.checkUnfencedState(mirror)
+		p.trust.checkAgainstRecord(mirror)
+		p.trust.checkCandidate(mirror, results[index].HasWrittenRanges)
 	}
-	if f.InterruptedWriter != 0 && !f.HasIntent() && !f.MayHaveSavedTail {
-		f.effects.InterruptedWrite = f.findLastWrite()
+	if p.InterruptedWriter != 0 && !p.HasIntent() && !p.MayHaveSavedTail {
+		p.effects.InterruptedWrite = p.grants.findLastWrite()
 	}
 }
 
-// checkAgainstRecord compares a fenced mirror with the verified length and digest.
-func (f *File) checkAgainstRecord(mirror *Mirror) {
-	status := mirror.round.status
-	isKnownContent := !f.IsUnverified && status.DamagedBlockCount == 0
-	switch {
-	case isKnownContent && status.HasSameContent(object.Status{Length: f.Length, Digest: f.Digest}):
-		f.publish(mirror)
-	case mirror.Coverage == CoverageFull && (isKnownContent || status.Length < f.Length),
-		// A shorter candidate was truncated after the backup, but an empty one was deleted.
-		mirror.Coverage == CoverageCandidate && status.Length == 0:
-		f.markLost(mirror)
+// planReservationTimeout ends an unclaimed reservation after getReservationTimeout.
+// action is the plan apart from that.
+//
+// A due verification comes first, because it recovers the size of the unfinished writes
+// for the next writer. A repair does so before any grant, and may take long.
+func (p *repairPlanner) planReservationTimeout(action Action) Action {
+	now := p.environment.Now()
+	deadline := p.grants.updateReservationDeadline(now)
+	isIdle := action.Kind == ActionNone
+	switch isExpired := !now.Before(deadline); {
+	case isExpired && (isIdle || p.Evidence != 0):
+		p.grants.expireReservation()
+		return p.planMirrors() // A fence or a copy must wait until the changed record is durable.
+	case isIdle:
+		return Action{Kind: ActionWait, Until: deadline, Blocker: action.Blocker}
 	}
-}
-
-// publish records that a fenced mirror holds all saved data.
-func (f *File) publish(mirror *Mirror) {
-	if isCertainlyComplete(mirror) && !mirror.HasError && !mirror.HasUnwitnessedWrites && mirror.LinuxWriteBoot == 0 {
-		return
-	}
-	mirror.Coverage = CoverageFull
-	mirror.Until = 0
-	mirror.IsSuspect = false
-	mirror.clearUnwitnessedWrites()
-	mirror.HasError = false
-	mirror.UnfencedState = UnfencedState{}
-	f.markChanged()
+	return action
 }

@@ -17,19 +17,19 @@ type EpochRange struct {
 
 // recordRemovedTail records the removal of writes from the latest series of consecutive grants.
 // The writer may know only an earlier one of them, because the reply to a LAYOUTGET can be lost.
-func (f *File) recordRemovedTail() {
-	removed := EpochRange{After: max(f.Succession.OtherWriterEpoch, f.Succession.TruncateEpoch), Through: f.GrantEpoch}
-	ranges := slices.DeleteFunc(slices.Clone(f.RemovedTails), func(earlier EpochRange) bool { return earlier.After == removed.After })
+func (t *tailTracker) recordRemovedTail() {
+	removed := EpochRange{After: max(t.Succession.OtherWriterEpoch, t.Succession.TruncateEpoch), Through: t.GrantEpoch}
+	ranges := slices.DeleteFunc(slices.Clone(t.RemovedTails), func(earlier EpochRange) bool { return earlier.After == removed.After })
 	ranges = append(ranges, removed)
 	if len(ranges) > maxRemovedTailCount {
 		ranges[1].After = ranges[0].After
 		ranges = ranges[1:]
 	}
-	f.RemovedTails = ranges
+	t.RemovedTails = ranges
 }
 
 // MayHaveRemovedWrites reports whether the file may lack uncommitted writes that every
 // mirror had acknowledged by the end of the grant with epoch.
-func (f *File) MayHaveRemovedWrites(epoch object.Epoch) bool {
-	return slices.ContainsFunc(f.RemovedTails, func(removed EpochRange) bool { return removed.After < epoch && epoch <= removed.Through })
+func (t *tailTracker) MayHaveRemovedWrites(epoch object.Epoch) bool {
+	return slices.ContainsFunc(t.RemovedTails, func(removed EpochRange) bool { return removed.After < epoch && epoch <= removed.Through })
 }

@@ -17,175 +17,135 @@ const maxOverlayDoublingCount = 7
 
 // planRepair takes a file with evidence through fence, release, source choice,
 // copy and comparison. An unreachable target is kept, so its progress survives a restart.
-func (f *File) planRepair() Action {
-	if f.isSuspensionOver() {
-		f.resumeTargets()
+func (p *repairPlanner) planRepair() Action {
+	if p.isSuspensionOver() {
+		p.resumeTargets()
 	}
 	// A server that refused the healing may have space again.
-	hasServerChanged := f.stalledVersion != 0 && f.stalledVersion != f.environment.GetRegistryVersion()
-	if f.hasNewBlockSource() || f.hasDamagedSource() && hasServerChanged {
-		f.resetRound()
+	hasServerChanged := p.round.stalledVersion != 0 && p.round.stalledVersion != p.environment.GetRegistryVersion()
+	if p.trust.hasNewBlockSource() || p.hasDamagedSource() && hasServerChanged {
+		p.resetRound()
 	}
-	if f.mustRemovePendingAppend() {
-		f.truncatePendingAppend()
+	if p.mustRemovePendingAppend() {
+		p.tail.truncatePendingAppend()
 	}
-	if fences := f.listRepairFences(); len(fences) > 0 {
+	if fences := p.listRepairFences(); len(fences) > 0 {
 		return Action{Kind: ActionFence, Fences: fences}
 	}
-	if action, isNeeded := f.planLeaseExpiry(); isNeeded {
+	if action, isNeeded := p.trust.planLeaseExpiry(); isNeeded {
 		return action
 	}
-	if f.HasIntent() && !f.releaseRevokedIntent() {
+	if p.HasIntent() && !p.grants.releaseRevokedIntent() {
 		return Action{Blocker: Blocker{Cause: BlockedByNoSource}}
 	}
-	f.dropTargetsOnFullServers()
-	if !f.round.hasSource {
-		if f.promoteExtraUnless(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() }) {
-			return f.planRepair()
+	p.placer.dropTargetsOnFullServers()
+	if !p.round.hasSource() {
+		if p.trust.promoteExtraUnless(func(mirror *Mirror) bool { return mirror.canSupplyData() && !mirror.isDamaged() }) {
+			return p.planRepair()
 		}
-		f.adoptCandidate()
-		if action := f.establishSource(); !f.round.hasSource {
-			if action.Kind == ActionCopy && f.removeTailBeforeCopy(action.Copy) {
-				return f.planRepair()
+		p.trust.adoptCandidate()
+		if action := p.establishSource(); !p.round.hasSource() {
+			if action.Kind == ActionCopy && p.tail.removeTailBeforeCopy(action.Copy) {
+				return p.planRepair()
 			}
 			return action
 		}
-		if f.mustRemovePendingAppend() {
-			return f.planRepair()
+		if p.mustRemovePendingAppend() {
+			return p.planRepair()
 		}
 	}
 
-	source := f.findMirrorBySerial(f.Source)
+	source := p.findMirrorBySerial(p.Source)
 	var identical, targets []*Mirror
-	for _, mirror := range f.selectMirrors((*Mirror).isFenced) {
+	for _, mirror := range p.selectMirrors((*Mirror).isFenced) {
 		isIdentical := mirror == source || mirror.round.status.HasSameContent(source.round.status)
 		if isIdentical {
-			f.publish(mirror)
+			p.trust.publish(mirror)
 			mirror.isDamageReported = mirror.isDamaged()
 		}
-		f.confirmPartialMirror(mirror)
+		p.trust.confirmPartialMirror(mirror)
 		switch {
-		case !f.isRetained(mirror):
+		case !p.placer.isRetained(mirror):
 		case isIdentical || mirror.round.isExhausted:
 			identical = append(identical, mirror)
-		case f.getServer(mirror).isWritable() && !mirror.isSuspended():
+		case p.getServer(mirror).isWritable() && !mirror.isSuspended():
 			targets = append(targets, mirror)
 		}
 	}
-	identical = f.selectOnePerDomain(identical)
-	targets = slices.DeleteFunc(targets, func(target *Mirror) bool { return sharesDomain(f.environment, target, identical) })
+	identical = p.selectOnePerDomain(identical)
+	targets = slices.DeleteFunc(targets, func(target *Mirror) bool { return sharesDomain(p.environment, target, identical) })
 	peers := slices.Concat(identical, targets)
-	switch count := int(f.MirrorCount); {
+	switch count := int(p.MirrorCount); {
 	case len(identical) >= count && source.isDamaged():
-		return f.stall(Blocker{Cause: BlockedByDamage})
-	case len(identical) >= count && f.hasWaitingWriter() && f.canOmitFullMirrors(identical[:count]):
+		return p.stall(Blocker{Cause: BlockedByDamage})
+	case len(identical) >= count && p.grants.hasWaitingWriter() && p.placer.canOmitFullMirrors(identical[:count]):
 		// The writer can continue without the full mirror only during a repair.
-		return f.stall(Blocker{Cause: BlockedByNoTarget})
+		return p.stall(Blocker{Cause: BlockedByNoTarget})
 	case len(identical) >= count:
-		f.completeRepair(identical[:count])
+		p.completeRepair(identical[:count])
 		return Action{}
-	case f.countDomains(peers) < count && (f.addTarget(peers) || f.keepLeavingMirror(source, peers)):
-		return f.planRepair()
+	case p.countDomains(peers) < count && (p.addTarget(peers) || p.placer.keepLeavingMirror(source, peers)):
+		return p.planRepair()
 	case len(targets) == 0:
-		placement := f.makePlacement(peers, nil)
-		action := f.stall(f.explainMissingTarget())
+		placement := p.placer.makePlacement(peers, nil)
+		action := p.stall(p.explainMissingTarget())
 		if action.Blocker.Cause == BlockedByNoTarget {
-			f.missingTarget = &placement
+			p.missingTarget = &placement
 		}
 		return action
 	}
 	// A target outside the layout never catches up with a steady writer, and it can join only
 	// once two mirrors are complete. A partial mirror is therefore finished even if it must leave.
-	if f.CountAvailableCopies() < MinimumMirrorCount && !slices.ContainsFunc(targets, (*Mirror).canJoinLayout) {
-		targets = append(targets, f.selectMirrors(func(mirror *Mirror) bool {
+	if p.trust.CountAvailableCopies() < MinimumMirrorCount && !slices.ContainsFunc(targets, (*Mirror).canJoinLayout) {
+		targets = append(targets, p.selectMirrors(func(mirror *Mirror) bool {
 			return mirror.Coverage == CoveragePartial && mirror.canJoinLayout() && mirror.isFenced() &&
-				!mirror.round.isExhausted && !mirror.isSuspended() && f.getServer(mirror).isWritable()
+				!mirror.round.isExhausted && !mirror.isSuspended() && p.getServer(mirror).isWritable()
 		})...)
 	}
-	return f.planTargetCopy(source, targets)
-}
-
-// hasNewBlockSource reports whether a mirror that may hold the source's damaged blocks
-// has become reachable since the source was chosen, or accepts copies again.
-func (f *File) hasNewBlockSource() bool {
-	return f.hasDamagedSource() && f.findMirror(func(mirror *Mirror) bool {
-		isNew := !mirror.isFenced() || mirror.round.hasRefusedCopies && !f.refusesCopies(mirror)
-		return mirror.Coverage != CoverageEmpty && isNew && f.getServer(mirror).State == ServerUp
-	}) != nil
+	return p.planTargetCopy(source, targets)
 }
 
 // addTarget adds a copy target outside the failure domains of peers, unless too many have failed.
-func (f *File) addTarget(peers []*Mirror) bool {
-	return len(f.selectMirrors((*Mirror).isSuspended)) < maxSuspendedCount && f.addMirror(CoverageEmpty, peers)
-}
-
-func (f *File) explainMissingTarget() Blocker {
-	if suspended := f.findMirror((*Mirror).isSuspended); suspended != nil {
-		return blockOnFailedCopy(suspended)
-	}
-	return Blocker{Cause: BlockedByNoTarget}
-}
-
-// stall ends the pause of a repair that can do no more until a server changes.
-func (f *File) stall(blocker Blocker) Action {
-	// No copy will complete the append, and a lock would wait for its removal, which needs this round.
-	if f.round.hasSource && f.HasAbandonedAppend() {
-		f.truncatePendingAppend()
-		return f.planRepair()
-	}
-	f.round.isPauseOver = true
-	f.stalledVersion, f.missingTarget = f.environment.GetRegistryVersion(), nil
-	return Action{Blocker: blocker}
-}
-
-// isStalled reports whether the cause of the latest stall persists. The registry version does not cover free space.
-func (f *File) isStalled() bool {
-	if f.stalledVersion != f.environment.GetRegistryVersion() || f.isSuspensionOver() || f.isDamageRetryDue() {
-		return false
-	}
-	if f.missingTarget == nil || f.missingTarget.RequiredBytes == 0 {
-		return true
-	}
-	_, hasTarget := f.environment.ChooseServer(*f.missingTarget)
-	return !hasTarget
+func (p *repairPlanner) addTarget(peers []*Mirror) bool {
+	return len(p.selectMirrors((*Mirror).isSuspended)) < maxSuspendedCount && p.placer.addMirror(CoverageEmpty, peers)
 }
 
 // planTargetCopy copies to the target that should be closest to the source. A
 // waiting writer resumes once every target has had its share of the pause.
-func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
-	f.stalledVersion = 0
-	f.prepareCopyOfPendingAppend()
+func (p *repairPlanner) planTargetCopy(source *Mirror, targets []*Mirror) Action {
+	p.round.stalledVersion = 0
+	p.tail.prepareCopyOfPendingAppend()
 	isFormerMirror := func(mirror *Mirror) bool {
 		return mirror.Coverage == CoverageFull || mirror.Coverage == CoverageLost
 	}
 	target := targets[max(0, slices.IndexFunc(targets, isFormerMirror))]
-	if f.hasPauseFailed && !f.hasWaitingWriter() && f.environment.Now().Before(f.copyRetryTime) {
-		return Action{Kind: ActionWait, Until: f.copyRetryTime}
+	if p.hasPauseFailed && !p.grants.hasWaitingWriter() && p.environment.Now().Before(p.copyRetryTime) {
+		return Action{Kind: ActionWait, Until: p.copyRetryTime}
 	}
-	if !f.hasWaitingWriter() || !f.canGrantDegraded() || slices.ContainsFunc(targets, f.lacksRoomForWriter) {
-		return f.planCopy(object.CopyDifferences, f.chooseCopySource(source, target), target)
+	if !p.grants.hasWaitingWriter() || !p.placer.canGrantDegraded() || slices.ContainsFunc(targets, p.placer.lacksRoomForWriter) {
+		return p.planCopy(object.CopyDifferences, p.chooseCopySource(source, target), target)
 	}
-	if f.hasPauseFailed {
-		f.round.isPauseOver = true
+	if p.hasPauseFailed {
+		p.round.endPause()
 		return Action{}
 	}
 	if target.round.copyCount > 0 {
 		target = slices.MinFunc(targets, func(a, b *Mirror) int { return cmp.Compare(a.round.copyCount, b.round.copyCount) })
 	}
-	isBudgetSpent := !f.round.copyStart.IsZero() && f.environment.Now().Sub(f.round.copyStart) >= f.timing.PauseBudget
+	isBudgetSpent := !p.round.copyStart.IsZero() && p.environment.Now().Sub(p.round.copyStart) >= p.timing.PauseBudget
 	if target.round.copyCount > 0 || isBudgetSpent {
 		// Only a target that joins the layout keeps its progress, so each pause copies to one.
 		joining := slices.DeleteFunc(slices.Clone(targets), func(mirror *Mirror) bool { return !mirror.canJoinLayout() })
 		if len(joining) == 0 || slices.ContainsFunc(joining, func(mirror *Mirror) bool { return mirror.round.copyCount > 0 }) {
-			f.round.isPauseOver = true
+			p.round.endPause()
 			return Action{}
 		}
 		target = joining[0]
 	}
-	action := f.planCopy(object.CopyDifferences, f.chooseCopySource(source, target), target)
+	action := p.planCopy(object.CopyDifferences, p.chooseCopySource(source, target), target)
 	action.Copy.Budget /= time.Duration(len(targets))
-	if f.findMirror(func(mirror *Mirror) bool {
-		return mirror.ReceivesWrites() && !mirror.isFenced() && f.getServer(mirror).IsSlow
+	if p.findMirror(func(mirror *Mirror) bool {
+		return mirror.ReceivesWrites() && !mirror.isFenced() && p.getServer(mirror).IsSlow
 	}) != nil {
 		action.Copy.Budget /= slowDiskPauseDivisor
 	}
@@ -196,54 +156,56 @@ func (f *File) planTargetCopy(source *Mirror, targets []*Mirror) Action {
 // FindDuePause reports whether the next Plan would recall a writer only to continue
 // an unfinished copy, and returns the server that the copy reads from. The recall
 // that follows new evidence is no such pause: its writer may depend on a failed server.
-func (f *File) FindDuePause() (source object.StoreID, isDue bool) {
-	mirror := f.findMirrorBySerial(f.Source)
-	if !f.isPauseOptional || !f.HasIntent() || f.holder != holderActive || mirror == nil || f.environment.Now().Before(f.pauseAt) {
+func (p *repairPlanner) FindDuePause() (source object.StoreID, isDue bool) {
+	mirror := p.findMirrorBySerial(p.Source)
+	if p.trust.evidenceAge != evidenceBeforeGrant || !p.HasIntent() || p.grants.holder.state != holderActive || mirror == nil || p.environment.Now().Before(p.trust.pauseTime) {
 		return 0, false
 	}
 	return mirror.Store, true
 }
 
 // PostponePause moves the pause that FindDuePause has reported to delay from now.
-func (f *File) PostponePause(delay time.Duration) { f.pauseAt = f.environment.Now().Add(delay) }
+func (p *repairPlanner) PostponePause(delay time.Duration) {
+	p.trust.pauseTime = p.environment.Now().Add(delay)
+}
 
-func (f *File) planCopy(mode object.CopyMode, source, target *Mirror) Action {
-	budget := f.timing.PauseBudget
+func (p *repairPlanner) planCopy(mode object.CopyMode, source, target *Mirror) Action {
+	budget := p.timing.PauseBudget
 	if mode == object.CopyWrittenRanges {
 		// Each overlay first examines the ranges of the earlier ones again, and no writer can resume between two.
 		budget <<= min(target.round.copyCount, maxOverlayDoublingCount)
 	}
 	return Action{Kind: ActionCopy, Copy: Copy{
-		Mode: mode, Epoch: f.round.epoch, Source: f.Locate(source), Target: f.Locate(target), Length: source.round.status.Length,
-		Budget: budget, IsUrgent: f.hasWaitingWriter() || mode != object.CopyDifferences,
+		Mode: mode, Epoch: p.round.epoch, Source: p.Locate(source), Target: p.Locate(target), Length: source.round.status.Length,
+		Budget: budget, IsUrgent: p.grants.hasWaitingWriter() || mode != object.CopyDifferences,
 	}}
 }
 
 // ApplyCopy records the result of a copy that StartCopy allowed. After an error
 // the copy may still be running, so a new round fences it before any grant.
-func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
-	f.isCopying = false
+func (p *repairPlanner) ApplyCopy(started Copy, reply object.CopyResult, err error) {
+	p.round.endCopy()
 	if started.Mode == object.CopyDifferences {
-		f.checkCopyOfPendingAppend(reply, err)
+		p.tail.checkCopyOfPendingAppend(reply, err)
 	}
-	f.ObserveServers()
-	source, target := f.findMirrorBySerial(started.Source.Object.Serial), f.findMirrorBySerial(started.Target.Object.Serial)
+	p.trust.ObserveServers()
+	source, target := p.findMirrorBySerial(started.Source.Object.Serial), p.findMirrorBySerial(started.Target.Object.Serial)
 	if source == nil || target == nil {
-		f.resetRound()
+		p.resetRound()
 		return
 	}
 	if err == nil {
-		f.recordEvent(Event{Kind: EventCopy, Store: target.Store, Value: reply.BytesCopied})
+		p.recordEvent(Event{Kind: EventCopy, Store: target.Store, Value: reply.BytesCopied})
 	}
-	if started.Epoch != f.round.epoch {
+	if started.Epoch != p.round.epoch {
 		return
 	}
 	isDifferent := started.Mode == object.CopyDifferences && !source.isDamaged() && !reply.Target.HasSameContent(reply.Source)
 	if err != nil || reply.Source != source.round.status || reply.IsFinished && isDifferent {
-		f.recordCopyFailure(started, target, err)
+		p.recordCopyFailure(started, target, err)
 		return
 	}
-	target.failures, f.hasPauseFailed = copyFailures{}, false
+	target.failures, p.hasPauseFailed = copyFailures{}, false
 	target.round.status = reply.Target
 	target.round.copyCount++
 	switch {
@@ -254,28 +216,36 @@ func (f *File) ApplyCopy(started Copy, reply object.CopyResult, err error) {
 		source.round.hasHealed = true
 	default:
 		target.Until, target.IsSuspect = source.Until, target.IsSuspect && source.Until != 0
-		f.markChanged()
+		p.markChanged()
 	}
 }
 
 // completeRepair keeps the given identical mirrors and drops all others.
-func (f *File) completeRepair(kept []*Mirror) {
+func (p *repairPlanner) completeRepair(kept []*Mirror) {
 	status := kept[0].round.status
 	keptValues := make([]Mirror, len(kept))
 	for index, mirror := range kept {
 		keptValues[index] = *mirror
 	}
-	f.dropMirrors(func(mirror *Mirror) bool { return !slices.Contains(keptValues, *mirror) })
-	if f.findMirrorBySerial(f.Source) == nil {
-		f.Source = f.Mirrors[0].Serial
+	p.dropMirrors(func(mirror *Mirror) bool { return !slices.Contains(keptValues, *mirror) })
+	if p.findMirrorBySerial(p.Source) == nil {
+		p.Source = p.Mirrors[0].Serial
 	}
-	for index := range f.Mirrors {
-		f.Mirrors[index].failures = copyFailures{}
+	for index := range p.Mirrors {
+		p.Mirrors[index].failures = copyFailures{}
 	}
-	f.suspensionEnd, f.missingTarget, f.hasOverlayMetDamage = time.Time{}, nil, false
-	f.recordEvent(Event{Kind: EventVerified, Value: status.Length})
-	f.effects.IsRepairComplete = true
+	p.suspensionEnd, p.missingTarget, p.hasOverlayMetDamage = time.Time{}, nil, false
+	p.recordEvent(Event{Kind: EventVerified, Value: status.Length})
+	p.effects.IsRepairComplete = true
 	// Readers may have cached unsaved bytes from a mirror that was overwritten or dropped.
-	f.effects.IsContentChanged = f.effects.IsContentChanged || f.IsUnverified
-	f.markVerified(status)
+	p.effects.IsContentChanged = p.effects.IsContentChanged || p.IsUnverified
+	p.markVerified(status)
+}
+
+// mustRemovePendingAppend reports whether a repair must remove the pending append before its next
+// step: a copy may have torn it, or its writer is about to repeat it. The range can hold
+// several writes, so a removal after that writer's next grant could take one that it counts as final.
+func (p *repairPlanner) mustRemovePendingAppend() bool {
+	mayBeTorn := p.PendingAppend.MayBeCopied && !p.tail.areCopiesWhole
+	return mayBeTorn || p.hasPendingAppend() && p.round.hasSource() && p.grants.reservation.willRepeat
 }

@@ -30,42 +30,42 @@ type Salvage struct {
 }
 
 // PlanSalvage returns the readable part of a file whose repair has found no source.
-func (f *File) PlanSalvage() Salvage {
-	salvage := Salvage{Epoch: f.round.epoch, MissingError: ErrMustWait}
-	if f.isDataLost() {
+func (t *mirrorTrust) PlanSalvage() Salvage {
+	salvage := Salvage{Epoch: t.round.epoch, MissingError: ErrMustWait}
+	if t.isDataLost() {
 		salvage.MissingError = ErrDataLost
-		for _, target := range f.selectMirrors((*Mirror).hasSalvageableBlocks) {
-			salvage.Targets = append(salvage.Targets, f.Locate(target))
+		for _, target := range t.selectMirrors((*Mirror).hasSalvageableBlocks) {
+			salvage.Targets = append(salvage.Targets, t.Locate(target))
 		}
 	}
-	if parts := f.findReadableComposite(); parts != nil {
+	if parts := t.findReadableComposite(); parts != nil {
 		for _, part := range slices.Backward(parts) {
-			salvage.Mirrors = append(salvage.Mirrors, f.Locate(part))
+			salvage.Mirrors = append(salvage.Mirrors, t.Locate(part))
 		}
 		return salvage
 	}
-	for newer := (*Mirror)(nil); f.round.hasNoSource; {
-		newer = f.findMirror(func(mirror *Mirror) bool {
+	for newer := (*Mirror)(nil); t.round.source == sourceMissing; {
+		newer = t.findMirror(func(mirror *Mirror) bool {
 			isAdjacent := mirror.Until == 0
 			if newer != nil {
 				isAdjacent = mirror.From < newer.From && (mirror.Until == 0 || mirror.Until >= newer.From)
 			}
-			return isAdjacent && mirror.Coverage == CoveragePartial && mirror.canSupplyData() && (!mirror.mayHideRollback() || f.isDataLost())
+			return isAdjacent && mirror.Coverage == CoveragePartial && mirror.canSupplyData() && (!mirror.mayHideRollback() || t.isDataLost())
 		})
 		if newer == nil {
 			break
 		}
-		salvage.Mirrors = append(salvage.Mirrors, f.Locate(newer))
+		salvage.Mirrors = append(salvage.Mirrors, t.Locate(newer))
 	}
 	return salvage
 }
 
 // recoverSalvagedSize makes the inode cover the Linux writes on the partial mirrors of a file that will get no source.
-func (f *File) recoverSalvagedSize() {
-	for _, mirror := range f.selectMirrors(f.mayHavePartialTail) {
-		f.round.recordedSize = max(f.round.recordedSize, mirror.round.status.Length)
-		f.effects.MinimumSize = f.round.recordedSize
-		f.invalidateReaders()
+func (t *mirrorTrust) recoverSalvagedSize() {
+	for _, mirror := range t.selectMirrors(t.mayHavePartialTail) {
+		t.round.recordedSize = max(t.round.recordedSize, mirror.round.status.Length)
+		t.effects.MinimumSize = t.round.recordedSize
+		t.invalidateReaders()
 	}
 }
 
@@ -75,8 +75,8 @@ func (m *Mirror) hasSalvageableBlocks() bool {
 }
 
 // explainUnreadable returns the refusal for a reader of a file without a readable mirror.
-func (f *File) explainUnreadable() error {
-	salvage := f.PlanSalvage()
+func (t *mirrorTrust) explainUnreadable() error {
+	salvage := t.PlanSalvage()
 	if len(salvage.Mirrors)+len(salvage.Targets) > 0 {
 		return ErrOnlyRangesSurvive
 	}
@@ -84,11 +84,13 @@ func (f *File) explainUnreadable() error {
 }
 
 // isDataLost reports whether the file has no source and waiting cannot give it one.
-func (f *File) isDataLost() bool { return f.round.hasNoSource && !f.hasUnexaminedMirror() }
+func (t *mirrorTrust) isDataLost() bool {
+	return t.round.source == sourceMissing && !t.hasUnexaminedMirror()
+}
 
 // hasUnexaminedMirror reports whether a mirror that may hold data is unfenced and may return.
-func (f *File) hasUnexaminedMirror() bool {
-	return f.findMirror(func(mirror *Mirror) bool {
-		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && !f.getServer(mirror).IsAbandoned
+func (t *mirrorTrust) hasUnexaminedMirror() bool {
+	return t.findMirror(func(mirror *Mirror) bool {
+		return mirror.Coverage != CoverageEmpty && !mirror.isFenced() && !t.getServer(mirror).IsAbandoned
 	}) != nil
 }

@@ -46,32 +46,32 @@ func (s Shortage) SelectDeficits(canCover func(Deficit) bool) (selected []Defici
 }
 
 // explainShortage returns the refusal for a writer whose layout cannot be formed.
-func (f *File) explainShortage() error {
-	shortage := f.measureShortage()
-	shortage.GrantEpoch = f.GrantEpoch
+func (p *mirrorPlacer) explainShortage() error {
+	shortage := p.measureShortage()
+	shortage.GrantEpoch = p.GrantEpoch
 	isLackOfSpace := shortage.DomainCount > 0 && shortage.SelectDeficits(func(Deficit) bool { return true }) != nil
-	if isLackOfSpace && !f.environment.RequestSpace(shortage) {
+	if isLackOfSpace && !p.environment.RequestSpace(shortage) {
 		return ErrNoSpace
 	}
 	return ErrMustWait
 }
 
-func (f *File) measureShortage() Shortage {
-	hasOutage := f.findMirror(func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerDown }) != nil
+func (p *mirrorPlacer) measureShortage() Shortage {
+	hasOutage := p.findMirror(func(mirror *Mirror) bool { return p.getServer(mirror).State == ServerDown }) != nil
 	// A damaged source cannot be copied in full, so no other server can replace its own.
-	if source := f.findMirrorBySerial(f.Source); f.hasDamagedSource() && !hasOutage {
-		if _, hasComplete := f.selectWriteMirrors(); !hasComplete {
-			return Shortage{File: f.ID, DomainCount: 1, Deficits: []Deficit{{Store: source.Store, Server: f.getServer(source), Bytes: minimumDeficitBytes}}}
+	if source := p.findMirrorBySerial(p.Source); p.hasDamagedSource() && !hasOutage {
+		if _, hasComplete := p.selectWriteMirrors(); !hasComplete {
+			return Shortage{File: p.ID, DomainCount: 1, Deficits: []Deficit{{Store: source.Store, Server: p.getServer(source), Bytes: minimumDeficitBytes}}}
 		}
 	}
 	var usable []Server
 	var deficits, offlineDeficits []Deficit
-	for _, store := range f.environment.ListStores() {
-		server := f.environment.GetServer(store)
-		if server.State == ServerDead || server.IsDraining && f.findMirrorOnStore(store) == nil {
+	for _, store := range p.environment.ListStores() {
+		server := p.environment.GetServer(store)
+		if server.State == ServerDead || server.IsDraining && p.findMirrorOnStore(store) == nil {
 			continue
 		}
-		if missingBytes := f.measureDeficit(store, server); missingBytes == 0 {
+		if missingBytes := p.measureDeficit(store, server); missingBytes == 0 {
 			if !slices.ContainsFunc(usable, server.SharesDomain) {
 				usable = append(usable, server)
 			}
@@ -83,15 +83,15 @@ func (f *File) measureShortage() Shortage {
 	}
 	hasUsableDomain := func(deficit Deficit) bool { return slices.ContainsFunc(usable, deficit.Server.SharesDomain) }
 	return Shortage{
-		File: f.ID, DomainCount: MinimumMirrorCount - len(usable),
+		File: p.ID, DomainCount: MinimumMirrorCount - len(usable),
 		Deficits: slices.DeleteFunc(deficits, hasUsableDomain), OfflineDeficits: slices.DeleteFunc(offlineDeficits, hasUsableDomain),
 	}
 }
 
 // measureDeficit returns the bytes that server lacks for the file's writer, by its latest report.
-func (f *File) measureDeficit(store object.StoreID, server Server) (missingBytes uint64) {
-	if f.findMirrorOnStore(store) == nil && (server.IsFull || server.FreeBytes != 0) {
-		requiredBytes := f.getRequiredBytes(f.findMirror(f.isOnFullServer) != nil)
+func (p *mirrorPlacer) measureDeficit(store object.StoreID, server Server) (missingBytes uint64) {
+	if p.findMirrorOnStore(store) == nil && (server.IsFull || server.FreeBytes != 0) {
+		requiredBytes := p.getRequiredBytes(p.findMirror(p.isOnFullServer) != nil)
 		missingBytes = requiredBytes - min(requiredBytes, server.FreeBytes)
 	}
 	if server.IsFull {
@@ -100,10 +100,10 @@ func (f *File) measureDeficit(store object.StoreID, server Server) (missingBytes
 	return missingBytes
 }
 
-func (f *File) isOnFullServer(mirror *Mirror) bool { return f.getServer(mirror).IsFull }
+func (p *mirrorPlacer) isOnFullServer(mirror *Mirror) bool { return p.getServer(mirror).IsFull }
 
 // canOmitFullMirrors reports whether some of mirrors are on full servers, and the others suffice for a layout.
-func (f *File) canOmitFullMirrors(mirrors []*Mirror) bool {
-	writable := slices.DeleteFunc(slices.Clone(mirrors), f.isOnFullServer)
-	return len(writable) < len(mirrors) && f.countDomains(writable) >= MinimumMirrorCount
+func (p *mirrorPlacer) canOmitFullMirrors(mirrors []*Mirror) bool {
+	writable := slices.DeleteFunc(slices.Clone(mirrors), p.isOnFullServer)
+	return len(writable) < len(mirrors) && p.countDomains(writable) >= MinimumMirrorCount
 }

@@ -12,27 +12,27 @@ import (
 // disk is therefore treated like an unreachable one, for as long as the file can do without it.
 // The other fences can reveal that it cannot, and the next call then includes the slow mirror.
 // A revocation always includes it, because the lease of a reachable server does not end.
-func (f *File) listRepairFences() []Fence {
-	isLeavingSlowDisk := func(mirror *Mirror) bool { return mirror.IsLeaving && f.getServer(mirror).IsSlow }
-	if f.HasIntent() || f.findMirror(isLeavingSlowDisk) == nil || !f.canRepairOnFastDisks() {
-		return f.listMissingFences(object.FenceToRepair)
+func (p *repairPlanner) listRepairFences() []Fence {
+	isLeavingSlowDisk := func(mirror *Mirror) bool { return mirror.IsLeaving && p.getServer(mirror).IsSlow }
+	if p.HasIntent() || p.findMirror(isLeavingSlowDisk) == nil || !p.canRepairOnFastDisks() {
+		return p.listMissingFences(object.FenceToRepair)
 	}
-	return f.listFences(object.FenceToRepair, f.selectMirrors(func(mirror *Mirror) bool { return !isLeavingSlowDisk(mirror) }))
+	return p.listFences(object.FenceToRepair, p.selectMirrors(func(mirror *Mirror) bool { return !isLeavingSlowDisk(mirror) }))
 }
 
 // canRepairOnFastDisks reports whether the servers that are not slow have both a
 // source that no other mirror could improve, and room for all mirrors.
-func (f *File) canRepairOnFastDisks() bool {
-	fast := f.selectMirrors(func(mirror *Mirror) bool {
-		server := f.getServer(mirror)
-		return f.isRetained(mirror) && server.isWritable() && !server.IsSlow
+func (p *repairPlanner) canRepairOnFastDisks() bool {
+	fast := p.selectMirrors(func(mirror *Mirror) bool {
+		server := p.getServer(mirror)
+		return p.placer.isRetained(mirror) && server.isWritable() && !server.IsSlow
 	})
 	hasSource := slices.ContainsFunc(fast, func(mirror *Mirror) bool {
 		return isCertainlyComplete(mirror) && !mirror.HasError && !mirror.hasUnfencedState() && !mirror.isDamaged()
 	})
-	if !hasSource || f.countDomains(fast) >= int(f.MirrorCount) {
+	if !hasSource || p.countDomains(fast) >= int(p.MirrorCount) {
 		return hasSource
 	}
-	store, found := f.chooseServer(f.selectPeers(), nil)
-	return found && !f.environment.GetServer(store).IsSlow
+	store, found := p.placer.chooseServer(p.placer.selectPeers(), nil)
+	return found && !p.environment.GetServer(store).IsSlow
 }

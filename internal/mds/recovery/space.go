@@ -11,21 +11,21 @@ func addStoreOverhead(dataBytes uint64) uint64 { return dataBytes + dataBytes/32
 // getRequiredBytes returns the free space that the server of a new mirror must have. A file
 // that leaves a full server needs room to grow by half. Each move is then half larger than
 // the previous one, so all moves of a mirror copy at most 3 times the file's final size.
-func (f *File) getRequiredBytes(isLeavingFullServer bool) uint64 {
+func (p *mirrorPlacer) getRequiredBytes(isLeavingFullServer bool) uint64 {
 	switch {
-	case f.dataBytes == 0:
+	case p.dataBytes == 0:
 		return 0
 	case isLeavingFullServer:
-		return f.dataBytes + f.dataBytes/2 + minimumDeficitBytes
+		return p.dataBytes + p.dataBytes/2 + minimumDeficitBytes
 	}
-	return addStoreOverhead(f.dataBytes) + minimumDeficitBytes
+	return addStoreOverhead(p.dataBytes) + minimumDeficitBytes
 }
 
 // lacksRoomForWriter reports whether a writer could fill the server of target before its copy
 // ends. The file would then have one complete mirror and no space for another, so the writer waits.
-func (f *File) lacksRoomForWriter(target *Mirror) bool {
-	missingBytes := target.countMissingBytes(f.dataBytes)
-	freeBytes := f.getServer(target).FreeBytes
+func (p *mirrorPlacer) lacksRoomForWriter(target *Mirror) bool {
+	missingBytes := target.countMissingBytes(p.dataBytes)
+	freeBytes := p.getServer(target).FreeBytes
 	return freeBytes != 0 && freeBytes < 2*missingBytes+writerReserveBytes
 }
 
@@ -35,26 +35,26 @@ func (m *Mirror) countMissingBytes(dataBytes uint64) uint64 {
 
 // EstimateTargetSpace returns the space that the copy targets have yet to fill, by server.
 // Until a source is known, it assumes a file without holes.
-func (f *File) EstimateTargetSpace() (bytesByStore map[object.StoreID]uint64) {
-	for index := range f.Mirrors {
-		if target := &f.Mirrors[index]; target.Coverage == CoverageEmpty || target.Coverage == CoveragePartial && target.HasCurrentBlocks {
+func (p *mirrorPlacer) EstimateTargetSpace() (bytesByStore map[object.StoreID]uint64) {
+	for index := range p.Mirrors {
+		if target := &p.Mirrors[index]; target.Coverage == CoverageEmpty || target.Coverage == CoveragePartial && target.HasCurrentBlocks {
 			if bytesByStore == nil {
 				bytesByStore = map[object.StoreID]uint64{}
 			}
-			bytesByStore[target.Store] = addStoreOverhead(target.countMissingBytes(f.estimateDataBytes()))
+			bytesByStore[target.Store] = addStoreOverhead(target.countMissingBytes(p.estimateDataBytes()))
 		}
 	}
 	return bytesByStore
 }
 
-func (f *File) estimateDataBytes() uint64 {
-	if f.dataBytes == 0 && !f.round.hasSource {
-		return f.Length
+func (p *mirrorPlacer) estimateDataBytes() uint64 {
+	if p.dataBytes == 0 && !p.round.hasSource() {
+		return p.Length
 	}
-	return f.dataBytes
+	return p.dataBytes
 }
 
 // dropTargetsOnFullServers frees the space of copies that cannot finish. No client has written to them.
-func (f *File) dropTargetsOnFullServers() {
-	f.dropMirrors(func(mirror *Mirror) bool { return mirror.Coverage == CoverageEmpty && f.getServer(mirror).IsFull })
+func (p *mirrorPlacer) dropTargetsOnFullServers() {
+	p.dropMirrors(func(mirror *Mirror) bool { return mirror.Coverage == CoverageEmpty && p.getServer(mirror).IsFull })
 }

@@ -28,10 +28,10 @@ func (g Grant) GetEpochs() object.GrantEpochs {
 //
 // A client whose lease expired returns with a new key. Its own earlier grant then counts
 // as another client's, but has the very epoch that it remembers, so it loses nothing.
-func (f *File) recordWriter(client clientstate.Key, previousEpoch object.Epoch) {
-	if f.Succession.LastWriter != client {
-		f.Succession.LastWriter = client
-		f.Succession.OtherWriterEpoch = previousEpoch
+func (q *grantQueue) recordWriter(client clientstate.Key, previousEpoch object.Epoch) {
+	if q.Succession.LastWriter != client {
+		q.Succession.LastWriter = client
+		q.Succession.OtherWriterEpoch = previousEpoch
 	}
 }
 
@@ -43,9 +43,9 @@ func (r *Record) IsLatestFinishedGrant(client clientstate.Key, epoch object.Epoc
 }
 
 // recordTruncate stores nothing for a file without a grant since its last truncate.
-func (f *File) recordTruncate() {
-	if f.GrantEpoch > f.Succession.TruncateEpoch {
-		f.Succession.TruncateEpoch = f.environment.AllocateEpoch()
-		f.markChanged()
+func (q *grantQueue) recordTruncate() {
+	if q.GrantEpoch > q.Succession.TruncateEpoch {
+		q.Succession.TruncateEpoch = q.environment.AllocateEpoch()
+		q.markChanged()
 	}
 }

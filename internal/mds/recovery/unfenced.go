@@ -61,63 +61,63 @@ func (m *Mirror) canSupplyData() bool { return m.isFenced() && !m.hasUnfencedSta
 func (m *Mirror) isQuarantined() bool { return m.isFenced() && m.hasUnfencedState() }
 
 // planLeaseExpiry delays the release of a revoked intent while a reader could still get its writes from an unfenced mirror.
-func (f *File) planLeaseExpiry() (action Action, isNeeded bool) {
-	leased := f.findMirror(func(mirror *Mirror) bool {
-		return f.HasIntent() && mirror.ReceivesWrites() && !mirror.isFenced() && f.environment.Now().Before(f.environment.GetLeaseEnd(mirror.Store))
+func (t *mirrorTrust) planLeaseExpiry() (action Action, isNeeded bool) {
+	leased := t.findMirror(func(mirror *Mirror) bool {
+		return t.HasIntent() && mirror.ReceivesWrites() && !mirror.isFenced() && t.environment.Now().Before(t.environment.GetLeaseEnd(mirror.Store))
 	})
 	if leased == nil {
 		return Action{}, false
 	}
-	return Action{Kind: ActionWait, Until: f.environment.GetLeaseEnd(leased.Store)}, true
+	return Action{Kind: ActionWait, Until: t.environment.GetLeaseEnd(leased.Store)}, true
 }
 
 // markUnfencedMirrors marks the mirrors that the revoked writer can still reach.
-func (f *File) markUnfencedMirrors() {
-	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
+func (t *mirrorTrust) markUnfencedMirrors() {
+	for _, mirror := range t.selectMirrors((*Mirror).ReceivesWrites) {
 		if !mirror.isFenced() {
-			f.invalidateReaders()
+			t.invalidateReaders()
 			mirror.IsSuspect = true
 			// The source's unsaved writes become part of the file, and no receipt covers them.
 			mirror.HasUnwitnessedWrites = true
 			mirror.UnfencedState = UnfencedState{RevokeTime: unknownRevokeTime}
-			if sample := f.environment.GetClockSample(mirror.Store); sample != nil {
-				mirror.UnfencedState.RevokeTime = sample.EstimateServerTime(f.environment.Now())
+			if sample := t.environment.GetClockSample(mirror.Store); sample != nil {
+				mirror.UnfencedState.RevokeTime = sample.EstimateServerTime(t.environment.Now())
 			}
 		}
 	}
 }
 
 // recordBaseline gives the status of source to each UnfencedState that has no baseline.
-func (f *File) recordBaseline(source *Mirror) {
+func (t *mirrorTrust) recordBaseline(source *Mirror) {
 	status := source.round.status
-	for _, mirror := range f.selectMirrors(func(mirror *Mirror) bool { return mirror.hasUnfencedState() && !mirror.UnfencedState.HasBaseline }) {
+	for _, mirror := range t.selectMirrors(func(mirror *Mirror) bool { return mirror.hasUnfencedState() && !mirror.UnfencedState.HasBaseline }) {
 		mirror.UnfencedState.HasBaseline = true
 		mirror.UnfencedState.Baseline = object.Status{Length: status.Length, Digest: status.Digest, WriteEpoch: status.WriteEpoch, WriteCount: status.WriteCount}
-		f.markChanged()
+		t.markChanged()
 	}
 }
 
 // checkUnfencedState follows the fence of mirror.
-func (f *File) checkUnfencedState(mirror *Mirror) {
+func (t *mirrorTrust) checkUnfencedState(mirror *Mirror) {
 	if !mirror.hasUnfencedState() {
 		return
 	}
 	status := mirror.round.status
 	// RevokeTime is extrapolated, so it is too high by the time for which the server's clock had stopped.
-	status.WriteTime += f.environment.GetClockSample(mirror.Store).StoppedDuration.Nanoseconds()
+	status.WriteTime += t.environment.GetClockSample(mirror.Store).StoppedDuration.Nanoseconds()
 	if mirror.round.status.WriteTime == object.BaselineWriteTime || !mirror.UnfencedState.hasRevokedWrites(status) {
 		mirror.UnfencedState = UnfencedState{}
-		f.markChanged()
+		t.markChanged()
 	}
 }
 
 // explainQuarantine refines the blocker of a repair that lacks data which a quarantined mirror may hold.
-func (f *File) explainQuarantine(action Action) Action {
-	quarantined := f.findMirror(func(mirror *Mirror) bool { return mirror.isQuarantined() && mirror.Coverage != CoverageLost })
+func (t *mirrorTrust) explainQuarantine(action Action) Action {
+	quarantined := t.findMirror(func(mirror *Mirror) bool { return mirror.isQuarantined() && mirror.Coverage != CoverageLost })
 	if cause := action.Blocker.Cause; quarantined == nil || cause != BlockedByNoSource && cause != BlockedByDamage {
 		return action
 	}
-	if awaited := f.findAwaitedMirror(); awaited != nil {
+	if awaited := t.findAwaitedMirror(); awaited != nil {
 		return blockOnServer(awaited)
 	}
 	return Action{Blocker: Blocker{Cause: BlockedByRevokedWrites, Store: quarantined.Store}}
@@ -125,16 +125,16 @@ func (f *File) explainQuarantine(action Action) Action {
 
 // AcceptRevokedWrites lets the mirrors with an UnfencedState, or else the unconfirmed ones,
 // supply data, at the operator's request. It returns false if there are none.
-func (f *File) AcceptRevokedWrites() bool {
-	unfenced := f.selectMirrors((*Mirror).hasUnfencedState)
+func (t *mirrorTrust) AcceptRevokedWrites() bool {
+	unfenced := t.selectMirrors((*Mirror).hasUnfencedState)
 	// A dead mirror supplies nothing, so its revoked writes are not what the repair waits for.
-	if !slices.ContainsFunc(unfenced, func(mirror *Mirror) bool { return f.getServer(mirror).State != ServerDead }) && f.AcceptUnconfirmedMirrors() {
+	if !slices.ContainsFunc(unfenced, func(mirror *Mirror) bool { return t.getServer(mirror).State != ServerDead }) && t.AcceptUnconfirmedMirrors() {
 		return true
 	}
 	for _, mirror := range unfenced {
 		mirror.UnfencedState = UnfencedState{}
-		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
-		f.resetRound()
+		t.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
+		t.resetRound()
 	}
 	return len(unfenced) > 0
 }

@@ -27,16 +27,16 @@ func (m *Mirror) hasUnconfirmedLinuxWrites() bool {
 // mayHideLinuxWriteLoss is mayHideRollback for saved writes alone. It includes a disk that its witnesses have proved old.
 func (m *Mirror) mayHideLinuxWriteLoss() bool { return m.IsSuspect && m.hasUnconfirmedLinuxWrites() }
 
-func (f *File) hasDeadMirror(isMatch func(*Mirror) bool) bool {
-	return f.findMirror(func(mirror *Mirror) bool { return isMatch(mirror) && f.getServer(mirror).State == ServerDead }) != nil
+func (t *mirrorTrust) hasDeadMirror(isMatch func(*Mirror) bool) bool {
+	return t.findMirror(func(mirror *Mirror) bool { return isMatch(mirror) && t.getServer(mirror).State == ServerDead }) != nil
 }
 
 // blockOnConfirmation waits for the witnesses of mirror, for another complete mirror, or else for the operator.
-func (f *File) blockOnConfirmation(mirror *Mirror) Action {
-	if f.getServer(mirror).IsConfirmationPending {
+func (t *mirrorTrust) blockOnConfirmation(mirror *Mirror) Action {
+	if t.getServer(mirror).IsConfirmationPending {
 		return blockOnServer(mirror)
 	}
-	if awaited := f.findAwaitedMirror(); awaited != nil {
+	if awaited := t.findAwaitedMirror(); awaited != nil {
 		return blockOnServer(awaited)
 	}
 	return Action{Blocker: Blocker{Cause: BlockedByUnconfirmedMirrors, Store: mirror.Store}}
@@ -44,9 +44,9 @@ func (f *File) blockOnConfirmation(mirror *Mirror) Action {
 
 // planConfirmation withholds a best source that may be an old disk, if another candidate differs. A higher write count does
 // not show that source has that one's saved writes, and Linux repeats none. So their witnesses decide, or else the operator.
-func (f *File) planConfirmation(source *Mirror, candidates []*Mirror) (action Action, isNeeded bool) {
+func (t *mirrorTrust) planConfirmation(source *Mirror, candidates []*Mirror) (action Action, isNeeded bool) {
 	isPending := func(mirror *Mirror) bool {
-		return f.getServer(mirror).IsConfirmationPending && mirror.hasUnconfirmedLinuxWrites()
+		return t.getServer(mirror).IsConfirmationPending && mirror.hasUnconfirmedLinuxWrites()
 	}
 	mayLackSavedWrite := false
 	for _, rival := range candidates {
@@ -62,26 +62,26 @@ func (f *File) planConfirmation(source *Mirror, candidates []*Mirror) (action Ac
 	if !mayLackSavedWrite || !source.hasUnconfirmedLinuxWrites() {
 		return Action{}, false
 	}
-	return f.blockOnConfirmation(source), true
+	return t.blockOnConfirmation(source), true
 }
 
 // AcceptUnconfirmedMirrors lets the write count decide between restarted mirrors, or lets them
 // replace a dead one. It returns false if no such choice can be due.
-func (f *File) AcceptUnconfirmedMirrors() bool {
-	isUp := func(mirror *Mirror) bool { return f.getServer(mirror).State == ServerUp }
-	reachable := f.selectMirrors(func(mirror *Mirror) bool { return mirror.IsComplete() && isUp(mirror) })
-	hasDeadMirror := f.hasDeadMirror((*Mirror).ReceivesWrites)
+func (t *mirrorTrust) AcceptUnconfirmedMirrors() bool {
+	isUp := func(mirror *Mirror) bool { return t.getServer(mirror).State == ServerUp }
+	reachable := t.selectMirrors(func(mirror *Mirror) bool { return mirror.IsComplete() && isUp(mirror) })
+	hasDeadMirror := t.hasDeadMirror((*Mirror).ReceivesWrites)
 	if len(reachable) < 2 && !hasDeadMirror || slices.ContainsFunc(reachable, func(mirror *Mirror) bool { return !mirror.mayHideRollback() }) {
 		return false
 	}
 	if hasDeadMirror {
-		reachable = f.selectMirrors(isUp)
+		reachable = t.selectMirrors(isUp)
 	}
 	unconfirmed := slices.DeleteFunc(reachable, func(mirror *Mirror) bool { return !mirror.hasUnconfirmedLinuxWrites() })
 	for _, mirror := range unconfirmed {
 		mirror.HasUnwitnessedWrites, mirror.LinuxWriteBoot = true, mirror.Boot
-		f.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
-		f.resetRound()
+		t.recordEvent(Event{Kind: EventAccept, Store: mirror.Store})
+		t.resetRound()
 	}
 	return len(unconfirmed) > 0
 }
@@ -93,43 +93,43 @@ func (m *Mirror) clearUnwitnessedWrites() {
 }
 
 // trackLinuxWrites must precede the update of mirror.Boot, which is the run that the latest layout named.
-func (f *File) trackLinuxWrites(mirror *Mirror, server Server) {
-	if mirror.LinuxWriteBoot == 0 && f.Intent.SavesWithoutCommit && mirror.ReceivesWrites() {
+func (t *mirrorTrust) trackLinuxWrites(mirror *Mirror, server Server) {
+	if mirror.LinuxWriteBoot == 0 && t.Intent.SavesWithoutCommit && mirror.ReceivesWrites() {
 		mirror.LinuxWriteBoot = mirror.Boot
-		f.markChanged()
+		t.markChanged()
 	}
-	if mirror.LinuxWriteBoot != 0 && mirror.LinuxWriteBoot != server.Boot && f.environment.IsRunConfirmed(mirror.Store, mirror.LinuxWriteBoot) {
+	if mirror.LinuxWriteBoot != 0 && mirror.LinuxWriteBoot != server.Boot && t.environment.IsRunConfirmed(mirror.Store, mirror.LinuxWriteBoot) {
 		mirror.LinuxWriteBoot = server.Boot
-		f.markChanged()
+		t.markChanged()
 	}
 }
 
 // RecordWritesWithoutReceipts records that the holder of the intent commits writes without receipts.
-func (f *File) RecordWritesWithoutReceipts() {
-	if f.Intent.SavesWithoutCommit {
+func (t *mirrorTrust) RecordWritesWithoutReceipts() {
+	if t.Intent.SavesWithoutCommit {
 		return // trackLinuxWrites accounts for them.
 	}
-	for index := range f.Mirrors {
-		if mirror := &f.Mirrors[index]; mirror.ReceivesWrites() {
-			f.markUnwitnessed(mirror)
+	for index := range t.Mirrors {
+		if mirror := &t.Mirrors[index]; mirror.ReceivesWrites() {
+			t.markUnwitnessed(mirror)
 		}
 	}
 }
 
 // recordAdoptedWrites follows the choice of a source, whose uncommitted writes thereby become
 // part of the file. No receipt covers them. A fence does, unless a restart came before it.
-func (f *File) recordAdoptedWrites(source *Mirror) {
+func (t *mirrorTrust) recordAdoptedWrites(source *Mirror) {
 	var adopted AdoptedContent
 	if status := source.round.status; !source.isDamaged() {
-		adopted = AdoptedContent{GrantEpoch: f.GrantEpoch, Length: status.Length, Digest: status.Digest}
+		adopted = AdoptedContent{GrantEpoch: t.GrantEpoch, Length: status.Length, Digest: status.Digest}
 	}
-	if f.Adopted != adopted {
-		f.Adopted = adopted
-		f.markChanged()
+	if t.Adopted != adopted {
+		t.Adopted = adopted
+		t.markChanged()
 	}
-	for _, mirror := range f.selectMirrors((*Mirror).ReceivesWrites) {
+	for _, mirror := range t.selectMirrors((*Mirror).ReceivesWrites) {
 		if mirror.IsSuspect || !mirror.isFenced() {
-			f.markUnwitnessed(mirror)
+			t.markUnwitnessed(mirror)
 		}
 	}
 }
@@ -143,33 +143,33 @@ type AdoptedContent struct {
 
 // confirmAdoptedWrites finds the fenced mirrors that have the content of the latest source. They
 // need no comparison with that source, whose server may have lost power just after theirs.
-func (f *File) confirmAdoptedWrites(mirrors []*Mirror) {
-	if f.Adopted.GrantEpoch == 0 || f.Adopted.GrantEpoch != f.GrantEpoch {
+func (t *mirrorTrust) confirmAdoptedWrites(mirrors []*Mirror) {
+	if t.Adopted.GrantEpoch == 0 || t.Adopted.GrantEpoch != t.GrantEpoch {
 		return
 	}
 	for _, mirror := range mirrors {
-		if mirror.mayHideRollback() && mirror.round.status.HasSameContent(object.Status{Length: f.Adopted.Length, Digest: f.Adopted.Digest}) {
+		if mirror.mayHideRollback() && mirror.round.status.HasSameContent(object.Status{Length: t.Adopted.Length, Digest: t.Adopted.Digest}) {
 			mirror.clearUnwitnessedWrites()
-			f.markChanged()
+			t.markChanged()
 		}
 	}
 }
 
-func (f *File) markUnwitnessed(mirror *Mirror) {
+func (t *mirrorTrust) markUnwitnessed(mirror *Mirror) {
 	if mirror.HasUnwitnessedWrites {
 		return
 	}
 	mirror.HasUnwitnessedWrites = true
 	if mirror.IsSuspect {
-		f.invalidateReaders()
+		t.invalidateReaders()
 	}
-	f.markChanged()
+	t.markChanged()
 }
 
 // selectWitnessedMirrors returns the reachable mirrors that hold all saved data, restarted
 // ones included. Those are a last resort: they may lack unsaved writes that a reader has seen.
-func (f *File) selectWitnessedMirrors() []*Mirror {
-	return f.selectMirrors(func(mirror *Mirror) bool {
-		return mirror.IsComplete() && !mirror.mayHideRollback() && !mirror.hasTruncate() && f.getServer(mirror).State == ServerUp
+func (t *mirrorTrust) selectWitnessedMirrors() []*Mirror {
+	return t.selectMirrors(func(mirror *Mirror) bool {
+		return mirror.IsComplete() && !mirror.mayHideRollback() && !mirror.hasTruncate() && t.getServer(mirror).State == ServerUp
 	})
 }
