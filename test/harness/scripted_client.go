@@ -23,18 +23,31 @@ const (
 // has no backchannel, so it ignores recalls, and it recovers nothing by itself.
 // It is not safe for concurrent use.
 type ScriptedClient struct {
-	cluster    *Cluster
-	name       string
-	conn       *rpc.Conn
-	clientID   nfs4.ClientID
-	sessionID  nfs4.SessionID
-	sequenceID uint32
+	cluster *Cluster
+	name    string
+	// implementation selects the profile of a client whose name is not that of a Linux host.
+	implementation *nfs4.ImplementationID
+	conn           *rpc.Conn
+	clientID       nfs4.ClientID
+	sessionID      nfs4.SessionID
+	sequenceID     uint32
 }
 
 // NewScriptedClient returns a client that has a session and has sent RECLAIM_COMPLETE.
 func (c *Cluster) NewScriptedClient(name string) *ScriptedClient {
 	c.t.Helper()
-	client := &ScriptedClient{cluster: c, name: name}
+	return c.startScriptedClient(name, &nfs4.ImplementationID{Name: "scripted"})
+}
+
+// NewScriptedNativeClient is NewScriptedClient for a client with the profile of the Go client.
+func (c *Cluster) NewScriptedNativeClient(name string) *ScriptedClient {
+	c.t.Helper()
+	return c.startScriptedClient(name, nil)
+}
+
+func (c *Cluster) startScriptedClient(name string, implementation *nfs4.ImplementationID) *ScriptedClient {
+	c.t.Helper()
+	client := &ScriptedClient{cluster: c, name: name, implementation: implementation}
 	client.Connect()
 	c.t.Cleanup(client.Disconnect)
 	client.CompleteReclaim()
@@ -52,7 +65,9 @@ func (c *ScriptedClient) Connect() {
 	require.NoError(t, err)
 	c.conn = conn
 	var exchanged nfs4.ExchangeIDResult
-	require.NoError(t, sendCompound(ctx, conn, newOperation(&nfs4.ExchangeIDArgs{OwnerID: c.name, Flags: nfs4.ExchangeUsePNFSMDS}, &exchanged)))
+	require.NoError(t, sendCompound(ctx, conn, newOperation(&nfs4.ExchangeIDArgs{
+		OwnerID: c.name, Flags: nfs4.ExchangeUsePNFSMDS, Implementation: c.implementation,
+	}, &exchanged)))
 	limits := nfs4.ChannelAttributes{
 		MaxRequestSize: 64 << 10, MaxResponseSize: 64 << 10, MaxResponseSizeCached: 4096,
 		MaxOperations: 16, MaxRequests: leaseRenewalSlot + 1,

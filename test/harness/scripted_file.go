@@ -108,21 +108,21 @@ func (f *ScriptedFile) GetReadLayout() {
 // GetLayoutWithSizeLimit is GetLayout as the Go client sends it, which reserves size in the file's quota.
 func (f *ScriptedFile) GetLayoutWithSizeLimit(size uint64) {
 	f.cluster.t.Helper()
-	WaitUntil(f.cluster.t, "a write layout is granted", func() bool { return f.requestRange(nfs4.IOModeReadWrite, size, 1) == nil })
+	WaitUntil(f.cluster.t, "a write layout is granted", func() bool { return f.requestRange(nfs4.IOModeReadWrite, size) == nil })
 }
 
 func (f *ScriptedFile) requestLayout(mode nfs4.IOMode) error {
 	f.cluster.t.Helper()
-	return f.requestRange(mode, nfs4.LengthToEOF, 0)
+	return f.requestRange(mode, nfs4.LengthToEOF)
 }
 
-func (f *ScriptedFile) requestRange(mode nfs4.IOMode, length, minimumLength uint64) error {
+func (f *ScriptedFile) requestRange(mode nfs4.IOMode, length uint64) error {
 	t := f.cluster.t
 	t.Helper()
 	var result nfs4.LayoutGetResult
 	if err := f.call(NewContext(t), newOperation(&nfs4.LayoutGetArgs{
 		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode,
-		Length: length, MinimumLength: minimumLength, StateID: f.openStateID, MaxCount: maxLayoutBytes,
+		Length: length, StateID: f.openStateID, MaxCount: maxLayoutBytes,
 	}, &result)); err != nil {
 		require.True(t, IsTemporary(err), "LAYOUTGET of file %d: %v", f.ID, err)
 		return err

@@ -26,7 +26,7 @@ func (f *ScriptedFile) TryGetFlushLayout() (nfs4.LayoutGetResult, error) {
 // GetFlushLayout is TryGetFlushLayout for a request that must succeed. It records the layout.
 func (f *ScriptedFile) GetFlushLayout() {
 	f.cluster.t.Helper()
-	require.NoError(f.cluster.t, f.requestRange(nfs4.IOModeReadWrite, linuxPageBytes, linuxPageBytes))
+	require.NoError(f.cluster.t, f.requestRange(nfs4.IOModeReadWrite, linuxPageBytes))
 }
 
 // OvertakeLayoutReturn sends the LAYOUTGET of a flush, but does not record its reply. It returns a function that does.

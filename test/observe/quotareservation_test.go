@@ -161,7 +161,7 @@ func TestWriteOfRevokedWriterStaysWithinQuota(t *testing.T) {
 			require.NoError(t, cluster.Admin().SetServerState(harness.NewContext(t), server, state))
 			setByteLimit(t, cluster)
 			require.Zero(t, getUsedBytes(t, cluster))
-			first := cluster.NewScriptedClient("first").CreateFile("first", []byte{1})
+			first := cluster.NewScriptedNativeClient("first").CreateFile("first", []byte{1})
 			first.ReturnLayout()
 			first.GetLayoutWithSizeLimit(byteLimit / 2)
 			cluster.WriteMirrors(first.Mirrors, byteLimit/2-1, []byte{1})

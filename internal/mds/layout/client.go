@@ -18,12 +18,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// faultMemory is how long a client's failure on a server influences its layouts.
-const faultMemory = time.Minute
-
-// linuxFaultMemory is faultMemory for Linux, which takes over a minute to report a server that drops its packets.
-const linuxFaultMemory = 5 * time.Minute
-
 // maxLayoutCount limits the files of which one client holds a layout.
 const maxLayoutCount = 1 << 18
 
@@ -77,14 +71,11 @@ func (m *Manager) getClient(client clientstate.Key) *clientState {
 
 // recordFault notes a failed read or write. One failure is repaired in place, which
 // copies little; a second one on the same mirror makes the client avoid the server.
-func (c *clientState) recordFault(file object.FileID, store object.StoreID, isLinux bool) {
+func (c *clientState) recordFault(file object.FileID, store object.StoreID, faultMemory time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, key := time.Now(), mirrorKey{file, store}
 	expiryTime := now.Add(faultMemory)
-	if isLinux {
-		expiryTime = now.Add(linuxFaultMemory)
-	}
 	if now.Before(c.faultExpiryTimes[key]) {
 		c.avoidExpiryTimes[store] = expiryTime
 	}

@@ -83,8 +83,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 	length := nfs4.LengthToEOF
 	var linuxGrant *flushbarrier.Grant
 	retryStatus := nfs4.ErrLayoutTryLater
+	profile := m.Sessions.GetProfile(client)
+	isLinux := profile.Has(clientstate.UsesKernelLayoutDriver)
 	// Linux asks for the whole file in an OPEN, and for a range when it has data to read or write.
-	isLinux := m.Sessions.IsLinuxClient(client)
 	isInLinuxOpen := isLinux && args.Length == nfs4.LengthToEOF
 	// A client returns a recalled layout only after its LAYOUTGET has been answered.
 	checkRecall := func() error {
@@ -122,9 +123,10 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			if entry.Barrier.IndirectGrants[client] != nil {
 				return errFlushInterrupted // A concurrent LAYOUTGET of the host has been diverted.
 			}
-			intent := recovery.Intent{Client: client, LayoutID: layoutID, SavesWithoutCommit: isLinux}
-			// The Go client of the first release states no minimum length, and never repeats an acknowledged write.
-			intent.UsesWriteBack = !isLinux && args.MinimumLength > 0
+			intent := recovery.Intent{
+				Client: client, LayoutID: layoutID,
+				SavesWithoutCommit: profile.Has(clientstate.FlushesPageCache), UsesWriteBack: profile.Has(clientstate.UsesWriteBack),
+			}
 			sizeLimit, err := m.chooseSizeLimit(entry, intent, args.Length)
 			if err != nil {
 				return err
@@ -238,7 +240,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 func (m *Manager) describeReadLayout(file *recovery.File, client clientstate.Key, locations []recovery.Location) (nfs4.FlexFilesLayout, error) {
 	epoch := m.Registry.AllocateEpoch()
 	body, err := m.describeLayout(file.ID, locations, epoch, filehandle.AccessRead)
-	if m.Sessions.IsLinuxClient(client) {
+	if m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
 		setUser(&body, object.LinuxReaderUser)
 	} else if file.HasIntent() {
 		attachGrantEpochs(&body, object.GrantEpochs{Grant: epoch, OtherWriter: file.GrantEpoch})

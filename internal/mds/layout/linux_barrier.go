@@ -99,7 +99,7 @@ func (m *Manager) awaitChange(ctx context.Context, entry *filestate.Entry, clien
 		entry.Barrier.PostponeMark(time.Now(), client)
 	case isWrite:
 		m.recordWriteBack(entry, client)
-	case errors.Is(err, recovery.ErrMustWait) && m.Sessions.IsLinuxClient(client):
+	case errors.Is(err, recovery.ErrMustWait) && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache):
 		entry.Barrier.RecordRefusedChange(time.Now(), client)
 	}
 	return err
@@ -126,7 +126,7 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	isBehindOwnMark := func() bool { return waiter == recovery.AttributeWaiter && barrier.Marks[client] != nil }
 	// A writer that was admitted before the marks must finish first. After the write-back it would have to discard its writes.
 	isContinuing := func() bool {
-		if layout := entry.Layouts[client]; m.Sessions.IsLinuxClient(client) {
+		if layout := entry.Layouts[client]; m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 			return waiter == client && layout != nil && layout.HasWrite // Linux discards no write.
 		}
 		return waiter == client && (entry.File.IsHeldBy(client) || entry.File.InterruptedWriter == client)
@@ -182,7 +182,7 @@ func (m *Manager) awaitMarks(ctx context.Context, entry *filestate.Entry, client
 		}
 		return nil
 	}
-	if !m.Sessions.IsLinuxClient(client) {
+	if !m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		return m.retryUntilAvailable(ctx, entry, checkMarks, nil)
 	}
 	heldRequestCount := &m.getClient(client).heldRequestCount

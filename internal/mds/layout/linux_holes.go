@@ -50,7 +50,7 @@ func hasPendingServerHole(entry *filestate.Entry, client clientstate.Key, size u
 
 // trackHoles precedes the update of size for a write of client through the metadata server.
 func (m *Manager) trackHoles(entry *filestate.Entry, client clientstate.Key, size, offset, endOffset uint64) {
-	if offset > size && entry.RecentHoles[client] == nil && m.Sessions.IsLinuxClient(client) {
+	if offset > size && entry.RecentHoles[client] == nil && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		if entry.RecentHoles == nil {
 			entry.RecentHoles = map[clientstate.Key]*coverage.RecentHoles{}
 		}

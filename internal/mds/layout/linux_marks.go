@@ -83,7 +83,7 @@ func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.
 
 // delayChangesAfterReclaim follows the reclaim of an open for writing.
 func (m *Manager) delayChangesAfterReclaim(entry *filestate.Entry, client clientstate.Key) {
-	if m.Sessions.IsLinuxClient(client) {
+	if m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		entry.Barrier.RecordReclaimedOpen(time.Now(), client)
 		m.scheduleTask(entry, flushbarrier.ReclaimDelay, func() {
 			if entry.Barrier.HasReclaimDelayElapsed(time.Now(), client) {
@@ -101,7 +101,7 @@ func endReclaimDelay(entry *filestate.Entry, client clientstate.Key) {
 
 // markWriter records that a flush of client was interrupted, if it is a Linux host.
 func (m *Manager) markWriter(entry *filestate.Entry, client clientstate.Key) {
-	if m.Sessions.IsLinuxClient(client) {
+	if m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		m.addMark(entry, client, nil)
 	}
 }

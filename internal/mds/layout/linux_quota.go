@@ -84,7 +84,7 @@ func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
 
 // checkLayoutQuota is checkWriteQuota for a layout. It also returns EDQUOT while a refused write would still not fit.
 func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Key) error {
-	if entry.RefusedSize != 0 && !entry.File.IsHeldBy(client) && m.Sessions.IsLinuxClient(client) {
+	if entry.RefusedSize != 0 && !entry.File.IsHeldBy(client) && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		inode, err := m.Namespace.GetInode(entry.File.ID)
 		if err == nil && m.Namespace.CheckQuotaGrowth(&inode, entry.RefusedSize) != nil && !m.isExemptFromQuota(entry, client, 0) {
 			return syscall.EDQUOT

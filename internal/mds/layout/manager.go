@@ -34,7 +34,7 @@ type Sessions interface {
 	GetLeasePeriod() time.Duration
 	IsInGrace(clientstate.Key) bool
 	HasClient(clientstate.Key) bool
-	IsLinuxClient(clientstate.Key) bool
+	GetProfile(clientstate.Key) clientstate.Profile
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
 	RecallLayout(context.Context, clientstate.Key, object.FileID, nfs4.FileHandle, nfs4.StateID) error
 }

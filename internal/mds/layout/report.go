@@ -43,7 +43,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		if layout == nil {
 			return nfs4.ErrBadStateID
 		}
-		if mayOutliveReturn(layout, args) && m.Sessions.IsLinuxClient(client) {
+		if mayOutliveReturn(layout, args) && m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
 			m.examineReturn(entry, client, args)
 			result.StateID = getRetainedStateID(layout, args)
 			return nil
@@ -59,7 +59,7 @@ func (m *Manager) ReturnLayout(client clientstate.Key, file object.FileID, args 
 		if entry.Layouts[client] != nil {
 			layout.AdvanceSequence()
 			result.StateID = new(makeStateID(layout))
-		} else if m.Sessions.IsLinuxClient(client) {
+		} else if m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
 			m.getClient(client).recordReturnedLayout(layout.ID)
 		}
 		return nil
@@ -107,7 +107,7 @@ func (m *Manager) RecordLostReports(file object.FileID, stateID nfs4.StateID, de
 
 // recordReport turns a client's errors into evidence.
 func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, deviceErrors []nfs4.DeviceError) {
-	if m.Sessions.IsLinuxClient(client) {
+	if m.Sessions.GetProfile(client).Has(clientstate.UsesKernelLayoutDriver) {
 		// Linux repeats a call that an indirect layout has delayed.
 		deviceErrors = slices.DeleteFunc(deviceErrors, func(failure nfs4.DeviceError) bool { return failure.Status == nfs4.ErrDelay })
 	}
@@ -127,7 +127,7 @@ func (m *Manager) recordReport(entry *filestate.Entry, client clientstate.Key, d
 			file.ReportDamage(store)
 		case isServerFault(failure.Status) && !slices.Contains(faulty, store):
 			faulty = append(faulty, store)
-			m.getClient(client).recordFault(file.ID, store, m.Sessions.IsLinuxClient(client))
+			m.getClient(client).recordFault(file.ID, store, m.Sessions.GetProfile(client).GetFaultMemory())
 		}
 	}
 	stores := listWriteErrorStores(deviceErrors, file.IsHeldBy(client))

@@ -57,6 +57,7 @@ type compound struct {
 	// sequence is nil in a compound without SEQUENCE.
 	sequence *nfs4.SequenceArgs
 	client   clientstate.Key
+	profile  clientstate.Profile
 	// request is valid if hasRequest is set. A replay has none.
 	request    session.Request
 	hasRequest bool
@@ -231,9 +232,9 @@ func (c *compound) executeSequence() {
 		return
 	}
 	c.connection.conn.MarkAuthenticated()
-	c.hasRequest, c.client = true, c.request.GetClient()
-	// The kernel checks the mode for a FUSE mount, with all groups.
-	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && c.sessions.IsLinuxClient(c.client)
+	c.hasRequest = true
+	c.setClient(c.request.GetClient())
+	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && !c.profile.Has(clientstate.ChecksPermissions)
 	c.beginUsage()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()
 	if !c.request.IsRetry {
@@ -244,6 +245,10 @@ func (c *compound) executeSequence() {
 		// A cached reply, if there is one, replaces this reply.
 		c.reply.AppendResult(c.operations[1].opcode, nfs4.ErrRetryUncachedRep, nil)
 	}
+}
+
+func (c *compound) setClient(client clientstate.Key) {
+	c.client, c.profile = client, c.sessions.GetProfile(client)
 }
 
 // computeFingerprint returns an FNV-style hash of the caller and the opcodes.

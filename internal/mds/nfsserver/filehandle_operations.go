@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -74,7 +75,7 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 		return err
 	}
 	// The trash or an expired open keeps the inode of a deleted file, but only ESTALE makes Linux look up a cached name again.
-	if c.sessions.IsLinuxClient(c.client) && c.opens.IsKeptOnlyForOtherOwners(file, c.sessions.GetOwnerID(c.client)) {
+	if c.profile.Has(clientstate.CachesNames) && c.opens.IsKeptOnlyForOtherOwners(file, c.sessions.GetOwnerID(c.client)) {
 		return nfs4.ErrStale
 	}
 	return c.opens.CheckInUse(file)

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -66,7 +67,7 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 	*attributes = constantAttributes
 	attributes.SupportedAttributes = c.getSupportedAttributes()
 	attributes.Mask = requested.Intersect(attributes.SupportedAttributes)
-	if requested.Has(nfs4.AttrSupportedAttributes) && c.sessions.IsLinuxClient(c.client) {
+	if requested.Has(nfs4.AttrSupportedAttributes) && c.profile.Has(clientstate.UsesKernelLayoutDriver) {
 		attributes.SupportedAttributes.Set(attrMDSThreshold)
 	}
 	if requested.Has(nfs4.AttrLeaseTime) {

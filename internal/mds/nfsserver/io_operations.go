@@ -61,7 +61,7 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 // getWriteVerifier differs between server instances (RFC 8881 section 18.32.3), except for Linux. No restart loses
 // a write that has been answered, and after a change Linux would make the pages dirty again and still return from close.
 func (c *compound) getWriteVerifier() (verifier nfs4.Verifier) {
-	if !c.sessions.IsLinuxClient(c.client) {
+	if !c.profile.Has(clientstate.FlushesPageCache) {
 		binary.BigEndian.PutUint64(verifier[:], c.leader.Term())
 	}
 	return verifier
@@ -96,7 +96,7 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	if err := c.namespace.ClearSetIDBits(c.credentials, file); err != nil {
 		return nil, err
 	}
-	if args.Stability == nfs4.Unstable && c.sessions.IsLinuxClient(c.client) {
+	if args.Stability == nfs4.Unstable && c.profile.Has(clientstate.FlushesPageCache) {
 		result.Stability = nfs4.Unstable // The COMMIT then tells the end of the flush.
 		return result, c.layouts.WriteUnstable(c.newIOContext(), c.client, file, args.Offset, data)
 	}

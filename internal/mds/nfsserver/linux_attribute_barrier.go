@@ -134,12 +134,12 @@ func (c *compound) listAttributeBarriers(args nfs4.Args) (keys []attributeBarrie
 	var locations []namespace.Location
 	switch args := args.(type) {
 	case *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
-		if c.sessions.IsLinuxClient(c.client) {
+		if c.profile.Has(clientstate.CachesAttributes) {
 			return []attributeBarrierKey{{c.client, c.current.file}}
 		}
 	case *nfs4.CloseArgs, *nfs4.OpenDowngradeArgs:
 		// Linux sets that barrier before it sends the REMOVE of the temporary name.
-		if c.sessions.IsLinuxClient(c.client) && c.mayHaveSillyRenamedLink(c.current.file) {
+		if c.profile.Has(clientstate.CachesAttributes) && c.mayHaveSillyRenamedLink(c.current.file) {
 			return []attributeBarrierKey{{c.client, c.current.file}}
 		}
 	case *nfs4.RenameArgs:
@@ -148,7 +148,7 @@ func (c *compound) listAttributeBarriers(args nfs4.Args) (keys []attributeBarrie
 		locations = []namespace.Location{{Directory: c.current.file, Name: args.Name}}
 	}
 	for _, location := range locations {
-		if location.Directory == 0 || !c.sessions.IsLinuxClient(c.client) {
+		if location.Directory == 0 || !c.profile.Has(clientstate.CachesAttributes) {
 			return nil
 		}
 		if inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name); err == nil {
@@ -168,7 +168,7 @@ func (c *compound) mayHaveSillyRenamedLink(file object.FileID) bool {
 // from a Linux host that has it open. The host's lock can be on another file.
 func (c *compound) mayReadSizeUnderLock(file object.FileID, mask nfs4.Bitmap) bool {
 	const operationCount = 3 // SEQUENCE, PUTFH, GETATTR
-	return len(c.operations) == operationCount && mask.Has(nfs4.AttrSize) && c.sessions.IsLinuxClient(c.client) &&
+	return len(c.operations) == operationCount && mask.Has(nfs4.AttrSize) && c.profile.Has(clientstate.CachesAttributes) &&
 		c.opens.CountLocks(c.client) > 0 && c.opens.GetAccess(c.client, file) != 0
 }
 

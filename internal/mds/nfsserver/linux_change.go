@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -20,7 +21,7 @@ import (
 
 // isCachedByLinux reports whether inode has pages, and the compound's client is a Linux host.
 func (c *compound) isCachedByLinux(inode *namespace.Inode) bool {
-	return inode.Type == namespace.TypeRegular && c.sessions.IsLinuxClient(c.client)
+	return inode.Type == namespace.TypeRegular && c.profile.Has(clientstate.CachesAttributes)
 }
 
 // recordRevealedChange follows a GETATTR whose result has inode.Change.

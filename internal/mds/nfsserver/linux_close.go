@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -26,5 +27,5 @@ func (c *compound) precedesClose() bool {
 // isOptionalForLinux reports whether the current GETATTR only updates the cache of a Linux host, so that it should
 // not wait for Layouts.RefreshAttributes. NFS4ERR_DELAY would delay a close or a flush, or make Linux repeat a SETXATTR.
 func (c *compound) isOptionalForLinux() bool {
-	return (c.precedesClose() || c.hasExecuted(nfs4.OpSetXattr) || c.hasExecuted(nfs4.OpWrite)) && c.sessions.IsLinuxClient(c.client)
+	return (c.precedesClose() || c.hasExecuted(nfs4.OpSetXattr) || c.hasExecuted(nfs4.OpWrite)) && c.profile.Has(clientstate.CachesAttributes)
 }

@@ -20,7 +20,7 @@ func (s *Server) HasOutdatedSize(client clientstate.Key, file object.FileID) boo
 
 // recordStateRecovery follows any event that runs the state manager of a Linux host, during which an exiting process skips its flush.
 func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(clientstate.Key, object.FileID)) {
-	if c.sessions.IsLinuxClient(client) {
+	if c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		for _, file := range c.opens.ListWriteOpens(client) {
 			recordFile(client, file)
 		}
@@ -31,7 +31,7 @@ func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(c
 // a Linux host's flush needs, and passes that on. An exiting process gives up its flush then.
 func (c *compound) recordLostFlush() bool {
 	client := session.GetSessionOwner(c.sequence.SessionID)
-	if c.peer.access.IsReadOnly || !c.sessions.IsLinuxClient(client) || len(c.operations) < 2 {
+	if c.peer.access.IsReadOnly || !c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) || len(c.operations) < 2 {
 		return false
 	}
 	if args, isDeviceQuery := c.operations[1].args.(*nfs4.GetDeviceInfoArgs); isDeviceQuery && c.awaitFiles() == nil {
@@ -64,7 +64,7 @@ func (c *compound) findFlushedFile() (file object.FileID, isFlush bool) {
 // A mark would be no substitute: the write-backs of two marked hosts have no right order.
 func (c *compound) divertLostFlush() bool {
 	client := session.GetSessionOwner(c.sequence.SessionID)
-	if !c.sessions.IsLinuxClient(client) || !c.sessions.IsInGrace(client) {
+	if !c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) || !c.sessions.IsInGrace(client) {
 		return false
 	}
 	if file, isFlush := c.findFlushedFile(); !isFlush || !c.layouts.CanDivertLostFlush(client, file) {
@@ -79,7 +79,7 @@ func (c *compound) divertLostFlush() bool {
 // recallInheritedLayouts precedes the NFS4ERR_BADSESSION that starts a reclaim. Its results are those of Layouts.RecallInheritedLayouts.
 func (c *compound) recallInheritedLayouts() (hasRecalled, needsRetry bool) {
 	client := session.GetSessionOwner(c.sequence.SessionID)
-	if !c.sessions.IsLinuxClient(client) || !c.sessions.IsInGrace(client) || c.awaitFiles() != nil {
+	if !c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) || !c.sessions.IsInGrace(client) || c.awaitFiles() != nil {
 		return false, false
 	}
 	return c.layouts.RecallInheritedLayouts(client, *c.sequence, session.NewLostBackchannel(c.connection, c.sequence.SessionID, c.minorVersion).RecallLayout)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -22,7 +23,7 @@ const (
 )
 
 func (c *compound) recordObservation(location namespace.Location) {
-	if c.sessions.IsLinuxClient(c.client) {
+	if c.profile.Has(clientstate.CachesNames) {
 		c.nameHistory.recordObservation(time.Now(), c.client, location)
 	}
 }
@@ -53,7 +54,7 @@ func (c *compound) getExpectedType(location namespace.Location) (namespace.FileT
 	if c.typeVerified.location == location {
 		return c.typeVerified.named.Type, nil
 	}
-	if !c.sessions.IsLinuxClient(c.client) {
+	if !c.profile.Has(clientstate.CachesNames) {
 		return namespace.AnyType, nil
 	}
 	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
@@ -67,7 +68,7 @@ func (c *compound) getExpectedType(location namespace.Location) (namespace.FileT
 // has the file open may be using /proc instead, which looks the same. One that has removed the last name itself is.
 func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	isUnlinked := inode.LinkCount == 0
-	if !o.sessions.IsLinuxClient(o.client) || isUnlinked && o.opens.HasUnlinked(o.client, inode.ID, inode.NameRemovalCount) {
+	if !o.profile.Has(clientstate.CachesNames) || isUnlinked && o.opens.HasUnlinked(o.client, inode.ID, inode.NameRemovalCount) {
 		return false
 	}
 	heldAccess := o.opens.GetAccess(o.client, inode.ID)
@@ -107,7 +108,7 @@ func (o *opening) isStateRecovery() bool {
 
 // isCachedPathStale reports whether a Linux host may be opening a file for writing through a former name of directory or an ancestor.
 func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (isStale bool) {
-	if o.request.Access&openstate.ShareWrite == 0 || !o.sessions.IsLinuxClient(o.client) {
+	if o.request.Access&openstate.ShareWrite == 0 || !o.profile.Has(clientstate.CachesNames) {
 		return false
 	}
 	for depth := 0; directory != 0 && directory != namespace.RootID && depth < maxPathDepth; depth++ {

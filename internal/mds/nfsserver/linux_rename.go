@@ -81,7 +81,7 @@ func (c *compound) excludeSillyRenames(locations ...namespace.Location) (release
 // trackSillyRename precedes each RENAME. The function that it returns takes the result.
 func (c *compound) trackSillyRename(source, target namespace.Location) (finish func(error)) {
 	release := c.excludeSillyRenames(source, target)
-	if source.Directory == target.Directory && strings.HasPrefix(target.Name, sillyRenamePrefix) && c.sessions.IsLinuxClient(c.client) {
+	if source.Directory == target.Directory && strings.HasPrefix(target.Name, sillyRenamePrefix) && c.profile.Has(clientstate.CachesNames) {
 		release()
 		rename, renames := &sillyRename{client: c.client, original: source, temporaryName: target.Name}, &c.sillyRenames
 		rename.pending, rename.endPending = context.WithCancel(context.Background())
@@ -119,7 +119,7 @@ func (c *compound) lookUpName(directory object.FileID, name string) (namespace.I
 		inode, err := c.view.Lookup(c.credentials, directory, name)
 		if err == nil && c.isCachedByLinux(&inode) {
 			c.nameHistory.recordLookup(c.startTime, c.client, inode.ID)
-		} else if err != nil && c.sessions.IsLinuxClient(c.client) {
+		} else if err != nil && c.profile.Has(clientstate.CachesNames) {
 			c.nameHistory.takePrecedingRefusal(c.client)
 		}
 		if !errors.Is(err, syscall.ENOENT) {

@@ -22,7 +22,7 @@ func makeCreationLocation(directory, file object.FileID) namespace.Location {
 // recordFlaggedInode follows the creation of a regular file. Linux holds the lock of directory until it has set the flag,
 // which excludes an unlink. It holds none for an OPEN by filehandle.
 func (c *compound) recordFlaggedInode(directory, file object.FileID) {
-	if c.sessions.HonorsPreserveUnlinked(c.client) {
+	if c.profile.Has(clientstate.HonorsPreserveUnlinked) {
 		c.nameHistory.recordObservation(c.startTime, c.client, makeCreationLocation(directory, file))
 	}
 }

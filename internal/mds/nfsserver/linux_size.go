@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"golang.org/x/sync/errgroup"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
@@ -33,7 +34,7 @@ const maxEntryRefreshCount = 64
 // refreshEntries makes the sizes and times in a listing for a client other than Linux cover the writes that Linux hosts have synced.
 // One file must not delay the others' names, so it keeps its recorded size while no mirror can tell.
 func (c *compound) refreshEntries(entries []namespace.EntryWithInode) {
-	if c.sessions.IsLinuxClient(c.client) {
+	if c.profile.Has(clientstate.CachesAttributes) {
 		return
 	}
 	var refreshes errgroup.Group

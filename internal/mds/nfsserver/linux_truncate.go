@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -8,7 +9,7 @@ import (
 // checkCachedSize precedes a read layout or a READ. Linux fills a short read with zeros up to its cached size, and
 // neither reply has attributes. After NFS4ERR_BAD_STATEID it opens the file again, gets the size, and repeats the request.
 func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) error {
-	if !c.sessions.IsLinuxClient(c.client) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.HasOutdatedSize(c.client, file) {
+	if !c.profile.Has(clientstate.CachesAttributes) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.HasOutdatedSize(c.client, file) {
 		return nil
 	}
 	// The whole mount waits for that OPEN, so this request takes over the waits of its GETATTR.

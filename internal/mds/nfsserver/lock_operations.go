@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"errors"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -61,7 +62,7 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 		IsReclaim:  args.Reclaim,
 		IsBlocking: isBlocking,
 
-		RepeatsDowngrade: args.Reclaim && c.sessions.IsLinuxClient(c.client),
+		RepeatsDowngrade: args.Reclaim && c.profile.Has(clientstate.RecoversLazily),
 	})
 	denied, err := c.describeConflict(err)
 	if !isBlocking && !args.Reclaim && (err == nil || errors.Is(err, nfs4.ErrDenied)) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -95,7 +96,7 @@ func (c *compound) sendHeldReply(err error) {
 		c.sendReply(err)
 	case c.replayed != nil && c.replayed.isFromLinux:
 		go c.holdLinuxReplay()
-	case c.sessions.IsLinuxClient(c.client):
+	case c.profile.Has(clientstate.RetriesIndefinitely):
 		c.logWitnesses.RunWhenAcknowledgeable(nil, c.sendReply)
 	default:
 		c.sessions.RecordReplyDelay(c.client)

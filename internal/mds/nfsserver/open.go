@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -52,7 +53,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
 		return nil, err
 	}
-	isLinuxWrite := o.request.Access&openstate.ShareWrite != 0 && c.sessions.IsLinuxClient(c.client)
+	isLinuxWrite := o.request.Access&openstate.ShareWrite != 0 && c.profile.Has(clientstate.CachesNames)
 	if isLinuxWrite {
 		o.precedingRefusal = c.nameHistory.takePrecedingRefusal(c.client)
 	}
@@ -116,7 +117,7 @@ func (o *opening) openByHandle(file object.FileID) error {
 		return o.registerOpen(file, nil)
 	}
 	if !o.request.IsReclaim {
-		restoresExpiredOpen := o.sessions.IsLinuxClient(o.client) && o.isStateRecovery() &&
+		restoresExpiredOpen := o.profile.Has(clientstate.RecoversLazily) && o.isStateRecovery() &&
 			o.opens.HasExpiredOpenByOwner(file, o.sessions.GetOwnerID(o.client))
 		if !restoresExpiredOpen && o.isCachedNameStale(&inode) {
 			return nfs4.ErrStale
@@ -142,7 +143,7 @@ func (o *opening) openByHandle(file object.FileID) error {
 // its uptime and a process ID, which can be equal on two hosts, so it is combined with the host's identity.
 func (o *opening) getVerifier() *[8]byte {
 	verifier := [8]byte(o.args.Verifier)
-	if o.hasRequest && o.sessions.IsLinuxClient(o.client) {
+	if o.hasRequest && o.profile.Has(clientstate.HasWeakCreateVerifier) {
 		binary.BigEndian.PutUint64(verifier[:], binary.BigEndian.Uint64(verifier[:])^o.compound.request.ComputeIdentityHash())
 	}
 	return &verifier

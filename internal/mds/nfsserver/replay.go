@@ -83,7 +83,7 @@ func (c *compound) addReplayRecord(batch *metastore.Batch, file object.FileID) {
 	if _, isCreate := c.computeCreateHash(); isCreate || c.isReplayable() {
 		record := c.newReplayRecord(file)
 		record.identityHash = c.request.ComputeIdentityHash()
-		record.isFromLinux = c.sessions.IsLinuxClient(c.client)
+		record.isFromLinux = c.profile.Has(clientstate.RetriesIndefinitely)
 		batch.Set(makeReplayKey(c.sequence), xdr.Marshal(record))
 		c.hasReplayRecord = true
 	}
@@ -166,7 +166,8 @@ func (c *compound) handleLostSession() {
 		c.reply.AppendResult(nfs4.OpSequence, c.toStatus(nfs4.OpSequence, err), nil)
 		return
 	}
-	c.replayed, c.client = record, record.client
+	c.replayed = record
+	c.setClient(record.client)
 	c.acceptLostSequence()
 	c.executeFrom(1)
 }

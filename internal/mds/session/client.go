@@ -51,8 +51,8 @@ type client struct {
 	sessions            atomic.Pointer[[]*session]
 	isRenewed           atomic.Bool
 	hasCompletedReclaim atomic.Bool
-	// preservesUnlinked is the result of supportsPreserveUnlinked for the latest EXCHANGE_ID.
-	preservesUnlinked atomic.Bool
+	// profile is the clientstate.Profile of the latest EXCHANGE_ID, or that of the owner ID before one.
+	profile atomic.Uint32
 	// isReclaiming means that the client has sent a reclaim since the last Tick.
 	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
@@ -68,9 +68,16 @@ func newClient(identity identity, id nfs4.ClientID) *client {
 	c := &client{identity: identity, id: id}
 	c.sessions.Store(new([]*session))
 	c.referenceCount.Store(1)
+	c.selectProfile("")
 	c.renewLease()
 	return c
 }
+
+func (c *client) selectProfile(implementationName string) {
+	c.profile.Store(uint32(clientstate.SelectProfile(c.owner, implementationName)))
+}
+
+func (c *client) getProfile() clientstate.Profile { return clientstate.Profile(c.profile.Load()) }
 
 func (c *client) getSessions() []*session { return *c.sessions.Load() }
 
@@ -107,7 +114,9 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 	if err != nil {
 		return nil, err
 	}
-	c.preservesUnlinked.Store(supportsPreserveUnlinked(args.Implementation))
+	if args.Implementation != nil {
+		c.selectProfile(args.Implementation.Name)
+	}
 	result := &nfs4.ExchangeIDResult{ClientID: c.id, SequenceID: c.lastCreation.SequenceID + 1, Flags: nfs4.ExchangeUsePNFSMDS}
 	// A mount refuses a server without it.
 	result.Implementation = &nfs4.ImplementationID{Name: "mirrorfs"}

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -143,7 +142,7 @@ func New(leader *metastore.Leader, config Config) (*Manager, error) {
 	for _, c := range m.confirmedByOwner {
 		// An idle Linux host notices a restart only at its next renewal, and so can miss several short
 		// terms. It gets a whole period in each (RFC 8881 section 8.4.2.1). The Go client reconnects at once.
-		if !m.IsLinuxClient(c.key) {
+		if !c.getProfile().Has(clientstate.RecoversLazily) {
 			m.grace.ShortenPeriod(c.key, c.absentTime)
 		}
 	}
@@ -200,10 +199,12 @@ func (m *Manager) GetClientName(key clientstate.Key) string {
 	return fmt.Sprintf("former client %x", uint64(key))
 }
 
-// IsLinuxClient reports whether the owner ID of a client is that of the Linux kernel's NFS client.
-func (m *Manager) IsLinuxClient(key clientstate.Key) bool {
-	c := m.findClient(key)
-	return c != nil && strings.HasPrefix(c.owner, "Linux NFSv4")
+// GetProfile returns the profile of a client, or clientstate.NativeProfile if the client is unknown.
+func (m *Manager) GetProfile(key clientstate.Key) clientstate.Profile {
+	if c := m.findClient(key); c != nil {
+		return c.getProfile()
+	}
+	return clientstate.NativeProfile
 }
 
 // GetClientID returns a client's current client ID, or 0 if it has none.

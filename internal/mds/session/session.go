@@ -71,7 +71,7 @@ func (m *Manager) CreateSession(caller Caller, args *nfs4.CreateSessionArgs) (*n
 		m.confirmClient(c)
 	}
 	s.client = c
-	if m.IsLinuxClient(c.key) {
+	if c.getProfile().Has(clientstate.UsesKernelLayoutDriver) {
 		s.backchannel.reserveFirstSlot()
 	}
 	binary.BigEndian.PutUint64(s.id[:], uint64(c.key))
