@@ -8,7 +8,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 )
 
-const exportUsage = "admit the clients in `NETWORK[,OPTION...]`; repeatable; options: ro, no-root-squash, insecure (default loopback only)"
+const exportUsage = "admit the clients in `NETWORK[,OPTION...]`; repeatable; options: ro, no-root-squash, insecure, linux-sync (default loopback only)"
 
 // exportFlag is a repeatable flag that checks each rule as it is set, so that an error names its line.
 type exportFlag struct {

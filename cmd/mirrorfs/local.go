@@ -22,6 +22,7 @@ func registerLocalClusterFlags(flags *pflag.FlagSet, config *localcluster.Config
 	flags.IntVar(&config.FailureDomainCount, "failure-domains", 0, "number of failure domains (default one for each data server)")
 	flags.Var((*byteSize)(&config.DataServerCapacityBytes), "capacity", "capacity of each data server (default that of the disk)")
 	flags.BoolVar(&config.HasSeparateHosts, "separate-hosts", false, "give each data server its own loopback IP address, so that a cluster with many clients uses forwarders")
+	flags.BoolVar(&config.DeclaresLinuxSync, "linux-sync", false, "declare that all Linux NFS mounts have the option sync, so that they use the data servers directly")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve Go profiles from every server, on loopback")
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
 }

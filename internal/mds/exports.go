@@ -24,11 +24,12 @@ func (r *exportsRecord) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &r.changeEpoch)
 }
 
-// computeRulesDigest ignores the order of the rules, as their matching does.
+// computeRulesDigest ignores the order of the rules, as their matching does, and the options that
+// grant no access. The digest is stored, so a change of its input ends the read handles of all clients.
 func computeRulesDigest(rules export.Rules) [sha256.Size]byte {
 	var descriptions []string
 	for _, rule := range rules {
-		descriptions = append(descriptions, fmt.Sprint(rule))
+		descriptions = append(descriptions, fmt.Sprintf("{%s {%t %t} %t}", rule.Network, rule.IsReadOnly, rule.TrustsRoot, rule.IsInsecure))
 	}
 	slices.Sort(descriptions)
 	return sha256.Sum256(fmt.Append(nil, descriptions))

@@ -21,6 +21,8 @@ type Access struct {
 	IsReadOnly bool
 	// TrustsRoot disables root squash.
 	TrustsRoot bool
+	// DeclaresLinuxSync is the operator's statement that every Linux NFS mount of these hosts has the option sync.
+	DeclaresLinuxSync bool
 }
 
 // Rule grants Access to the clients in one network.
@@ -73,8 +75,10 @@ func parseRule(text string) (rule Rule, err error) {
 			rule.TrustsRoot = true
 		case "insecure":
 			rule.IsInsecure = true
+		case "linux-sync":
+			rule.DeclaresLinuxSync = true
 		default:
-			return Rule{}, fmt.Errorf("option %q, expected rw, ro, no-root-squash or insecure", option)
+			return Rule{}, fmt.Errorf("option %q, expected rw, ro, no-root-squash, insecure or linux-sync", option)
 		}
 	}
 	if isReadWrite && rule.IsReadOnly {

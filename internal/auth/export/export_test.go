@@ -16,11 +16,12 @@ func findAccess(rules Rules, address string) *Access {
 }
 
 func TestLongestPrefixDecides(t *testing.T) {
-	rules, err := ParseRules([]string{"10.1.2.3, no_root_squash", "10.0.0.0/8,ro", "10.1.0.0/16,rw", "fe80::/10"})
+	rules, err := ParseRules([]string{"10.1.2.3, no_root_squash", "10.0.0.0/8,ro", "10.1.0.0/16,rw", "10.2.0.0/16,linux-sync", "fe80::/10"})
 	require.NoError(t, err)
 	for address, expected := range map[string]*Access{
 		"10.9.0.1:5000":          {IsReadOnly: true},
 		"10.1.0.1:5000":          {},
+		"10.2.0.1:5000":          {DeclaresLinuxSync: true},
 		"10.1.2.3:5000":          {TrustsRoot: true},
 		"[::ffff:10.1.2.3]:5000": {TrustsRoot: true},
 		"[fe80::1%eth0]:5000":    {},

@@ -34,6 +34,8 @@ type Config struct {
 	// HasSeparateHosts gives the NFS port of each data server its own loopback IP address, which forwarders need.
 	// It is for tests of forwarders, which on one machine only add a hop. See journal/final-check.md.
 	HasSeparateHosts bool `json:"has_separate_hosts,omitempty"`
+	// DeclaresLinuxSync adds the option linux-sync to the export rule.
+	DeclaresLinuxSync bool `json:"declares_linux_sync,omitempty"`
 
 	// The metadata server defines the defaults of these durations.
 	LeasePeriod        time.Duration `json:"lease_period_ns"`

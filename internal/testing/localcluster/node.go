@@ -40,6 +40,13 @@ const (
 	maxHostConnectionCount = 1 << 16
 )
 
+func (c Config) getExportRule() string {
+	if c.DeclaresLinuxSync {
+		return exportRule + ",linux-sync"
+	}
+	return exportRule
+}
+
 // Node describes one process of a cluster. An address is empty if the node does not listen for it.
 type Node struct {
 	Name  string   `json:"name"`
@@ -139,7 +146,7 @@ func (c *Cluster) buildArguments(node Node) []string {
 			addFlag("member", fmt.Sprintf("%d=%s,%s,%s,%s",
 				member.getMemberID(), member.NFSAddress, member.AdminAddress, raftAddress, member.Name))
 		}
-		addFlag("export", exportRule)
+		addFlag("export", config.getExportRule())
 		addFlag("mirrors", config.MirrorCount)
 		addFlag("lease-period", config.LeasePeriod)
 		addFlag("grace-period", config.GracePeriod)
