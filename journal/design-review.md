@@ -92,7 +92,7 @@ It showed none of the three real duplicates below, which are short or use differ
 | The client and the MDS each split and merged lock ranges, one half-open and one inclusive. Only the MDS's had a model test. | Both use `protocol/rangelock`. A temporary test compared it with the client's old code on 2 million random operations, near the highest offset too. The sets were equal. An owner's disjoint ranges are now reclaimed in the order of their offsets. |
 | The DS, the checker and the benchmark each recognized a route query. | `route.StartsWithQuery`. |
 | A sleep that a context ends was written about 25 times. | `contexttime.Sleep` replaces 17. |
-| `layout.Manager` also stored the interrupted flushes, and two of its files mixed marks, waits and recalls. | `mds/flushrecords` has the records, their invariant and a test of the removal of stale ones. `linux_marks.go`, `linux_barrier.go`, `linux_grant.go` and `linux_recall.go` have one job each. |
+| `layout.Manager` also stored the interrupted flushes, and two of its files mixed marks, waits and recalls. | `mds/linux/flushrecords` has the records, their invariant and a test of the removal of stale ones. `linux_marks.go`, `linux_barrier.go`, `linux_grant.go` and `linux_recall.go` have one job each. |
 | The record of an interrupted flush had no version, so it could never gain a field. | It has one. No release wrote it. This was found by a mistake: the move first read it with `records.ScanValues`, and the restart test failed. |
 | `status.go`, `server.go` and `bench.go` held several commands each. | `wait`, `explain`, `mds`, `ds`, `bench nightly` and `bench merge` have their own files. |
 | The budget of unsaved writes was in `client`. | `writeback.Budget`. |

@@ -1,7 +1,7 @@
 package mutation
 
 const (
-	flushTimerPath   = "internal/mds/flushbarrier/timer.go"
+	flushTimerPath   = "internal/mds/linux/flushbarrier/timer.go"
 	linuxBarrierPath = "internal/mds/layout/linux_barrier.go"
 )
 
@@ -13,17 +13,17 @@ var flushBarrierMutations = []mutation{
 	},
 	{
 		name:        "flush barrier: forget a mark in a restart",
-		patches:     []patch{{"internal/mds/flushrecords/table.go", "t.leader.Submit(&batch)", ""}},
+		patches:     []patch{{"internal/mds/linux/flushrecords/table.go", "t.leader.Submit(&batch)", ""}},
 		testPackage: "./test/scenarios", testName: "TestRestartDelaysOnlyFilesWithInterruptedLinuxFlush", expectedMessage: "NFS4ERR_DELAY",
 	},
 	{
 		name:        "flush barrier: count the time of a blocked write-back",
 		patches:     []patch{{flushTimerPath, "t.extendDeadline(now.Add(min(t.deadline.Sub(t.updateTime), writeBackPeriod)))", ""}},
-		testPackage: "./internal/mds/flushbarrier", testName: "TestBlockedWriteBackPausesTheLastPeriod", expectedMessage: "due time after a pause",
+		testPackage: "./internal/mds/linux/flushbarrier", testName: "TestBlockedWriteBackPausesTheLastPeriod", expectedMessage: "due time after a pause",
 	},
 	{
 		name:        "flush barrier: keep the checkpoint after a second interruption",
 		patches:     []patch{{flushTimerPath, "progress < 0 || ", "t.checkpoint.Remaining == 0 || "}},
-		testPackage: "./internal/mds/flushbarrier", testName: "TestRestoredMarkContinuesItsTimer", expectedMessage: "a second interruption is not stored",
+		testPackage: "./internal/mds/linux/flushbarrier", testName: "TestRestoredMarkContinuesItsTimer", expectedMessage: "a second interruption is not stored",
 	},
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layoutstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"

@@ -15,7 +15,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushrecords"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushrecords"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"

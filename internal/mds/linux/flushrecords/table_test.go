@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )

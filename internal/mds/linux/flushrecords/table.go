@@ -10,7 +10,7 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
