@@ -52,7 +52,7 @@ func TestPackagedMountHelperMountsFromFstabArguments(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, mountpoint.Detach(mountPoint)) })
 		return mountPoint
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(mount("rw,_netdev,nofail,name-cache=1s"), "file"), []byte("content"), 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(mount("rw,_netdev,nofail,max-unsaved=64MiB"), "file"), []byte("content"), 0o644))
 	path := filepath.Join(mount("ro"), "file")
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

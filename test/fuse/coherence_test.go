@@ -177,7 +177,7 @@ func TestRepeatedOpenOfReplacedFileSurvivesPause(t *testing.T) {
 func TestNameCacheShowsNewNamesAndClosedWrites(t *testing.T) {
 	cluster := startCluster(t, clustertest.Options{})
 	mountPoint := t.TempDir()
-	mount := startProgram(t, clustertest.GetExecutable(t), "mount", "--cluster", cluster.Directory(), "--name-cache", "1h", mountPoint)
+	mount := startProgram(t, clustertest.GetExecutable(t), "mount", "--cluster", cluster.Directory(), mountPoint)
 	waitUntil(t, "the mount is ready", func() bool { return strings.Contains(readFile(t, "/proc/self/mounts"), " "+mountPoint+" ") })
 	defer func() {
 		mount.sendSignal(syscall.SIGTERM)

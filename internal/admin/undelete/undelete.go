@@ -123,9 +123,6 @@ func Restore(ctx context.Context, trash admin.Trash, options Options) (_ Summary
 }
 
 func (r *restorer) recordEntry(entry admin.TrashEntry, isOlderVersion bool) error {
-	if entry.FileID == 0 {
-		return errors.New("the metadata server runs an earlier release, whose trash entries have no file ID; upgrade it before trash restore")
-	}
 	if isOlderVersion {
 		return nil
 	}

@@ -2,7 +2,6 @@ package fsclient
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -194,14 +193,6 @@ func (m *metadataCache) renewInBackground() {
 
 func (m *metadataCache) renewLease(ctx context.Context) error {
 	return m.client.callSession(ctx, nfs4client.Request{Build: func(*nfs4client.Compound) {}})
-}
-
-// openStream learns the ID of the client's stream, so that the first lookup is cached already.
-func (m *metadataCache) openStream(ctx context.Context) error {
-	if m.client.session.IsServerOlder() {
-		return errors.New("the metadata server is older than this client; upgrade the servers first")
-	}
-	return m.renewLease(ctx)
 }
 
 // applyInvalidations answers CB_INVALIDATE_CACHE.

@@ -92,7 +92,8 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	c.session = nfs4client.NewSession(config)
 	root, err := c.session.Start(ctx)
 	if err == nil && c.cache != nil {
-		err = c.cache.openStream(ctx)
+		// This learns the ID of the client's stream, so that the first lookup is cached already.
+		err = c.cache.renewLease(ctx)
 	}
 	if err != nil {
 		c.Abort()

@@ -161,9 +161,6 @@ func (t *openTask) ApplyResults(results nfs4client.Results) (isDone bool) {
 	defer s.advanceAndUnlock()
 	if t.layout != nil && !t.layout.result.IsValid {
 		s.releaseAfterRestart()
-		if results.Status == nfs4.ErrOpIllegal {
-			results.Status = nfs4.OK // An older server has reclaimed the open alone.
-		}
 	}
 	switch {
 	case results.Status == nfs4.ErrStale:

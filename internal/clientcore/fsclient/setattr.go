@@ -179,10 +179,10 @@ func (a *attachedChange) canFollow(operations []nfs4.Operation) bool {
 	isSaved := s.writes.log.GetRecordCount() == 0
 	isReturnMissing := a.needsLayoutReturn()
 	for _, operation := range operations {
-		switch args := operation.Args.(type) {
+		switch operation.Args.(type) {
 		case *nfs4.PutFHArgs, *nfs4.GetAttrArgs:
-		case *nfs4.LayoutCommitArgs:
-			isSaved = args == &s.update.commitArgs && s.update.committed.Last == s.writes.log.GetLast()
+		case *nfs4.LayoutCommitArgs, *nfs4.CommitSupersededArgs:
+			isSaved = s.update.committed.Last == s.writes.log.GetLast()
 		case *nfs4.LayoutReturnArgs:
 			isReturnMissing = false
 		default:

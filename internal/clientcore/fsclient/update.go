@@ -154,36 +154,13 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 		// After a layout return, the GETATTR could wait for the next writer, and with it the whole batch.
 		u.needsRefresh = s.wereAttributesRead && !s.layouts.isReleasing
 		s.wereAttributesRead = false
-		u.modifyTime = nfs4.NewTime(u.committed.WriteTime)
-		u.commitBody.Receipts = append(u.commitBody.Receipts[:0], u.receipts...)
-		u.commitBody.LastWrite, u.commitBody.SendTime, u.commitBody.StartOffset = u.committed.LastWrite, 0, 0
-		if s.layouts.write.needsStartOffset {
-			u.commitBody.StartOffset = u.committed.Start
-		}
-		if u.committed.WriteTime < s.grantTime && !s.client.session.IsServerOlder() {
-			u.commitBody.SendTime = time.Now().UnixNano()
-		}
-		u.commitArgs = nfs4.LayoutCommitArgs{
-			Body: xdr.Append(u.commitArgs.Body[:0], &u.commitBody),
-			// The range of a superseded prefix is empty, which leaves its offset free for the epoch.
-			Offset: uint64(u.committed.SupersededEpoch),
-			Length: u.committed.End, StateID: s.layouts.write.stateID,
-			ModifyTime: &u.modifyTime, LayoutType: nfs4.LayoutTypeFlexFiles,
-		}
-		if u.committed.End > 0 {
-			u.lastWriteOffset, u.commitArgs.LastWriteOffset = u.committed.End-1, &u.lastWriteOffset
-			// The server estimates the file's holes from the length.
-			u.commitArgs.Length = min(uint64(u.committed.ByteCount), u.committed.End)
-			u.commitArgs.Offset = u.committed.End - u.commitArgs.Length
-		}
-		compound.Add(&u.commitArgs, &u.commitResult)
+		u.appendCommit(compound)
 	}
 	if announcement, isDue := s.writes.log.GetAnnouncement(); isDue {
 		u.announced = announcement
-		compound.Add(&nfs4.LayoutCommitArgs{
-			Offset: announcement.Offset, Length: announcement.End - announcement.Offset,
-			StateID: s.layouts.write.stateID, LayoutType: nfs4.LayoutTypeFlexFiles,
-		}, &nfs4.LayoutCommitResult{})
+		compound.Add(&nfs4.AnnounceAppendArgs{
+			StateID: s.layouts.write.stateID, Offset: announcement.Offset, Length: announcement.End - announcement.Offset,
+		}, nil)
 	} else if s.isReturnDue() {
 		args := s.newLayoutReturnArgs(s.layouts.stateID)
 		if s.writes.log.NeedsNextGrant() {
@@ -203,6 +180,31 @@ func (u *fileUpdate) AppendOperations(compound *nfs4client.Compound) {
 	}
 }
 
+// appendCommit appends the operation that commits u.committed.
+func (u *fileUpdate) appendCommit(compound *nfs4client.Compound) {
+	held := u.state.layouts.write
+	u.commitBody = nfs4.CommitBody{Receipts: append(u.commitBody.Receipts[:0], u.receipts...), LastWrite: u.committed.LastWrite}
+	if held.needsStartOffset {
+		u.commitBody.StartOffset = u.committed.Start
+	}
+	if u.committed.WriteTime < u.state.grantTime {
+		u.commitBody.SendTime = time.Now().UnixNano()
+	}
+	body := xdr.Append(u.commitArgs.Body[:0], &u.commitBody)
+	if u.committed.End == 0 {
+		compound.Add(&nfs4.CommitSupersededArgs{StateID: held.stateID, Epoch: u.committed.SupersededEpoch, Body: body}, nil)
+		return
+	}
+	u.modifyTime, u.lastWriteOffset = nfs4.NewTime(u.committed.WriteTime), u.committed.End-1
+	// The server estimates the file's holes from the length.
+	length := min(uint64(u.committed.ByteCount), u.committed.End)
+	u.commitArgs = nfs4.LayoutCommitArgs{
+		Offset: u.committed.End - length, Length: length, StateID: held.stateID, LastWriteOffset: &u.lastWriteOffset,
+		ModifyTime: &u.modifyTime, LayoutType: nfs4.LayoutTypeFlexFiles, Body: body,
+	}
+	compound.Add(&u.commitArgs, &u.commitResult)
+}
+
 // ApplyResults implements nfs4client.Task.
 func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 	s := u.state
@@ -218,10 +220,14 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 			}
 		case *nfs4.LayoutErrorArgs:
 			s.acknowledgeReports(1, false)
-		case *nfs4.LayoutCommitArgs:
-			if status == nfs4.OK && args != &u.commitArgs {
+		case *nfs4.AnnounceAppendArgs:
+			if status == nfs4.OK {
 				s.writes.log.ApplyAnnouncement(u.announced)
-			} else if status != nfs4.OK || u.isVersionKnown(results) {
+			} else {
+				u.applyCommit(status)
+			}
+		case *nfs4.LayoutCommitArgs, *nfs4.CommitSupersededArgs:
+			if status != nfs4.OK || u.isVersionKnown(results) {
 				u.applyCommit(status)
 			}
 		case *nfs4.LayoutReturnArgs:

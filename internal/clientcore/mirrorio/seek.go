@@ -7,7 +7,7 @@ import (
 )
 
 // SeekContent returns the result of nfs3.ProcedureSeek from the first mirror that has one. It reports
-// no failure: an older data server lacks the procedure, and the next read finds any other cause.
+// no failure, because the next read finds its cause.
 func (p *Pool) SeekContent(ctx context.Context, mirrors []Mirror, offset uint64, seeksHole bool) (foundOffset uint64, isAnswered bool) {
 	for _, mirror := range mirrors {
 		attemptCtx, cancel := context.WithTimeout(ctx, slowReadTimeout)

@@ -3,6 +3,7 @@ package nfs4client
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -75,6 +76,8 @@ func (s *Session) prefetchClientID(ctx context.Context, dialed *connection, tabl
 	}
 }
 
+var errOlderServer = errors.New("the metadata server is older than this client; upgrade the servers first")
+
 func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *slotTable, needsReclaim bool, err error) {
 	client := new(nfs4.ExchangeIDResult)
 	if current := s.connector.current.Load(); lost != nil && current.lostTable == lost {
@@ -86,8 +89,10 @@ func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *sl
 		// The filehandles that the client holds would name other files.
 		return nil, false, fmt.Errorf("server belongs to cluster %q, expected %q", client.ServerScope, expected)
 	}
+	if client.Implementation == nil || client.Implementation.Date.Seconds < nfs4.ProtocolRevision {
+		return nil, false, errOlderServer
+	}
 	s.identity.serverScope = client.ServerScope
-	s.isServerOlder.Store(client.Implementation == nil)
 
 	select {
 	case <-s.needsBinding: // CREATE_SESSION binds the connection.
@@ -108,9 +113,6 @@ func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *sl
 	isSameLease := client.Flags&nfs4.ExchangeConfirmed != 0 && client.ClientID == s.identity.reclaimedClientID
 	return newSlotTable(ctx, client.ClientID, &created), !isSameLease, nil
 }
-
-// IsServerOlder reports whether the server is of an earlier release, which states no implementation ID.
-func (s *Session) IsServerOlder() bool { return s.isServerOlder.Load() }
 
 func (s *Session) restoreState(ctx context.Context, table *slotTable, needsReclaim bool) error {
 	recovery := &Recovery{session: s, table: table}

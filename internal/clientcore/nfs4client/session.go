@@ -71,8 +71,6 @@ type Session struct {
 	refusalLatencyByUser sync.Map
 	// identity belongs to the goroutine that runs maintain.
 	identity identity
-	// isServerOlder is the result of IsServerOlder.
-	isServerOlder atomic.Bool
 	// needsBinding requests BIND_CONN_TO_SESSION, for the backchannel.
 	needsBinding chan struct{}
 	// abortStart ends the wait in Start. It has no effect afterwards.
@@ -106,7 +104,7 @@ func NewSession(config Config) *Session {
 }
 
 // Start establishes the session and returns the root filehandle. It retries all failures
-// but rpc.ErrAuthTooWeak. The caller must call Close, also after an error.
+// but a refusal. The caller must call Close, also after an error.
 func (s *Session) Start(ctx context.Context) (nfs4.FileHandle, error) {
 	ctx, s.abortStart = context.WithCancel(ctx)
 	defer s.abortStart()
@@ -119,7 +117,7 @@ func (s *Session) Start(ctx context.Context) (nfs4.FileHandle, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if errors.Is(s.lastErr, rpc.ErrAuthTooWeak) {
+	if isRefusal(s.lastErr) {
 		return nil, s.lastErr
 	} else if s.lastErr != nil {
 		err = fmt.Errorf("%w; last failure: %w", err, s.lastErr)
@@ -149,16 +147,21 @@ func (s *Session) getTimeSinceRenewal() time.Duration {
 	return max(now.Sub(s.startedAt)-time.Duration(s.renewedAt.Load()), time.Duration(now.UnixNano()-s.renewedWallTime.Load()))
 }
 
+// isRefusal reports whether only the operator can end the failure err.
+func isRefusal(err error) bool {
+	return errors.Is(err, rpc.ErrAuthTooWeak) || errors.Is(err, errOlderServer)
+}
+
 func (s *Session) recordFailure(err error) {
 	s.config.Logger.Debug("metadata server is not available", "error", err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if errors.Is(s.lastErr, rpc.ErrAuthTooWeak) {
+	if isRefusal(s.lastErr) {
 		return
 	}
-	if s.lastErr = err; errors.Is(err, rpc.ErrAuthTooWeak) {
+	if s.lastErr = err; isRefusal(err) {
 		s.abortStart()
-		if s.current.Load() != nil {
+		if s.current.Load() != nil && errors.Is(err, rpc.ErrAuthTooWeak) {
 			s.config.Logger.Warn("an export rule refuses this client; requests wait until a member admits it", "error", err)
 		}
 	}

@@ -54,21 +54,9 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 	if err := clearSetIDBits(); err != nil {
 		return nil, err
 	}
-	// The Go client announces an append with a range in which nothing is written yet, so it has no receipts.
-	if args.LastWriteOffset == nil && args.Length > 0 && args.Length != nfs4.LengthToEOF && !entry.File.Intent.SavesWithoutCommit {
-		return &nfs4.LayoutCommitResult{}, m.announceAppend(entry.File, args.Offset, args.Length)
-	}
 	body, err := m.recordCommitBody(entry, args.Body)
 	if err != nil {
 		return nil, err
-	}
-	// Without a range, the Go client commits writes that preceded another client's change. The
-	// size and the mtime covered them before that change, and must not follow them now. The offset is their epoch.
-	if args.LastWriteOffset == nil && args.Length == 0 && !entry.File.Intent.SavesWithoutCommit {
-		if entry.File.MayHaveRemovedWrites(object.Epoch(args.Offset)) {
-			return nil, nfs4.ErrIO
-		}
-		return &nfs4.LayoutCommitResult{}, nil
 	}
 	// No crash may keep the commit without its range.
 	if entry.File.RecordChangedRange(body.StartOffset, end) {
@@ -116,15 +104,59 @@ func (m *Manager) CanCommitWithoutWait(client clientstate.Key, file object.FileI
 	})
 }
 
-func (m *Manager) announceAppend(file *recovery.File, offset, length uint64) error {
-	if offset > object.MaxLength || length > object.MaxLength-offset {
+// AnnounceAppend implements nfsserver.Layouts.
+func (m *Manager) AnnounceAppend(client clientstate.Key, file object.FileID, args *nfs4.AnnounceAppendArgs, clearSetIDBits func() error) error {
+	switch {
+	case args.Length == 0:
+		return nfs4.ErrInval
+	case args.Offset > object.MaxLength || args.Length > object.MaxLength-args.Offset:
 		return nfs4.ErrFBig
 	}
-	inode, err := m.Namespace.GetInode(file.ID)
-	if err == nil {
-		file.AnnounceAppend(offset, offset+length, inode.Size)
+	return m.updateIntent(client, file, args.StateID, nil, func(entry *filestate.Entry) error {
+		if err := clearSetIDBits(); err != nil {
+			return err
+		}
+		inode, err := m.Namespace.GetInode(file)
+		if err == nil {
+			entry.File.AnnounceAppend(args.Offset, args.Offset+args.Length, inode.Size)
+		}
+		return err
+	})
+}
+
+// CommitSuperseded implements nfsserver.Layouts.
+func (m *Manager) CommitSuperseded(client clientstate.Key, file object.FileID, args *nfs4.CommitSupersededArgs, clearSetIDBits func() error) error {
+	return m.updateIntent(client, file, args.StateID, args.Body, func(entry *filestate.Entry) error {
+		if err := clearSetIDBits(); err != nil {
+			return err
+		}
+		_, err := m.recordCommitBody(entry, args.Body)
+		if err == nil && entry.File.MayHaveRemovedWrites(args.Epoch) {
+			return nfs4.ErrIO
+		}
+		return err
+	})
+}
+
+// updateIntent runs update under the lock of file, if client holds its write intent under stateID.
+// Otherwise it succeeds only if encodedBody is that of a repeated commit.
+func (m *Manager) updateIntent(client clientstate.Key, file object.FileID, stateID nfs4.StateID, encodedBody []byte, update func(*filestate.Entry) error) error {
+	layoutID := parseStateID(stateID)
+	if layoutID == 0 {
+		return nfs4.ErrBadStateID
 	}
-	return err
+	entry, err := m.Files.Lock(file)
+	if err != nil {
+		return err
+	}
+	defer m.Files.Unlock(entry)
+	switch {
+	case layoutstate.AcceptsCommit(entry.File, client, layoutID):
+		return update(entry)
+	case m.isCommitRepeated(entry, client, encodedBody):
+		return nil
+	}
+	return nfs4.ErrBadLayout
 }
 
 // recordWrite updates the inode for saved writes of at most byteCount bytes that end at end. writeTime is the

@@ -23,7 +23,7 @@ func BenchmarkLayoutCommit(b *testing.B) {
 	b.RunParallel(func(iterations *testing.PB) {
 		client := server.connect(fmt.Sprint("client-", clientCount.Add(1)))
 		file := putFile(client.createFile(client.name).file)
-		commit := newOperation(&nfs4.LayoutCommitArgs{LayoutType: nfs4.LayoutTypeFlexFiles}, new(nfs4.LayoutCommitResult))
+		commit := newOperation(&nfs4.LayoutCommitArgs{LastWriteOffset: new(uint64), LayoutType: nfs4.LayoutTypeFlexFiles}, new(nfs4.LayoutCommitResult))
 		for iterations.Next() {
 			if status := client.call(file, commit); status != nfs4.OK {
 				b.Error(status)

@@ -65,8 +65,6 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 	case *nfs4.FreeStateIDArgs:
 		return nil, c.freeStateID(args)
 
-	case *nfs4.DelegateDirectoryArgs:
-		return new(nfs4.DelegateDirectoryResult), nil
 	case *nfs4.RenewCacheArgs:
 		return c.renewCache(args), nil
 
@@ -86,7 +84,10 @@ func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
 	case *nfs4.ReclaimLayoutArgs:
 		return c.reclaimLayout(args)
 	case *nfs4.LayoutCommitArgs:
-		return c.commitLayout(args)
+		return c.reportWrites(c.translateLayoutCommit(args))
+	case *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs:
+		_, err := c.reportWrites(args)
+		return nil, err
 	case *nfs4.LayoutReturnArgs:
 		return c.returnLayout(args)
 	case *nfs4.LayoutErrorArgs:

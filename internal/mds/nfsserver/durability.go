@@ -9,8 +9,7 @@ import (
 func isViewOperation(opcode nfs4.Opcode) bool {
 	switch opcode {
 	case nfs4.OpPutFH, nfs4.OpPutRootFH, nfs4.OpPutPubFH, nfs4.OpSaveFH, nfs4.OpRestoreFH, nfs4.OpGetFH,
-		nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr, nfs4.OpVerify, nfs4.OpNVerify,
-		nfs4.OpDelegateDirectory, nfs4.OpRenewCache:
+		nfs4.OpLookup, nfs4.OpLookupParent, nfs4.OpAccess, nfs4.OpGetAttr, nfs4.OpVerify, nfs4.OpNVerify, nfs4.OpRenewCache:
 		return true
 	}
 	return false

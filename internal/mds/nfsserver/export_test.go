@@ -60,6 +60,8 @@ func TestReadOnlyExportRefusesEveryChange(t *testing.T) {
 		newOperation(&nfs4.RenameArgs{}, new(nfs4.RenameResult)),
 		newOperation(&nfs4.SetXattrArgs{}, xdr.Func(func(*xdr.Codec) {})),
 		newOperation(&nfs4.RemoveXattrArgs{}, xdr.Func(func(*xdr.Codec) {})),
+		newOperation(&nfs4.AnnounceAppendArgs{Length: 1}, nil),
+		newOperation(&nfs4.CommitSupersededArgs{}, nil),
 		newOperation(&nfs4.LayoutCommitArgs{LayoutType: nfs4.LayoutTypeFlexFiles}, new(nfs4.LayoutCommitResult)),
 		newLayoutGetOperation(opened.stateID, nfs4.IOModeReadWrite),
 	} {

@@ -2,7 +2,6 @@ package nfsserver
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -84,7 +83,7 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 // isLayoutUpdateNext reports whether the next operation concerns a layout, which can outlast the last open of a deleted file.
 func (c *compound) isLayoutUpdateNext() bool {
 	following := c.operations[c.nextIndex+1:]
-	return len(following) > 0 && slices.Contains([]nfs4.Opcode{nfs4.OpLayoutCommit, nfs4.OpLayoutError, nfs4.OpLayoutReturn}, following[0].opcode)
+	return len(following) > 0 && (following[0].isLayoutUpdate() || following[0].opcode == nfs4.OpLayoutError)
 }
 
 func (c *compound) executeGetFH() (*nfs4.GetFHResult, error) {

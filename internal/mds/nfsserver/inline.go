@@ -17,7 +17,7 @@ func (c *compound) canRunInline(arguments nfs4.Args) bool {
 	case *nfs4.PutFHArgs:
 		file, err := c.namespace.Handles.Decode(args.FileHandle)
 		return err != nil || c.namespace.IsInodeIdle(file)
-	case *nfs4.LayoutCommitArgs:
+	case *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs:
 		return c.leader.HasSpareCapacity() && c.layouts.CanCommitWithoutWait(c.client, c.current.file)
 	case *nfs4.RenewCacheArgs:
 		return true

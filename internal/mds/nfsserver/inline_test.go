@@ -31,7 +31,7 @@ func (c *testClient) startCommit(file object.FileID) *startedCommit {
 	s.compound.Operations = []nfs4.Operation{
 		newOperation(&nfs4.SequenceArgs{SessionID: c.sessionID, SequenceID: c.sequenceID}, new(nfs4.SequenceResult)),
 		putFile(file),
-		newOperation(&nfs4.LayoutCommitArgs{StateID: fakeLayoutStateID, LayoutType: nfs4.LayoutTypeFlexFiles}, new(nfs4.LayoutCommitResult)),
+		newOperation(&nfs4.LayoutCommitArgs{LastWriteOffset: new(uint64), StateID: fakeLayoutStateID, LayoutType: nfs4.LayoutTypeFlexFiles}, new(nfs4.LayoutCommitResult)),
 		newOperation(&nfs4.GetAttrArgs{Mask: contentAttributes}, new(nfs4.GetAttrResult)),
 	}
 	require.NoError(c.t, c.conn.StartCall(&s.call, rpc.Call{

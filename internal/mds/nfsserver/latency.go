@@ -24,7 +24,7 @@ func (l *requestLatencies) selectHistogram(operations []operation) *latency.Hist
 			return &l.open
 		case nfs4.OpLayoutGet:
 			return &l.layoutGet
-		case nfs4.OpLayoutCommit:
+		case nfs4.OpLayoutCommit, nfs4.OpAnnounceAppend, nfs4.OpCommitSuperseded:
 			return &l.layoutCommit
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // getLayoutFile returns the current file of a layout operation.
@@ -104,33 +103,6 @@ func (c *compound) reclaimLayout(args *nfs4.ReclaimLayoutArgs) (*nfs4.ReclaimLay
 		return nil, err
 	}
 	return &nfs4.ReclaimLayoutResult{IsValid: c.layouts.ReclaimLayout(c.client, inode.ID, args)}, nil
-}
-
-func (c *compound) commitLayout(args *nfs4.LayoutCommitArgs) (*nfs4.LayoutCommitResult, error) {
-	if c.replayed != nil {
-		c.current.isWritten = true
-		return &nfs4.LayoutCommitResult{}, nil
-	}
-	inode, err := c.getLayoutFile(args.LayoutType)
-	if err != nil {
-		return nil, err
-	}
-	if args.LastWriteOffset != nil && *args.LastWriteOffset >= object.MaxLength {
-		return nil, nfs4.ErrFBig
-	}
-	args.StateID = c.resolveStateID(args.StateID)
-	file, groupID := inode.ID, inode.GID
-	result, err := c.layouts.CommitLayout(c.client, file, args, func() error {
-		// A mount commits for all its users at once. The grant has applied the rule that depends on the writer's groups.
-		committer := c.credentials
-		committer.GID = groupID
-		return c.namespace.ClearSetIDBits(committer, file)
-	})
-	if err != nil {
-		return nil, err
-	}
-	c.current.isWritten = true
-	return result, nil
 }
 
 func (c *compound) returnLayout(args *nfs4.LayoutReturnArgs) (*nfs4.LayoutReturnResult, error) {

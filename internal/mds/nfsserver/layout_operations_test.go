@@ -26,7 +26,7 @@ func TestLayoutOperations(t *testing.T) {
 	t.Run("the current stateid passes from OPEN through LAYOUTGET to LAYOUTCOMMIT", func(t *testing.T) {
 		server := newTestServer(t)
 		var opened nfs4.OpenResult
-		commit := &nfs4.LayoutCommitArgs{LayoutType: nfs4.LayoutTypeFlexFiles, StateID: nfs4.CurrentStateID}
+		commit := &nfs4.LayoutCommitArgs{LastWriteOffset: new(uint64), LayoutType: nfs4.LayoutTypeFlexFiles, StateID: nfs4.CurrentStateID}
 		server.connect("client").mustCall(putFile(namespace.RootID),
 			newOperation(newCreateArgs("file", nfs4.CreateGuarded, 0o644), &opened),
 			newLayoutGetOperation(nfs4.CurrentStateID, nfs4.IOModeReadWrite),

@@ -27,6 +27,9 @@ type Layouts interface {
 	GetLayout(ctx context.Context, client clientstate.Key, file object.FileID, args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, error)
 	// CommitLayout calls clearSetIDBits before it records the commit. It does not if the intent has ended.
 	CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs, clearSetIDBits func() error) (*nfs4.LayoutCommitResult, error)
+	// AnnounceAppend and CommitSuperseded treat the intent and clearSetIDBits as CommitLayout does.
+	AnnounceAppend(client clientstate.Key, file object.FileID, args *nfs4.AnnounceAppendArgs, clearSetIDBits func() error) error
+	CommitSuperseded(client clientstate.Key, file object.FileID, args *nfs4.CommitSupersededArgs, clearSetIDBits func() error) error
 	// CanCommitWithoutWait never blocks. It reports whether CommitLayout needs no disk, client or data server.
 	CanCommitWithoutWait(client clientstate.Key, file object.FileID) bool
 	// ReturnLayout applies the stateid rules of RFC 9737. file is 0 unless the

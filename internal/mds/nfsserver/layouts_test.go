@@ -22,6 +22,7 @@ type layoutCall struct {
 	file         object.FileID
 	stateID      nfs4.StateID
 	deviceErrors []nfs4.DeviceError
+	report       nfs4.Args
 }
 
 // fakeLayouts records its calls. Files read as zeros.
@@ -81,7 +82,7 @@ func (f *fakeLayouts) GetLayout(_ context.Context, client clientstate.Key, file 
 }
 
 func (f *fakeLayouts) CommitLayout(client clientstate.Key, file object.FileID, args *nfs4.LayoutCommitArgs, clearSetIDBits func() error) (*nfs4.LayoutCommitResult, error) {
-	f.recordCall(layoutCall{method: "CommitLayout", client: client, file: file, stateID: args.StateID})
+	f.recordCall(layoutCall{method: "CommitLayout", client: client, file: file, stateID: args.StateID, report: &nfs4.LayoutCommitArgs{}})
 	if f.waitInCommit != nil {
 		f.waitInCommit()
 	}

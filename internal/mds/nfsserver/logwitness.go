@@ -46,11 +46,10 @@ func (c *compound) checkLogWitnesses(arguments nfs4.Args) error {
 	switch arguments.(type) {
 	case *nfs4.SetAttrArgs:
 		// The Go client then sends it alone. It could not recover from a restart while the replay of both is withheld.
-		isLayoutUpdate := func(op operation) bool { return op.opcode == nfs4.OpLayoutCommit || op.opcode == nfs4.OpLayoutReturn }
-		isAllowed = isAllowed && (!slices.ContainsFunc(c.operations, isLayoutUpdate) || c.logWitnesses.HasSpareDomain())
+		isAllowed = isAllowed && (!slices.ContainsFunc(c.operations, operation.isLayoutUpdate) || c.logWitnesses.HasSpareDomain())
 	case *nfs4.LayoutGetArgs:
 		isAllowed = hasSlot // It has its own wait for the mirrors.
-	case *nfs4.LayoutCommitArgs, *nfs4.WriteArgs:
+	case *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs, *nfs4.WriteArgs:
 		isAllowed = hasSlot || acceptsChanges // Recalls wait for them.
 	}
 	if isAllowed {

@@ -62,7 +62,7 @@ func (c *compound) isReplayable() bool {
 	changeCount := 0
 	for _, op := range c.operations[1:] {
 		switch op.opcode {
-		case nfs4.OpVerify, nfs4.OpNVerify, nfs4.OpLayoutCommit, nfs4.OpLayoutReturn:
+		case nfs4.OpVerify, nfs4.OpNVerify, nfs4.OpLayoutCommit, nfs4.OpAnnounceAppend, nfs4.OpCommitSuperseded, nfs4.OpLayoutReturn:
 			// The record proves only that the operations before the change succeeded.
 			if changeCount > 0 {
 				return false

@@ -42,7 +42,7 @@ func (c *compound) attributeOperation(arguments nfs4.Args) {
 	switch args := arguments.(type) {
 	case *nfs4.CloseArgs:
 		stateID = args.StateID
-	case *nfs4.LayoutCommitArgs, *nfs4.LayoutReturnArgs:
+	case *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs, *nfs4.LayoutReturnArgs:
 	default:
 		return
 	}

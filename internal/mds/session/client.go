@@ -119,7 +119,7 @@ func (m *Manager) ExchangeID(caller Caller, args *nfs4.ExchangeIDArgs) (*nfs4.Ex
 	}
 	result := &nfs4.ExchangeIDResult{ClientID: c.id, SequenceID: c.lastCreation.SequenceID + 1, Flags: nfs4.ExchangeUsePNFSMDS}
 	// A mount refuses a server without it.
-	result.Implementation = &nfs4.ImplementationID{Name: "mirrorfs"}
+	result.Implementation = &nfs4.ImplementationID{Name: "mirrorfs", Date: nfs4.Time{Seconds: nfs4.ProtocolRevision}}
 	if c.key != 0 {
 		result.Flags |= nfs4.ExchangeConfirmed
 	}

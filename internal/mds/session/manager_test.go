@@ -157,7 +157,7 @@ func TestExchangeID(t *testing.T) {
 	t.Run("case 2: a confirmed client gets its client ID again", func(t *testing.T) {
 		f := newFixture(t)
 		id, _ := f.connect(original)
-		expected := &nfs4.ExchangeIDResult{ClientID: id, SequenceID: 2, Flags: nfs4.ExchangeUsePNFSMDS | nfs4.ExchangeConfirmed, Implementation: &nfs4.ImplementationID{Name: "mirrorfs"}}
+		expected := &nfs4.ExchangeIDResult{ClientID: id, SequenceID: 2, Flags: nfs4.ExchangeUsePNFSMDS | nfs4.ExchangeConfirmed, Implementation: &nfs4.ImplementationID{Name: "mirrorfs", Date: nfs4.Time{Seconds: nfs4.ProtocolRevision}}}
 		require.Equal(t, expected, f.mustExchange(original))
 	})
 	t.Run("case 3: another principal gets the owner ID only when it is unused", func(t *testing.T) {

@@ -89,9 +89,6 @@ type RenameArgs struct {
 	IsExclusive bool
 }
 
-// OpRenameExclusive is a private operation of minor version 2, with the arguments and the result of RENAME.
-const OpRenameExclusive Opcode = 0x4d460021
-
 // Opcode implements Args.
 func (v *RenameArgs) Opcode() Opcode {
 	if v.IsExclusive {

@@ -5,10 +5,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// OpReclaimLayout is a private operation of minor version 2. In RFC 8881 a restart ends every
-// layout, so each open file would need a LAYOUTGET and a new durable grant before its next write.
-const OpReclaimLayout Opcode = 0x4d460020
-
 // ReclaimLayoutArgs asks that a read-write layout from before a restart stay valid. It follows the
 // reclaim of an open for writing. No write under the layout may have failed or been canceled.
 type ReclaimLayoutArgs struct {
