@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/nodename"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/watchdog"
 )
 
@@ -79,6 +80,7 @@ func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
 			return err
 		}
 	}
+	f.config.Name, f.config.FailureDomain = nodename.Clean(f.config.Name), nodename.Clean(f.config.FailureDomain)
 	if f.config.Name == "" {
 		if f.config.Name, err = os.Hostname(); err != nil {
 			return fmt.Errorf("--name is required, because the host name is unknown: %w", err)

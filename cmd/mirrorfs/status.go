@@ -57,6 +57,9 @@ func printStatus(output io.Writer, status admin.Status) {
 	if count := status.Repair.OfflineMirrorFileCount; count > 0 {
 		summary.addRow("Files with an offline mirror:", count)
 	}
+	if status.Repair.IsLowerBound {
+		summary.addRow("Counting:", "in progress, so the repair and file counts above are lower bounds")
+	}
 	if status.Rebalance.IsActive {
 		summary.addRow("Rebalance:", fmt.Sprintf("%s moved, %s", formatCount(status.Rebalance.MovedCount, "mirror"), humanize.IBytes(status.Rebalance.MovedBytes)))
 	}

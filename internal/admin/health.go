@@ -87,6 +87,9 @@ func (s Status) listProblems() []string {
 	addProblem(len(s.Grace.MissingClients), "client", "missing")
 	addProblem(s.InterruptedFlushCount, "file", "awaiting a flush")
 	addProblem(s.PendingRepairCount, "repair", "pending")
+	if s.Repair.IsLowerBound && len(problems) > 0 {
+		problems = append(problems, "more files are being counted")
+	}
 	return problems
 }
 

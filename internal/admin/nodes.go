@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/nodename"
 )
 
 // Nodes is a subset of the nodes in a Status.
@@ -59,7 +61,7 @@ func (s Status) SelectNodes(ctx context.Context, names []string) (Nodes, error) 
 		})
 	}
 	for _, name := range names {
-		if name == "" || !selectByName(nodes, name) {
+		if name == "" || !selectByName(nodes, name) && !selectByName(nodes, s.getDomainSpelling(name)) {
 			return Nodes{}, fmt.Errorf("%w: %q is no data server, member, host or failure domain in mirrorfs status", ErrNotFound, name)
 		}
 	}
@@ -74,6 +76,17 @@ func (s Status) SelectNodes(ctx context.Context, names []string) (Nodes, error) 
 		}
 	}
 	return selected, nil
+}
+
+// getDomainSpelling returns the cluster's spelling of the failure domain name, or else name.
+func (s Status) getDomainSpelling(name string) string {
+	key := nodename.GetKey(name)
+	for _, server := range s.DataServers {
+		if server.FailureDomain != "" && nodename.GetKey(server.FailureDomain) == key {
+			return server.FailureDomain
+		}
+	}
+	return name
 }
 
 func selectByName(nodes []*selectableNode, name string) (found bool) {

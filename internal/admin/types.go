@@ -101,6 +101,8 @@ type RepairProgress struct {
 	// OfflineMirrorFileCount is the number of files, queued or not, with a mirror on an offline
 	// server. While a server's files are still being counted, both counts are at least 1.
 	OfflineMirrorFileCount int `json:"offline_mirror_file_count"`
+	// IsLowerBound means that files are still being counted, so the counts, the backlog and the time can be too low.
+	IsLowerBound bool `json:"is_lower_bound"`
 }
 
 // MemberState is the state of an MDS member, as the leader sees it.

@@ -62,6 +62,8 @@ type Counts struct {
 	RepairBytes uint64
 	// CompletedRepairs starts at zero in each term.
 	CompletedRepairs uint64
+	// IsLowerBound means that the stored queue is still being counted after a restart.
+	IsLowerBound bool
 }
 
 // GetCounts returns the current Counts. While the stored queue is still being
@@ -78,7 +80,7 @@ func (t *Table) GetCounts() Counts {
 		CompletedRepairs:     t.counts.completedRepairs.Load(),
 	}
 	if isCounting {
-		counts.PendingRepairs = max(1, counts.PendingRepairs)
+		counts.PendingRepairs, counts.IsLowerBound = max(1, counts.PendingRepairs), true
 	}
 	return counts
 }

@@ -22,10 +22,18 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 	// Work moves from grace and from server scans into the queue, so the queue is read last.
 	sessions := b.Sessions.GetStatus()
 	hasUndecidedIntents := b.Layouts.HasUndecidedIntents()
-	pendingServerCount := b.Repairs.CountPendingServers() + b.Repairs.CountPendingDomainScans()
+	domainScanCount := b.Repairs.CountPendingDomainScans()
+	pendingServerCount := b.Repairs.CountPendingServers() + domainScanCount
 	counts, counters := b.Files.GetCounts(), b.Layouts.GetCounters()
+	dataServers, serversErr := b.listDataServers()
+	// Counting after the listing covers every server that the listing shows as offline.
+	census := b.Files.TakeCensus()
+	if pendingServerCount > 0 {
+		counts.PendingRepairs, counts.RepairBytes = max(counts.PendingRepairs, census.RepairCount), max(counts.RepairBytes, census.RepairBytes)
+	}
 	status := admin.Status{
-		MDSAddress: b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(), IsUnconfirmed: !b.Registry.IsConfirmed(),
+		DataServers: dataServers,
+		MDSAddress:  b.NFSAddress, LeaderID: b.MemberID, Term: b.Leader.Term(), IsUnconfirmed: !b.Registry.IsConfirmed(),
 		LacksLogWitnesses: !b.Registry.AcceptsChanges(),
 		Grace: admin.GraceStatus{
 			IsActive:       sessions.IsGraceActive || hasUndecidedIntents,
@@ -62,12 +70,10 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		}
 	}
 	b.addInterruptedFlushes(&status)
-	var serversErr, membersErr error
-	status.DataServers, serversErr = b.listDataServers()
-	// Counting after the listing covers every server that the listing shows as offline.
-	offline := b.Files.CountOfflineFiles()
-	status.Repair.OfflineMirrorFileCount = offline.FileCount
-	status.Repair.AtRiskFileCount = offline.AtRiskCount + max(0, counts.LastCopies-offline.LastCopyCount)
+	status.Repair.OfflineMirrorFileCount = census.OfflineCount
+	status.Repair.AtRiskFileCount = census.AtRiskCount + max(0, counts.LastCopies-census.LastCopyCount)
+	status.Repair.IsLowerBound = counts.IsLowerBound || census.IsLowerBound || domainScanCount > 0
+	var membersErr error
 	status.Members, membersErr = b.listMembers(ctx)
 	status.CapacityBytes, status.FreeBytes = b.Registry.GetSpace()
 	status.Health = status.AssessHealth()

@@ -164,7 +164,7 @@ func (s *Scheduler) hasUnqueuedFilesAtRisk(checkedVersion *uint64) bool {
 	if version == *checkedVersion {
 		return false
 	}
-	if offline := s.Files.CountOfflineFiles(); offline.AtRiskCount > offline.LastCopyCount {
+	if offline := s.Files.TakeCensus(); offline.AtRiskCount > offline.LastCopyCount {
 		return true
 	}
 	*checkedVersion = version

@@ -1,6 +1,20 @@
 package serverregistry
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+import (
+	"sync"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/nodename"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// domainSpellings gives each failure domain one spelling, so that all other code compares names bytewise.
+type domainSpellings struct{ byKey sync.Map }
+
+// getSpelling returns the first spelling of domain that this term has loaded or admitted.
+func (d *domainSpellings) getSpelling(domain string) string {
+	spelling, _ := d.byKey.LoadOrStore(nodename.GetKey(domain), nodename.Clean(domain))
+	return spelling.(string)
+}
 
 // setFailureDomain precedes the record of a new run.
 func (r *serverRecord) setFailureDomain(domain string) {

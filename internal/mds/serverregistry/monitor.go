@@ -137,7 +137,7 @@ func (s *server) admit(ctx context.Context, client *control.Client, identity con
 		return s.endRevertedRun(ctx, client, identity)
 	}
 	err := s.updateRecordWithReceipts(func(record *serverRecord) {
-		record.setFailureDomain(identity.FailureDomain)
+		record.setFailureDomain(r.domains.getSpelling(identity.FailureDomain))
 		if isNewRun {
 			s.recordNewRun(identity)
 		}

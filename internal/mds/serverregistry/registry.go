@@ -66,6 +66,7 @@ type Registry struct {
 	mutex   sync.Mutex
 	changed atomic.Pointer[chan struct{}]
 	version atomic.Uint64
+	domains domainSpellings
 
 	// copyRoutes maps a source and a target store to their *copyRoute.
 	copyRoutes           sync.Map
@@ -122,6 +123,7 @@ func (r *Registry) GetClusterID() uint64 { return r.history.clusterID }
 
 // addServer needs r.mutex.
 func (r *Registry) addServer(record serverRecord) {
+	r.domains.getSpelling(record.FailureDomain)
 	added := newServer(r, record)
 	old := r.servers.Load()
 	set := &serverSet{byStore: maps.Clone(old.byStore), list: append(slices.Clone(old.list), added)}
