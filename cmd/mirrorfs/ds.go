@@ -18,6 +18,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/gctuning"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/nodename"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/watchdog"
 )
 
@@ -44,8 +45,9 @@ The host "auto" in a listening address is the address that faces the metadata se
 SIGHUP reloads the cluster key and starts the disks that have stopped.`,
 		Example: `  mirrorfs ds --directory /srv/mirrorfs --key-file cluster.key --admin-address 192.0.2.1:7401 \
     --nfs-listen 192.0.2.10:2050 --control-listen 192.0.2.10:7403`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
+		Args:   cobra.NoArgs,
+		PreRun: ignoreHangups,
+		RunE:   func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
 	}
 	flags, config := command.Flags(), &options.config
 	options.register(flags, "127.0.0.1:2050")
@@ -90,7 +92,25 @@ func (f *dsFlags) applyHostDefaults(global *globalFlags) (err error) {
 	return cmp.Or(f.disks.validate(), f.checkPortRanges())
 }
 
-func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error) {
+func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) error {
+	if len(f.disks.directories) > 0 && f.disks.selectedDirectory == "" {
+		if err := f.applyHostDefaults(global); err != nil {
+			return err
+		}
+		return f.disks.superviseDisks(ctx, global.newLogger())
+	}
+	if err := f.completeConfig(ctx, global); err != nil {
+		if f.disks.selectedDirectory != "" {
+			err = fmt.Errorf("disk %s is %w: %w", f.disks.selectedDirectory, supervisor.ErrNotReady, err)
+		}
+		return err
+	}
+	gctuning.ConfigureHeap(dsHeapHeadroom, f.config.Logger)
+	return ignoreShutdown(ctx, ds.Run(ctx, f.config))
+}
+
+// completeConfig acquires all that the server of one store needs from its host. It does not open the store.
+func (f *dsFlags) completeConfig(ctx context.Context, global *globalFlags) (err error) {
 	if err := f.applyHostDefaults(global); err != nil {
 		return err
 	}
@@ -100,15 +120,13 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 			return err
 		}
 		logger = logger.With("disk", f.directory)
-	} else if len(f.disks.directories) > 0 {
-		return f.disks.superviseDisks(ctx, logger)
 	}
 	if f.watchdogTimeout != 0 {
 		if err := watchdog.Start(f.watchdogTimeout); err != nil {
 			return fmt.Errorf("--watchdog-timeout: %w", err)
 		}
 	}
-	config := f.config
+	config := &f.config
 	config.Directory, config.Logger, config.MaxHostConnectionCount = f.directory, logger, int(f.maxHostConnectionCount)
 	if config.Key, err = f.prepare(ctx, global, config.Logger); err != nil {
 		return err
@@ -129,8 +147,7 @@ func (f *dsFlags) runServer(ctx context.Context, global *globalFlags) (err error
 	config.ExecuteIndirectCall = admin.NewIndirectCallClient(adminConfig).ExecuteIndirectCall
 	interceptor := proxy.NewInterceptor(ctx, proxy.Config{Key: config.Key, AdminAddresses: global.adminAddresses, Logger: logger})
 	config.InterceptConnection = interceptor.InterceptConnection
-	gctuning.ConfigureHeap(dsHeapHeadroom, config.Logger)
-	return ignoreShutdown(ctx, ds.Run(ctx, config))
+	return nil
 }
 
 // listenAndAdvertise sets an empty advertisedAddress to the listener's address.

@@ -31,8 +31,9 @@ A gateway stores nothing. It joins the packets of many clients, for members whos
 Give clients the gateways as --mds-address. Both the gateway and the active member must admit a client with --export.`,
 		Example: `  mirrorfs gateway --key-file cluster.key --admin-address 192.0.2.1:7401 \
     --nfs-listen 192.0.2.20:2049 --export 192.0.2.0/24`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
+		Args:   cobra.NoArgs,
+		PreRun: ignoreHangups,
+		RunE:   func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
 	}
 	options.register(command.Flags(), "127.0.0.1:2049")
 	options.exports.register(command.Flags())

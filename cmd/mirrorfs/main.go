@@ -3,20 +3,20 @@
 package main
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/supervisor"
 )
 
 func main() {
-	ctx, stopNotifying := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal starts an orderly shutdown, and a second one ends the process.
-	context.AfterFunc(ctx, stopNotifying)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := newRootCommand().ExecuteContext(newShutdownContext()); err != nil {
 		printError(err)
+		if errors.Is(err, supervisor.ErrNotReady) {
+			os.Exit(supervisor.NotReadyExitCode)
+		}
 		os.Exit(1)
 	}
 }

@@ -52,7 +52,8 @@ func newMDSCommand(global *globalFlags) *cobra.Command {
 For three members, give each the same three --member flags. SIGHUP reloads the cluster key.`,
 		Example: `  mirrorfs mds --directory /var/lib/mirrorfs/mds --key-file cluster.key \
     --nfs-listen 192.0.2.1:2049 --admin-listen 192.0.2.1:7401`,
-		Args: cobra.NoArgs,
+		Args:   cobra.NoArgs,
+		PreRun: ignoreHangups,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := options.selectMember(command.Flags()); err != nil {
 				return err

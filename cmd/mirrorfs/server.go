@@ -14,6 +14,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/auth/clusterkey"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/fstab"
 )
 
 // serverFlags are the flags that the mds and ds commands share.
@@ -30,6 +31,9 @@ func (s *serverFlags) register(flags *pflag.FlagSet, defaultNFSAddress string) {
 func (s *serverFlags) prepare(ctx context.Context, global *globalFlags, logger *slog.Logger) (clusterkey.Key, error) {
 	if s.directory == "" {
 		return clusterkey.Key{}, errors.New("--directory is required")
+	}
+	if err := fstab.CheckMounted(s.directory); err != nil {
+		return clusterkey.Key{}, err
 	}
 	return s.listenerFlags.prepare(ctx, global, logger)
 }

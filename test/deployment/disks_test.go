@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -44,7 +45,7 @@ func TestLostDiskStopsNoOtherAndIsReplacedWithoutRestart(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Rename(disks[0], filepath.Join(root, "removed")))
 	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
-	waitUntil(t, "the lost disk stays stopped", func() bool { return strings.Contains(host.readLog(), "stays stopped") })
+	waitUntil(t, "the lost disk is reported", func() bool { return strings.Contains(host.readLog(), "mount the disk") })
 	require.NoDirExists(t, disks[0], "a missing disk must not be replaced by an empty directory")
 	s.waitForOnlineCount(2)
 	require.NoError(t, files.WriteFile(ctx, "/new", []byte("new"), 0o644))
@@ -99,4 +100,31 @@ func TestOneDiskStopsAloneAndHostNameSelectsAllDisks(t *testing.T) {
 	s.mustRunCommand("remove-server", "a")
 	require.Len(t, s.waitForOnlineCount(2).DataServers, 2)
 	s.mustRunCommand("verify", "/")
+}
+
+func TestLateDiskStartsByItselfAndFailingDiskStaysStopped(t *testing.T) {
+	t.Parallel()
+	const maxFailureCount = 3
+	lateDisk, failingDisk := filepath.Join(t.TempDir(), "late"), t.TempDir()
+	s := startSite(t, 1, "--disk", lateDisk, "--disk", failingDisk)
+	host := s.startDataServer("a")
+	listProcessIDs := func(disk string) [][]string {
+		return regexp.MustCompile(`name=`+regexp.QuoteMeta(disk)+` pid=(\d+)`).FindAllStringSubmatch(host.readLog(), -1)
+	}
+	for index := range maxFailureCount {
+		waitUntil(t, "the failing disk has started", func() bool { return len(listProcessIDs(failingDisk)) > index })
+		pid, err := strconv.Atoi(listProcessIDs(failingDisk)[index][1])
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	waitUntil(t, "the failing disk stays stopped", func() bool { return strings.Contains(host.readLog(), `SIGHUP" name=`+failingDisk) })
+	waitUntil(t, "the late disk is tried beyond the failure limit", func() bool { return len(listProcessIDs(lateDisk)) > maxFailureCount })
+
+	require.NoError(t, os.Mkdir(lateDisk, 0o700))
+	waitUntil(t, "the late disk is online", func() bool {
+		return slices.ContainsFunc(s.waitForOnlineCount(1).DataServers, func(server admin.DataServer) bool { return server.IsOnline && server.Name == "a:"+lateDisk })
+	})
+	require.Len(t, listProcessIDs(failingDisk), maxFailureCount)
+	require.NoError(t, host.Process.Signal(syscall.SIGHUP))
+	s.waitForOnlineCount(2)
 }

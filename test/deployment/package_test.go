@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -96,4 +97,18 @@ func TestPackageRemovalDisablesServicesWithoutRunningSystemd(t *testing.T) {
 	const mock = `systemctl() { echo "$*"; case $* in *--now*) return 1 ;; esac; }; . ../../packaging/debian/prerm`
 	require.Contains(t, runProgram(t, "sh", "-c", mock, "prerm", "remove"), "disable mirrorfs-mds.service mirrorfs-ds.service mirrorfs-gateway.service\n")
 	require.Empty(t, runProgram(t, "sh", "-c", mock, "prerm", "upgrade"))
+}
+
+func TestServicesRestartWithoutLimit(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("../../packaging/systemd/*.service")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		unitSection, serviceSection, _ := strings.Cut(string(content), "[Service]")
+		require.Contains(t, unitSection, "\nStartLimitIntervalSec=0\n", path)
+		require.Regexp(t, `\nRestart=(on-failure|always)\n`, serviceSection, path)
+	}
 }

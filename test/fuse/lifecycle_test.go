@@ -2,6 +2,7 @@ package fuse_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
@@ -27,6 +29,37 @@ func TestTerminatedMountUnmountsAndSavesOpenFiles(t *testing.T) {
 	require.NotContains(t, readFile(t, "/proc/self/mounts"), " "+cluster.getPath(0)+" ")
 	require.Equal(t, "unsaved", readFile(t, cluster.getPath(1, "file")))
 	require.Zero(t, cluster.WaitUntilVerified().WriteIntentCount)
+}
+
+func TestMountOutlastsHangup(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	mountPoint := t.TempDir()
+	mount := startProgram(t, "env", "--default-signal=HUP", clustertest.GetExecutable(t), "mount", "--cluster", cluster.Directory(), mountPoint)
+	t.Cleanup(func() { _ = mountpoint.Detach(mountPoint) }) // Only a failure leaves the mount.
+	waitUntil(t, "the mount is ready", func() bool { return mountpoint.IsMounted(mountPoint) })
+	mount.sendSignal(syscall.SIGHUP)
+	writeFile(t, mountPoint+"/file", "content")
+	require.Equal(t, "content", readFile(t, cluster.getPath(0, "file")))
+	mount.sendSignal(syscall.SIGHUP)
+	mount.sendSignal(syscall.SIGTERM)
+	require.NoError(t, mount.waitForExit())
+}
+
+func TestHangupEndsCopyWithoutTemporaryFile(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	source := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(source, 0o600))
+	defer openFile(t, source, os.O_RDWR).Close()
+	copier := startProgram(t, "env", "--default-signal=HUP", clustertest.GetExecutable(t), "cp", "--cluster", cluster.Directory(), source, "mirrorfs:/copy")
+	countEntries := func() int {
+		entries, err := os.ReadDir(cluster.getPath(0))
+		require.NoError(t, err)
+		return len(entries)
+	}
+	waitUntil(t, "the copy has a temporary file", func() bool { return countEntries() == 1 })
+	copier.sendSignal(syscall.SIGHUP)
+	require.ErrorContains(t, copier.waitForExit(), "exit status 1")
+	require.Zero(t, countEntries())
 }
 
 func TestOnlyFatalSignalEndsWaitForMetadataServer(t *testing.T) {

@@ -19,6 +19,8 @@ import (
 
 const (
 	restartDelay = time.Second
+	// maxNotReadyDelay limits the delay, which doubles so that a removed disk does not flood the log.
+	maxNotReadyDelay = 16 * time.Second
 	// A child that fails maxFailureCount times, with runs shorter than stableDuration, stays
 	// stopped. A failing disk then becomes dead to the metadata server, and does not flap.
 	maxFailureCount = 3
@@ -26,6 +28,13 @@ const (
 	// stopTimeout is the time between SIGTERM and SIGKILL.
 	stopTimeout = 30 * time.Second
 )
+
+// ErrNotReady means that a child lacked something that can be late, such as its address or its disk, and has served
+// nothing. It then exits with NotReadyExitCode, which counts as no failure: a server that never starts cannot flap.
+var ErrNotReady = errors.New("not ready")
+
+// NotReadyExitCode is EX_TEMPFAIL of sysexits.h.
+const NotReadyExitCode = 75
 
 // ErrAllStopped means that every child has reached its failure limit.
 var ErrAllStopped = errors.New("every process has failed repeatedly")
@@ -81,12 +90,22 @@ func (s *Supervisor) superviseChild(ctx context.Context, c *child, fail func(err
 	// The kernel sends Pdeathsig when the thread that started the child exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	notReadyDelay := restartDelay
 	for failureCount := 0; ctx.Err() == nil; {
 		startTime := time.Now()
 		err := s.runChild(ctx, c)
 		if ctx.Err() != nil {
 			return
 		}
+		if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == NotReadyExitCode {
+			s.logger.Warn("process is not ready and will be restarted", "name", c.name, "delay", notReadyDelay)
+			delayCtx, cancel := context.WithTimeout(ctx, notReadyDelay)
+			c.awaitReload(delayCtx)
+			cancel()
+			notReadyDelay = min(2*notReadyDelay, maxNotReadyDelay)
+			continue
+		}
+		notReadyDelay = restartDelay
 		if err == nil {
 			s.logger.Info("process was stopped, and starts again after SIGHUP", "name", c.name)
 			c.awaitReload(ctx)
