@@ -76,6 +76,9 @@ func (o requestOrder) awaitPrevious() {
 	}
 }
 
+// KernelAwaitsWriteBacks reports whether the kernel's wait for the write-back of a page lasts until its reply.
+func (c *Connection) KernelAwaitsWriteBacks() bool { return !c.writeBacks.isEnabled }
+
 // AwaitWriteBacks follows InvalidateInode, which in an older kernel does not wait for the write-backs that began
 // before it. The kernel answers a retrieval with a request, which it queues behind those.
 // It has the errors of InvalidateInode.

@@ -21,6 +21,8 @@ import (
 const (
 	privateDirectoryID     = fusedevice.FirstStaleNodeID - 1
 	privateDirectorySuffix = "-files"
+	// childOpenID is the FUSE file handle of a child's open, which has no state and transfers no data. registerOpen never returns it.
+	childOpenID = 0
 	// privateLookupInterval is how often an open renews that dentry, which the kernel can evict.
 	privateLookupInterval = time.Minute
 )
@@ -40,7 +42,7 @@ func (fs *fileSystem) cachePrivateDirectory(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
 	defer cancel()
 	// After a failure, the next child looks it up.
-	_ = runUntilDone(ctx, func() error { return fs.pathCalls.RunCall(ctx, pathcall.LookUp, fs.getPrivateDirectory(), nil) })
+	_ = runUntilDone(ctx, func() error { return fs.pathCalls.RunCall(ctx, pathcall.LookUp, fs.getPrivateDirectory()) })
 }
 
 func (fs *fileSystem) getPrivatePath(n *node) string {

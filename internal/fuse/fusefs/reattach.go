@@ -13,7 +13,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/mountpoint"
-	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
 )
 
 // If the LOOKUP that revalidates a name fails or finds another node, the kernel detaches
@@ -160,7 +159,7 @@ func (fs *fileSystem) lookUpPresentPath(directory *node, childName string, user 
 	if os.Geteuid() == 0 && user.UID != 0 {
 		credential = &syscall.Credential{Uid: user.UID, Gid: user.GID, Groups: user.Groups}
 	}
-	if err := fs.pathCalls.RunCall(ctx, pathcall.LookUp, filepath.Join(fs.mountPoint, path), credential); err != nil {
+	if err := fs.pathCalls.LookUpAsUser(ctx, filepath.Join(fs.mountPoint, path), credential); err != nil {
 		return fmt.Errorf("%w: %w", errPathWalkFailed, err)
 	}
 	return nil

@@ -48,7 +48,7 @@ func (fs *fileSystem) Lseek(interrupted <-chan struct{}, in *fuse.LseekIn, out *
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
 	// A store through a mapping can fill a hole, and the kernel does not write its page back before this request.
-	if err := fs.writeMappedPages(ctx, open.node); err != nil {
+	if err := fs.writeMappedPages(ctx, open.node, holdsInodeLock); err != nil {
 		return fs.toStatus(err)
 	}
 	findOffset := open.file.FindData
