@@ -195,7 +195,7 @@ type DataServer struct {
 	IsSlow bool `json:"slow"`
 	// IsFull is true while the server refuses writes for lack of space.
 	IsFull bool `json:"full"`
-	// IsWitnessed is true while the server has sequence witnesses.
+	// IsWitnessed means that the metadata server has recorded all Linux flushes of the server's latest run.
 	IsWitnessed bool `json:"witnessed"`
 	// IsTimedOut is true if the server is dead only because of its outage and is not draining, so that it would get mirrors again after its return.
 	IsTimedOut bool `json:"timed_out"`

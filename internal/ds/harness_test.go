@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -96,7 +97,14 @@ func startUnadmittedServer(t testing.TB, config Config) *testServer {
 	return s
 }
 
+// startServer returns an admitted server whose flushes need no further record.
 func startServer(t testing.TB, config Config) *testServer {
+	s := startUnrecordedServer(t, config)
+	require.NoError(t, s.control.ConfirmSequence(t.Context(), control.RunSequence{Boot: s.identity.Boot, Sequence: math.MaxUint64}))
+	return s
+}
+
+func startUnrecordedServer(t testing.TB, config Config) *testServer {
 	s := startUnadmittedServer(t, config)
 	require.NoError(t, s.admitTerm(1))
 	return s

@@ -13,12 +13,12 @@ import (
 // checkRunIsCurrent precedes a READ. Linux checks no reply for an old state, but a host that has used
 // this server since a snapshot needs a new connection after a revert. Such a connection waits for the MDS once.
 func (c *nfsConnection) checkRunIsCurrent(ctx context.Context, request *rpc.Request) error {
-	if request.Credential.UID != object.LinuxReaderUser && !isLinuxWriter(request) || c.sequenceReporter.HasContact(c.serial) {
+	if request.Credential.UID != object.LinuxReaderUser && !isLinuxWriter(request) || c.flushRecorder.isPolledSince(c.serial) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	if c.sequenceReporter.AwaitContact(ctx, c.serial) != nil {
+	if c.flushRecorder.awaitPoll(ctx, c.serial) != nil {
 		return nfs3.ErrStale // Linux tries the other mirrors, and then asks the MDS.
 	}
 	return nil

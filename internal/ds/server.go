@@ -19,7 +19,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/mirrorcopy"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/objectstore"
-	"github.com/marrick-sequencing/mirrorfs/internal/ds/sequencewitness"
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/throttle"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
@@ -63,8 +62,7 @@ type server struct {
 	// endRun stops the run with a cause.
 	endRun context.CancelCauseFunc
 
-	sequenceRecords  *sequencewitness.Records
-	sequenceReporter *sequencewitness.Reporter
+	flushRecorder *flushRecorder
 
 	// lastProbeTime is the time of the last accepted probe, or nil.
 	lastProbeTime atomic.Pointer[time.Time]
@@ -143,9 +141,7 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
 	})
 	defer s.copies.Close()
-	s.sequenceRecords = sequencewitness.NewRecords(s.witnesses.fileSystem, config.Directory)
-	s.sequenceReporter = sequencewitness.NewReporter(store, config.Key.ClientTLSConfig())
-	defer s.sequenceReporter.Close()
+	s.flushRecorder = newFlushRecorder()
 	defer config.Monitoring.Register(s)()
 	config.Logger.Info("data server started", "name", config.Name, "store", store.GetID(), "boot", boot,
 		"nfs_address", config.AdvertisedNFSAddress, "control_address", config.AdvertisedControlAddress)
@@ -159,7 +155,7 @@ func (s *server) serveUntilDone(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	tlsConfig := s.config.Key.ServerTLSConfig()
 	serveNFS := func(ctx context.Context, transport net.Conn, permit *connlimit.Permit, serial uint64) {
-		s.sequenceReporter.AddConnection(serial)
+		s.flushRecorder.addConnection(serial)
 		s.serveNFSConnection(ctx, transport, permit, serial)
 	}
 	group.Go(func() error {

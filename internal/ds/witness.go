@@ -13,9 +13,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/recordfile"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/witness"
 )
 
@@ -87,50 +85,4 @@ func (s controlService) MergeWitnessRecord(_ context.Context, request control.Wi
 		return witness.Record{}, err
 	}
 	return s.witnesses.mergeRecord(request.Record)
-}
-
-func (s controlService) MergeSequence(_ context.Context, update control.SequenceRecord) (control.SequenceRecord, error) {
-	if err := s.checkStoreID(update.Witness); err != nil {
-		return control.SequenceRecord{}, err
-	}
-	return s.sequenceRecords.MergeSequence(update)
-}
-
-func (s controlService) AssignWitnesses(_ context.Context, assignment control.WitnessAssignment) (control.AssignmentReply, error) {
-	if err := s.admission.checkHeader(assignment.Header); err != nil {
-		return control.AssignmentReply{}, err
-	}
-	return s.sequenceReporter.AssignWitnesses(assignment)
-}
-
-func (s controlService) ConfirmSequence(recorded control.RunSequence) error {
-	if err := s.admission.checkBoot(recorded.Boot); err != nil {
-		return err
-	}
-	s.sequenceReporter.ConfirmSequence(recorded.Sequence)
-	return nil
-}
-
-func (s controlService) AwaitUnrecordedSequence(ctx context.Context, recorded control.RunSequence) (control.RunSequence, error) {
-	if err := s.ConfirmSequence(recorded); err != nil {
-		return recorded, err
-	}
-	sequence, err := s.sequenceReporter.AwaitUnrecordedSequence(ctx)
-	return control.RunSequence{Boot: recorded.Boot, Sequence: sequence}, err
-}
-
-// awaitWitnesses must precede a reply that tells a client that its writes are durable. Only Linux hosts wait.
-func (s *server) awaitWitnesses(ctx context.Context, request *rpc.Request) error {
-	if !isLinuxWriter(request) {
-		return nil
-	}
-	waitContext, cancel := context.WithTimeout(ctx, mdsOutageTimeout)
-	defer cancel()
-	switch err := s.sequenceReporter.AwaitRecord(waitContext); {
-	case err == nil:
-		return nil
-	case ctx.Err() == nil:
-		return nfs3.ErrJukebox // Linux repeats the call, whereas its timeout would end the flush.
-	}
-	return errConnectionAbandoned
 }

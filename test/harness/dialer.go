@@ -3,8 +3,12 @@ package harness
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
 	"syscall"
 	"time"
 )
@@ -73,6 +77,29 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	connection.lifetime, connection.markClosed = context.WithCancel(context.Background())
 	l.connections[connection] = struct{}{}
 	return connection, nil
+}
+
+// StartProxy returns a loopback address that leads to address through d, for a client that takes no dialer.
+func (d *Dialer) StartProxy(t testing.TB, address string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	copyAndClose := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source) // The peer notices the close.
+		destination.Close()
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			dialed, err := d.DialContext(context.Background(), "tcp", address)
+			if err != nil {
+				accepted.Close()
+				continue
+			}
+			go copyAndClose(dialed, accepted)
+			go copyAndClose(accepted, dialed)
+		}
+	}()
+	return listener.Addr().String()
 }
 
 // Block closes the connections to addresses, discards their delayed bytes, and

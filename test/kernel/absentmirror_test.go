@@ -39,13 +39,8 @@ func createJournal(t *testing.T, g *guest) *openJournal {
 	return j
 }
 
-// killMetadataServer first waits for the witnesses, which then cannot change.
 func (j *openJournal) killMetadataServer() {
-	j.waitForStatus("every data server has witnesses", func(status admin.Status) bool {
-		return !slices.ContainsFunc(status.DataServers, func(server admin.DataServer) bool { return !server.IsWitnessed })
-	})
 	// A server in maintenance is never declared dead, which would also end the wait.
-	// The reply also shows that the earlier records of the witnesses are durable.
 	require.NoError(j.t, j.cluster.Admin().SetServerState(j.t.Context(), j.absentServer, admin.ServerMaintenance))
 	j.applyToNodes(j.cluster.KillNode, "mds0")
 }
@@ -87,7 +82,7 @@ func (j *openJournal) evictWriter() {
 func TestOnlySurvivorOfTotalCrashServesUnlessItsDiskIsOld(t *testing.T) {
 	runOnVersions(t, []clientVersion{linux612V42, linux61V41}, func(t *testing.T, g *guest) {
 		g.runSubtest(t, "writer_continues", checkWriterContinuesOnSurvivor)
-		g.runSubtest(t, "witnesses_fail", checkWriterContinuesWithoutWitnesses)
+		g.runSubtest(t, "other_servers_fail", checkWriterContinuesWithoutOtherServers)
 		g.runSubtest(t, "writer_dies", checkSurvivorsAfterDeathOfWriter)
 	})
 }
@@ -106,7 +101,7 @@ func checkWriterContinuesOnSurvivor(t *testing.T, g *guest) {
 	j.requireContent(journalName, j.content)
 }
 
-func checkWriterContinuesWithoutWitnesses(t *testing.T, g *guest) {
+func checkWriterContinuesWithoutOtherServers(t *testing.T, g *guest) {
 	j := createJournal(t, g)
 	otherServers := listServersExcept(j.absentServer, j.survivingServer)
 	j.applyToNodes(j.cluster.KillNode, otherServers...)
@@ -121,16 +116,16 @@ func listServersExcept(excluded ...string) []string {
 }
 
 // crashAfterAppend saves length bytes and kills every server. It returns a function that
-// takes those bytes from the survivor's disk. The metadata server is down, so no probe reveals them.
+// takes those bytes from the survivor's disk.
 func (j *openJournal) crashAfterAppend(length int) (rollBackSurvivor func()) {
 	survivor, err := j.cluster.GetNode(j.survivingServer)
 	require.NoError(j.t, err)
-	j.killMetadataServer()
 	imageDirectory := survivor.Directory + ".old"
 	j.applyToNodes(j.cluster.PauseNode, survivor.Name)
 	require.NoError(j.t, os.CopyFS(imageDirectory, os.DirFS(survivor.Directory)))
 	j.applyToNodes(j.cluster.ResumeNode, survivor.Name)
 	j.appendData(length)
+	j.killMetadataServer()
 	j.applyToNodes(j.cluster.KillNode, listServersExcept()...)
 	return func() {
 		require.NoError(j.t, os.RemoveAll(survivor.Directory))

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
 // Linux accepts a smaller size from any reply once its pages are clean, even before its LAYOUTCOMMIT.
@@ -46,11 +47,12 @@ func TestAppendFollowsOwnWriteWithoutLayoutCommit(t *testing.T) {
 // checkAppendAfterLateCommitReply saves an append while the LAYOUTCOMMIT of the previous one has no reply.
 func checkAppendAfterLateCommitReply(t *testing.T, g *guest) {
 	cluster := clustertest.Start(t, clustertest.Options{})
-	// With expired attributes, the second append would wait for the paused MDS, which resumes only after it.
-	m := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], "actimeo=600")
+	var dialer harness.Dialer
+	// With expired attributes, the second append would wait for the MDS, which is reachable only after it.
+	m := g.mountWithOptions(t, cluster, dialer.StartProxy(t, cluster.MDSAddresses()[0]), "actimeo=600")
 	file := m.openFile(outputName, unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND|unix.O_DSYNC)
 	require.NoError(t, file.Write(0, []byte("first\n")))
-	require.NoError(t, m.cluster.PauseNode("mds0"))
+	dialer.Delay(cluster.MDSAddresses()...)
 	synced := startCall(file.Sync)
 	waitUntil(t, "fsync waits for its LAYOUTCOMMIT", func() bool {
 		stacks, err := g.call("ReadStacks", Request{})
@@ -58,7 +60,7 @@ func checkAppendAfterLateCommitReply(t *testing.T, g *guest) {
 		return bytes.Contains(stacks.Data, []byte("layoutcommit"))
 	})
 	require.NoError(t, file.Write(0, []byte("second\n")))
-	require.NoError(t, m.cluster.ResumeNode("mds0"))
+	dialer.Restore(cluster.MDSAddresses()...)
 	require.NoError(t, <-synced)
 	require.NoError(t, file.Write(0, []byte("third\n")))
 	require.NoError(t, file.Close())

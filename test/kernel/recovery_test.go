@@ -40,7 +40,7 @@ type outage struct {
 func runOutage(t *testing.T, g *guest, extraFlags int) *outage {
 	const writeOffset = 64 * kibibyte
 	options := shortLeaseOptions
-	options.DataServerCount = 4 // Without the MDS, the healthy mirror needs two witnesses besides the paused one.
+	options.DataServerCount = 4
 	o := &outage{mount: g.mountNewCluster(t, options), oldContent: generateBytes(7, mebibyte)}
 	data := generateBytes(8, 4*kibibyte)
 	o.newContent = overwriteBytes(o.oldContent, writeOffset, data)
@@ -53,16 +53,18 @@ func runOutage(t *testing.T, g *guest, extraFlags int) *outage {
 	status, err := o.cluster.Admin().GetStatus(t.Context())
 	require.NoError(t, err)
 
-	require.NoError(t, o.cluster.KillNode("mds0"))
 	// A pending LAYOUTCOMMIT keeps Linux from returning the layout, and the error with it, to the dead server.
 	require.NoError(t, o.failedFile.Write(0, o.oldContent[:4*kibibyte]))
 	require.NoError(t, o.failedFile.SyncData())
+	require.NoError(t, o.cluster.KillNode("mds0"))
 	refuseWrites(t, o.cluster, status, o.failedMirror)
 	// The pause keeps the error from cancelling the write to the healthy mirror.
 	require.NoError(t, o.cluster.PauseNode(o.failedMirror.ServerName))
 	g.clearTrace(t)
+	previousDigest := fenceMirror(t, o.cluster, status, o.healthyMirror, 0).Digest
 	o.written = startCall(func() error { return o.failedFile.WriteAndSync(writeOffset, data) })
-	o.waitForEvent(`nfs4_pnfs_write: error=0`)
+	// Its reply waits for the metadata server.
+	waitUntil(t, "the healthy mirror has the write", func() bool { return fenceMirror(t, o.cluster, status, o.healthyMirror, 0).Digest != previousDigest })
 	require.NoError(t, o.cluster.ResumeNode(o.failedMirror.ServerName))
 	o.waitForEvent(`ff_layout_write_error`)
 	require.NoError(t, o.cluster.StartNode("mds0"))
@@ -72,15 +74,21 @@ func runOutage(t *testing.T, g *guest, extraFlags int) *outage {
 // refuseWrites fences one mirror against all layouts of the term in status. Its
 // server stays healthy, so the metadata server can learn of the error only from the client.
 func refuseWrites(t *testing.T, cluster *clustertest.Cluster, status admin.Status, mirror admin.Mirror) {
+	fenceMirror(t, cluster, status, mirror, object.Epoch((status.Term+1)<<termShift-1))
+}
+
+// fenceMirror returns the status of mirror after a fence at epoch. The epoch zero refuses nothing.
+func fenceMirror(t *testing.T, cluster *clustertest.Cluster, status admin.Status, mirror admin.Mirror, epoch object.Epoch) object.Status {
 	server := status.DataServers[slices.IndexFunc(status.DataServers, func(server admin.DataServer) bool { return server.Name == mirror.ServerName })]
 	connection, err := control.Dial(t.Context(), server.ControlAddress, cluster.Key().ClientTLSConfig())
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = connection.Fence(t.Context(), control.FenceRequest{
+	reply, err := connection.Fence(t.Context(), control.FenceRequest{
 		Header: control.Header{Term: status.Term, Boot: server.Boot},
-		Fences: []object.Fence{{Object: mirror.Object, Epoch: object.Epoch((status.Term+1)<<termShift - 1), TruncateLength: object.NoTruncate}},
+		Fences: []object.Fence{{Object: mirror.Object, Epoch: epoch, Purpose: object.FenceToVerify, TruncateLength: object.NoTruncate}},
 	})
 	require.NoError(t, err)
+	return reply.Statuses[0]
 }
 
 func (m *mount) waitForEvent(pattern string) {

@@ -39,7 +39,7 @@ var simulationMutations = []mutation{
 		patch{recoveryDirectory + "grant.go", "mirror.Until = f.GrantEpoch", ""}),
 	newSimulationMutation("trust a restarted server", "no saved byte lost",
 		patch{recoveryDirectory + "trust.go", "mirror.IsSuspect = true", ""}),
-	newSimulationMutation("trust a restart that no witness has confirmed", "no saved byte lost",
+	newHostMutation("trust a restart after unrecorded flushes", "TestUnrecordedRunsKeepInvariants", "no saved byte lost",
 		patch{recoveryDirectory + "witness.go", "m.LinuxWriteBoot != m.Boot", "false"}),
 	newSimulationMutation("skip the comparison after a close", "identical",
 		patch{recoveryDirectory + "plan.go", "!mirror.round.status.HasSameContent(status)", "false"}),

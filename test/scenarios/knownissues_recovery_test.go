@@ -3,14 +3,11 @@ package scenarios
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -36,29 +33,6 @@ func TestCopiedZerosSurviveLossOfCompleteMirror(t *testing.T) {
 	_, err = reader.ReadAtContext(c.newContext(), block, blockSize)
 	require.ErrorIs(t, err, syscall.EIO, changedIssueMessage)
 	t.Skip("known issue: a block of zeros in the copied part of a lost file gives EIO")
-}
-
-// See journal/unconfirmed-intact-disks.md.
-func TestIntactDisksNeedNoOperatorAfterLossOfWitnesses(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 4})
-	file, servers := c.createWitnessedLinuxFile()
-	others := slices.DeleteFunc([]string{"ds0", "ds1", "ds2", "ds3"}, func(name string) bool { return slices.Contains(servers, name) })
-	c.flushAsLinux(file.Mirrors, "saved")
-	c.flushAsLinux(file.Mirrors[:1], "saved, and more")
-	c.applyToNodes(c.PauseNode, "mds0")
-	c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
-	c.applyToNodes(c.ResumeNode, "mds0")
-	c.startNodes(servers...)
-	for _, name := range others {
-		c.setServerState(name, admin.ServerDead)
-	}
-	require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
-	c.requireUnavailable(contentByPath{"file": nil})
-	harness.WaitUntil(t, "the repair needs accept-unsaved", func() bool {
-		return strings.Contains(fmt.Sprint(c.GetStatus().BlockedRepairs), "the mirrors differ after a restart")
-	})
-	t.Skip("known issue: intact mirrors that differ wait for accept-unsaved after the loss of two sequence witnesses")
 }
 
 // See journal/lagging-peer-blocks-two-members.md.

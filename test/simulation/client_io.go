@@ -25,20 +25,26 @@ func (c *client) callStores(locations []recovery.Location, serve func(*store, re
 		if s.isPartitionedFromClient[c.index] {
 			continue
 		}
+		sendReply := func(err error) {
+			if generation != c.generation {
+				return
+			}
+			c.schedule(c.drawLatency(), func() {
+				if remainingCount > 0 && errors.Is(results[index], errTimeout) {
+					results[index] = err
+					if remainingCount--; remainingCount == 0 {
+						finish()
+					}
+				}
+			})
+		}
 		c.sendRepeatable(func() {
 			s.runAfterDiskLatency(func() {
-				err := serve(s, location)
-				if generation != c.generation {
-					return
+				if err := serve(s, location); errors.Is(err, errUnrecorded) {
+					s.recordLinuxFlush(earlierRun{s.boot, s.current.sequence}, func() { sendReply(nil) })
+				} else {
+					sendReply(err)
 				}
-				c.schedule(c.drawLatency(), func() {
-					if remainingCount > 0 && errors.Is(results[index], errTimeout) {
-						results[index] = err
-						if remainingCount--; remainingCount == 0 {
-							finish()
-						}
-					}
-				})
 			})
 		})
 	}
@@ -86,8 +92,8 @@ func (c *client) writeBlocks() {
 	var ids []writeID
 	commitOnStore := func(s *store, location recovery.Location) error {
 		err := s.commitWrites(location, epoch)
-		if err == nil && c.isLinux {
-			s.recordLinuxFlush()
+		if err == nil && c.isLinux && !s.isRunUnrecorded(s.boot) {
+			return errUnrecorded
 		}
 		return err
 	}

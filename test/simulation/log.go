@@ -38,18 +38,12 @@ type serverRecord struct {
 	previousBoot object.BootID
 	// earlierRuns has the runs before previousBoot, each with the sequence number up to which its writes have survived.
 	earlierRuns [4]earlierRun
-	// uncheckedRun awaits the answer of its sequence witnesses. unconfirmedBoot is the latest run that they have not confirmed.
-	uncheckedRun    earlierRun
+	// unconfirmedBoot is the latest finished run whose Linux flushes were not recorded.
 	unconfirmedBoot object.BootID
 	bootSequence    uint64
 	rollbackEpoch   object.Epoch
 	isDraining      bool
-	// areWitnessesAhead means that the witnesses have a higher sequence number from before a rollback, and are not assigned.
-	areWitnessesAhead bool
 }
-
-// hasWitnesses reports whether the run boot has sequence witnesses.
-func (r *serverRecord) hasWitnesses() bool { return r.uncheckedRun.boot == 0 && !r.areWitnessesAhead }
 
 // metadataLog models the metastore: submissions are visible at once, and become durable in order.
 type metadataLog struct {

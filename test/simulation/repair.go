@@ -73,7 +73,7 @@ func (d *driver) runPlan() {
 	if action.Blocker.Cause == recovery.BlockedByRevokedWrites && d.loss.store != nil {
 		d.schedule(time.Second, d.acceptRevokedWrites)
 	}
-	if action.Blocker.Cause == recovery.BlockedByUnconfirmedMirrors && (d.loss.store != nil || d.LosesSequenceWitnesses) {
+	if action.Blocker.Cause == recovery.BlockedByUnconfirmedMirrors && (d.loss.store != nil || d.HasUnrecordedRuns) {
 		d.schedule(time.Second, d.acceptUnconfirmedMirrors)
 	}
 	d.flushEffects()

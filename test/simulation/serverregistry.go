@@ -37,8 +37,7 @@ func (m *metadataServer) GetServer(id object.StoreID) recovery.Server {
 	view, record := m.servers[id-1], &m.state.servers[id-1]
 	return recovery.Server{
 		State: view.state, Boot: record.boot, PreviousBoot: record.previousBoot, RollbackEpoch: record.rollbackEpoch,
-		IsConfirmationPending: record.uncheckedRun.boot != 0,
-		IsFull:                view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining, FailureDomain: m.getStore(id).failureDomain,
+		IsFull: view.isFull, IsSlow: view.isSlow, IsDraining: record.isDraining, FailureDomain: m.getStore(id).failureDomain,
 	}
 }
 
@@ -107,9 +106,6 @@ func (m *metadataServer) probeStore(s *store) {
 			view.state = recovery.ServerDown
 			s.scheduleProbe()
 		case record.boot != s.boot:
-			if s.fallbackRun.boot == record.boot {
-				record.sequence = max(record.sequence, s.fallbackRun.sequence)
-			}
 			if s.bootSequence < record.sequence {
 				m.count("detected rollbacks")
 				record.rollbackEpoch = m.AllocateEpoch()
@@ -121,23 +117,20 @@ func (m *metadataServer) probeStore(s *store) {
 				record.earlierRuns[index].sequence = min(record.earlierRuns[index].sequence, s.bootSequence)
 			}
 			record.previousBoot = record.boot
-			if record.hasWitnesses() {
-				record.uncheckedRun = earlierRun{record.boot, s.bootSequence}
+			if m.isRunUnrecorded(record.boot) {
+				record.unconfirmedBoot = record.boot
 			}
-			record.uncheckedRun.sequence = min(record.uncheckedRun.sequence, s.bootSequence)
 			record.bootSequence = s.bootSequence
 			record.boot = s.boot
 			s.scheduleProbe()
 		default:
 			s.admittedTerm = m.term
-			m.checkWitnessedRun(s, view, record)
 			if view.state != recovery.ServerUp {
 				view.leaseEpoch = m.getReadEpoch()
 			}
 			view.state, view.isFull, view.isSlow = recovery.ServerUp, s.isFull, s.isSlow
 			s.renewLease()
 			record.sequence = max(record.sequence, s.getDurableDisk().sequence)
-			record.areWitnessesAhead = record.uncheckedRun.boot == 0 && s.witnessedSequence > record.sequence
 			m.reportDamagedObjects(s)
 		}
 	})
@@ -240,22 +233,5 @@ func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.Co
 // IsRunConfirmed implements recovery.Environment.
 func (m *metadataServer) IsRunConfirmed(id object.StoreID, boot object.BootID) bool {
 	record := &m.state.servers[id-1]
-	return max(record.unconfirmedBoot, record.uncheckedRun.boot) < boot && boot < record.boot
-}
-
-// checkWitnessedRun confirms a restart from the second probe on, so that decisions meet both states.
-func (m *metadataServer) checkWitnessedRun(s *store, view *serverView, record *serverRecord) {
-	run := record.uncheckedRun
-	switch {
-	case run.boot == 0:
-		return
-	case view.state != recovery.ServerUp:
-		s.scheduleProbe()
-		return
-	case s.witnessedSequence > run.sequence, m.LosesSequenceWitnesses && run.boot%4 == 0:
-		record.unconfirmedBoot = run.boot
-	default:
-		m.count("confirmed restarts")
-	}
-	record.uncheckedRun = earlierRun{}
+	return record.unconfirmedBoot < boot && boot < record.boot
 }

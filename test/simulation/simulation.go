@@ -38,8 +38,8 @@ type Config struct {
 	LosesSourceOfTail bool
 	// SharesFailureDomains adds stores, and spreads all over sharedDomainCount failure domains. Otherwise each has its own.
 	SharesFailureDomains bool
-	// LosesSequenceWitnesses leaves a quarter of all runs unconfirmed, as the loss of two witnesses would, and lets the operator accept such mirrors.
-	LosesSequenceWitnesses bool
+	// HasUnrecordedRuns makes half of all runs acknowledge Linux flushes without the metadata server, and lets the operator accept such mirrors.
+	HasUnrecordedRuns bool
 	// Trace, if not nil, receives one line for each step.
 	Trace io.Writer
 }

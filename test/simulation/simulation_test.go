@@ -28,12 +28,12 @@ var (
 // requiredCounters must all be reached by the default set of schedules.
 var requiredCounters = []string{
 	"accepted reports", "blocked by a recall", "blocked by a server", "blocked by grace", "blocked without a source",
-	"blocked without a target", "checked extra mirrors", "checked reads", "clean reclaims", "completed repairs", "composite sources", "confirmed restarts",
+	"blocked without a target", "checked extra mirrors", "checked reads", "clean reclaims", "completed repairs", "composite sources",
 	"copies cut short by their budget", "copies that outlive their metadata server", "copies: damaged_blocks",
 	"copies: differences", "copies: written_ranges", "corruptions", "crashes that lose a log suffix",
 	"dead verdicts on intact stores", "detected rollbacks", "duplicated messages", "evidence: mirrors differ",
 	"evidence: recall timeout", "expired grace periods", "fenced writes", "hidden rollbacks", "lost reports", "lost writers",
-	"missing reclaims", "partial mirrors", "recovered sizes", "refused copy steps", "saved writes", "stale reports",
+	"missing reclaims", "partial mirrors", "recorded flushes", "recovered sizes", "refused copy steps", "saved writes", "stale reports",
 	"store crashes that lose unsynced changes", "truncates", "wipes", "withheld attributes",
 }
 
@@ -91,8 +91,8 @@ func TestRandomSchedulesKeepInvariants(t *testing.T) {
 	}
 }
 
-func TestLostSequenceWitnessesKeepInvariants(t *testing.T) {
-	runSchedules(t, *scheduleCount, func(index uint64) Config { return Config{Seed: *firstSeed + index, LosesSequenceWitnesses: true} })
+func TestUnrecordedRunsKeepInvariants(t *testing.T) {
+	runSchedules(t, *scheduleCount, func(index uint64) Config { return Config{Seed: *firstSeed + index, HasUnrecordedRuns: true} })
 }
 
 func TestRevokedWritersKeepInvariants(t *testing.T) {

@@ -27,6 +27,8 @@ var (
 	errWrongBoot = errors.New("wrong boot or not admitted")
 	errNoSpace   = errors.New("no space")
 	errDamaged   = control.ErrDamaged
+	// errUnrecorded is a success whose reply must wait for recordLinuxFlush.
+	errUnrecorded = errors.New("flush is not recorded")
 )
 
 // blockSet has one bit for each block.
@@ -111,10 +113,6 @@ type store struct {
 	boot          object.BootID
 	bootSequence  uint64
 	admittedTerm  uint64
-	// witnessedSequence stands for the records on a quorum of sequence witnesses, which no rollback of this store changes.
-	witnessedSequence uint64
-	// fallbackRun stands for the sequence number that the metadata server durably records for the latest run without witnesses.
-	fallbackRun earlierRun
 	// current includes unsynced changes. history holds each synced state; the last is the durable one.
 	current disk
 	history []disk
@@ -256,14 +254,26 @@ func (s *store) commitWrites(location recovery.Location, epoch object.Epoch) err
 	return err
 }
 
-// recordLinuxFlush models sequencewitness.Reporter.AwaitRecord, without its wait.
-func (s *store) recordLinuxFlush() {
-	if s.log.durable.servers[s.id-1].hasWitnesses() {
-		s.witnessedSequence = max(s.witnessedSequence, s.current.sequence)
-	} else {
-		s.count("flushes without sequence witnesses")
-		s.fallbackRun = earlierRun{s.boot, s.current.sequence}
+// isRunUnrecorded reports whether the run boot acknowledges Linux flushes without the metadata server, as the previous release did.
+func (w *world) isRunUnrecorded(boot object.BootID) bool { return w.HasUnrecordedRuns && boot%2 == 0 }
+
+// recordLinuxFlush calls onRecorded once the metadata server has durably recorded flushed, unless that run ends first.
+func (s *store) recordLinuxFlush(flushed earlierRun, onRecorded func()) {
+	if !s.isRunning || s.boot != flushed.boot {
+		return
 	}
+	if durable := s.log.durable.servers[s.id-1]; durable.boot == flushed.boot && durable.sequence >= flushed.sequence {
+		s.count("recorded flushes")
+		onRecorded()
+		return
+	}
+	delay := 200 * time.Millisecond
+	if m := s.mds; m != nil && !s.isPartitionedFromMDS && s.admittedTerm == m.term {
+		m.recordReceipt(receipt{recovery.Location{Store: s.id, Boot: flushed.boot}, flushed.sequence})
+		m.log.submit(m.state, nil)
+		delay = s.drawLatency()
+	}
+	s.schedule(delay, func() { s.recordLinuxFlush(flushed, onRecorded) })
 }
 
 // readBlock returns a block of stored, and records the damage that it finds.

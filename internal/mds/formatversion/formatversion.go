@@ -16,7 +16,7 @@ const (
 	// Namespace covers inodes, directories, xattrs, quotas and the trash.
 	Namespace = 8
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
-	Keyed = 8
+	Keyed = 9
 	// Client covers the records of clients that may reclaim.
 	Client = 3
 	// Reclaimable covers the records of locks, share denials and opens.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
@@ -14,7 +13,6 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/serverregistry"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/release"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // GetStatus implements admin.Backend.
@@ -139,7 +137,7 @@ func describeServer(view *serverregistry.View) admin.DataServer {
 		Name: view.Name, State: state, IsOnline: view.State == recovery.ServerUp, FailureDomain: view.FailureDomain,
 		NFSAddress: view.NFSAddress, ControlAddress: view.ControlAddress, Store: view.Store, Boot: view.Boot,
 		CapacityBytes: view.Health.CapacityBytes, FreeBytes: view.Health.FreeBytes, ObjectCount: view.Health.ObjectCount,
-		IsSlow: view.IsSlow || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.HasSequenceWitnesses,
+		IsSlow: view.IsSlow || view.IsHung(), IsFull: view.IsFull, Version: view.Version, IsWitnessed: view.AreFlushesRecorded,
 		IsTimedOut: state == admin.ServerDead && view.Policy != serverregistry.PolicyDead && view.Policy != serverregistry.PolicyDraining,
 	}
 }
@@ -158,9 +156,6 @@ func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
 	case recovery.BlockedByRecall:
 		return fmt.Sprintf("client %q has not returned its recalled layout", b.getClientName(blocker.Client))
 	case recovery.BlockedByServer:
-		if view := b.Registry.GetView(blocker.Store); view.State == recovery.ServerUp && view.IsConfirmationPending {
-			return fmt.Sprintf("the disk of data server %q is unconfirmed after a restart%s", view.Name, b.describeMissingWitnesses(blocker.Store))
-		}
 		return fmt.Sprintf("data server %q is unreachable", b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoSource:
 		return "no reachable mirror holds all saved data"
@@ -168,21 +163,12 @@ func (b *Backend) describeBlocker(blocker recovery.Blocker) string {
 		return fmt.Sprintf("the remaining mirror on data server %q has unsaved writes of a revoked client; see mirrorfs accept-unsaved",
 			b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByUnconfirmedMirrors:
-		return fmt.Sprintf("the mirrors differ after a restart or the others are dead, and data server %q may have an old disk%s; see mirrorfs accept-unsaved",
-			b.Registry.GetView(blocker.Store).Name, b.describeMissingWitnesses(blocker.Store))
+		return fmt.Sprintf("the mirrors differ after a restart or the others are dead, and data server %q may have an old disk; see mirrorfs accept-unsaved",
+			b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByFailedCopy:
 		return fmt.Sprintf("copies to data server %q keep failing; the metadata server logs the error", b.Registry.GetView(blocker.Store).Name)
 	case recovery.BlockedByNoTarget:
 		return "no data server can take another mirror"
 	}
 	return "some blocks are damaged on every mirror"
-}
-
-// describeMissingWitnesses returns a suffix for a blocker's description, which is empty if no witness can confirm the disk of store.
-func (b *Backend) describeMissingWitnesses(store object.StoreID) string {
-	names := b.Registry.ListMissingWitnesses(store)
-	if len(names) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" (to check it, start its sequence witnesses %s)", strings.Join(names, ", "))
 }

@@ -82,7 +82,7 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 			identity, err = client.Identify(ctx)
 		}
 		if err == nil {
-			// The invariant of sequenceWitnesses must hold before the record names this run.
+			// The invariant in flushrecord.go must hold before the record names this run.
 			err = client.ConfirmSequence(ctx, control.RunSequence{Boot: identity.Boot})
 		}
 		return err
@@ -107,9 +107,18 @@ func (s *server) admitAndProbe(ctx context.Context) error {
 		s.update(func() { s.version = version })
 	})
 	header := control.Header{Term: s.registry.config.Leader.Term(), Boot: identity.Boot}
+	if expected.HasUnrecordedFlushes {
+		// The sequence number of the first probe then covers all that the witnesses have recorded.
+		err := s.callWithTicks(ctx, probeTickCount, func(ctx context.Context) error {
+			return client.WithdrawSequenceWitnesses(ctx, header, s.registry.AllocateEpoch())
+		})
+		if err != nil {
+			return err
+		}
+	}
 	admitted := &connection{Client: client, header: header}
 	s.registry.tasks.Go(func() { s.pollDisk(ctx, admitted) })
-	s.registry.tasks.Go(func() { s.recordRequestedSequences(ctx, admitted) })
+	s.registry.tasks.Go(func() { s.recordFlushes(ctx, admitted) })
 	return s.probeUntilFailure(ctx, address, admitted)
 }
 
@@ -234,6 +243,7 @@ func (s *server) probeUntilFailure(ctx context.Context, address string, admitted
 			}
 			s.connection, s.health, s.isSlow, s.downTime = admitted, health, isSlow, time.Time{}
 			s.record.Sequence = max(s.record.Sequence, health.Sequence)
+			s.record.HasUnrecordedFlushes = false
 			s.record.OfflineDuration = 0
 			s.record.IsReplaced = false // A store with the same name, or RemoveServer, may have set it during the admission.
 			if s.record.History.Precedes(health.History) {

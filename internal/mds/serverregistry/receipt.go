@@ -81,11 +81,8 @@ func (r *serverRecord) beginRun(boot object.BootID, bootSequence uint64) {
 		r.EarlierRuns[index].Sequence = min(r.EarlierRuns[index].Sequence, bootSequence)
 	}
 	r.PreviousBoot = r.Boot
-	if r.Witnesses.Boot == 0 {
-		r.UnconfirmedBoot = r.Boot
-	}
-	if r.Witnesses.Stores == (witnessStores{}) {
-		r.Witnesses.Boot = boot
+	if r.HasUnrecordedFlushes {
+		r.UnconfirmedBoot, r.HasUnrecordedFlushes = r.Boot, false
 	}
 	r.Boot = boot
 	r.BootSequence = bootSequence

@@ -132,7 +132,6 @@ func (r *Registry) addServer(record serverRecord) {
 	r.tasks.Go(added.monitor)
 	r.tasks.Go(added.sendFences)
 	r.tasks.Go(added.sendDeletions)
-	r.tasks.Go(added.maintainSequenceWitnesses)
 }
 
 func (r *Registry) findServer(store object.StoreID) *server { return r.servers.Load().byStore[store] }

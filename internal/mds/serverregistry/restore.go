@@ -1,6 +1,7 @@
 package serverregistry
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -60,9 +61,9 @@ func RecordRestoredServer(leader *metastore.Leader, identity control.Identity, s
 	record.NFSAddress, record.ControlAddress = identity.NFSAddress, identity.ControlAddress
 	record.Boot, record.Sequence, record.IsReplaced = identity.Boot, sequence, false
 	record.History, record.WitnessRole = control.HistoryPosition{Term: term}, roleWitness
-	// The server may have had other runs and witnesses since the backup.
-	record.Witnesses = sequenceWitnesses{}
-	record.UnconfirmedBoot, record.EarlierRuns = record.PreviousBoot, earlierRuns{}
+	// The server may have had other runs and flushes since the backup.
+	record.HasUnrecordedFlushes = true
+	record.UnconfirmedBoot, record.EarlierRuns = cmp.Or(record.PreviousBoot, unknownBoot), earlierRuns{}
 	// A restore adopts objects wherever it finds them.
 	record.NeedsDomainScan, record.OfflineDuration = true, 0
 	var batch metastore.Batch

@@ -80,14 +80,6 @@ func (f *fakeDataServer) DescribeDisk(context.Context, control.Header) (control.
 	return control.Disk{}, nil
 }
 
-func (f *fakeDataServer) AssignWitnesses(context.Context, control.WitnessAssignment) (control.AssignmentReply, error) {
-	return control.AssignmentReply{}, nil
-}
-
-func (f *fakeDataServer) MergeSequence(_ context.Context, update control.SequenceRecord) (control.SequenceRecord, error) {
-	return update, nil
-}
-
 func (f *fakeDataServer) ConfirmSequence(control.RunSequence) error { return nil }
 
 func (f *fakeDataServer) AwaitUnrecordedSequence(ctx context.Context, recorded control.RunSequence) (control.RunSequence, error) {

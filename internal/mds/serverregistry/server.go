@@ -44,9 +44,10 @@ type serverRecord struct {
 	// PreviousBoot is the run that was admitted before Boot. Its writes up to BootSequence have survived.
 	PreviousBoot object.BootID
 	BootSequence uint64
-	// UnconfirmedBoot is the latest run of whose writes for Linux hosts the store may have lost some, or zero.
+	// UnconfirmedBoot is the latest finished run of whose writes for Linux hosts the store may have lost some, or zero.
 	UnconfirmedBoot object.BootID
-	Witnesses       sequenceWitnesses
+	// HasUnrecordedFlushes means that Boot would become that run. The next probe clears it. See flushrecord.go.
+	HasUnrecordedFlushes bool
 	// NeedsDomainScan means that a file without evidence may have another mirror in FailureDomain.
 	NeedsDomainScan bool
 	// OfflineDuration is about how long all leaders together have found the server unreachable, up to just above Config.DeadTimeout.
@@ -61,7 +62,7 @@ type serverRecord struct {
 // previousBootVersion is the first format version whose server records have a PreviousBoot.
 const previousBootVersion = 4
 
-// witnessesVersion is the first format version whose server records have Witnesses.
+// witnessesVersion is the first format version whose server records have sequenceWitnesses.
 const witnessesVersion = 5
 
 // domainScanVersion is the first one with NeedsDomainScan and the fields after it. Earlier programs could misplace mirrors.
@@ -69,6 +70,9 @@ const domainScanVersion = 6
 
 // unconfirmedBootVersion is the first one with UnconfirmedBoot.
 const unconfirmedBootVersion = 8
+
+// flushRecordVersion is the first one with HasUnrecordedFlushes.
+const flushRecordVersion = 9
 
 // CodeXDR implements xdr.Value.
 func (r *serverRecord) CodeXDR(c *xdr.Codec) {
@@ -86,15 +90,7 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 		xdr.Uint64(c, &r.PreviousBoot)
 		xdr.Uint64(c, &r.BootSequence)
 	}
-	hasUnconfirmedBoot := c.FormatVersion == 0 || c.FormatVersion >= unconfirmedBootVersion
-	isPreviousBootConfirmed := false
-	if hasUnconfirmedBoot {
-		xdr.Uint64(c, &r.UnconfirmedBoot)
-		r.Witnesses.CodeXDR(c)
-	} else if c.FormatVersion >= witnessesVersion {
-		xdr.Bool(c, &isPreviousBootConfirmed)
-		r.Witnesses.CodeXDR(c)
-	}
+	earlierWitnesses := r.codeFlushRecord(c)
 	if c.FormatVersion == 0 || c.FormatVersion >= domainScanVersion {
 		xdr.Bool(c, &r.NeedsDomainScan)
 		xdr.Int64(c, &r.OfflineDuration)
@@ -104,8 +100,8 @@ func (r *serverRecord) CodeXDR(c *xdr.Codec) {
 	} else {
 		r.NeedsDomainScan, r.WitnessRole = true, roleUnknown
 	}
-	if !hasUnconfirmedBoot {
-		r.upgradeWitnesses(isPreviousBootConfirmed)
+	if c.FormatVersion != 0 && c.FormatVersion < flushRecordVersion {
+		r.upgradeFlushRecord(earlierWitnesses, c.FormatVersion)
 	}
 }
 
@@ -135,8 +131,8 @@ type View struct {
 	EvacuationCount uint64
 	// Version is that of the program at its latest admission in this term, or empty.
 	Version string
-	// HasSequenceWitnesses means that the current run has its recorded witnesses. The metadata server can be the only one.
-	HasSequenceWitnesses bool
+	// AreFlushesRecorded means that the record covers every Linux flush of the latest run.
+	AreFlushesRecorded bool
 	// DownTime is when the server became unreachable, or zero. After a change of leader it can be later.
 	DownTime time.Time
 	// Health is the latest probe reply.
@@ -148,8 +144,8 @@ type View struct {
 	// recordedRole is serverRecord.WitnessRole, which a dead or replaced store keeps.
 	recordedRole  witnessRole
 	confirmedRuns []object.BootID
-	// uncheckedWitnesses are the sequence witnesses of a finished run, until its check ends.
-	uncheckedWitnesses witnessStores
+	// areAllRunsConfirmed includes those that are too old for confirmedRuns.
+	areAllRunsConfirmed bool
 	// connection is nil unless the server is up.
 	connection *connection
 }
@@ -193,10 +189,6 @@ type server struct {
 	disk       control.Disk
 	isSlow     bool
 	version    string
-	// assignedWitnesses are the latest that the server has accepted in this term.
-	assignedWitnesses sequenceWitnesses
-	// isConfirmationOverdue means that the check of a finished run needs a witness that has timed out.
-	isConfirmationOverdue bool
 	// receiptSequence stores the increases of record.Sequence by RecordReceipt. It is nil until it is loaded.
 	receiptSequence *metastore.Counter
 	// downTime is when the server became unreachable; zero while it is up or not yet tried.
@@ -237,6 +229,12 @@ func (s *server) submitRecord() {
 
 func (s *server) updateRecord(change func(*serverRecord)) { s.update(func() { change(&s.record) }) }
 
+func (s *server) getRecord() (serverRecord, *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.record, s.connection
+}
+
 func (s *server) publish() {
 	record := &s.record
 	view := &View{
@@ -252,20 +250,17 @@ func (s *server) publish() {
 		Health:            s.health, connection: s.connection, Version: s.version, Disk: s.disk, witnessRole: record.getWitnessRole(),
 	}
 	view.IsAbandoned = view.State == recovery.ServerDead && (record.IsReplaced || record.Policy == PolicyDead)
-	view.IsConfirmationPending = record.hasUncheckedRun() && !s.isConfirmationOverdue
-	if record.hasUncheckedRun() {
-		view.uncheckedWitnesses = record.Witnesses.Stores
-	}
 	view.DownTime = s.downTime
 	view.recordedRole = record.WitnessRole
 	view.confirmedRuns = record.listConfirmedRuns()
-	view.HasSequenceWitnesses = record.Boot != 0 && record.Witnesses.Boot == record.Boot && record.Witnesses == s.assignedWitnesses
+	view.areAllRunsConfirmed = record.UnconfirmedBoot == 0
+	view.AreFlushesRecorded = record.Boot != 0 && !record.HasUnrecordedFlushes
 	previous := s.view.Load()
 	view.EvacuationCount = previous.EvacuationCount
 	if view.IsDraining && !previous.IsDraining || view.State == recovery.ServerDead && previous.State != recovery.ServerDead {
 		view.EvacuationCount++
 	}
-	if s.view.Swap(view).Server != view.Server || previous.uncheckedWitnesses != view.uncheckedWitnesses {
+	if s.view.Swap(view).Server != view.Server {
 		s.registry.notifyChange()
 	}
 }

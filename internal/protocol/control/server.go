@@ -36,8 +36,8 @@ const (
 	procedureQueryFlush
 	procedureReadClock
 	procedureGetVersion
-	procedureAssignWitnesses
-	procedureMergeSequence
+	procedureAssignWitnesses // Only the previous release serves this one and the next.
+	_
 	procedureTakeUsage
 	procedureDescribeDisk
 	procedureListDamaged
@@ -69,8 +69,6 @@ type Service interface {
 	SavePosition(context.Context, PositionRequest) error
 	QueryFlush(context.Context, FlushQuery) (object.FlushState, error)
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
-	AssignWitnesses(context.Context, WitnessAssignment) (AssignmentReply, error)
-	MergeSequence(context.Context, SequenceRecord) (SequenceRecord, error)
 	ConfirmSequence(RunSequence) error
 	AwaitUnrecordedSequence(context.Context, RunSequence) (RunSequence, error)
 	TakeUsage(context.Context, Header) (usage.Report, error)
@@ -149,10 +147,6 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		}
 	case procedureMergeWitnessRecord:
 		serveCall(ctx, call, service.MergeWitnessRecord)
-	case procedureAssignWitnesses:
-		serveCall(ctx, call, service.AssignWitnesses)
-	case procedureMergeSequence:
-		serveCall(ctx, call, service.MergeSequence)
 	case procedureConfirmSequence:
 		var recorded RunSequence
 		if call.Decode(&recorded) {

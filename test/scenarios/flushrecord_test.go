@@ -3,7 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"slices"
-	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,12 +14,9 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// createWitnessedLinuxFile returns "file" with the content "first", and the servers of its two mirrors.
-func (c *cluster) createWitnessedLinuxFile() (file *harness.ScriptedFile, servers []string) {
+// createLinuxFile returns "file" with the content "first", and the servers of its two mirrors.
+func (c *cluster) createLinuxFile() (file *harness.ScriptedFile, servers []string) {
 	file = c.NewScriptedLinuxClient("writer").CreateFile("file", []byte("first"))
-	harness.WaitUntil(c.t, "every data server has sequence witnesses", func() bool {
-		return !slices.ContainsFunc(c.GetStatus().DataServers, func(server admin.DataServer) bool { return !server.IsWitnessed })
-	})
 	for _, mirror := range file.Mirrors {
 		servers = append(servers, c.FindDataServer(mirror.Address).Name)
 	}
@@ -52,13 +49,10 @@ func runWithFewServers(t *testing.T, test func(*cluster)) {
 	}
 }
 
-// The old disk has more writes than the other. With two servers, the flushes need the MDS.
+// The old disk has more writes than the other.
 func TestOldDiskOverwritesNoSyncedWriteInSmallCluster(t *testing.T) {
 	runWithFewServers(t, func(c *cluster) {
-		file, servers := c.createWitnessedLinuxFile()
-		if len(c.GetStatus().DataServers) > 2 {
-			c.applyToNodes(c.PauseNode, "mds0")
-		}
+		file, servers := c.createLinuxFile()
 		c.flushAsLinux(file.Mirrors[:1], "one")
 		c.flushAsLinux(file.Mirrors[:1], "two")
 		image := c.copyDisk(servers[0])
@@ -72,11 +66,11 @@ func TestOldDiskOverwritesNoSyncedWriteInSmallCluster(t *testing.T) {
 	})
 }
 
-// Both mirrors lose power again before their witnesses have returned, and a write has reached only one.
+// Both mirrors lose power twice, all other servers are lost, and a write has reached only one mirror.
 func TestIntactDisksNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 4})
-	file, servers := c.createWitnessedLinuxFile()
+	file, servers := c.createLinuxFile()
 	others := c.listOtherServers(servers)
 	c.flushAsLinux(file.Mirrors, "saved")
 	c.flushAsLinux(file.Mirrors[:1], "saved, and more")
@@ -86,7 +80,9 @@ func TestIntactDisksNeedNoOperator(t *testing.T) {
 	c.startNodes(servers...)
 	c.applyToNodes(c.KillNode, servers...)
 	c.startNodes(servers...)
-	c.startNodes(others...)
+	for _, name := range others {
+		c.setServerState(name, admin.ServerDead)
+	}
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
 	content, err := c.client.ReadFile(c.newContext(), "file")
 	require.NoError(t, err)
@@ -105,13 +101,13 @@ func (c *cluster) requireOnlyRestartedMirrorIsServed(file *harness.ScriptedFile,
 
 func TestOnlyRestartedMirrorOfLinuxWriterIsServed(t *testing.T) {
 	runWithFewServers(t, func(c *cluster) {
-		c.requireOnlyRestartedMirrorIsServed(c.createWitnessedLinuxFile())
+		c.requireOnlyRestartedMirrorIsServed(c.createLinuxFile())
 	})
 }
 
 func TestOnlyMirrorOfLinuxWriterIsNotServedFromOldDisk(t *testing.T) {
 	runWithFewServers(t, func(c *cluster) {
-		file, servers := c.createWitnessedLinuxFile()
+		file, servers := c.createLinuxFile()
 		image := c.copyDisk(servers[1])
 		c.flushAsLinux(file.Mirrors, "saved")
 		c.applyToNodes(c.KillNode, servers[1], servers[0])
@@ -125,22 +121,28 @@ func TestOnlyMirrorOfLinuxWriterIsNotServedFromOldDisk(t *testing.T) {
 	})
 }
 
-func TestLinuxFlushNeedsTheMDSOrTwoWitnesses(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{DataServerCount: 3})
-	file, servers := c.createWitnessedLinuxFile()
-	c.applyToNodes(c.PauseNode, "mds0")
-	c.flushAsLinux(file.Mirrors, "saved")
-	c.applyToNodes(c.KillNode, c.listOtherServers(servers)...)
-	c.applyToNodes(c.ResumeNode, "mds0")
-	c.flushAsLinux(file.Mirrors, "again")
-}
-
-// The witnesses of the first run are down throughout the second, whose flush the old disk lacks.
-func TestOldDiskIsDetectedWhileEarlierRunIsUnchecked(t *testing.T) {
+func TestLinuxFlushWaitsThroughMDSRestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 4})
-	file, servers := c.createWitnessedLinuxFile()
+	file, _ := c.createLinuxFile()
+	c.applyToNodes(c.KillNode, "mds0")
+	var isMDSStarting atomic.Bool
+	startResult := make(chan error, 1)
+	time.AfterFunc(observationPeriod, func() {
+		isMDSStarting.Store(true)
+		startResult <- c.StartNode("mds0")
+	})
+	c.flushAsLinux(file.Mirrors, "saved")
+	hasWaited := isMDSStarting.Load()
+	require.NoError(t, <-startResult)
+	require.True(t, hasWaited, "the flush ended while the MDS was down")
+}
+
+// The other servers are down throughout the second run, whose flush the old disk lacks.
+func TestOldDiskIsDetectedAfterSecondRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{DataServerCount: 4})
+	file, servers := c.createLinuxFile()
 	file.ReturnLayoutWithStatistics(5, 5)
 	file.Close()
 	others := c.listOtherServers(servers)
@@ -148,9 +150,9 @@ func TestOldDiskIsDetectedWhileEarlierRunIsUnchecked(t *testing.T) {
 	c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
 	c.applyToNodes(c.ResumeNode, "mds0")
 	c.startNodes(servers...)
-	harness.WaitUntil(t, "only the restarted servers are online, and they are unchecked", func() bool {
+	harness.WaitUntil(t, "only the restarted servers are online", func() bool {
 		return !slices.ContainsFunc(c.GetStatus().DataServers, func(server admin.DataServer) bool {
-			return server.IsOnline != slices.Contains(servers, server.Name) || server.IsOnline && server.IsWitnessed
+			return server.IsOnline != slices.Contains(servers, server.Name)
 		})
 	})
 
@@ -167,13 +169,13 @@ func TestOldDiskIsDetectedWhileEarlierRunIsUnchecked(t *testing.T) {
 	c.requireReadable(files)
 }
 
-// The witnesses keep the sequence number of the replaced disk, which the repaired one has not reached at its restart.
+// At its restart, the repaired disk has not reached the sequence number of the replaced one.
 func TestRepairedOldDiskIsConfirmedAfterNextRestart(t *testing.T) {
 	t.Parallel()
 	const lostFlushCount = 100
 	c := startCluster(t, clustertest.Options{DataServerCount: 3})
-	file, servers := c.createWitnessedLinuxFile()
-	// The third server stays a witness, but cannot become the target of the repair.
+	file, servers := c.createLinuxFile()
+	// The third server cannot become the target of the repair.
 	c.setServerState(c.listOtherServers(servers)[0], admin.ServerDraining)
 	image := c.copyDisk(servers[1])
 	for index := range lostFlushCount {
@@ -185,25 +187,24 @@ func TestRepairedOldDiskIsConfirmedAfterNextRestart(t *testing.T) {
 	c.restoreDisk(servers[1], image)
 	c.startNodes(servers[1])
 	c.requireIntact(contentByPath{"file": fmt.Appendf(nil, "%5d", lostFlushCount-1)})
-	harness.WaitUntil(t, "the old disk is checked", func() bool { return c.getServerStatus(servers[1]).IsWitnessed })
 	require.ElementsMatch(t, servers, c.listMirrorServers("file"))
 
 	file.GetLayout()
 	c.requireOnlyRestartedMirrorIsServed(file, servers)
 }
 
-// The witnesses record the flush, and return after the dead server timeout.
-func TestLateWitnessesConfirmOnlyIntactDisk(t *testing.T) {
+// All other servers stay down beyond the dead server timeout.
+func TestOnlyIntactDiskServesAfterTimeoutOfOtherServers(t *testing.T) {
 	t.Parallel()
 	for name, isDiskOld := range map[string]bool{"intact disk": false, "old disk": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, clustertest.Options{DataServerCount: 4, DeadServerTimeout: time.Second})
-			file, servers := c.createWitnessedLinuxFile()
+			file, servers := c.createLinuxFile()
 			others := c.listOtherServers(servers)
-			c.applyToNodes(c.PauseNode, "mds0")
 			image := c.copyDisk(servers[0])
 			c.flushAsLinux(file.Mirrors, "saved")
+			c.applyToNodes(c.PauseNode, "mds0")
 			c.applyToNodes(c.KillNode, slices.Concat(others, servers)...)
 			if isDiskOld {
 				c.restoreDisk(servers[0], image)
@@ -211,17 +212,10 @@ func TestLateWitnessesConfirmOnlyIntactDisk(t *testing.T) {
 			c.applyToNodes(c.ResumeNode, "mds0")
 			c.startNodes(servers[0])
 			require.NoError(t, c.Admin().EvictClient(c.newContext(), "Linux NFSv4.2 writer"))
-			harness.WaitUntil(t, "status offers accept-unsaved and names the missing witnesses", func() bool {
-				reasons := fmt.Sprint(c.GetStatus().BlockedRepairs)
-				// A slow flush also sends its sequence number to the paused MDS, which then detects the old disk itself.
-				isMirrorLost := isDiskOld && strings.Contains(reasons, "no reachable mirror")
-				return isMirrorLost || strings.Contains(reasons, "accept-unsaved") && strings.Contains(reasons, "sequence witnesses")
-			})
-
+			harness.WaitUntil(t, "the other mirror has timed out", func() bool { return c.getServerStatus(servers[1]).IsTimedOut })
 			c.startNodes(others...)
 			files := contentByPath{"file": []byte("saved")}
 			if isDiskOld {
-				harness.WaitUntil(t, "the old disk is checked", func() bool { return c.getServerStatus(servers[0]).IsWitnessed })
 				c.requireUnavailable(files)
 				c.startNodes(servers[1])
 			}
