@@ -25,3 +25,5 @@ since the backup and has no other mirror gives `EIO`, and its content is an orph
 Taking a write under a later grant as proof of the repair passed that script, and was undone. A partial mirror receives writes too, and
 the next independent test saw a restore cut a file from 256 MiB to 82 MiB: `operator/restore-adopts-half-repaired-disk`. An exact fix must
 store in the object that its copy has finished.
+
+The open case was later fixed in the [object header](current-prefix.md).

@@ -1,4 +1,4 @@
-# A restore preferred a stale mirror to two repaired ones (open)
+# A restore preferred a stale mirror to two repaired ones
 
 **Found by.** The independent test of the restore fixes.
 
@@ -15,3 +15,5 @@ The fix for partial mirrors stays, because its bug gave zeros and needed only on
 
 **Tests.** `operator/restore-prefers-stale-to-repaired-mirrors` is an intermittent failure: it failed in 2 of 4 runs, because its trigger depends on timing.
 `TestFormerPartialMirrorsWithEqualBlockCountsAreNoSource` has the rule.
+
+The open case was later fixed in the [object header](current-prefix.md).

@@ -18,3 +18,5 @@ more data. `operator/restore-truncates-unchanged-open-file` failed in 2 of 2 run
 **Undone.** With the second fix, a writer's final truncate to its data was silently undone: `operator/restore-undoes-final-truncate`. Both
 cases leave the same backup and the same objects, so no restore can tell them apart. It again cuts the hole and reports the former size. The
 script with the idle descriptor is an expected failure.
+
+The open case was later fixed in the [object header](current-prefix.md).

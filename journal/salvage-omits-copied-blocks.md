@@ -10,3 +10,5 @@
   `TestCopiedZerosSurviveLossOfCompleteMirror` is an expected failure. A fix would store the progress of each copy, which changes a format, and was not tried.
 - **Tests:** `TestCopiedBlocksSurviveLossOfCompleteMirror` was an expected failure, and passed 3 of 3 runs. `TestOnlyCurrentBlocksOfAnUnfinishedCopyAreSalvaged`
   has the rules of the mark.
+
+The open case was later fixed in the [object header](current-prefix.md).

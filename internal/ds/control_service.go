@@ -67,16 +67,18 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 		s.truncates.RecordFence(fence)
 		fences[index] = objectstore.Fence{
 			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
-			Baseline: fence.Baseline,
+			IsComplete: fence.IsComplete,
+			Baseline:   fence.Baseline,
 		}
 	}
 	infos, err := s.store.Fence(fences)
 	if err != nil {
 		return control.FenceReply{}, addControlCode(err)
 	}
-	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos))}
+	reply := control.FenceReply{Sequence: s.store.GetSequence(), Statuses: make([]object.Status, len(infos)), Histories: make([]control.ObjectHistory, len(infos))}
 	for index, info := range infos {
 		reply.Statuses[index] = info.Status
+		reply.Histories[index] = control.ObjectHistory{Prefix: info.Prefix, TruncateEpoch: info.TruncateEpoch}
 	}
 	s.events.recordFences(request.Fences, infos)
 	return reply, nil

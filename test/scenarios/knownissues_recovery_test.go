@@ -3,7 +3,6 @@ package scenarios
 import (
 	"context"
 	"fmt"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,27 +12,6 @@ import (
 )
 
 // These expected failures need the loss of several servers. Each requires its symptom, and then skips.
-
-// See journal/salvage-omits-copied-blocks.md.
-func TestCopiedZerosSurviveLossOfCompleteMirror(t *testing.T) {
-	t.Parallel()
-	const blockSize = 4 * kibibyte
-	content := generateData(1, 128*mebibyte)
-	clear(content[blockSize : 2*blockSize])
-	c, disk := startSlowCopy(t, content)
-	c.destroyDataServer("ds1")
-	disk.removeLimits()
-
-	reader, err := c.client.Open(c.newContext(), "log")
-	require.NoError(t, err)
-	block := make([]byte, blockSize)
-	_, err = reader.ReadAtContext(c.newContext(), block, 0)
-	require.NoError(t, err)
-	require.Equal(t, content[:blockSize], block)
-	_, err = reader.ReadAtContext(c.newContext(), block, blockSize)
-	require.ErrorIs(t, err, syscall.EIO, changedIssueMessage)
-	t.Skip("known issue: a block of zeros in the copied part of a lost file gives EIO")
-}
 
 // See journal/lagging-peer-blocks-two-members.md.
 func TestTwoMembersServeAfterCommitWithoutSpareWitness(t *testing.T) {

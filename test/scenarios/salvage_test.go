@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -28,6 +30,11 @@ func startSlowCopy(t *testing.T, content []byte) (*cluster, *faultyDisk) {
 	disk := c.attachFaultyDisk(c.addDataServer())
 	disk.limitWriteRate(slowCopyBytesPerSecond)
 	c.destroyDataServer("ds0")
+	waitForFirstBlock(t, disk, content)
+	return c, disk
+}
+
+func waitForFirstBlock(t *testing.T, disk *faultyDisk, content []byte) {
 	harness.WaitUntil(t, "the target has the first block", func() bool {
 		paths, err := filepath.Glob(filepath.Join(disk.backingDirectory, "segments", "*"))
 		require.NoError(t, err)
@@ -36,7 +43,6 @@ func startSlowCopy(t *testing.T, content []byte) (*cluster, *faultyDisk) {
 			return bytes.Contains(segment, content[:kibibyte])
 		})
 	})
-	return c, disk
 }
 
 func checkCopiedBlocks(t *testing.T, overwrite []byte) {
@@ -72,4 +78,58 @@ func checkCopiedBlocks(t *testing.T, overwrite []byte) {
 		require.Equal(t, content[offset:][:len(block)], block, "offset %d", offset)
 	}
 	t.Logf("%d blocks were readable", readableCount)
+}
+
+// generateDataWithHole returns content whose second block has only zeros.
+func generateDataWithHole() []byte {
+	content := generateData(1, 128*mebibyte)
+	clear(content[object.BlockSize : 2*object.BlockSize])
+	return content
+}
+
+// requireCopiedPrefix requires that "log" has the first two blocks of content, and has lost its end. No sampled block may be wrong.
+func (c *cluster) requireCopiedPrefix(content []byte) {
+	reader, err := c.client.Open(c.newContext(), "log")
+	require.NoError(c.t, err)
+	blocks := make([]byte, 2*object.BlockSize)
+	for offset := 0; offset < len(content); offset += mebibyte {
+		if _, err = reader.ReadAtContext(c.newContext(), blocks, int64(offset)); offset > 0 && err != nil {
+			require.ErrorIs(c.t, err, syscall.EIO)
+			continue
+		}
+		require.NoError(c.t, err)
+		require.Equal(c.t, content[offset:][:len(blocks)], blocks, "offset %d", offset)
+	}
+	require.Error(c.t, err, "the copy has ended before the loss of its source")
+}
+
+func TestCopiedZerosSurviveLossOfCompleteMirror(t *testing.T) {
+	t.Parallel()
+	content := generateDataWithHole()
+	c, disk := startSlowCopy(t, content)
+	c.destroyDataServer("ds1")
+	disk.removeLimits()
+	c.requireCopiedPrefix(content)
+	c.RestartMDS()
+	c.requireCopiedPrefix(content)
+}
+
+func TestCopyIntoFormerMirrorSurvivesLossOfCompleteMirrors(t *testing.T) {
+	t.Parallel()
+	content := generateDataWithHole()[:64*mebibyte]
+	c := startCluster(t, clustertest.Options{DataServerCount: 3, MirrorCount: 3})
+	disk := c.attachFaultyDisk("ds2")
+	c.saveFiles(contentByPath{"log": generateData(2, len(content))})
+	c.WaitUntilVerified()
+	c.applyToNodes(c.KillNode, "ds2")
+	c.overwriteLog(c.client, string(content), 0)
+	disk.limitWriteRate(slowCopyBytesPerSecond)
+	c.startNodes("ds2")
+	waitForFirstBlock(t, disk, content)
+	c.applyToNodes(c.KillNode, "ds0", "ds1")
+	disk.removeLimits()
+	c.addDataServer()
+	c.setServerState("ds0", admin.ServerDead)
+	c.setServerState("ds1", admin.ServerDead)
+	c.requireCopiedPrefix(content)
 }

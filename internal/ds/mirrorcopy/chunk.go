@@ -48,9 +48,22 @@ func (t *transfer) copyChunk(ctx context.Context, chunk object.Range, deadline t
 		t.isRefused.Store(true)
 	}
 	t.skippedBlockCount.Add(uint64(reply.DamagedBlockCount))
+	return uint64(len(reply.Data)), t.applyChunk(ctx, chunk, reply)
+}
+
+func (t *transfer) applyChunk(ctx context.Context, chunk object.Range, reply control.CompareReply) error {
+	// The bytes between the extents are equal already, unless the source has withheld some.
+	recordProgress := func(offset uint64) error {
+		if reply.IsRefused || reply.DamagedBlockCount > 0 {
+			return nil
+		}
+		return t.recordChunkProgress(chunk, offset)
+	}
 	data := reply.Data
 	for _, extent := range reply.Extents {
+		err := recordProgress(extent.Offset)
 		switch {
+		case err != nil:
 		case ctx.Err() != nil:
 			err = context.Cause(ctx)
 		case extent.IsHole:
@@ -60,10 +73,10 @@ func (t *transfer) copyChunk(ctx context.Context, chunk object.Range, deadline t
 			data = data[extent.Length:]
 		}
 		if err != nil {
-			break
+			return err
 		}
 	}
-	return uint64(len(reply.Data)), err
+	return recordProgress(getEnd(chunk))
 }
 
 func checkChunkReply(reply control.CompareReply, chunk object.Range) error {

@@ -32,6 +32,7 @@ type transfer struct {
 	// The statuses at the start of the copy.
 	sourceStatus, targetStatus object.Status
 
+	progress    progress
 	bytesCopied atomic.Uint64
 	// hasProgress is true once the target has changed. Until then the copy ignores its deadline.
 	hasProgress atomic.Bool
@@ -65,6 +66,7 @@ func (s *Service) Copy(ctx context.Context, request control.CopyRequest) (object
 		return object.CopyResult{}, err
 	}
 	t.targetStatus = info.Status
+	t.progress = progress{offsetByChunk: map[uint64]uint64{}, storedLength: request.Prefix.Length}
 	if t.sourceStatus, err = t.sendNotice(ctx, (*control.Client).BeginCopy, false, nil); err != nil {
 		return object.CopyResult{}, err
 	}
@@ -98,6 +100,9 @@ func (t *transfer) runToEnd(ctx context.Context) (object.CopyResult, error) {
 	if err != nil {
 		return object.CopyResult{}, err
 	}
+	if err := t.storeFinalPrefix(sourceStatus, isFinished); err != nil {
+		return object.CopyResult{}, err
+	}
 	info, err := t.checkTarget()
 	if err != nil {
 		return object.CopyResult{}, err
@@ -110,11 +115,14 @@ func (t *transfer) runToEnd(ctx context.Context) (object.CopyResult, error) {
 	}
 	return object.CopyResult{
 		IsFinished: isFinished, BytesCopied: t.bytesCopied.Load(), Sequence: t.store.GetSequence(),
-		Source: sourceStatus, Target: info.Status,
+		Source: sourceStatus, Target: info.Status, TargetPrefix: info.Prefix,
 	}, nil
 }
 
 func (t *transfer) transferData(ctx context.Context) (isFinished bool, err error) {
+	if err := t.setPrefix(t.request.Prefix); err != nil {
+		return false, err
+	}
 	if isFinished, err := t.scrubTarget(ctx); !isFinished {
 		return false, err
 	}

@@ -64,6 +64,7 @@ func (w *walk) visitObject(ctx context.Context) error {
 
 // visitRange copies the differences within a block-aligned range.
 func (w *walk) visitRange(ctx context.Context, bounds object.Range) error {
+	w.progress.recordWalk(bounds.Offset)
 	if err := w.checkBudget(ctx); err != nil {
 		return err
 	}
@@ -146,6 +147,7 @@ func (w *walk) startChunk(ctx context.Context, chunk object.Range) error {
 			return err
 		}
 	}
+	w.recordChunkStart(chunk)
 	w.runningChunks.Add(1)
 	w.chunks.Go(func() error {
 		defer w.runningChunks.Done()

@@ -138,6 +138,21 @@ func (s *Store) SetLength(id object.ID, epoch object.Epoch, length uint64) error
 	return o.replaceHeader(header)
 }
 
+// SetPrefix replaces an object's Info.Prefix. It is durable after the next Sync, and never before an earlier change.
+func (s *Store) SetPrefix(id object.ID, epoch object.Epoch, prefix object.CurrentPrefix) error {
+	if _, err := checkRange(0, prefix.Length); err != nil {
+		return err
+	}
+	o, err := s.admitCopy(id, epoch, lockExclusive)
+	if err != nil {
+		return err
+	}
+	defer o.unlock()
+	header := o.entry.header
+	header.prefix = prefix
+	return o.replaceHeader(header)
+}
+
 // ListWrittenRanges returns up to limit of the merged byte ranges that partial
 // writes have covered, from offset on and in order.
 func (s *Store) ListWrittenRanges(id object.ID, epoch object.Epoch, offset uint64, limit int) ([]object.Range, error) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -20,6 +21,8 @@ type Fence struct {
 	TruncateLength uint64
 	// IsDelete replaces the object by a tombstone. Its space is returned in the background.
 	IsDelete bool
+	// IsComplete is that of object.Fence.
+	IsComplete bool
 	// Baseline is that of object.Fence.
 	Baseline *object.Status
 }
@@ -56,6 +59,9 @@ func (o *lockedObject) applyFence(fence Fence) error {
 	header := previous
 	if !fence.IsDelete {
 		header.State = header.ApplyFence(fence.Epoch, fence.TruncateLength)
+		if fence.Epoch > previous.MinimumEpoch && header.Presence == fencing.Present {
+			header.recordFence(fence)
+		}
 		return o.replaceHeader(header)
 	}
 	header.State = header.ApplyDelete(fence.Epoch)
@@ -69,6 +75,16 @@ func (o *lockedObject) applyFence(fence Fence) error {
 	}
 	_, err := o.commitRecord(r)
 	return err
+}
+
+// recordFence keeps what a restore of the metadata needs to know about a fence that has taken effect.
+func (h *objectHeader) recordFence(fence Fence) {
+	if fence.IsComplete {
+		h.prefix = object.NewWholePrefix(fence.Epoch)
+	}
+	if fence.TruncateLength != object.NoTruncate {
+		h.truncateEpoch = fence.Epoch
+	}
 }
 
 // makeRemovalRecord returns a record that sets header, and removes the written

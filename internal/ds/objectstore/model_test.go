@@ -24,6 +24,8 @@ type modelObject struct {
 	writeEpoch     object.Epoch
 	writeCount     uint64
 	writeTime      int64
+	prefix         object.CurrentPrefix
+	truncateEpoch  object.Epoch
 	contentByBlock map[uint64][]byte
 	written        []span
 }
@@ -77,6 +79,7 @@ func (m *modelObject) getDigest(blocks span) object.Digest {
 func (m *modelObject) getInfo() Info {
 	info := Info{MinimumEpoch: m.state.MinimumEpoch, Presence: m.state.Presence}
 	if info.Presence == fencing.Present {
+		info.Prefix, info.TruncateEpoch = m.prefix, m.truncateEpoch
 		info.Status = object.Status{Length: m.state.Length, Digest: m.getDigest(span{0, maxBlockCount}), WriteEpoch: m.writeEpoch, WriteCount: m.writeCount, WriteTime: m.writeTime}
 		for _, content := range m.contentByBlock {
 			info.Status.DataBlockCount += encodeBool(computeChecksum(content) != zeroBlockChecksum)
@@ -167,6 +170,7 @@ func (m *modelTest) writeRandom(id object.ID, model modelObject) {
 		model.writeEpoch, model.writeCount = access.Epoch, model.writeCount*encodeBool(model.writeEpoch == access.Epoch)+1
 		info, err := m.store.GetInfo(id)
 		require.NoError(m, err)
+		model.prefix = getPrefixAfterWrite(model.prefix, access.Epoch, isPartial)
 		model.writeTime = info.Status.WriteTime
 		require.GreaterOrEqual(m, model.writeTime, start)
 		require.LessOrEqual(m, model.writeTime, m.store.ReadClock().UnixNano())
@@ -182,6 +186,15 @@ func (m *modelTest) fenceRandom(id object.ID, model modelObject) {
 	fence := Fence{Object: id, Epoch: model.state.MinimumEpoch + object.Epoch(m.random.IntN(2)), TruncateLength: noTruncate, IsDelete: m.random.IntN(6) == 0}
 	if m.random.IntN(2) == 0 {
 		fence.TruncateLength = m.drawOffset()
+	}
+	fence.IsComplete = fence.Epoch%2 == 0
+	if fence.Epoch > model.state.MinimumEpoch && model.state.Presence == fencing.Present {
+		if fence.IsComplete {
+			model.prefix = object.NewWholePrefix(fence.Epoch)
+		}
+		if fence.TruncateLength != noTruncate {
+			model.truncateEpoch = fence.Epoch
+		}
 	}
 	infos, err := m.store.Fence([]Fence{fence})
 	require.NoError(m, err)

@@ -101,17 +101,21 @@ func (o *lockedObject) commitRecord(r record, parts ...[]byte) (dataStart locati
 	return dataStart, err
 }
 
-// Info describes an object. The Status of an absent or deleted object is zero.
+// Info describes an object. For an absent or deleted one, the fields from Status on are zero.
 type Info struct {
 	MinimumEpoch object.Epoch
 	Presence     fencing.Presence
 	Status       object.Status
+	Prefix       object.CurrentPrefix
+	// TruncateEpoch is that of the latest fence with a truncate, or zero.
+	TruncateEpoch object.Epoch
 }
 
 func (o *lockedObject) getInfo() Info {
 	header := o.entry.header
 	info := Info{MinimumEpoch: header.MinimumEpoch, Presence: header.Presence}
 	if header.Presence == fencing.Present {
+		info.Prefix, info.TruncateEpoch = header.prefix, header.truncateEpoch
 		info.Status = object.Status{
 			Length:            header.Length,
 			Digest:            o.entry.summary.digest,

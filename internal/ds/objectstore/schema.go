@@ -132,15 +132,42 @@ type objectHeader struct {
 	hasWrittenRanges bool
 	// hasGarbage is true from the deletion of an object until its last page is removed.
 	hasGarbage bool
+	prefix     object.CurrentPrefix
+	// truncateEpoch is that of the latest fence with a truncate, even if it removed no byte.
+	truncateEpoch object.Epoch
 }
 
+// The flags of an encoded header. Formats before 5 have only garbageFlag.
+const (
+	garbageFlag = 1 << iota
+	// wholePrefixFlag stands for a prefix that is whole at the minimum epoch, as in nearly all objects.
+	wholePrefixFlag
+	// These flags announce fields that follow.
+	explicitPrefixFlag
+	truncateEpochFlag
+	maxHeaderFlags = 1<<iota - 1
+)
+
 func (h objectHeader) appendEncoding(buffer []byte) []byte {
-	return appendIntegers(buffer, uint64(h.MinimumEpoch), uint64(h.Presence), h.Length,
-		uint64(h.writeEpoch), h.writeCount, uint64(h.writeTime), encodeBool(h.hasWrittenRanges), encodeBool(h.hasGarbage))
+	flags := encodeBool(h.hasGarbage)*garbageFlag | encodeBool(h.truncateEpoch != 0)*truncateEpochFlag
+	if h.prefix == object.NewWholePrefix(h.MinimumEpoch) {
+		flags |= wholePrefixFlag
+	} else if h.prefix != (object.CurrentPrefix{}) {
+		flags |= explicitPrefixFlag
+	}
+	buffer = appendIntegers(buffer, uint64(h.MinimumEpoch), uint64(h.Presence), h.Length,
+		uint64(h.writeEpoch), h.writeCount, uint64(h.writeTime), encodeBool(h.hasWrittenRanges), flags)
+	if flags&explicitPrefixFlag != 0 {
+		buffer = appendIntegers(buffer, uint64(h.prefix.Epoch), h.prefix.Length)
+	}
+	if flags&truncateEpochFlag != 0 {
+		buffer = appendIntegers(buffer, uint64(h.truncateEpoch))
+	}
+	return buffer
 }
 
 func decodeObjectHeader(d *decoder) objectHeader {
-	return objectHeader{
+	header := objectHeader{
 		State: fencing.State{
 			MinimumEpoch: object.Epoch(d.readInteger()),
 			Presence:     fencing.Presence(d.readBoundedInteger(uint64(fencing.Deleted))),
@@ -150,8 +177,19 @@ func decodeObjectHeader(d *decoder) objectHeader {
 		writeCount:       d.readInteger(),
 		writeTime:        int64(d.readInteger()),
 		hasWrittenRanges: d.readBool(),
-		hasGarbage:       d.readBool(),
 	}
+	flags := d.readBoundedInteger(maxHeaderFlags)
+	header.hasGarbage = flags&garbageFlag != 0
+	if flags&wholePrefixFlag != 0 {
+		header.prefix = object.NewWholePrefix(header.MinimumEpoch)
+	}
+	if flags&explicitPrefixFlag != 0 {
+		header.prefix = object.CurrentPrefix{Epoch: object.Epoch(d.readInteger()), Length: d.readBoundedInteger(object.MaxLength)}
+	}
+	if flags&truncateEpochFlag != 0 {
+		header.truncateEpoch = object.Epoch(d.readInteger())
+	}
+	return header
 }
 
 // objectEntry is an object's header and the sum of the summaries of its pages.

@@ -58,6 +58,7 @@ func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte
 			header.writeEpoch, header.writeCount = access.Epoch, 0
 		}
 		header.writeCount++
+		header.prefix = getPrefixAfterWrite(header.prefix, access.Epoch, isPartial)
 		header.writeTime = o.store.ReadClock().UnixNano()
 	}
 	if bytes.isEmpty() {
@@ -79,6 +80,18 @@ func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte
 		bytes.start = chunk.end
 	}
 	return nil
+}
+
+// getPrefixAfterWrite returns the prefix after a client write with epoch. The kind of its
+// handle tells whether the metadata server counted the object as complete at that grant.
+func getPrefixAfterWrite(prefix object.CurrentPrefix, epoch object.Epoch, isPartial bool) object.CurrentPrefix {
+	switch {
+	case !isPartial:
+		return object.NewWholePrefix(epoch)
+	case prefix.IsWhole() || !prefix.IsKnown():
+		return object.CurrentPrefix{Epoch: epoch}
+	}
+	return prefix // It is the progress of a copy.
 }
 
 // Commit checks access, then makes all earlier changes durable.

@@ -2,7 +2,6 @@ package layout
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
@@ -67,23 +66,33 @@ func applyExtents(reply control.CompareReply, offset uint64, content []byte, isW
 	}
 }
 
-// overlayCopiedBlocks adds the blocks that a copy has written to target. A copy writes whole
-// blocks, and only a copy can have left a byte other than zero where no client has written.
-func (m *Manager) overlayCopiedBlocks(ctx context.Context, target recovery.Location, epoch object.Epoch, offset uint64, content []byte, isValid []bool) error {
-	stored, isClientByte := make([]byte, len(content)), make([]bool, len(content))
-	readBytes := func(isPartial bool, isWritten []bool) error {
-		target.IsPartial = isPartial
-		reply, err := m.Registry.ReadSurvivingRanges(ctx, target, epoch, offset, len(content)/object.BlockSize)
-		applyExtents(reply, offset, stored, isWritten)
-		if isPartial && reply.DamagedBlockCount > 0 {
-			// The reply omits written ranges, whose blocks the next read may return.
-			copy(isWritten, slices.Repeat([]bool{true}, len(isWritten)))
+// overlayCopiedBlocks adds the bytes that copies have brought up to date on target.
+func (m *Manager) overlayCopiedBlocks(ctx context.Context, target recovery.SalvageTarget, epoch object.Epoch, offset uint64, content []byte, isValid []bool) error {
+	stored := make([]byte, len(content))
+	readBytes := func(isPartial bool) (isReturned []bool, hasDamage bool, _ error) {
+		target.IsPartial, isReturned = isPartial, make([]bool, len(content))
+		reply, err := m.Registry.ReadSurvivingRanges(ctx, target.Location, epoch, offset, len(content)/object.BlockSize)
+		applyExtents(reply, offset, stored, isReturned)
+		return isReturned, reply.DamagedBlockCount > 0, err
+	}
+	isData, hasDamage, err := readBytes(false)
+	if err != nil {
+		return err
+	}
+	for index := range min(uint64(len(content)), target.CurrentLength-min(target.CurrentLength, offset)) {
+		// The reply omits both holes and damaged blocks.
+		if isData[index] || !hasDamage {
+			content[index], isValid[index] = stored[index], true
 		}
-		return err
 	}
-	if err := errors.Join(readBytes(true, isClientByte), readBytes(false, make([]bool, len(content)))); err != nil {
-		return err
+	if !target.HasCurrentBlocks {
+		return nil
 	}
+	isClientByte, hasDamage, err := readBytes(true)
+	if err != nil || hasDamage {
+		return err // After damage, the reply omits written ranges.
+	}
+	// A copy writes whole blocks, and only a copy can have left a byte other than zero where no client has written.
 	for index := 0; index < len(stored); index++ {
 		if stored[index] != 0 && !isClientByte[index] {
 			start := index - index%object.BlockSize

@@ -39,13 +39,14 @@ type Fence struct {
 	object.Fence
 	Store object.StoreID
 	Boot  object.BootID
-	// QueriesWrittenRanges asks for FenceResult.HasWrittenRanges.
+	// QueriesWrittenRanges asks for FenceResult.HasWrittenRanges, unless the object has a known prefix.
 	QueriesWrittenRanges bool
 }
 
 // FenceResult is the outcome of a Fence.
 type FenceResult struct {
 	Status object.Status
+	Prefix object.CurrentPrefix
 	// HasWrittenRanges means that a client has written to the object while it was a partial mirror.
 	HasWrittenRanges bool
 	Err              error
@@ -65,6 +66,9 @@ type Copy struct {
 	IsPause bool
 	// IsExtra means that the target is an extra mirror.
 	IsExtra bool
+	// Prefix and IsSourceCurrent are those of control.CopyRequest.
+	Prefix          object.CurrentPrefix
+	IsSourceCurrent bool
 }
 
 // GetPriority returns how the data servers must throttle the copy.

@@ -15,8 +15,13 @@ func (t *mirrorTrust) adoptCandidate() {
 	if len(fenced) == 0 {
 		return
 	}
+	hasPrefixes := !slices.ContainsFunc(fenced, func(mirror *Mirror) bool { return !mirror.round.prefix.IsKnown() })
 	best := slices.MaxFunc(fenced, func(a, b *Mirror) int {
-		return cmp.Or(cmp.Compare(b.round.status.DamagedBlockCount, a.round.status.DamagedBlockCount), compareWrites(a, b))
+		order := cmp.Compare(b.round.status.DamagedBlockCount, a.round.status.DamagedBlockCount)
+		if hasPrefixes {
+			order = cmp.Or(order, cmp.Compare(a.round.prefix.Epoch, b.round.prefix.Epoch))
+		}
+		return cmp.Or(order, compareWrites(a, b))
 	})
 	for _, mirror := range fenced {
 		if mirror == best || mirror.round.status.HasSameContent(best.round.status) {
@@ -46,9 +51,12 @@ func (m *Mirror) MayHaveBecomePartial(status object.Status, grantEpoch object.Ep
 	return m.From == 0 && status.WriteEpoch > grantEpoch
 }
 
-// checkCandidate rejects a fenced candidate that has been partial since the backup, because its repair may be unfinished.
+// checkCandidate rejects a fenced candidate whose repair since the backup is unfinished.
+// Without a prefix, that may be true of any that has been partial.
 func (t *mirrorTrust) checkCandidate(mirror *Mirror, hasWrittenRanges bool) {
-	if mirror.Coverage == CoverageCandidate && hasWrittenRanges && mirror.MayHaveBecomePartial(mirror.round.status, t.GrantEpoch) {
+	status := mirror.round.status
+	wasPartial := hasWrittenRanges && mirror.MayHaveBecomePartial(status, t.GrantEpoch)
+	if mirror.Coverage == CoverageCandidate && (wasPartial || HasBecomeIncomplete(status, mirror.round.prefix, t.GrantEpoch)) {
 		t.markLost(mirror)
 	}
 }

@@ -68,9 +68,10 @@ type Mirror struct {
 
 // mirrorRound is what the current round of fences and copies has learned about a mirror.
 type mirrorRound struct {
-	// fenceEpoch is zero until the mirror is fenced; status is valid from then on.
+	// fenceEpoch is zero until the mirror is fenced; status and prefix are valid from then on.
 	fenceEpoch object.Epoch
 	status     object.Status
+	prefix     object.CurrentPrefix
 	copyCount  int
 	// isExhausted means that a copy finished without making the mirror identical.
 	isExhausted bool

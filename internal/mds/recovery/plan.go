@@ -178,7 +178,7 @@ func (p *repairPlanner) listFences(purpose object.FencePurpose, mirrors []*Mirro
 		}
 		fences = append(fences, Fence{
 			Fence: object.Fence{
-				Object: p.Locate(mirror).Object, Epoch: p.round.epoch, Purpose: purpose,
+				Object: p.Locate(mirror).Object, Epoch: p.round.epoch, Purpose: purpose, IsComplete: isCertainlyComplete(mirror),
 				TruncateLength: mirror.TruncateLength, Baseline: mirror.UnfencedState.getBaseline(),
 			},
 			Store: mirror.Store, Boot: mirror.Boot, QueriesWrittenRanges: mirror.Coverage == CoverageCandidate,
@@ -202,7 +202,7 @@ func (p *repairPlanner) ApplyFences(action Action, results []FenceResult, record
 			continue
 		}
 		p.round.recordedSize = recordedSize
-		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status}
+		mirror.round = mirrorRound{fenceEpoch: fence.Epoch, status: results[index].Status, prefix: results[index].Prefix}
 		if mirror.hasTruncate() {
 			mirror.TruncateLength = object.NoTruncate
 			p.markChanged()

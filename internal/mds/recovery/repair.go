@@ -178,6 +178,7 @@ func (p *repairPlanner) planCopy(mode object.CopyMode, source, target *Mirror) A
 	return Action{Kind: ActionCopy, Copy: Copy{
 		Mode: mode, Epoch: p.round.epoch, Source: p.Locate(source), Target: p.Locate(target), Length: source.round.status.Length,
 		Budget: budget, IsUrgent: p.grants.hasWaitingWriter() || mode != object.CopyDifferences,
+		Prefix: p.trust.choosePrefixForCopy(source, target), IsSourceCurrent: source.ReceivesWrites(),
 	}}
 }
 
@@ -206,7 +207,7 @@ func (p *repairPlanner) ApplyCopy(started Copy, reply object.CopyResult, err err
 		return
 	}
 	target.failures, p.hasPauseFailed = copyFailures{}, false
-	target.round.status = reply.Target
+	target.round.status, target.round.prefix = reply.Target, reply.TargetPrefix
 	target.round.copyCount++
 	switch {
 	case !reply.IsFinished:

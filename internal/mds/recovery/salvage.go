@@ -23,10 +23,18 @@ type Salvage struct {
 	// since the oldest joined, so the first to which a byte was written has its latest value.
 	// The last may instead be a replaced mirror, which has all other bytes.
 	Mirrors []Location
-	// Targets are unfinished copies. Each block that a copy has written to one is current.
-	Targets []Location
+	Targets []SalvageTarget
 	// MissingError is the result of a read of any other byte: ErrMustWait or ErrDataLost.
 	MissingError error
+}
+
+// SalvageTarget is the target of an unfinished copy.
+type SalvageTarget struct {
+	Location
+	// All bytes before CurrentLength are current, holes included.
+	CurrentLength uint64
+	// HasCurrentBlocks means that each later block that a copy has written is current too.
+	HasCurrentBlocks bool
 }
 
 // PlanSalvage returns the readable part of a file whose repair has found no source.
@@ -34,9 +42,7 @@ func (t *mirrorTrust) PlanSalvage() Salvage {
 	salvage := Salvage{Epoch: t.round.epoch, MissingError: ErrMustWait}
 	if t.isDataLost() {
 		salvage.MissingError = ErrDataLost
-		for _, target := range t.selectMirrors((*Mirror).hasSalvageableBlocks) {
-			salvage.Targets = append(salvage.Targets, t.Locate(target))
-		}
+		salvage.Targets = t.listSalvageTargets()
 	}
 	if parts := t.findReadableComposite(); parts != nil {
 		for _, part := range slices.Backward(parts) {
@@ -69,9 +75,18 @@ func (t *mirrorTrust) recoverSalvagedSize() {
 	}
 }
 
-func (m *Mirror) hasSalvageableBlocks() bool {
-	isTarget := m.Coverage == CoverageEmpty || m.Coverage == CoveragePartial
-	return isTarget && m.HasCurrentBlocks && m.canSupplyData() && m.round.status.DataBlockCount > 0
+func (t *mirrorTrust) listSalvageTargets() (targets []SalvageTarget) {
+	for _, mirror := range t.selectMirrors((*Mirror).canSupplyData) {
+		isNewObject := mirror.HasCurrentBlocks && (mirror.Coverage == CoverageEmpty || mirror.Coverage == CoveragePartial)
+		target := SalvageTarget{
+			Location: t.Locate(mirror), CurrentLength: t.getCurrentLength(mirror),
+			HasCurrentBlocks: isNewObject && mirror.round.status.DataBlockCount > 0,
+		}
+		if target.CurrentLength > 0 || target.HasCurrentBlocks {
+			targets = append(targets, target)
+		}
+	}
+	return targets
 }
 
 // explainUnreadable returns the refusal for a reader of a file without a readable mirror.

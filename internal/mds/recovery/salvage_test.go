@@ -37,7 +37,11 @@ func TestOnlyCurrentBlocksOfAnUnfinishedCopyAreSalvaged(t *testing.T) {
 			}
 			f.resetRound()
 			require.Equal(t, BlockedByNoSource, f.planPastFences().Blocker.Cause)
-			require.Equal(t, test.expected, listStores(f.PlanSalvage().Targets))
+			var stores []object.StoreID
+			for _, target := range f.PlanSalvage().Targets {
+				stores = append(stores, target.Store)
+			}
+			require.Equal(t, test.expected, stores)
 		})
 	}
 }
@@ -56,4 +60,30 @@ func TestSizeCoversLinuxWritesOnPartialMirror(t *testing.T) {
 	require.Equal(t, BlockedByNoSource, f.Plan().Blocker.Cause)
 	require.EqualValues(t, 1000, f.TakeEffects().MinimumSize)
 	require.False(t, f.IsSavedSizeUnknown())
+}
+
+func TestPrefixIsCurrentOnlyIfMirrorWasInEveryLaterGrant(t *testing.T) {
+	const grantEpoch, length = 20, 100
+	for name, test := range map[string]struct {
+		mirror         Mirror
+		prefix         object.CurrentPrefix
+		expectedLength uint64
+	}{
+		"former mirror":              {Mirror{Until: 10}, object.CurrentPrefix{Epoch: 21, Length: length}, length},
+		"omitted after the copy":     {Mirror{Coverage: CoverageEmpty}, object.CurrentPrefix{Epoch: 19, Length: length}, 0},
+		"omitted when complete":      {Mirror{Until: grantEpoch}, object.NewWholePrefix(19), 0},
+		"partial before the copy":    {Mirror{Coverage: CoveragePartial, From: 10}, object.CurrentPrefix{Epoch: 11, Length: length}, length},
+		"new before the copy":        {Mirror{Coverage: CoveragePartial, From: 15, HasCurrentBlocks: true}, object.CurrentPrefix{Epoch: 11, Length: length}, length},
+		"reused after the copy":      {Mirror{Coverage: CoveragePartial, From: 15}, object.CurrentPrefix{Epoch: 11, Length: length}, 0},
+		"partial, then omitted":      {Mirror{Coverage: CoveragePartial, From: 10, Until: 15}, object.CurrentPrefix{Epoch: 11, Length: length}, 0},
+		"rolled back after the copy": {Mirror{Coverage: CoverageLost, RollbackEpoch: 22}, object.CurrentPrefix{Epoch: 21, Length: length}, 0},
+		"copied after the rollback":  {Mirror{Coverage: CoverageLost, RollbackEpoch: 22}, object.CurrentPrefix{Epoch: 23, Length: length}, length},
+		"found lost by its fence":    {Mirror{Coverage: CoverageLost}, object.NewWholePrefix(21), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := NewFile(1, Record{GrantEpoch: grantEpoch}, nil, nil)
+			test.mirror.round = mirrorRound{fenceEpoch: 30, prefix: test.prefix}
+			require.Equal(t, test.expectedLength, file.getCurrentLength(&test.mirror))
+		})
+	}
 }

@@ -3,6 +3,8 @@ package restore
 import (
 	"context"
 	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
 )
 
 func (f foundObject) hasWrittenRanges(ctx context.Context) (bool, error) {
@@ -19,7 +21,7 @@ func (f *backupFile) markPartialObjects(hasWrittenRanges func(foundObject) (bool
 	for index, found := range f.objects {
 		mirror, isListed := f.findMirror(found)
 		staysComplete := isListed && wasComplete(&mirror) && !mirror.MayHaveBecomePartial(found.status, f.record.GrantEpoch)
-		if staysComplete || found.status.Length == 0 {
+		if found.prefix.IsKnown() || staysComplete || found.status.Length == 0 {
 			continue
 		}
 		if f.objects[index].wasPartial, err = hasWrittenRanges(found); err != nil {
@@ -29,12 +31,15 @@ func (f *backupFile) markPartialObjects(hasWrittenRanges func(foundObject) (bool
 	return nil
 }
 
-// mayBeUnfinished reports whether found was a partial mirror, and nothing shows that its repair has ended.
+func (f foundObject) mayBeWhole() bool { return f.prefix.IsWhole() || !f.prefix.IsKnown() }
+
+// mayBeUnfinished reports whether found has been under repair since the backup, and nothing shows that this has ended.
 // Its last write and its length prove nothing, because it receives the writes of the complete mirrors.
 func (f *backupFile) mayBeUnfinished(found foundObject) bool {
 	if !found.wasPartial {
-		return false
+		return recovery.HasBecomeIncomplete(found.status, found.prefix, f.record.GrantEpoch)
 	}
+	// An earlier release has left no prefix, so only an identical object can vouch for this one.
 	var identical, differing []foundObject // differing has only the mirrors of the same layout.
 	for _, other := range f.objects {
 		switch {
@@ -51,10 +56,6 @@ func (f *backupFile) mayBeUnfinished(found foundObject) bool {
 		return false
 	case slices.ContainsFunc(differing, wasNeverPartial):
 		return true // That mirror has every write that was saved under the layout or before it.
-	case len(identical) > 0:
-		return false
 	}
-	// Every layout has a complete mirror, and an unfinished copy lacks blocks or has outdated ones.
-	return len(differing) == 0 ||
-		slices.ContainsFunc(differing, func(other foundObject) bool { return other.status.DataBlockCount >= found.status.DataBlockCount })
+	return len(identical) == 0
 }

@@ -37,11 +37,49 @@ func TestFormerPartialMirrorWithIdenticalObjectIsSource(t *testing.T) {
 	}
 }
 
-func TestFormerPartialMirrorsAreRankedByDataBlockCount(t *testing.T) {
-	file := newBackupFile(newWrittenObject(1, 200, 4), newWrittenObject(2, 300, 5))
-	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 300, 2)
-	file = newBackupFile(newWrittenObject(1, 200, 5), newWrittenObject(2, 300, 4))
-	requireReconciliation(t, markPartialSerials(t, file, 1, 2), OutcomeConflict, 200, 1)
+func TestPrefixesDecideBetweenObjects(t *testing.T) {
+	withPrefix := func(found foundObject, prefix object.CurrentPrefix) foundObject {
+		found.prefix = prefix
+		return found
+	}
+	rolledBack := withPrefix(newWrittenObject(1, 300, 5), object.NewWholePrefix(20))
+	rolledBack.isRolledBack = true
+	whole, unfinished := object.NewWholePrefix(20), object.CurrentPrefix{Epoch: 21, Length: 50}
+	stale := withPrefix(newObject(1, backupLength, backupEpoch), object.NewWholePrefix(backupEpoch+1))
+	for name, test := range map[string]struct {
+		objects         []foundObject
+		expectedOutcome Outcome
+		expectedLength  uint64
+		expectedSerial  object.Epoch
+	}{
+		"unfinished mirror is shorter": {
+			[]foundObject{withPrefix(newWrittenObject(1, 200, 4), unfinished), withPrefix(newWrittenObject(2, 300, 5), whole)}, OutcomeConflict, 300, 2},
+		"unfinished mirror is longer": {
+			[]foundObject{withPrefix(newWrittenObject(1, 200, 5), whole), withPrefix(newWrittenObject(2, 300, 4), unfinished)}, OutcomeConflict, 200, 1},
+		"unfinished mirror has more blocks": {
+			[]foundObject{withPrefix(newWrittenObject(1, 300, 9), unfinished), withPrefix(newWrittenObject(2, 300, 5), whole)}, OutcomeConflict, 300, 2},
+		"only an unfinished mirror": {
+			[]foundObject{withPrefix(newWrittenObject(1, 300, 5), unfinished)}, OutcomeLost, backupLength, restoreEpoch},
+		"identical unfinished mirrors": {
+			[]foundObject{withPrefix(newWrittenObject(3, 300, 5), unfinished), withPrefix(newWrittenObject(4, 300, 5), unfinished)}, OutcomeLost, backupLength, restoreEpoch},
+		"only a repaired mirror": {[]foundObject{withPrefix(newWrittenObject(1, 300, 5), whole)}, OutcomeUpdated, 300, 1},
+		"repaired old disk":      {[]foundObject{rolledBack}, OutcomeUpdated, 300, 1},
+		"stale mirror beside an unlisted copy": {
+			[]foundObject{stale, withPrefix(newObject(3, 300, 0), whole)}, OutcomeConflict, 300, 3},
+		"truncated mirror without a prefix": {[]foundObject{stale, newObject(2, 50, backupEpoch)}, OutcomeConflict, 50, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := markPartialSerials(t, newBackupFile(test.objects...), 1, 2)
+			requireReconciliation(t, file, test.expectedOutcome, test.expectedLength, test.expectedSerial)
+		})
+	}
+}
+
+func TestOldDiskBetweenTwoTruncatesIsNoSource(t *testing.T) {
+	file := newBackupFile(newObject(1, 2*backupLength, backupEpoch))
+	file.record.Succession.TruncateEpoch = backupEpoch + 1
+	file.objects[0].prefix, file.objects[0].isRolledBack = object.NewWholePrefix(backupEpoch+2), true
+	requireReconciliation(t, file, OutcomeLost, backupLength, restoreEpoch)
 }
 
 func TestFormerPartialMirrorsWithEqualBlockCountsAreNoSource(t *testing.T) {

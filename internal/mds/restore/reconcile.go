@@ -31,13 +31,16 @@ type foundObject struct {
 	status object.Status
 	store  object.StoreID
 	boot   object.BootID
+	// prefix and truncateEpoch are those of control.ObjectHistory.
+	prefix        object.CurrentPrefix
+	truncateEpoch object.Epoch
 	// rollbackEpoch is the server's latest rollback that the backup knows of.
 	rollbackEpoch object.Epoch
 	// isRolledBack means that the server's disk is older than the backup.
 	isRolledBack bool
 	// isContinuation means that the server's disk is known to have kept all that it held at the backup.
 	isContinuation bool
-	// wasPartial means that the object has been a partial mirror, and the backup does not record the end of that repair.
+	// wasPartial means that an object without a prefix has been a partial mirror, and the backup does not record the end of that repair.
 	wasPartial bool
 	server     *dataServer
 }
@@ -121,10 +124,26 @@ func (f *backupFile) findMirror(found foundObject) (recovery.Mirror, bool) {
 
 // isComplete reports whether found holds at least what was saved at the time of the backup.
 func (f *backupFile) isComplete(found foundObject) bool {
+	if f.hasVerifiedContent(found) || f.provesCompleteness(found) {
+		return true
+	}
 	mirror, isListed := f.findMirror(found)
 	// A later write does not prove the repair of a rollback, because a partial mirror receives writes too.
 	isIntact := !found.isRolledBack && mirror.RollbackEpoch >= found.rollbackEpoch
-	return f.hasVerifiedContent(found) || isListed && wasComplete(&mirror) && isIntact && !f.isOlderThanBackup(found) && !f.mayBeUnfinished(found)
+	return isListed && wasComplete(&mirror) && isIntact && !f.isOlderThanBackup(found) && !f.mayBeUnfinished(found)
+}
+
+// provesCompleteness reports whether the header of found shows that it was a complete mirror after the backup's last change.
+// That holds even if the backup does not list the object, or its disk has been rolled back.
+func (f *backupFile) provesCompleteness(found foundObject) bool {
+	if truncateEpoch := f.record.Succession.TruncateEpoch; truncateEpoch > f.record.GrantEpoch {
+		// Further truncates raise no epoch, so only a write is known to follow them all.
+		return found.prefix.IsWhole() && found.status.WriteEpoch > truncateEpoch
+	}
+	// The fence that found a mirror lost had already marked it as complete.
+	mirror, isListed := f.findMirror(found)
+	mayBeLost := isListed && mirror.Coverage == recovery.CoverageLost && found.status.WriteEpoch <= f.record.GrantEpoch
+	return found.prefix.IsWhole() && found.prefix.Epoch > f.record.GrantEpoch && !mayBeLost
 }
 
 // isOlderThanBackup reports whether found differs from the verified content without a later write or a truncate.
@@ -154,22 +173,29 @@ func (f *backupFile) chooseSize(source foundObject) uint64 {
 	if f.record.IsUnverified {
 		length = f.inode.GetDataEnd()
 	}
-	// The writer of a preallocated file usually ends with a truncate to its data.
-	if _, isListed := f.findMirror(source); isListed && !f.record.HasIntent() && source.status.Length >= length {
+	// The writer of a preallocated file usually ends with a truncate to its data, which an object without a prefix does not record.
+	hasFinalTruncate := f.record.HasIntent() && (source.truncateEpoch > f.record.GrantEpoch || !source.prefix.IsKnown())
+	if _, isListed := f.findMirror(source); isListed && !hasFinalTruncate && source.status.Length >= length {
 		return max(source.status.Length, f.inode.Size)
 	}
 	return source.status.Length
 }
 
-// findSource returns the object whose content the file gets. An object that the
-// backup does not vouch for can be an unfinished copy or a partial mirror, so it
+// findSource returns the object whose content the file gets. An object for which neither the
+// backup nor its own header vouches can be an unfinished copy or a partial mirror, so it
 // counts only as one of a whole set of identical mirrors.
 func (f *backupFile) findSource() (foundObject, bool) {
 	complete := slices.DeleteFunc(slices.Clone(f.objects), func(found foundObject) bool { return !f.isComplete(found) })
 	if len(complete) > 0 {
+		// An object without a prefix may be the newest, so epochs can order only a set in which each has one.
+		if slices.ContainsFunc(complete, func(found foundObject) bool { return !found.prefix.IsKnown() }) {
+			for index := range complete {
+				complete[index].prefix = object.CurrentPrefix{}
+			}
+		}
 		return slices.MaxFunc(complete, f.compareSources), true
 	}
-	if len(f.objects) == 0 || f.hasOtherContent(f.objects[0]) || len(f.selectIdentical(f.objects[0])) < int(f.inode.MirrorCount) {
+	if len(f.objects) == 0 || !slices.ContainsFunc(f.objects, foundObject.mayBeWhole) || f.hasOtherContent(f.objects[0]) || len(f.selectIdentical(f.objects[0])) < int(f.inode.MirrorCount) {
 		return foundObject{}, false
 	}
 	return f.objects[0], true
@@ -192,8 +218,8 @@ func (f *backupFile) mayHaveRevokedWrites(found foundObject) bool {
 	return mirror.UnfencedState.RevokeTime != 0 && f.findLastWrite(found).Epoch <= f.record.GrantEpoch
 }
 
-// compareSources prefers an undamaged object, then one that no revoked writer could reach,
-// then a changed one, then the latest write. Between equal writes, an applied truncate wins.
+// compareSources prefers an undamaged object, then one that no revoked writer could reach, then the one
+// that was complete last, then a changed one, then the latest write. Between equal writes, an applied truncate wins.
 // Objects that still tie differ in unsaved writes. The last criteria make every restore choose the same one.
 func (f *backupFile) compareSources(a, b foundObject) int {
 	getRank := func(isPreferred bool) int {
@@ -205,6 +231,7 @@ func (f *backupFile) compareSources(a, b foundObject) int {
 	return cmp.Or(
 		cmp.Compare(b.status.DamagedBlockCount, a.status.DamagedBlockCount),
 		cmp.Compare(getRank(!f.mayHaveRevokedWrites(a)), getRank(!f.mayHaveRevokedWrites(b))),
+		cmp.Compare(a.prefix.Epoch, b.prefix.Epoch),
 		cmp.Compare(getRank(!f.hasVerifiedContent(a)), getRank(!f.hasVerifiedContent(b))),
 		f.findLastWrite(a).Compare(f.findLastWrite(b)),
 		cmp.Compare(b.status.Length, a.status.Length),

@@ -161,6 +161,7 @@ func (s *dataServer) fillPage(ctx context.Context) error {
 	for index, id := range listed.Objects {
 		s.page = append(s.page, foundObject{
 			id: id, status: fenced.Statuses[index], store: s.identity.Store, boot: s.identity.Boot,
+			prefix: fenced.Histories[index].Prefix, truncateEpoch: fenced.Histories[index].TruncateEpoch,
 			rollbackEpoch: s.stored.RollbackEpoch, isRolledBack: isRolledBack, isContinuation: isContinuation, server: s,
 		})
 	}

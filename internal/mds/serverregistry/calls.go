@@ -79,29 +79,30 @@ func (s *server) sendFenceBatch(batch []*pendingFence) {
 	if len(sent) == 0 {
 		return
 	}
-	statuses, err := s.callFence(current, fences)
+	reply, err := s.callFence(current, fences)
 	for index, pending := range sent {
 		if pending.result.Err = err; err == nil {
-			pending.result.Status = statuses[index]
-			if fence := pending.fence; fence.QueriesWrittenRanges && statuses[index].Length > 0 {
+			status, prefix := reply.Statuses[index], reply.Histories[index].Prefix
+			pending.result.Status, pending.result.Prefix = status, prefix
+			if fence := pending.fence; fence.QueriesWrittenRanges && !prefix.IsKnown() && status.Length > 0 {
 				source := control.CopySource{Header: current.header, Epoch: fence.Epoch, Object: fence.Object}
-				pending.result.HasWrittenRanges, pending.result.Err = current.HasWrittenRanges(s.registry.ctx, source, statuses[index].Length)
+				pending.result.HasWrittenRanges, pending.result.Err = current.HasWrittenRanges(s.registry.ctx, source, status.Length)
 			}
 		}
 	}
 }
 
-func (s *server) callFence(current *connection, fences []object.Fence) ([]object.Status, error) {
+func (s *server) callFence(current *connection, fences []object.Fence) (control.FenceReply, error) {
 	reply, err := current.Fence(s.registry.ctx, control.FenceRequest{Header: current.header, Fences: fences})
 	switch {
 	case err != nil:
-		return nil, err
+		return reply, err
 	case len(reply.Statuses) != len(fences):
-		return nil, fmt.Errorf("fence reply has %d statuses, expected %d", len(reply.Statuses), len(fences))
+		return reply, fmt.Errorf("fence reply has %d statuses, expected %d", len(reply.Statuses), len(fences))
 	case !s.recordSequence(current.header.Boot, reply.Sequence):
-		return nil, errUnavailable
+		return reply, errUnavailable
 	}
-	return reply.Statuses, nil
+	return reply, nil
 }
 
 // Copy runs a copy on its target's server. It ends when either server is found to be down.
@@ -139,7 +140,7 @@ func (r *Registry) sendCopy(planned recovery.Copy, isAwaited func() bool) (objec
 		Header: current.header, Mode: planned.Mode, Epoch: planned.Epoch,
 		Target: planned.Target.Object, Source: planned.Source.Object,
 		SourceAddress: source.ControlAddress, SourceBoot: planned.Source.Boot,
-		Budget: planned.Budget, Priority: planned.GetPriority(),
+		Budget: planned.Budget, Priority: planned.GetPriority(), Prefix: planned.Prefix, IsSourceCurrent: planned.IsSourceCurrent,
 	})
 	if err == nil && !target.recordSequence(current.header.Boot, reply.Sequence) {
 		err = errUnavailable

@@ -32,6 +32,11 @@ func codeStatus(c *xdr.Codec, v *object.Status) {
 	xdr.Int64(c, &v.WriteTime)
 }
 
+func codePrefix(c *xdr.Codec, v *object.CurrentPrefix) {
+	xdr.Uint64(c, &v.Epoch)
+	xdr.Uint64(c, &v.Length)
+}
+
 func codeFencePurpose(c *xdr.Codec, v *object.FencePurpose) {
 	if xdr.Uint32(c, v); *v > object.FenceToDelete {
 		c.FailInvalid("fence purpose", uint32(*v))
@@ -144,6 +149,11 @@ func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 			codeBaseline(c, &v.Fences[index])
 		}
 	}
+	if c.HasMoreFields() {
+		for index := range v.Fences {
+			xdr.Bool(c, &v.Fences[index].IsComplete)
+		}
+	}
 }
 
 func codeBaseline(c *xdr.Codec, v *object.Fence) {
@@ -161,6 +171,15 @@ func codeBaseline(c *xdr.Codec, v *object.Fence) {
 func (v *FenceReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.Sequence)
 	xdr.SliceFunc(c, &v.Statuses, MaxFenceCount, codeStatus)
+	if c.IsDecoding() && len(v.Statuses) > 0 {
+		v.Histories = make([]ObjectHistory, len(v.Statuses))
+	}
+	if c.HasMoreFields() {
+		for index := range v.Histories {
+			codePrefix(c, &v.Histories[index].Prefix)
+			xdr.Uint64(c, &v.Histories[index].TruncateEpoch)
+		}
+	}
 }
 
 // CodeXDR implements xdr.Value.
@@ -174,6 +193,10 @@ func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.SourceBoot)
 	xdr.Int64(c, &v.Budget)
 	codeCopyPriority(c, &v.Priority)
+	if c.HasMoreFields() {
+		codePrefix(c, &v.Prefix)
+		xdr.Bool(c, &v.IsSourceCurrent)
+	}
 }
 
 type copyReply object.CopyResult
@@ -184,6 +207,9 @@ func (v *copyReply) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.Sequence)
 	codeStatus(c, &v.Source)
 	codeStatus(c, &v.Target)
+	if c.HasMoreFields() {
+		codePrefix(c, &v.TargetPrefix)
+	}
 }
 
 // CodeXDR implements xdr.Value.

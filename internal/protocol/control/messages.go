@@ -126,6 +126,15 @@ type FenceReply struct {
 	Sequence uint64
 	// Statuses has one entry for each fence, in order.
 	Statuses []object.Status
+	// Histories is parallel to Statuses.
+	Histories []ObjectHistory
+}
+
+// ObjectHistory is what an object records about its repairs and truncates. It is zero if the DS does not report it.
+type ObjectHistory struct {
+	Prefix object.CurrentPrefix
+	// TruncateEpoch is that of the latest fence with a truncate, or zero.
+	TruncateEpoch object.Epoch
 }
 
 // CopyRequest is sent to the target's DS, which reads from the source's DS.
@@ -143,6 +152,11 @@ type CopyRequest struct {
 	// and exceeds Budget if that is necessary.
 	Budget   time.Duration
 	Priority object.CopyPriority
+	// Prefix replaces that of the target before the copy changes it.
+	Prefix object.CurrentPrefix
+	// IsSourceCurrent means that a finished copy leaves the target complete, so its prefix becomes
+	// whole. If Prefix.Epoch equals Epoch, a CopyDifferences also extends the prefix as it proceeds.
+	IsSourceCurrent bool
 }
 
 // CopyOverheadBytes is the amount of data whose transfer costs about as much as

@@ -26,6 +26,9 @@ type Fence struct {
 	// It applies only if Epoch exceeds the object's minimum epoch, so a
 	// replayed fence never truncates newer data.
 	TruncateLength uint64
+	// IsComplete states that the object holds all saved data once it is truncated. Under the
+	// same condition as the truncate, its CurrentPrefix becomes whole at Epoch.
+	IsComplete bool
 	// Baseline, unless it is nil, is the content with which the file continued while a revoked writer could reach
 	// the object. Before any truncate, the DS undoes client writes if that gives exactly this length and digest.
 	Baseline *Status
@@ -81,6 +84,8 @@ type CopyResult struct {
 	// Source and Target are the statuses after the copy.
 	Source Status
 	Target Status
+	// TargetPrefix is the CurrentPrefix of the target after the copy.
+	TargetPrefix CurrentPrefix
 }
 
 // String returns the name that the event log uses for the mode.
