@@ -85,7 +85,7 @@ func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.
 func (m *Manager) delayChangesAfterReclaim(entry *filestate.Entry, client clientstate.Key) {
 	if m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		entry.Barrier.RecordReclaimedOpen(time.Now(), client)
-		m.scheduleTask(entry, flushbarrier.ReclaimDelay, func() {
+		m.scheduleTask(entry, flushbarrier.WriteBackTimeout, func() {
 			if entry.Barrier.HasReclaimDelayElapsed(time.Now(), client) {
 				endReclaimDelay(entry, client)
 			}

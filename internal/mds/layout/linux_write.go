@@ -51,6 +51,21 @@ func (m *Manager) LimitSize(client clientstate.Key, file object.FileID, size uin
 	return size
 }
 
+// HasWrittenUpTo implements nfsserver.Layouts.
+func (m *Manager) HasWrittenUpTo(client clientstate.Key, file object.FileID, size uint64) bool {
+	entry := m.Files.LockIfActive(file)
+	if entry == nil {
+		return false
+	}
+	defer m.Files.Unlock(entry)
+	if entry.Barrier.LastExtension == (flushbarrier.Extension{Client: client, Size: size}) {
+		return true
+	}
+	endsAtSize := func(mirror flushbarrier.Mirror) bool { return mirror.WriteCount > 0 && mirror.AdmittedLength == size }
+	grant := findLayoutGrant(entry, client)
+	return grant != nil && entry.File.IsHeldBy(client) && slices.ContainsFunc(m.queryFlush(entry, grant), endsAtSize)
+}
+
 // trackPendingWrite adds write to entry.PendingWrites until the call of the function that it returns.
 func trackPendingWrite(entry *filestate.Entry, write filestate.PendingWrite) (finish func()) {
 	entry.PendingWrites = append(entry.PendingWrites, write)
@@ -83,6 +98,9 @@ func (m *Manager) awaitQueuedWrites(entry *filestate.Entry, endOffset uint64) er
 func (m *Manager) recordTailWrite(entry *filestate.Entry, client clientstate.Key, offset, endOffset uint64, isUnstable bool) {
 	if inode, err := m.Namespace.GetInode(entry.File.ID); err == nil {
 		m.updateTail(entry, func() { entry.HiddenTail.RecordWrite(time.Now(), client, inode.Size, offset, endOffset, isUnstable) })
+		if endOffset > inode.Size {
+			entry.Barrier.LastExtension = flushbarrier.Extension{Client: client, Size: endOffset}
+		}
 		m.trackHoles(entry, client, inode.Size, offset, endOffset)
 		m.startHoleTimeouts(entry, entry.HiddenTail.LimitSize(0, endOffset))
 	}

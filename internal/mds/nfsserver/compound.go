@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -67,8 +68,8 @@ type compound struct {
 	hasReplayRecord bool
 	// isReplyHeld means that the reply must wait for the log witnesses.
 	isReplyHeld bool
-	// finishBarrierOperation, if set, runs when the reply is sent.
-	finishBarrierOperation func()
+	// barrierFiles lists the files on which a Linux host sets an attribute barrier after the reply.
+	barrierFiles []object.FileID
 
 	view            namespace.View
 	current, saved  fileCursor
@@ -145,9 +146,7 @@ func (c *compound) finishRequest(durabilityErr error) {
 
 func (c *compound) sendReply(durabilityErr error) {
 	c.recordLatency()
-	if c.finishBarrierOperation != nil {
-		c.finishBarrierOperation()
-	}
+	c.finishBarrierOperations()
 	if c.isReplyHeld {
 		c.peer.heldReplyCount.Add(-1)
 	}

@@ -19,9 +19,22 @@ type fileCursor struct {
 	// isWritten follows a layout commit, or a write grant without an OPEN. A GETATTR then serves
 	// the file's writer and precedes no open or lock, so it waits for no other host's flush.
 	isWritten bool
-	// isReopened follows the OPEN that checkCachedSize has caused.
-	isReopened bool
+	openCause openCause
 }
+
+// openCause says why the client has sent the OPEN that made a file the current one.
+type openCause int
+
+const (
+	// openedOtherwise stands for no OPEN, and for one with which a client restores its state by itself.
+	openedOtherwise openCause = iota
+	// openedByCreation is a program's call that has created the file.
+	openedByCreation
+	// openedByCall is any other call of a program.
+	openedByCall
+	// openedOnRequest is the state recovery that openstate.Table.RequestReopen has caused.
+	openedOnRequest
+)
 
 func (f *fileCursor) getFile() (object.FileID, error) {
 	if !f.isSet {

@@ -19,6 +19,9 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 	if c.hasRequest && nfs4.NeedsReplayRecord(args) && c.request.IsExpired(c.decoder.Tag) {
 		return nil, nfs4.ErrDelay
 	}
+	if err := c.admitBarrierOperation(args); err != nil {
+		return nil, err
+	}
 	c.watchSubjects(args)
 	return c.dispatchOperation(args)
 }
@@ -26,7 +29,6 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 // dispatchOperation executes one operation. The result is nil if the operation
 // has none, and may be a nil pointer after a failure.
 func (c *compound) dispatchOperation(arguments nfs4.Args) (xdr.Value, error) {
-	c.beginBarrierOperation(arguments)
 	switch args := arguments.(type) {
 	case *nfs4.SequenceArgs:
 		return nil, nfs4.ErrSequencePos

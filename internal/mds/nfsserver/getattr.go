@@ -9,7 +9,6 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -127,8 +126,12 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	}
 	isProvisional := err == nil && mask.Has(nfs4.AttrProvisionalSize) && c.layouts.HasUnfinishedWrites(file)
 	var minimumSize uint64
-	if err == nil && !c.current.isWritten && !c.current.isReopened && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
+	if err == nil && !c.current.isWritten && !isProvisional && !mask.Intersect(contentAttributes).IsEmpty() {
 		minimumSize, err = c.layouts.RefreshAttributes(c.ctx, c.client, file)
+	}
+	if c.current.openCause == openedOnRequest && (err != nil || c.layouts.CheckAttributeAccess(c.client, file) != nil) {
+		// Every call of the host would wait for a repetition of this OPEN. The request that has caused it waits instead.
+		mask, err = nfs4.NewBitmap(), nil
 	}
 	// If the file was deleted during the refresh, getCurrentInode decides whether that is an error.
 	if err != nil && !errors.Is(err, syscall.ESTALE) {
@@ -151,7 +154,7 @@ func (c *compound) executeGetAttr(args *nfs4.GetAttrArgs) (*nfs4.GetAttrResult, 
 	if c.isSizeTrustedByLinux(&inode) {
 		result.Attributes.Mask = result.Attributes.Mask.Subtract(nfs4.NewBitmap(nfs4.AttrSize))
 	} else if result.Attributes.Mask.Has(nfs4.AttrSize) && c.isCachedByLinux(&inode) {
-		c.opens.RecordRevealedSize(c.client, inode.ID, openstate.SizeVersion{Size: inode.Size, Change: inode.Change})
+		c.recordRevealedSize(&inode)
 	}
 	if mask.Has(nfs4.AttrChange) && inode.Type == namespace.TypeDirectory {
 		c.recordObservation(namespace.Location{Directory: inode.ID})

@@ -84,6 +84,8 @@ type Layouts interface {
 	QuerySyncedSize(ctx context.Context, file object.FileID) uint64
 	// HasOfflineMirror reports whether a write layout of file would start a repair.
 	HasOfflineMirror(file object.FileID) bool
+	// HasWrittenUpTo reports whether a recent write of a Linux host is known to end at size.
+	HasWrittenUpTo(client clientstate.Key, file object.FileID, size uint64) bool
 	// HasUnfinishedWrites reports whether RefreshAttributes can change file without a new open for writing by a Linux host.
 	HasUnfinishedWrites(file object.FileID) bool
 	// RecordLockAttempt reports that a nonblocking LOCK was granted or denied. Linux flushes the file before each one.

@@ -202,3 +202,5 @@ func (f *fakeLayouts) RecordReconnect(client clientstate.Key, file object.FileID
 }
 
 func (*fakeLayouts) RecordReplayedCreate(clientstate.Key, object.FileID) {}
+
+func (*fakeLayouts) HasWrittenUpTo(clientstate.Key, object.FileID, uint64) bool { return false }

@@ -106,6 +106,14 @@ func (o *opening) isStateRecovery() bool {
 	})
 }
 
+// isSystemCall reports whether a Linux host is known to send the OPEN for a program.
+func (o *opening) isSystemCall() bool {
+	return slices.ContainsFunc(o.operations[o.nextIndex:], func(following operation) bool {
+		args, isGetAttr := following.args.(*nfs4.GetAttrArgs)
+		return isGetAttr && args.Mask.Has(attrMDSThreshold)
+	})
+}
+
 // isCachedPathStale reports whether a Linux host may be opening a file for writing through a former name of directory or an ancestor.
 func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (isStale bool) {
 	if o.request.Access&openstate.ShareWrite == 0 || !o.profile.Has(clientstate.CachesNames) {

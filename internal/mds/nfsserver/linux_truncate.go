@@ -12,13 +12,12 @@ func (c *compound) checkCachedSize(file object.FileID, stateID nfs4.StateID) err
 	if !c.profile.Has(clientstate.CachesAttributes) || isLayoutStateID(stateID) || c.hasExecuted(nfs4.OpOpen) || !c.HasOutdatedSize(c.client, file) {
 		return nil
 	}
-	// The whole mount waits for that OPEN, so this request takes over the waits of its GETATTR.
-	if _, err := c.layouts.RefreshAttributes(c.ctx, c.client, file); err != nil {
-		return err
-	}
-	if err := c.layouts.CheckAttributeAccess(c.client, file); err != nil {
+	if _, err := c.awaitCurrentSize(file); err != nil {
 		return err
 	}
 	c.recordStateRecovery(c.client, c.layouts.RecordStateRecovery)
-	return c.opens.RequestReopen(c.client, file, stateID)
+	if !c.opens.RequestReopen(c.client, file, stateID) {
+		return nil
+	}
+	return nfs4.ErrBadStateID
 }

@@ -4,24 +4,24 @@ import (
 	"errors"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
-	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
 // resolveLock returns the current file and the lock that the arguments describe.
-func (c *compound) resolveLock(lockType nfs4.LockType, offset, length uint64) (object.FileID, rangelock.Lock, error) {
+func (c *compound) resolveLock(lockType nfs4.LockType, offset, length uint64) (namespace.Inode, rangelock.Lock, error) {
 	inode, err := c.getCurrentRegularFile()
 	if err != nil {
-		return 0, rangelock.Lock{}, err
+		return inode, rangelock.Lock{}, err
 	}
 	if lockType < nfs4.LockRead || lockType > nfs4.LockWriteBlocking {
-		return 0, rangelock.Lock{}, nfs4.ErrInval
+		return inode, rangelock.Lock{}, nfs4.ErrInval
 	}
 	byteRange, err := rangelock.NewRange(offset, length)
 	isExclusive := lockType == nfs4.LockWrite || lockType == nfs4.LockWriteBlocking
-	return inode.ID, rangelock.Lock{Range: byteRange, IsExclusive: isExclusive}, err
+	return inode, rangelock.Lock{Range: byteRange, IsExclusive: isExclusive}, err
 }
 
 // describeConflict converts an *openstate.ConflictError to NFS4ERR_DENIED and
@@ -44,7 +44,7 @@ func (c *compound) describeConflict(err error) (nfs4.LockDenied, error) {
 }
 
 func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
-	file, lock, err := c.resolveLock(args.Type, args.Offset, args.Length)
+	inode, lock, err := c.resolveLock(args.Type, args.Offset, args.Length)
 	if err != nil {
 		return nil, err
 	}
@@ -52,9 +52,9 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 		return nil, err
 	}
 	isBlocking := args.Type == nfs4.LockReadBlocking || args.Type == nfs4.LockWriteBlocking
-	c.current.stateID, err = c.opens.Lock(openstate.LockRequest{
+	c.current.stateID, err = c.acquireLock(&inode, openstate.LockRequest{
 		Client:     c.client,
-		File:       file,
+		File:       inode.ID,
 		Lock:       lock,
 		StateID:    c.resolveLatestStateID(args.StateID),
 		IsNewOwner: args.IsNewOwner,
@@ -66,29 +66,31 @@ func (c *compound) lockRange(args *nfs4.LockArgs) (*nfs4.LockResult, error) {
 	})
 	denied, err := c.describeConflict(err)
 	if !isBlocking && !args.Reclaim && (err == nil || errors.Is(err, nfs4.ErrDenied)) {
-		c.layouts.RecordLockAttempt(c.client, file)
+		c.layouts.RecordLockAttempt(c.client, inode.ID)
 	}
 	return &nfs4.LockResult{StateID: c.current.stateID, Denied: denied}, err
 }
 
 func (c *compound) testLock(args *nfs4.LockTestArgs) (*nfs4.LockTestResult, error) {
-	file, lock, err := c.resolveLock(args.Type, args.Offset, args.Length)
+	inode, lock, err := c.resolveLock(args.Type, args.Offset, args.Length)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.checkGrace(false); err != nil {
 		return nil, err
 	}
-	denied, err := c.describeConflict(c.opens.TestLock(c.client, file, args.Owner.Owner, lock))
+	denied, err := c.describeConflict(c.opens.TestLock(c.client, inode.ID, args.Owner.Owner, lock))
 	return &nfs4.LockTestResult{Denied: denied}, err
 }
 
 // unlockRange ignores the lock type (RFC 8881 section 18.12.3).
 func (c *compound) unlockRange(args *nfs4.UnlockArgs) (*nfs4.UnlockResult, error) {
-	file, lock, err := c.resolveLock(nfs4.LockRead, args.Offset, args.Length)
+	inode, lock, err := c.resolveLock(nfs4.LockRead, args.Offset, args.Length)
 	if err != nil {
 		return nil, err
 	}
-	c.current.stateID, err = c.opens.Unlock(c.client, file, c.resolveLatestStateID(args.StateID), lock.Range)
+	stateID := c.resolveLatestStateID(args.StateID)
+	c.examineUnlock(inode.ID, stateID, lock.Range)
+	c.current.stateID, err = c.opens.Unlock(c.client, inode.ID, stateID, lock.Range)
 	return &nfs4.UnlockResult{StateID: c.current.stateID}, err
 }

@@ -30,7 +30,7 @@ type opening struct {
 	args    *nfs4.OpenArgs
 	request openstate.OpenRequest
 	result  *nfs4.OpenResult
-	// isReopen means that checkCachedSize has caused the OPEN.
+	// isReopen means that openstate.Table.RequestReopen has caused the OPEN.
 	isReopen         bool
 	precedingRefusal *refusalRound
 }
@@ -79,8 +79,20 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	c.setCurrentFile(o.request.File)
 	c.current.stateID = o.result.StateID
-	c.current.isReopened = o.isReopen
+	c.current.openCause = o.getCause()
 	return o.result, nil
+}
+
+func (o *opening) getCause() openCause {
+	switch {
+	case o.isReopen:
+		return openedOnRequest
+	case o.request.IsReclaim || o.request.IsRecovery:
+		return openedOtherwise
+	case o.request.IsCreator:
+		return openedByCreation
+	}
+	return openedByCall
 }
 
 // newOpenResult returns a result that declines any delegation. It promises to
@@ -113,7 +125,8 @@ func (o *opening) openByHandle(file object.FileID) error {
 	if err != nil {
 		return err
 	}
-	if o.isReopen = o.isCachedByLinux(&inode) && o.opens.IsRequestedReopen(o.request, file); o.isReopen {
+	o.request.IsRecovery = !o.request.IsReclaim && o.isCachedByLinux(&inode) && !o.isSystemCall()
+	if o.isReopen = o.request.IsRecovery && o.opens.IsRequestedReopen(o.request, file); o.isReopen {
 		return o.registerOpen(file, nil)
 	}
 	if !o.request.IsReclaim {

@@ -17,6 +17,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
@@ -68,7 +69,7 @@ type Server struct {
 	replacementMutex    sync.RWMutex
 	pendingReplacements []*sillyRename
 	nameHistory         *nameHistory
-	attributeBarriers   attributeBarrierTable
+	sizeRefreshes       *sizerefresh.Hosts
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -80,6 +81,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		interruptedCreates: interrupted,
 		nameHistory:        newNameHistory(),
+		sizeRefreshes:      sizerefresh.NewHosts(),
 		leader:             config.Leader,
 		sessions:           config.Sessions,
 		namespace:          config.Namespace,

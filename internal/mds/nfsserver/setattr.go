@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
@@ -143,9 +143,12 @@ func (c *compound) setAttributes(file object.FileID, size *uint64, changes names
 	_, err = c.layouts.SetAttributes(ctx, c.client, file, size, c.addReplayRecord, func(inode *namespace.Inode) error {
 		err := c.namespace.ApplyAttributes(c.credentials, inode, changes)
 		if err == nil && size != nil && *size < inode.Size {
-			c.opens.RecordTruncate(file, openstate.SizeVersion{Size: inode.Size, Change: inode.Change})
+			c.opens.RecordTruncate(file, sizerefresh.Version{Size: inode.Size, Change: inode.Change})
 		}
 		return err
 	})
+	if size != nil && (!changes.HasWriteOpen || c.operations[c.nextIndex].opcode == nfs4.OpOpen) {
+		c.opens.RecordResize(file)
+	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
@@ -36,6 +37,12 @@ type LockRequest struct {
 	RepeatsDowngrade bool
 	// IsBlocking means that the client repeats a denied request, which then keeps its position in a queue.
 	IsBlocking bool
+	// NeedsCurrentSize means that the client uses its cached size after the grant. Lock may then return an *UnconfirmedSizeError.
+	NeedsCurrentSize bool
+	// Barriers is valid with NeedsCurrentSize.
+	Barriers sizerefresh.Barriers
+	// ConfirmedSize is nil, or the size that the client is known to have after that error.
+	ConfirmedSize *sizerefresh.Version
 }
 
 // ConflictError describes the lock that denies a request.
@@ -60,7 +67,8 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 	}
 	defer t.notifyWaiters(f)
 	granted := rangelock.Set{request.Lock}
-	err = t.admitLock(f, request, owner.name)
+	h.usesLocks = true
+	err = t.admitLockWithSize(f, request, owner.name, parent)
 	isAdmitted := err == nil
 	if !isAdmitted && request.IsReclaim {
 		granted, err = f.reduceReclaim(h, request, owner.name)
@@ -79,6 +87,7 @@ func (t *Table) Lock(request LockRequest) (nfs4.StateID, error) {
 		h.lockOwners = append(h.lockOwners, owner)
 	}
 	owner.open, owner.locks = parent, locks
+	delete(f.writeBackDeadlines, request.Client) // Linux flushes the file after each grant.
 	t.saveRecord(f, h)
 	return advanceSequence(&owner.stateID), nil
 }
@@ -162,10 +171,10 @@ func (t *Table) TestLock(client clientstate.Key, id object.FileID, owner string,
 	return f.checkLock(client, owner, lock)
 }
 
-// checkLock returns a *ConflictError if a held lock conflicts with lock, and
+// checkLock returns a *ConflictError if a held or reserved lock conflicts with lock, and
 // otherwise NFS4ERR_GRACE if another client's unreclaimed lock does.
 func (f *file) checkLock(client clientstate.Key, ownerName string, lock rangelock.Lock) error {
-	var err error
+	err := f.checkReservations(client, ownerName, lock)
 	for _, h := range f.recorded {
 		for _, owner := range h.lockOwners {
 			if h.client == client && owner.name == ownerName {

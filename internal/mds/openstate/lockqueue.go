@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
 )
 
@@ -71,11 +72,15 @@ func (t *Table) admitLock(f *file, request LockRequest, owner string) error {
 	if position < len(f.waiters) {
 		waiter.precedence = f.waiters[position].precedence
 	}
-	if err == nil && isBlocking {
+	// The queue may be waiting for the flush that follows this grant.
+	if err == nil && isBlocking && f.writeBackDeadlines[request.Client].IsZero() {
 		err = f.checkQueue(position, waiter)
 	}
 	if err == nil && !request.IsReclaim {
 		err = t.observer.CheckExclusion(f.id)
+	}
+	if err == nil && !request.IsReclaim && f.hasSkippedFlush(request.Client) {
+		err = nfs4.ErrDelay
 	}
 	var replacement []*lockWaiter
 	if err != nil && isBlocking && position < maxLockWaiterCount {

@@ -4,16 +4,14 @@ import (
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// SizeVersion is the size that a file has at the change attribute Change.
-type SizeVersion struct{ Size, Change uint64 }
-
 // RecordTruncate records that a file becomes shorter than previous.
 // It takes no lock of a file, so the caller may hold that of an inode.
-func (t *Table) RecordTruncate(id object.FileID, previous SizeVersion) {
+func (t *Table) RecordTruncate(id object.FileID, previous sizerefresh.Version) {
 	shard := &t.shards[id%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -23,7 +21,7 @@ func (t *Table) RecordTruncate(id object.FileID, previous SizeVersion) {
 }
 
 // RecordRevealedSize records that client receives the size of a file.
-func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version SizeVersion) {
+func (t *Table) RecordRevealedSize(client clientstate.Key, id object.FileID, version sizerefresh.Version) {
 	t.visitHolder(client, id, func(_ *file, h *holder) {
 		if version.Change >= h.revealed.Change {
 			h.revealed = version
@@ -46,16 +44,14 @@ func (t *Table) HasOutdatedSize(client clientstate.Key, id object.FileID, size u
 	return isOutdated
 }
 
-// RequestReopen returns NFS4ERR_BAD_STATEID if there is an open behind stateID. That open then fails
+// RequestReopen reports whether there is an open behind stateID. That open then fails
 // TestStateID until its owner's next Open, which gives it a new stateid. It keeps its access and its locks.
-func (t *Table) RequestReopen(client clientstate.Key, id object.FileID, stateID nfs4.StateID) (err error) {
-	t.visitHolder(client, id, func(f *file, h *holder) {
-		if o, _ := f.resolveOpen(client, nfs4.StateID{Other: stateID.Other}); o != nil {
-			o.isReopenRequested, o.isReopening = true, true
-			err = nfs4.ErrBadStateID
-		}
+func (t *Table) RequestReopen(client clientstate.Key, id object.FileID, stateID nfs4.StateID) (isFound bool) {
+	t.visitOpen(client, id, stateID, func(_ *file, o *open) {
+		o.isReopenRequested, o.isReopening = true, true
+		isFound = true
 	})
-	return err
+	return isFound
 }
 
 // IsRequestedReopen reports whether request follows RequestReopen, and adds no access.

@@ -14,8 +14,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/records"
@@ -57,6 +59,8 @@ type DataObserver interface {
 	// CheckExclusion returns an error while a client that has lost its state may
 	// still change file. A new lock or denial of writes would not exclude that client.
 	CheckExclusion(file object.FileID) error
+	// HasUnfinishedWrites reports whether the size in the inode of file may lack writes that a client has already made.
+	HasUnfinishedWrites(file object.FileID) bool
 	// CloseFile reports that client closed its last open of file.
 	CloseFile(client clientstate.Key, file object.FileID)
 	// DeleteFile reports that file has no link and no open, and never will
@@ -99,7 +103,7 @@ type file struct {
 	id             object.FileID
 	referenceCount int // guarded by shard.mutex
 	// beforeTruncate describes the file before the latest truncate that shortened it, or is nil.
-	beforeTruncate atomic.Pointer[SizeVersion]
+	beforeTruncate atomic.Pointer[sizerefresh.Version]
 
 	mutex          sync.Mutex
 	holderByClient map[clientstate.Key]*holder
@@ -112,6 +116,11 @@ type file struct {
 	isQueueCheckScheduled bool
 	// hadWriter spares a file that is only read the searches of ListOtherWriters and HasOtherReadWriter.
 	hadWriter bool
+	// writerGeneration counts the opens that have gained write access, and the changes of the size without an open.
+	writerGeneration uint64
+	reservations     []*lockReservation
+	// writeBackDeadlines holds, for each host that may have skipped a flush, the time by which it has written those pages.
+	writeBackDeadlines map[clientstate.Key]time.Time
 }
 
 // holder is the state of one client in one file.
@@ -131,7 +140,11 @@ type holder struct {
 	// unlinkRemovalCount is the file's NameRemovalCount after the client has removed its last name, or zero.
 	unlinkRemovalCount uint32
 	// revealed is the newest size that the client has received.
-	revealed SizeVersion
+	revealed sizerefresh.Version
+	// writerCount is the number of opens that have gained write access, closed ones included.
+	writerCount int
+	// usesLocks means that the client has asked for a lock since the latest OPEN of a system call that can map the file.
+	usesLocks bool
 }
 
 // New loads the durable locks and denials. It must precede the first file
@@ -243,6 +256,7 @@ func (t *Table) ReleaseClient(client clientstate.Key) error {
 			owner.locks = nil // A precedence may still list it.
 		}
 		h.opens, h.lockOwners = nil, nil
+		f.removeReservations(func(reservation *lockReservation) bool { return reservation.client == client })
 		t.saveRecord(f, h)
 		f.removeHolderIfEmpty(h)
 		err = errors.Join(err, t.deleteIfUnused(f))

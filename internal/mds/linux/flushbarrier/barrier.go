@@ -61,11 +61,18 @@ func (m *Mark) IsExemptFromQuota(size uint64) bool {
 	return size < m.sizeLimit
 }
 
+// Extension is a write through the metadata server, by which Client has given a file Size.
+type Extension struct {
+	Client clientstate.Key
+	Size   uint64
+}
+
 // Barrier holds the marks of one file. Its zero value has none.
 type Barrier struct {
 	Marks map[clientstate.Key]*Mark
 	// IndirectGrants has the grant of each host with an indirect layout.
 	IndirectGrants map[clientstate.Key]*IndirectGrant
+	LastExtension  Extension
 	// reclaimers holds the time of each host's latest reclaim that still delays changes.
 	reclaimers         map[clientstate.Key]time.Time
 	changeRefusalTimes map[clientstate.Key]time.Time
@@ -103,7 +110,7 @@ func (b *Barrier) RecordReclaim(now time.Time, client clientstate.Key, grant *Gr
 
 // RestoreMark adds the mark of client that an earlier term stored with checkpoint.
 func (b *Barrier) RestoreMark(now time.Time, client clientstate.Key, checkpoint Checkpoint) *Mark {
-	mark := b.createMark(client, now.Add(checkpoint.Remaining-writeBackTimeout))
+	mark := b.createMark(client, now.Add(checkpoint.Remaining-WriteBackTimeout))
 	mark.timer = timer{deadline: now.Add(checkpoint.Remaining), updateTime: now, isPaused: true, discardedEpoch: checkpoint.DiscardedEpoch, checkpoint: checkpoint}
 	if checkpoint.HasDirtyPages {
 		mark.RecordDirtyPages(now)

@@ -25,7 +25,7 @@ var (
 func TestMarkExpiresOnlyAfterTheWriteBack(t *testing.T) {
 	var barrier Barrier
 	mark, _ := barrier.AddMark(startTime, writer, nil)
-	deadline := startTime.Add(writeBackTimeout)
+	deadline := startTime.Add(WriteBackTimeout)
 	require.False(t, mark.IsExpired(deadline.Add(-1), nil))
 	require.True(t, mark.IsExpired(deadline, Mirrors{idleMirror}))
 	require.False(t, mark.IsExpired(deadline, Mirrors{flushingMirror}))

@@ -53,7 +53,7 @@ func (t *HiddenTail) RecordWrite(now time.Time, client clientstate.Key, size, of
 	if isUnstable {
 		flush := tailFlush{client, max(endOffset, t.GetFlushEnd(client))}
 		t.flushes = append(slices.DeleteFunc(t.flushes, func(old tailFlush) bool { return old.writer == client }), flush)
-		t.expiryTime = now.Add(writeBackTimeout)
+		t.expiryTime = now.Add(WriteBackTimeout)
 	}
 }
 
@@ -129,4 +129,4 @@ func (t *HiddenTail) CodeXDR(c *xdr.Codec) {
 }
 
 // RenewExpiry gives the writers time to continue their flushes after a restart.
-func (t *HiddenTail) RenewExpiry(now time.Time) { t.expiryTime = now.Add(writeBackTimeout) }
+func (t *HiddenTail) RenewExpiry(now time.Time) { t.expiryTime = now.Add(WriteBackTimeout) }

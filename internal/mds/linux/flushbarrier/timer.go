@@ -11,8 +11,8 @@ import (
 const (
 	// writeBackPeriod exceeds the sum of Linux's default dirty_expire_centisecs and dirty_writeback_centisecs.
 	writeBackPeriod = 40 * time.Second
-	// writeBackTimeout is two periods, because on 6.1 the first pass starts at the last page of the interrupted flush.
-	writeBackTimeout = 2 * writeBackPeriod
+	// WriteBackTimeout is two periods, because on 6.1 the first pass starts at the last page of the interrupted flush.
+	WriteBackTimeout = 2 * writeBackPeriod
 	// retryTimeout exceeds the longest interval at which Linux repeats a delayed request.
 	retryTimeout = 20 * time.Second
 	// requestTimeout exceeds the time from a request for a layout to its refusal or its first write.
@@ -63,7 +63,7 @@ type Checkpoint struct {
 }
 
 // InitialCheckpoint is the Checkpoint of a new mark.
-var InitialCheckpoint = Checkpoint{Remaining: writeBackTimeout}
+var InitialCheckpoint = Checkpoint{Remaining: WriteBackTimeout}
 
 // CodeXDR implements xdr.Value.
 func (v *Checkpoint) CodeXDR(c *xdr.Codec) {
@@ -97,7 +97,7 @@ func (t *timer) extendDeadline(deadline time.Time) {
 }
 
 func (t *timer) resetTimer(now time.Time) {
-	t.deadline = now.Add(writeBackTimeout)
+	t.deadline = now.Add(WriteBackTimeout)
 	t.updateTime = now
 	t.pausedDuration = 0
 }

@@ -62,7 +62,7 @@ func TestRestoredMarkContinuesItsTimer(t *testing.T) {
 	restored.AddMark(getTimeAt(1010), writer, nil)
 	checkpoint, isChanged = mark.UpdateCheckpoint(getTimeAt(1010), false)
 	require.True(t, isChanged, "a second interruption is not stored")
-	require.Equal(t, writeBackTimeout, checkpoint.Remaining)
+	require.Equal(t, WriteBackTimeout, checkpoint.Remaining)
 }
 
 func TestOnlyTheFirstReclaimOfAGrantResetsTheTimer(t *testing.T) {

@@ -14,9 +14,6 @@ import (
 // flushEndTimeout exceeds the time from the return of a layout to the next request of a call whose flush the recall has canceled.
 const flushEndTimeout = 2 * time.Second
 
-// ReclaimDelay is the time for which a reclaimed open for writing delays the changes of other clients.
-const ReclaimDelay = writeBackTimeout
-
 // AddUnconfirmedMark is AddMark for a recall that has left no sign of an interrupted flush.
 func (b *Barrier) AddUnconfirmedMark(now time.Time, client clientstate.Key) (mark *Mark, isNew bool) {
 	previous := b.Marks[client]
@@ -60,9 +57,9 @@ func (b *Barrier) RecordReclaimedOpen(now time.Time, client clientstate.Key) {
 	b.reclaimers[client] = now
 }
 
-// HasReclaimDelayElapsed reports whether the latest reclaim of client is at least ReclaimDelay old.
+// HasReclaimDelayElapsed reports whether the latest reclaim of client is at least WriteBackTimeout old.
 func (b *Barrier) HasReclaimDelayElapsed(now time.Time, client clientstate.Key) bool {
-	return now.Sub(b.reclaimers[client]) >= ReclaimDelay
+	return now.Sub(b.reclaimers[client]) >= WriteBackTimeout
 }
 
 // EndReclaimDelay undoes RecordReclaimedOpen, and reports whether there was anything to undo.

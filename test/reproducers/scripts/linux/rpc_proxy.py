@@ -28,11 +28,19 @@ class PartitionProxy:
         self.pattern = self.xid = None
         self.delivers_reply = False
         self.before_next_reply = None
+        self.held_pattern, self.is_reply_held, self.is_reply_released = None, threading.Event(), threading.Event()
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def schedule_partition(self, pattern, delivers_reply):
         """The partition starts at the reply to the next call that contains pattern."""
         self.pattern, self.delivers_reply = pattern, delivers_reply
+
+    @contextlib.contextmanager
+    def hold_reply(self, pattern):
+        """Delays the first reply that contains pattern until the end of the block. Yields the event of its arrival."""
+        self.held_pattern = pattern
+        yield self.is_reply_held
+        self.is_reply_released.set()
 
     def end_partition(self):
         connections, self.connections = self.connections, []
@@ -67,6 +75,9 @@ class PartitionProxy:
                 callback, self.before_next_reply = self.before_next_reply, None
                 if callback:
                     callback()
+                if self.held_pattern and self.held_pattern in record:
+                    self.is_reply_held.set()
+                    self.is_reply_released.wait()
                 is_delivered = not self.is_partitioned.is_set()
                 if record[4:8] == self.xid:
                     self.xid, is_delivered = None, self.delivers_reply

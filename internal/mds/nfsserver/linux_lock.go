@@ -1,0 +1,151 @@
+package nfsserver
+
+import (
+	"errors"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/flushbarrier"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rangelock"
+)
+
+// acquireLock is openstate.Table.Lock, but first makes a Linux host fetch the size if it must. See package sizerefresh.
+func (c *compound) acquireLock(inode *namespace.Inode, request openstate.LockRequest) (nfs4.StateID, error) {
+	if request.NeedsCurrentSize = !request.IsReclaim && c.isCachedByLinux(inode); request.NeedsCurrentSize {
+		request.Barriers = sizerefresh.Barriers{
+			OperationTime: c.sizeRefreshes.GetOperationTime(c.client, inode.ID),
+			// The locked descriptor needs another link than the temporary one.
+			MayHaveTemporaryLink: inode.LinkCount > 1 && inode.NameRemovalCount > 0,
+		}
+	}
+	for {
+		stateID, err := c.opens.Lock(request)
+		unconfirmed, isUnconfirmed := errors.AsType[*openstate.UnconfirmedSizeError](err)
+		if !isUnconfirmed {
+			return stateID, err
+		}
+		version, err := c.confirmSize(request, &unconfirmed.Refresh)
+		if err != nil {
+			return stateID, err
+		}
+		request.ConfirmedSize = &version
+	}
+}
+
+// confirmSize returns the size that the host is known to have, or the status that makes it repeat request.
+func (c *compound) confirmSize(request openstate.LockRequest, refresh *sizerefresh.Refresh) (version sizerefresh.Version, err error) {
+	file := request.File
+	if version, isFound := refresh.FindAcceptedVersion(request.Barriers); isFound {
+		c.sizeRefreshes.EndRecovery(time.Now(), c.client, file)
+		return version, nil
+	}
+	if version, err = c.awaitCurrentSize(file); err != nil {
+		return version, err
+	}
+	isOwnSize := func() bool {
+		return c.opens.IsSoleWriteOpen(c.client, file, request.StateID) && c.layouts.HasWrittenUpTo(c.client, file, version.Size)
+	}
+	switch {
+	case refresh.IsUnnecessary(request.Barriers, version, isOwnSize):
+		return version, nil
+	case !c.sizeRefreshes.AdmitRecovery(time.Now(), c.client, file):
+		return version, errRetryAtOnce
+	case c.skipsFlushInRecovery():
+		c.opens.DelayAccessAfterRecovery(c.client, time.Now().Add(flushbarrier.WriteBackTimeout))
+	}
+	c.opens.RequestReopen(c.client, file, request.StateID)
+	return version, nfs4.ErrBadStateID
+}
+
+// errRetryAtOnce is a status after which Linux repeats a request without the backoff of NFS4ERR_DELAY, which could starve it.
+const errRetryAtOnce = nfs4.ErrRetryUncachedRep
+
+// awaitCurrentSize takes over the waits of a reopen's GETATTR, for which all mounts of the host would wait.
+func (c *compound) awaitCurrentSize(file object.FileID) (sizerefresh.Version, error) {
+	minimumSize, err := c.layouts.RefreshAttributes(c.ctx, c.client, file)
+	if err != nil {
+		return sizerefresh.Version{}, err
+	}
+	inode, err := c.namespace.GetInode(file)
+	if err != nil {
+		return sizerefresh.Version{}, err
+	}
+	size := max(c.layouts.LimitSize(c.client, file, inode.Size), minimumSize)
+	return sizerefresh.Version{Size: size, Change: inode.Change}, c.layouts.CheckAttributeAccess(c.client, file)
+}
+
+// recordRevealedSize follows a GETATTR whose result has inode.Size.
+func (c *compound) recordRevealedSize(inode *namespace.Inode) {
+	version := sizerefresh.Version{Size: inode.Size, Change: inode.Change}
+	c.opens.RecordRevealedSize(c.client, inode.ID, version)
+	switch c.current.openCause {
+	case openedByCreation:
+		c.opens.RecordOpenSize(c.client, inode.ID, c.current.stateID, time.Time{}, version)
+	case openedByCall:
+		c.opens.RecordOpenSize(c.client, inode.ID, c.current.stateID, c.startTime, version)
+	case openedOnRequest:
+		c.opens.RecordReopen(c.client, inode.ID, c.current.stateID, sizerefresh.Reopen{ArrivalTime: c.startTime, Version: version})
+		c.sizeRefreshes.RecordReopen(time.Now(), c.client, inode.ID)
+	}
+}
+
+// skipsFlushInRecovery reports whether a process on the compound's host gives up its flush if it exits during a state recovery.
+func (c *compound) skipsFlushInRecovery() bool {
+	return c.profile.Has(clientstate.UsesKernelLayoutDriver)
+}
+
+// examineUnlock precedes a LOCKU. An exit releases its locks with one for the whole file, even if it has skipped its flush.
+func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteRange rangelock.Range) {
+	isWholeFile := byteRange.First == 0 && byteRange.GetLength() == nfs4.LengthToEOF
+	if isWholeFile && c.skipsFlushInRecovery() && c.sizeRefreshes.WasRecovering(c.startTime, c.client) {
+		c.opens.DelayAccessAfterUnlock(c.client, file, stateID, time.Now().Add(flushbarrier.WriteBackTimeout))
+	}
+}
+
+// admitBarrierOperation precedes each operation. It refuses one that would make a Linux host discard the size from a reopen.
+func (c *compound) admitBarrierOperation(args nfs4.Args) error {
+	if !c.profile.Has(clientstate.CachesAttributes) {
+		return nil
+	}
+	for _, file := range c.listBarrierFiles(args) {
+		if !c.sizeRefreshes.AdmitBarrierOperation(time.Now(), c.client, file) {
+			return errRetryAtOnce
+		}
+		c.barrierFiles = append(c.barrierFiles, file)
+	}
+	return nil
+}
+
+// finishBarrierOperations precedes the reply, which can follow the operations much later.
+func (c *compound) finishBarrierOperations() {
+	for _, file := range c.barrierFiles {
+		c.sizeRefreshes.RecordBarrierOperation(time.Now(), c.client, file)
+	}
+}
+
+// listBarrierFiles returns the files on which args makes Linux set an attribute barrier.
+func (c *compound) listBarrierFiles(args nfs4.Args) (files []object.FileID) {
+	var locations []namespace.Location
+	switch args := args.(type) {
+	case *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
+		return []object.FileID{c.current.file}
+	case *nfs4.RenameArgs:
+		locations = []namespace.Location{{Directory: c.saved.file, Name: args.OldName}, {Directory: c.current.file, Name: args.NewName}}
+	case *nfs4.RemoveArgs:
+		locations = []namespace.Location{{Directory: c.current.file, Name: args.Name}}
+	}
+	for _, location := range locations {
+		if location.Directory == 0 {
+			return nil
+		}
+		if inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name); err == nil {
+			files = append(files, inode.ID)
+		}
+	}
+	return files
+}

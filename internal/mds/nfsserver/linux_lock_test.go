@@ -1,0 +1,187 @@
+package nfsserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// linuxDescriptor is a file that a Linux host has open.
+type linuxDescriptor struct {
+	*testClient
+	testOpen
+	access      nfs4.ShareAccess
+	lockStateID nfs4.StateID
+}
+
+func (c *testClient) openAsLinux(file object.FileID, access nfs4.ShareAccess) *linuxDescriptor {
+	d := &linuxDescriptor{testClient: c, testOpen: testOpen{file: file}, access: access}
+	d.sendOpen(nfs4.NewBitmap(nfs4.AttrSize, attrMDSThreshold))
+	return d
+}
+
+func (d *linuxDescriptor) sendOpen(mask nfs4.Bitmap) {
+	var result nfs4.OpenResult
+	d.mustCall(putFile(d.file), newOperation(&nfs4.OpenArgs{Claim: nfs4.ClaimFH, ShareAccess: d.access}, &result),
+		newOperation(&nfs4.GetAttrArgs{Mask: mask}, new(nfs4.GetAttrResult)))
+	d.stateID = result.StateID
+}
+
+func (d *linuxDescriptor) reopenFile() { d.sendOpen(nfs4.NewBitmap(nfs4.AttrSize)) }
+
+func (d *linuxDescriptor) requestLock() nfs4.Status {
+	result, status := d.tryLock(d.testOpen, nfs4.LockArgs{Type: nfs4.LockWrite, Length: nfs4.LengthToEOF})
+	d.lockStateID = result.StateID
+	return status
+}
+
+func (d *linuxDescriptor) unlockFile() {
+	d.mustCall(putFile(d.file), newOperation(&nfs4.UnlockArgs{StateID: d.lockStateID, Length: nfs4.LengthToEOF}, new(nfs4.UnlockResult)))
+}
+
+// countReopens takes and releases the lock, and returns the number of reopens that this has needed.
+func (d *linuxDescriptor) countReopens() (reopenCount int) {
+	const maxReopenCount = 10
+	status := d.requestLock()
+	for ; status == nfs4.ErrBadStateID && reopenCount < maxReopenCount; status = d.requestLock() {
+		d.reopenFile()
+		reopenCount++
+	}
+	d.requireOK(status)
+	d.unlockFile()
+	return reopenCount
+}
+
+func (c *testClient) trySetSize(opened testOpen, size uint64) nfs4.Status {
+	args := &nfs4.SetAttrArgs{StateID: opened.stateID, Attributes: nfs4.Attributes{Mask: nfs4.NewBitmap(nfs4.AttrSize), Size: size}}
+	return c.call(putFile(opened.file), newOperation(args, new(nfs4.SetAttrResult)))
+}
+
+func (c *testClient) setSize(opened testOpen, size uint64) { c.requireOK(c.trySetSize(opened, size)) }
+
+// sharedLog is a file of 10 bytes that a Linux host and another client have open for writing.
+type sharedLog struct {
+	server  *testServer
+	linux   *linuxDescriptor
+	writer  *testClient
+	written testOpen
+}
+
+func openSharedLog(t *testing.T) *sharedLog {
+	log := &sharedLog{server: newTestServer(t)}
+	log.writer = log.server.connect("writer")
+	log.written = log.writer.createFile("log")
+	log.writer.setSize(log.written, 10)
+	log.linux = log.server.connect("Linux NFSv4.2 host").openAsLinux(log.written.file, nfs4.ShareAccessBoth)
+	return log
+}
+
+// openOtherFile returns a new file of 10 bytes that only the Linux host has open.
+func (l *sharedLog) openOtherFile(name string, access nfs4.ShareAccess) *linuxDescriptor {
+	created := l.writer.createFile(name)
+	l.writer.setSize(created, 10)
+	l.writer.closeFile(created)
+	return l.linux.openAsLinux(created.file, access)
+}
+
+func TestLinuxHostReopensBeforeALockOnlyIfItsSizeIsOutdated(t *testing.T) {
+	for _, test := range []struct {
+		name                string
+		change              func(*sharedLog)
+		expectedReopenCount int
+	}{
+		{"no change", func(*sharedLog) {}, 0},
+		{"overwrite", func(l *sharedLog) { l.writer.setSize(l.written, 10) }, 0},
+		{"extension", func(l *sharedLog) { l.writer.setSize(l.written, 20) }, 1},
+		{"truncate and extension to the same size", func(l *sharedLog) {
+			l.writer.setSize(l.written, 0)
+			l.writer.setSize(l.written, 10)
+		}, 1},
+		{"extension before another process's open", func(l *sharedLog) {
+			l.writer.setSize(l.written, 20)
+			l.linux = l.linux.openAsLinux(l.written.file, nfs4.ShareAccessBoth)
+		}, 1},
+		{"extension by the only writer", func(l *sharedLog) {
+			l.linux = l.openOtherFile("own", nfs4.ShareAccessBoth)
+			l.linux.setSize(l.linux.testOpen, 20)
+		}, 0},
+		{"extension without an open", func(l *sharedLog) {
+			l.linux = l.openOtherFile("own", nfs4.ShareAccessBoth)
+			l.writer.setSize(testOpen{file: l.linux.file}, 20)
+		}, 1},
+		{"restart", func(l *sharedLog) {
+			l.server.restart()
+			l.linux.reconnect()
+			l.linux.testOpen = l.linux.reclaimOpen(l.linux.file)
+			l.linux.completeReclaim()
+		}, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			log := openSharedLog(t)
+			test.change(log)
+			require.Equal(t, test.expectedReopenCount, log.linux.countReopens())
+			require.Zero(t, log.linux.countReopens(), "second lock")
+		})
+	}
+}
+
+func TestLockIsReservedDuringASizeRefresh(t *testing.T) {
+	log := openSharedLog(t)
+	log.writer.setSize(log.written, 20)
+	require.Equal(t, nfs4.ErrBadStateID, log.linux.requestLock())
+	require.Equal(t, nfs4.ErrDenied, log.writer.getLockStatus(log.written, nfs4.LockWrite, 0, 1))
+	log.linux.reopenFile()
+	log.writer.setSize(log.written, 30)
+	require.Equal(t, nfs4.OK, log.linux.requestLock(), "a writer without a lock must not prolong the refresh")
+	log.linux.unlockFile()
+
+	require.Equal(t, nfs4.ErrBadStateID, log.linux.requestLock())
+	log.linux.closeFile(log.linux.testOpen)
+	require.Equal(t, nfs4.OK, log.writer.getLockStatus(log.written, nfs4.LockWrite, 0, 1))
+}
+
+func TestRenameWaitsForASizeRefresh(t *testing.T) {
+	log := openSharedLog(t)
+	renameLog := func() nfs4.Status {
+		return log.linux.call(putFile(namespace.RootID), newOperation(&nfs4.SaveFHArgs{}, nil),
+			newOperation(&nfs4.RenameArgs{OldName: "log", NewName: "rotated"}, new(nfs4.RenameResult)))
+	}
+	log.writer.setSize(log.written, 20)
+	// The refusal lasts only for a second after each LOCK.
+	require.Eventually(t, func() bool {
+		return log.linux.requestLock() == nfs4.ErrBadStateID && renameLog() == nfs4.ErrRetryUncachedRep
+	}, 10*time.Second, time.Millisecond)
+	log.linux.countReopens()
+	require.NotEqual(t, nfs4.ErrRetryUncachedRep, renameLog())
+}
+
+func TestSizeRefreshDelaysOnlyFilesThatAnExitCanLeaveDirty(t *testing.T) {
+	log := openSharedLog(t)
+	mapped, writeOnly := log.openOtherFile("mapped", nfs4.ShareAccessBoth), log.openOtherFile("write-only", nfs4.ShareAccessWrite)
+	unlockedDuring, unlockedAfter := log.openOtherFile("during", nfs4.ShareAccessBoth), log.openOtherFile("after", nfs4.ShareAccessBoth)
+	require.Equal(t, nfs4.OK, unlockedDuring.requestLock())
+	require.Equal(t, nfs4.OK, unlockedAfter.requestLock())
+	log.writer.setSize(log.written, 20)
+	require.Equal(t, nfs4.ErrBadStateID, log.linux.requestLock())
+	unlockedDuring.unlockFile()
+	log.linux.countReopens()
+	unlockedAfter.unlockFile()
+
+	getOpenStatus := func(d *linuxDescriptor) nfs4.Status {
+		return log.writer.getOpenStatus(d.file, nfs4.ClaimFH, nfs4.ShareAccessRead, 0)
+	}
+	require.Equal(t, nfs4.ErrDelay, log.writer.trySetSize(testOpen{file: mapped.file}, 0))
+	for _, clean := range []*linuxDescriptor{log.linux, writeOnly, unlockedAfter} {
+		require.Equal(t, nfs4.OK, getOpenStatus(clean))
+	}
+	for _, dirty := range []*linuxDescriptor{mapped, unlockedDuring} {
+		require.Equal(t, nfs4.ErrDelay, getOpenStatus(dirty))
+		dirty.closeFile(dirty.testOpen)
+		require.Equal(t, nfs4.OK, getOpenStatus(dirty))
+	}
+}

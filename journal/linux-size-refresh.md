@@ -1,0 +1,49 @@
+# Linux refreshes its size before a lock
+
+**Problem.** Four known issues had one cause: `do_setlk` invalidates the cached size, but does not fetch it. A
+[header write](header-write-loses-locked-append.md) makes the old size valid again, a [truncate](locked-truncate-does-nothing.md) compares with it,
+and a rename makes Linux [discard the append's GETATTR](attribute-barrier-loses-locked-append.md). Their 15 scripts also fail on Linux's own server.
+
+**Design.** The MDS answers such a LOCK with `NFS4ERR_BAD_STATEID`. Linux drains its session, opens the file again with a GETATTR, and repeats the LOCK.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| When to refresh | Another open or a truncate by name can have changed the size, and it differs from the host's last accepted size and from the end of its own write. A sole writer and an overwrite in place cost nothing. | The prototype refreshed after every exclusive lock of another open. That misses a writer without a lock, and refreshes for each transaction of a database. |
+| Starvation | The lock is reserved, and conflicts as if it were held. After the reopen it is granted even if the size has changed again. | The prototype reserved nothing, so a faster host could take the lock during each recovery. |
+| MDS restart | A restored open has no known size. A host recovers one file at a time, because `nfs4_state_mark_reclaim_reboot` skips an open whose recovery has not begun. | |
+| A further OPEN by the same owner | It does not count, because another process can get the lock before that reply is applied. | |
+
+## The old size in 1 of 150 reads
+
+`nfs_rename` sets its barrier after the reply, outside the session's drain. If its thread runs only while the reopen is on its way, Linux discards
+the reopen's size. The next rename can then discard the `fstat`'s too. This comes from the source and from the effect of the fix; it was not traced.
+
+Such calls hold the inode's lock, so only one barrier is outstanding. Within 2 s of one, a refresh therefore takes two reopens, and further such calls wait. A file that can have a
+silly-renamed link takes one more, because its close sets a barrier without a request. The waiting call cannot be held, since the drain would wait for it.
+`NFS4ERR_DELAY` would double its backoff at each handover, so it gets `NFS4ERR_RETRY_UNCACHED_REP`, which Linux repeats at once.
+
+| `linux/rename-hides-size-from-locked-reader` with 1,200 rounds, one run each | Old sizes |
+|---|---|
+| One reopen | 2 |
+| Two reopens | 0 |
+
+The refusal of overlapping GETATTRs and its three timers are deleted. The [empty attributes](partial-attributes-lose-locked-append.md) before a CLOSE, in a listing and
+[in a reclaim](restart-lets-locked-append-overwrite.md) stay, because a `stat` without a lock needs them too.
+
+Declaring a monotonic change attribute would also make Linux accept the discarded replies. It was rejected from the source: neither a write to a DS nor an `O_DIRECT` write raises the host's value,
+so an earlier GETATTR would lower the size after the host's own append.
+
+## An exit during the recovery
+
+`pnfs_update_layout` waits for the recovery, and an exiting process does not wait. A relayed host never calls it, and `sync` leaves only stores to a shared mapping dirty.
+In `linux/exit-during-size-refresh-keeps-stores`, another host then read the old bytes.
+
+| Option | Result |
+|---|---|
+| Mark every file that the host has open for writing | An [earlier attempt](locked-truncate-does-nothing.md): each handover took 80 s or more. |
+| Mark those that it can map | Not built. Two shared databases would block each other, and `stat` would wait although a mapping changes no size. |
+| `mdsthreshold` for each `O_RDWR` open, which Linux checks before that wait | Not built. It needs no wait, but sends the data of HDF5, SQLite and Go's `os.Create` through the MDS. |
+| **Delay only the calls that can be ordered after the exit** | Chosen. Its cost is a [wait](../docs/linux-client.md#the-size-after-a-lock) without a fault, which lasts while the refreshes continue. |
+
+That wait is not durable; a reclaim delays other hosts' changes instead. It does not cover stores without a lock to a file that is otherwise used with locks or by several writers,
+or an exiting thread that is preempted between its flush and its LOCKU for the rest of the refresh.
