@@ -13,8 +13,8 @@ const (
 	Database = 2
 	// Dump covers the stream of a backup or a snapshot.
 	Dump = 1
-	// Namespace covers inodes, directories, xattrs, quotas and the trash.
-	Namespace = 8
+	// Namespace covers inodes, directories, xattrs, ACLs, quotas and the trash.
+	Namespace = 9
 	// Keyed covers the records and indexes of mirrors, repairs and data servers.
 	Keyed = 9
 	// Client covers the records of clients that may reclaim.

@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
@@ -28,6 +29,8 @@ func (t *Timestamp) assignTo(field *int64, now int64) {
 type Attributes struct {
 	Mode, UID, GID         *uint32
 	AccessTime, ModifyTime *Timestamp
+	// AccessACL and DefaultACL must be normalized. An empty one removes the ACL. AccessACL overrides the permission bits of Mode.
+	AccessACL, DefaultACL *acl.ACL
 	// IsTruncation states that the caller also sets the size. That needs write permission, updates
 	// ModifyTime, and clears the setuid and setgid bits as a write does.
 	IsTruncation bool
@@ -36,8 +39,12 @@ type Attributes struct {
 	HasWriteOpen bool
 }
 
+func (a Attributes) hasACL() bool { return a.AccessACL != nil || a.DefaultACL != nil }
+
+func isNonEmpty(list *acl.ACL) bool { return list != nil && len(*list) > 0 }
+
 // CheckAttributes returns nil if c may apply changes to inode, by the POSIX rules for truncate,
-// chown, chmod and utimensat.
+// chown, chmod, setfacl and utimensat.
 func (c Credentials) CheckAttributes(inode *Inode, changes Attributes) error {
 	isOwner := c.canActAsOwner(inode)
 	canWrite := changes.HasWriteOpen || c.CheckPermission(inode, PermissionWrite) == nil
@@ -50,7 +57,12 @@ func (c Credentials) CheckAttributes(inode *Inode, changes Attributes) error {
 		return syscall.EINVAL
 	case changes.IsTruncation && !canWrite:
 		return syscall.EACCES
-	case changes.UID != nil && !c.canChangeOwner(inode, *changes.UID, inode.GID),
+	case changes.hasACL() && inode.Type == TypeSymlink:
+		return syscall.EOPNOTSUPP
+	case isNonEmpty(changes.DefaultACL) && inode.Type != TypeDirectory:
+		return syscall.EACCES
+	case changes.hasACL() && !isOwner,
+		changes.UID != nil && !c.canChangeOwner(inode, *changes.UID, inode.GID),
 		changes.GID != nil && !c.canChangeOwner(inode, inode.UID, *changes.GID),
 		changes.Mode != nil && !isOwner && (!canWrite || !c.isSetIDRemoval(inode, *changes.Mode)),
 		(changes.AccessTime.isExplicit() || changes.ModifyTime.isExplicit()) && !isOwner:
@@ -84,14 +96,21 @@ func (n *Namespace) ApplyAttributes(caller Credentials, inode *Inode, changes At
 		inode.Mode &^= caller.getSetIDBits(inode)
 	}
 	changes.assignTo(inode, now)
-	if changes.Mode != nil && !caller.canKeepSetGID(inode) {
+	if (changes.Mode != nil || isNonEmpty(changes.AccessACL)) && !caller.canKeepSetGID(inode) {
 		inode.Mode &^= ModeSetGID
 	}
 	return nil
 }
 
-// assignTo stores the given attributes in inode. The mode of a symbolic link never changes.
+// assignTo stores the given attributes in inode.
 func (a Attributes) assignTo(inode *Inode, now int64) {
+	a.AssignPermissions(inode)
+	a.AccessTime.assignTo(&inode.AccessTime, now)
+	a.ModifyTime.assignTo(&inode.ModifyTime, now)
+}
+
+// AssignPermissions stores the given owner, group, mode and ACLs in inode, without a check. The mode of a symbolic link never changes.
+func (a Attributes) AssignPermissions(inode *Inode) {
 	if a.UID != nil {
 		inode.UID = *a.UID
 	}
@@ -101,8 +120,12 @@ func (a Attributes) assignTo(inode *Inode, now int64) {
 	if a.Mode != nil && inode.Type != TypeSymlink {
 		inode.Mode = *a.Mode
 	}
-	a.AccessTime.assignTo(&inode.AccessTime, now)
-	a.ModifyTime.assignTo(&inode.ModifyTime, now)
+	if a.AccessACL != nil {
+		inode.ACLs, inode.Mode = inode.ACLs.ReplaceAccess(*a.AccessACL, inode.Mode)
+	}
+	if a.DefaultACL != nil {
+		inode.ACLs = inode.ACLs.ReplaceDefault(*a.DefaultACL)
+	}
 }
 
 // SetAttributes applies changes to inode id.

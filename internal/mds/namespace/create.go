@@ -17,6 +17,8 @@ type CreateRequest struct {
 	// Attributes override the defaults: the caller's IDs, the current time, and mode 0755 for a
 	// directory or 0644 for another file.
 	Attributes Attributes
+	// Umask is removed from the mode, unless the directory has a default ACL, which then limits the mode.
+	Umask uint32
 	// Device applies to a device node.
 	Device Device
 	// SymlinkTarget applies to a symbolic link.
@@ -57,7 +59,7 @@ func (n *Namespace) Create(
 	if target.file != nil {
 		return Inode{}, ChangeInfo{}, syscall.EEXIST
 	}
-	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
+	if err := caller.CheckPermission(target.directory, permissionChangeEntries); err != nil {
 		return Inode{}, ChangeInfo{}, err
 	}
 	if err := t.admitFile(n.quotas.find(target.directory.quota.id), QuotaAmount{FileCount: 1}); err != nil {
@@ -65,7 +67,7 @@ func (n *Namespace) Create(
 	}
 	now := n.Now()
 	inode := t.insertInode(n.makeInode(id, target.directory, &request, now))
-	if err := setInitialAttributes(caller, target.directory, inode, request.Attributes, now); err != nil {
+	if err := setInitialAttributes(caller, target.directory, inode, &request, now); err != nil {
 		return Inode{}, ChangeInfo{}, err
 	}
 	if err := t.setEntry(&target, inode, now); err != nil {
@@ -102,8 +104,8 @@ func (n *Namespace) makeInode(id object.FileID, directory *Inode, request *Creat
 	return inode
 }
 
-// setInitialAttributes sets the owner, group, mode and timestamps of a new inode in directory.
-func setInitialAttributes(caller Credentials, directory, inode *Inode, attributes Attributes, now int64) error {
+// setInitialAttributes sets the owner, group, mode, ACLs and timestamps of a new inode in directory.
+func setInitialAttributes(caller Credentials, directory, inode *Inode, request *CreateRequest, now int64) error {
 	if inode.Type.IsDevice() && !caller.isSuperuser() {
 		return syscall.EPERM
 	}
@@ -112,8 +114,13 @@ func setInitialAttributes(caller Credentials, directory, inode *Inode, attribute
 	if inheritsGroup {
 		inode.GID = directory.GID
 	}
+	attributes := request.Attributes
 	if err := caller.CheckAttributes(inode, attributes); err != nil {
 		return err
+	}
+	if inode.Type != TypeSymlink {
+		inode.ACLs, inode.Mode = directory.ACLs.DeriveChild(*cmp.Or(attributes.Mode, &inode.Mode), request.Umask, inode.Type == TypeDirectory)
+		attributes.Mode = nil
 	}
 	attributes.assignTo(inode, now)
 	if !caller.canKeepSetGID(inode) {

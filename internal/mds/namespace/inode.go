@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -60,6 +61,8 @@ type Inode struct {
 	UID       uint32
 	GID       uint32
 	LinkCount uint32
+	// ACLs extends Mode. With an access ACL, the group bits of Mode are its mask.
+	ACLs acl.Extension
 	// MirrorCount is the required number of mirrors of a regular file. New children inherit the
 	// value of a directory, where 0 selects Config.DefaultMirrorCount.
 	MirrorCount uint32
@@ -97,7 +100,7 @@ type Inode struct {
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite, holeBytes, NameRemovalCount and trailingHoleBytes.
+// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite, holeBytes, NameRemovalCount, trailingHoleBytes and ACLs.
 const (
 	hasQuotaFlag          FileType = 1 << 31
 	hasTrashFlag          FileType = 1 << 30
@@ -105,6 +108,7 @@ const (
 	hasHolesFlag          FileType = 1 << 28
 	hasNameRemovalsFlag   FileType = 1 << 27
 	hasTrailingHoleFlag   FileType = 1 << 26
+	hasACLsFlag           FileType = 1 << 24
 )
 
 func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
@@ -127,8 +131,12 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if r.trailingHoleBytes != 0 {
 		storedType |= hasTrailingHoleFlag
 	}
+	if !r.ACLs.IsZero() {
+		storedType |= hasACLsFlag
+	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasACLsFlag)
+		r.ACLs = acl.Extension{}
 		r.NameRemovalCount = 0
 		r.holeBytes, r.trailingHoleBytes = 0, 0
 		r.quota = quotaCharge{}
@@ -153,6 +161,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	}
 	if storedType&hasQuotaFlag != 0 {
 		r.quota.CodeXDR(c)
+	}
+	if storedType&hasACLsFlag != 0 {
+		r.ACLs.CodeXDR(c)
 	}
 	xdr.Uint32(c, &r.Mode)
 	xdr.Uint32(c, &r.UID)

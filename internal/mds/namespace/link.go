@@ -29,7 +29,7 @@ func (n *Namespace) Link(caller Credentials, file, directory object.FileID, name
 	case inode.LinkCount >= MaxLinkCount:
 		return ChangeInfo{}, syscall.EMLINK
 	}
-	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
+	if err := caller.CheckPermission(target.directory, permissionChangeEntries); err != nil {
 		return ChangeInfo{}, err
 	}
 	if err := n.checkLinkQuota(inode, target.directory); err != nil {

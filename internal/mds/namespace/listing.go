@@ -77,7 +77,8 @@ func (n *Namespace) ReadDirectoryInodes(
 func (n *Namespace) VisitDirectoryInodes(
 	caller Credentials, directory object.FileID, cookie uint64, limit int, visit func(Entry),
 ) (entries []EntryWithInode, isEnd bool, err error) {
-	if _, err := n.getDirectory(caller, directory, PermissionRead|PermissionExecute); err != nil {
+	// ReadDirectory checks the read permission, which may come from another ACL entry.
+	if _, err := n.getDirectory(caller, directory, PermissionExecute); err != nil {
 		return nil, false, err
 	}
 	for len(entries) == 0 && !isEnd {

@@ -63,7 +63,7 @@ func (n *Namespace) Destroy(id object.FileID, batch *metastore.Batch) error {
 
 // RecreateOrphan creates an empty regular file without a link under the ID of a destroyed one.
 // It returns EEXIST if that file exists.
-func (n *Namespace) RecreateOrphan(caller Credentials, id object.FileID, attributes Attributes) (Inode, error) {
+func (n *Namespace) RecreateOrphan(caller Credentials, id object.FileID, attributes Attributes, umask uint32) (Inode, error) {
 	t, err := n.beginTransaction(0, id)
 	if err != nil {
 		return Inode{}, err
@@ -74,9 +74,10 @@ func (n *Namespace) RecreateOrphan(caller Credentials, id object.FileID, attribu
 	}
 	var noDirectory Inode
 	now := n.Now()
-	inode := t.insertInode(n.makeInode(id, &noDirectory, &CreateRequest{Type: TypeRegular}, now))
+	request := &CreateRequest{Type: TypeRegular, Attributes: attributes, Umask: umask}
+	inode := t.insertInode(n.makeInode(id, &noDirectory, request, now))
 	inode.LinkCount, inode.ChangeTime = 0, now
-	if err := setInitialAttributes(caller, &noDirectory, inode, attributes, now); err != nil {
+	if err := setInitialAttributes(caller, &noDirectory, inode, request, now); err != nil {
 		return Inode{}, err
 	}
 	t.batch.Set(makeFileKey(orphanTable, id), nil)

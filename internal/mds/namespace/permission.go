@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
 )
 
@@ -19,13 +20,16 @@ type Credentials struct {
 }
 
 // Permission is a set of the permission bits of one user class.
-type Permission uint32
+type Permission = acl.Permissions
 
 // The permission bits. PermissionExecute on a directory permits search.
 const (
-	PermissionExecute Permission = 1 << iota
-	PermissionWrite
-	PermissionRead
+	PermissionExecute = acl.Execute
+	PermissionWrite   = acl.Write
+	PermissionRead    = acl.Read
+
+	// permissionChangeEntries is needed to add or remove an entry of a directory.
+	permissionChangeEntries = PermissionWrite | PermissionExecute
 )
 
 func (c Credentials) isSuperuser() bool { return c.UID == 0 }
@@ -55,42 +59,44 @@ func (c Credentials) canKeepSetGID(inode *Inode) bool {
 	return c.hasCapability(capability.KeepSetID, inode) || c.isInGroup(inode.GID)
 }
 
-// GetPermissions returns all permissions that c has on inode.
-func (c Credentials) GetPermissions(inode *Inode) Permission {
-	overridesMode := c.hasCapability(capability.OverrideMode, inode)
-	switch {
-	case overridesMode && inode.Type != TypeDirectory && inode.Mode&modeAnyExecute == 0:
-		return PermissionRead | PermissionWrite
-	case overridesMode:
-		return PermissionRead | PermissionWrite | PermissionExecute
-	case !c.hasCapability(capability.ReadAndSearch, inode):
-		return c.getModePermissions(inode)
-	case inode.Type == TypeDirectory:
-		return c.getModePermissions(inode) | PermissionRead | PermissionExecute
-	default:
-		return c.getModePermissions(inode) | PermissionRead
+// GetPermissions returns each permission that c has on inode.
+func (c Credentials) GetPermissions(inode *Inode) (granted Permission) {
+	for _, permission := range [...]Permission{PermissionRead, PermissionWrite, PermissionExecute} {
+		if c.CheckPermission(inode, permission) == nil {
+			granted |= permission
+		}
 	}
+	return granted
 }
 
-// getModePermissions returns the bits of inode.Mode for the user class of c.
-func (c Credentials) getModePermissions(inode *Inode) Permission {
-	const all = PermissionRead | PermissionWrite | PermissionExecute
-	switch {
-	case c.UID == inode.UID:
-		return Permission(inode.Mode>>6) & all
-	case c.isInGroup(inode.GID):
-		return Permission(inode.Mode>>3) & all
-	case c.HasUnknownGroups:
-		// A mode such as 0604 denies the group what it grants to others.
-		return Permission(inode.Mode>>3) & Permission(inode.Mode) & all
-	default:
-		return Permission(inode.Mode) & all
+// isPermittedByCapability reports whether c has the required permissions whatever the mode and the ACL of inode grant.
+func (c Credentials) isPermittedByCapability(inode *Inode, required Permission) bool {
+	var granted Permission
+	if c.hasCapability(capability.OverrideMode, inode) {
+		granted = PermissionRead | PermissionWrite
+		if inode.Mode&modeAnyExecute != 0 {
+			granted |= PermissionExecute
+		}
+	} else if c.hasCapability(capability.ReadAndSearch, inode) {
+		granted = PermissionRead
 	}
+	if granted != 0 && inode.Type == TypeDirectory {
+		granted |= PermissionExecute
+	}
+	return granted&required == required
 }
 
-// CheckPermission returns EACCES unless c has all of the required permissions on inode.
+func (c Credentials) getACLCaller() acl.Caller {
+	return acl.Caller{UID: c.UID, GID: c.GID, Groups: c.Groups, HasUnknownGroups: c.HasUnknownGroups}
+}
+
+func (i *Inode) getACLFile() acl.File {
+	return acl.File{Mode: i.Mode, UID: i.UID, GID: i.GID, ACLs: i.ACLs}
+}
+
+// CheckPermission returns EACCES unless c has the required permissions on inode at once; see acl.File.IsPermitted.
 func (c Credentials) CheckPermission(inode *Inode, required Permission) error {
-	if c.GetPermissions(inode)&required != required {
+	if !c.isPermittedByCapability(inode, required) && !inode.getACLFile().IsPermitted(c.getACLCaller(), required) {
 		return syscall.EACCES
 	}
 	return nil
@@ -111,7 +117,7 @@ func (c Credentials) checkDirectory(inode *Inode, required Permission) error {
 
 // checkUnlink checks that c may remove an entry of file from directory.
 func (c Credentials) checkUnlink(directory, file *Inode) error {
-	if err := c.CheckPermission(directory, PermissionWrite); err != nil {
+	if err := c.CheckPermission(directory, permissionChangeEntries); err != nil {
 		return err
 	}
 	if directory.Mode&ModeSticky != 0 && c.UID != directory.UID && c.UID != file.UID && !c.hasCapability(capability.ActAsOwner, file) {

@@ -133,7 +133,7 @@ func checkRename(caller Credentials, source, target *resolution, targetAncestors
 	if err := caller.checkUnlink(source.directory, source.file); err != nil {
 		return err
 	}
-	if err := caller.CheckPermission(target.directory, PermissionWrite); err != nil {
+	if err := caller.CheckPermission(target.directory, permissionChangeEntries); err != nil {
 		return err
 	}
 	if target.file != nil {

@@ -67,6 +67,7 @@ func (r *trashRecord) CodeXDR(c *xdr.Codec) {
 		xdr.SliceFunc(c, &r.Ancestors, MaxTrashPathLength, codeTrashAncestor)
 	}
 	codeTrailingIDs(c, &r.formerIDs)
+	codeAncestorACLs(c, r.Ancestors)
 }
 
 func (r *trashRecord) codeCapturedRecords(c *xdr.Codec) {
@@ -116,7 +117,7 @@ func (t *transaction) addTrashEntry(destination trashDestination, r *resolution,
 	if destination.retention == 0 {
 		return nil
 	}
-	if max(len(destination.path), len(destination.ancestors)) > MaxTrashPathLength {
+	if max(len(destination.path), len(destination.ancestors)) > MaxTrashPathLength || countAncestorsWithACLs(destination.ancestors) > maxAncestorsWithACLs {
 		return syscall.ENAMETOOLONG
 	}
 	entry := TrashEntry{

@@ -6,18 +6,19 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// TrashAncestor is a directory above a deleted name. Its mode may have been all that kept a user from the file.
+// TrashAncestor is a directory above a deleted name. Its mode or ACL may have been all that kept a user from the file.
 type TrashAncestor struct {
-	ID             object.FileID
-	Mode, UID, GID uint32
+	ID object.FileID
+	acl.File
 }
 
 func makeTrashAncestor(directory *Inode) TrashAncestor {
-	return TrashAncestor{ID: directory.ID, Mode: directory.Mode, UID: directory.UID, GID: directory.GID}
+	return TrashAncestor{ID: directory.ID, File: directory.getACLFile()}
 }
 
 func codeTrashAncestor(c *xdr.Codec, ancestor *TrashAncestor) {
@@ -25,6 +26,27 @@ func codeTrashAncestor(c *xdr.Codec, ancestor *TrashAncestor) {
 	xdr.Uint32(c, &ancestor.Mode)
 	xdr.Uint32(c, &ancestor.UID)
 	xdr.Uint32(c, &ancestor.GID)
+}
+
+// maxAncestorsWithACLs keeps a trash record below metastore.MaxBatchBytes, whatever the ACLs are.
+const maxAncestorsWithACLs = 2048
+
+func countAncestorsWithACLs(ancestors []TrashAncestor) (count int) {
+	for _, ancestor := range ancestors {
+		if !ancestor.ACLs.IsZero() {
+			count++
+		}
+	}
+	return count
+}
+
+// codeAncestorACLs codes the last field of a trash record. It is absent unless an ancestor has an ACL.
+func codeAncestorACLs(c *xdr.Codec, ancestors []TrashAncestor) {
+	if c.IsDecoding() && c.HasMoreFields() || countAncestorsWithACLs(ancestors) > 0 {
+		for index := range ancestors {
+			ancestors[index].ACLs.CodeXDR(c)
+		}
+	}
 }
 
 // listTrashAncestors returns the directory id and those above it, without the root. With an error, it returns those that it has read.
@@ -74,16 +96,27 @@ func checkSubstitute(directory, original TrashAncestor) error {
 	}
 	const groupAndOthers, groupAndOthersWrite, groupShift = 0o077, 0o022, 3
 	allowed := original.Mode
-	if directory.GID != original.GID {
-		common := original.Mode >> groupShift & original.Mode & 0o007
+	access, originalAccess := directory.ACLs.GetAccess(directory.Mode), original.ACLs.GetAccess(original.Mode)
+	if !slices.Equal(access, originalAccess) || directory.GID != original.GID {
+		allowed &^= originalAccess.GetDeniedModeBits()
+	}
+	// The group bits apply to other users than before, so they may have only what everyone had.
+	if directory.GID != original.GID || access != nil && !slices.Equal(access, originalAccess) {
+		common := allowed >> groupShift & allowed & 0o007
 		allowed = common<<groupShift | common
 	}
 	if original.Mode&^directory.Mode&ModeSticky != 0 {
 		allowed &^= groupAndOthersWrite
 	}
 	if directory.Mode&groupAndOthers&^allowed != 0 {
-		return fmt.Errorf("a directory with mode %04o and group %d exists, which grants more than the original one with mode %04o and group %d",
-			directory.Mode, directory.GID, original.Mode, original.GID)
+		return fmt.Errorf("a directory with %s exists, which grants more than the original one with %s", directory.formatRights(), original.formatRights())
 	}
 	return nil
+}
+
+func (a TrashAncestor) formatRights() string {
+	if access := a.ACLs.GetAccess(a.Mode); access != nil {
+		return fmt.Sprintf("mode %04o, group %d and the ACL %s", a.Mode, a.GID, access)
+	}
+	return fmt.Sprintf("mode %04o and group %d", a.Mode, a.GID)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // MergeTrashEntry lets the existing directory id take the place of a deleted one, and removes the entry
-// of that. The directory gains the quota, the retention, the mirror count and the xattrs that it lacks.
+// of that. The directory gains the quota, the retention, the mirror count, the default ACL and the xattrs that it lacks.
 func (n *Namespace) MergeTrashEntry(entry *TrashEntry, id object.FileID) error {
 	directory, err := n.GetInode(id)
 	if err != nil {
@@ -34,6 +34,11 @@ func (n *Namespace) MergeTrashEntry(entry *TrashEntry, id object.FileID) error {
 	}
 	if err := n.amendInode(id, func(inode *Inode) { inode.MirrorCount = max(inode.MirrorCount, entry.Inode.MirrorCount) }); err != nil {
 		return err
+	}
+	if defaults := entry.Inode.ACLs.GetDefault(); defaults != nil && directory.ACLs.GetDefault() == nil {
+		if _, err := n.SetAttributes(Credentials{}, id, Attributes{DefaultACL: &defaults}, nil); err != nil {
+			return err
+		}
 	}
 	if err := n.raiseTrashOrigin(id, entry); err != nil {
 		return err

@@ -33,7 +33,7 @@ func (v *View) IsDurable() bool { return v.isDurable }
 func (v *View) IncludePendingChanges() { v.isDurable = false }
 
 // IncludePendingPermissions is IncludePendingChanges from the first read of a directory whose mode,
-// owner or group has a pending change.
+// ACL, owner or group has a pending change.
 func (v *View) IncludePendingPermissions() { v.needsLatestPermissions = true }
 
 // IncludePendingChangeOf is IncludePendingChanges if inode id has one. It has the errors of GetInode.

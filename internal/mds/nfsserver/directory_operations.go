@@ -43,7 +43,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 	if args.Type <= nfs4.TypeRegular || args.Type > nfs4.TypeFIFO {
 		return nil, nfs4.ErrBadType
 	}
-	decoded, err := decodeSettableAttributes(&args.Attributes)
+	decoded, err := decodeSettableAttributes(&args.Attributes, namespace.FileType(args.Type), c.credentials.UID)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +59,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 	inode, change, err := c.namespace.Create(c.credentials, directory, args.Name, namespace.CreateRequest{
 		Type:          namespace.FileType(args.Type),
 		Attributes:    decoded.changes,
+		Umask:         decoded.umask,
 		Device:        namespace.Device(args.Device),
 		SymlinkTarget: args.LinkTarget,
 	}, c.addReplayRecord)
@@ -75,11 +76,11 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 func (c *compound) createRegularFile(
 	directory object.FileID, name string, attributes *nfs4.Attributes, verifier *[8]byte,
 ) (inode namespace.Inode, change nfs4.ChangeInfo, attributesSet nfs4.Bitmap, err error) {
-	decoded, err := decodeSettableAttributes(attributes)
+	decoded, err := decodeSettableAttributes(attributes, namespace.TypeRegular, c.credentials.UID)
 	if err != nil {
 		return inode, change, attributesSet, err
 	}
-	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Verifier: verifier}
+	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Umask: decoded.umask, Verifier: verifier}
 	location := namespace.Location{Directory: directory, Name: name}
 	defer c.excludeSillyRenames(location)()
 	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, c.addReplayRecord)

@@ -68,9 +68,10 @@ func getUnprivilegedAccess(inode *namespace.Inode) (access openstate.Share) {
 	if inode.UID != 0 {
 		return openstate.ShareBoth
 	}
+	callers := listUnprivilegedCallers(inode)
 	for _, mode := range []openstate.Share{openstate.ShareRead, openstate.ShareWrite} {
-		for _, gid := range []uint32{squashID(inode.GID), nobodyID} {
-			if checkDataPermission(namespace.Credentials{UID: nobodyID, GID: gid}, inode, mode) == nil {
+		for _, caller := range callers {
+			if checkDataPermission(caller, inode, mode) == nil {
 				access |= mode
 			}
 		}
@@ -81,11 +82,7 @@ func getUnprivilegedAccess(inode *namespace.Inode) (access openstate.Share) {
 // isTakeover reports whether changes would make checkReclaimPermission refuse an open that inode may have now.
 func (c *compound) isTakeover(inode *namespace.Inode, changes namespace.Attributes) bool {
 	changed := *inode
-	for field, value := range map[*uint32]*uint32{&changed.Mode: changes.Mode, &changed.UID: changes.UID, &changed.GID: changes.GID} {
-		if value != nil {
-			*field = *value
-		}
-	}
+	changes.AssignPermissions(&changed)
 	return inode.Type == namespace.TypeRegular && getUnprivilegedAccess(inode)&^getUnprivilegedAccess(&changed) != 0 &&
 		c.credentials.CheckAttributes(inode, changes) == nil
 }

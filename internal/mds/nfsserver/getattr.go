@@ -9,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
@@ -18,32 +19,32 @@ import (
 const fileCapacity uint64 = 1 << 40
 
 var (
-	version42Attributes = nfs4.NewBitmap(nfs4.AttrChangeAttributeType, nfs4.AttrXattrSupport)
+	version42Attributes = nfs4.NewBitmap(nfs4.AttrChangeAttributeType, nfs4.AttrModeUmask, nfs4.AttrXattrSupport)
 	version41Attributes = nfs4.KnownAttributes.Subtract(version42Attributes)
 	// contentAttributes tell a client that a file has new data.
 	contentAttributes = nfs4.NewBitmap(nfs4.AttrChange, nfs4.AttrSize)
 
 	// constantAttributes holds the attributes that are the same for every file at all times.
 	constantAttributes = nfs4.Attributes{
-		LinkSupport:              true,
-		SymlinkSupport:           true,
-		FSID:                     nfs4.FSID{Major: 1},
-		UniqueHandles:            true,
-		CanSetTime:               true,
-		CasePreserving:           true,
-		ChownRestricted:          true,
-		Homogeneous:              true,
-		MaxFileSize:              object.MaxLength,
-		MaxLink:                  namespace.MaxLinkCount,
-		MaxName:                  namespace.MaxNameLength,
-		MaxRead:                  maxIOSize,
-		MaxWrite:                 maxIOSize,
-		NoTruncate:               true,
-		TimeDelta:                nfs4.Time{Nanoseconds: 1},
-		FSLayoutTypes:            []nfs4.LayoutType{nfs4.LayoutTypeFlexFiles},
-		LayoutBlockSize:          maxIOSize,
-		SupportedExclusiveCreate: writableAttributes,
-		XattrSupport:             true,
+		LinkSupport:     true,
+		SymlinkSupport:  true,
+		FSID:            nfs4.FSID{Major: 1},
+		UniqueHandles:   true,
+		ACLSupport:      acl.SupportedACETypes,
+		CanSetTime:      true,
+		CasePreserving:  true,
+		ChownRestricted: true,
+		Homogeneous:     true,
+		MaxFileSize:     object.MaxLength,
+		MaxLink:         namespace.MaxLinkCount,
+		MaxName:         namespace.MaxNameLength,
+		MaxRead:         maxIOSize,
+		MaxWrite:        maxIOSize,
+		NoTruncate:      true,
+		TimeDelta:       nfs4.Time{Nanoseconds: 1},
+		FSLayoutTypes:   []nfs4.LayoutType{nfs4.LayoutTypeFlexFiles},
+		LayoutBlockSize: maxIOSize,
+		XattrSupport:    true,
 		// The attribute grows, but not with each write to a data server. If Linux ordered
 		// replies by it, it would accept a size from before its own latest append.
 		ChangeAttributeType: nfs4.ChangeTypeUndefined,
@@ -64,8 +65,10 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 		return nfs4.ErrInval
 	}
 	*attributes = constantAttributes
-	attributes.SupportedAttributes = c.getSupportedAttributes()
-	attributes.Mask = requested.Intersect(attributes.SupportedAttributes)
+	supported := c.getSupportedAttributes()
+	attributes.Mask = requested.Intersect(supported)
+	attributes.SupportedAttributes = supported.Subtract(privateACLAttributes)
+	attributes.SupportedExclusiveCreate = writableAttributes.Intersect(attributes.SupportedAttributes)
 	if requested.Has(nfs4.AttrSupportedAttributes) && c.profile.Has(clientstate.UsesKernelLayoutDriver) {
 		attributes.SupportedAttributes.Set(attrMDSThreshold)
 	}
@@ -105,6 +108,10 @@ func (c *compound) fillFileAttributes(attributes *nfs4.Attributes, inode *namesp
 	attributes.TimeAccess = nfs4.NewTime(inode.AccessTime)
 	attributes.TimeMetadata = nfs4.NewTime(inode.ChangeTime)
 	attributes.TimeModify = nfs4.NewTime(inode.ModifyTime)
+	attributes.ACLExtension = inode.ACLs
+	if attributes.Mask.Has(nfs4.AttrACL) {
+		attributes.ACL = inode.ACLs.EncodeNFS4(inode.Mode, inode.Type == namespace.TypeDirectory)
+	}
 	if attributes.Mask.Has(nfs4.AttrFileHandle) {
 		attributes.FileHandle = c.namespace.Handles.Encode(inode.ID)
 	}

@@ -187,11 +187,11 @@ func (o *opening) resumeInterruptedCreate(size *uint64) (isResumed bool, err err
 // openReplacement serves a creator whose file another client has removed before it was open.
 // The creator gets an empty, unlinked file with the same ID, which others may have seen.
 func (o *opening) openReplacement(file object.FileID, size *uint64) error {
-	decoded, err := decodeSettableAttributes(&o.args.Attributes)
+	decoded, err := decodeSettableAttributes(&o.args.Attributes, namespace.TypeRegular, o.credentials.UID)
 	if err != nil {
 		return err
 	}
-	inode, err := o.namespace.RecreateOrphan(o.credentials, file, decoded.changes)
+	inode, err := o.namespace.RecreateOrphan(o.credentials, file, decoded.changes, decoded.umask)
 	if err != nil {
 		return err
 	}

@@ -11,18 +11,21 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// checkDataPermission accepts execute permission for reading, because a client
+// checkDataPermission accepts execute permission for read-only access, because a client
 // has to read a program to run it (RFC 8881 section 6.2.1.3.1).
 func checkDataPermission(credentials namespace.Credentials, inode *namespace.Inode, access openstate.Share) error {
-	if access&openstate.ShareWrite != 0 {
-		if err := credentials.CheckPermission(inode, namespace.PermissionWrite); err != nil {
-			return err
-		}
+	var required namespace.Permission
+	if access&openstate.ShareRead != 0 {
+		required |= namespace.PermissionRead
 	}
-	if access&openstate.ShareRead != 0 && credentials.CheckPermission(inode, namespace.PermissionRead) != nil {
+	if access&openstate.ShareWrite != 0 {
+		required |= namespace.PermissionWrite
+	}
+	err := credentials.CheckPermission(inode, required)
+	if err != nil && access == openstate.ShareRead {
 		return credentials.CheckPermission(inode, namespace.PermissionExecute)
 	}
-	return nil
+	return err
 }
 
 // authorizeIO returns the current file if stateID permits I/O in mode access.

@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"math"
 	"slices"
 	"strconv"
@@ -16,15 +17,17 @@ import (
 )
 
 var writableAttributes = nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMode, nfs4.AttrOwner, nfs4.AttrOwnerGroup,
-	nfs4.AttrTimeAccessSet, nfs4.AttrTimeModifySet)
+	nfs4.AttrTimeAccessSet, nfs4.AttrTimeModifySet, nfs4.AttrModeUmask, nfs4.AttrACL, nfs4.AttrAccessACL, nfs4.AttrDefaultACL)
 
 // settableAttributes is the validated fattr4 of SETATTR, CREATE or OPEN.
 type settableAttributes struct {
 	changes namespace.Attributes
 	size    *uint64
+	umask   uint32
 }
 
-func decodeSettableAttributes(attributes *nfs4.Attributes) (settableAttributes, error) {
+// decodeSettableAttributes validates attributes for a file of fileType that the user ownerUID owns or creates.
+func decodeSettableAttributes(attributes *nfs4.Attributes, fileType namespace.FileType, ownerUID uint32) (settableAttributes, error) {
 	var decoded settableAttributes
 	mask := attributes.Mask
 	switch {
@@ -42,7 +45,13 @@ func decodeSettableAttributes(attributes *nfs4.Attributes) (settableAttributes, 
 	if mask.Has(nfs4.AttrMode) {
 		changes.Mode = &attributes.Mode
 	}
-	var errs [4]error
+	if mask.Has(nfs4.AttrModeUmask) {
+		if changes.Mode != nil || attributes.ModeUmask.Umask > uint32(fs.ModePerm) {
+			return decoded, nfs4.ErrInval
+		}
+		changes.Mode, decoded.umask = &attributes.ModeUmask.Mode, attributes.ModeUmask.Umask
+	}
+	var errs [5]error
 	if mask.Has(nfs4.AttrOwner) {
 		changes.UID, errs[0] = decodeOwner(attributes.Owner)
 	}
@@ -55,6 +64,7 @@ func decodeSettableAttributes(attributes *nfs4.Attributes) (settableAttributes, 
 	if mask.Has(nfs4.AttrTimeModifySet) {
 		changes.ModifyTime, errs[3] = decodeSetTime(attributes.TimeModifySet)
 	}
+	changes.AccessACL, changes.DefaultACL, errs[4] = decodeACLs(attributes, fileType, *cmp.Or(changes.UID, &ownerUID))
 	return decoded, cmp.Or(errs[:]...)
 }
 
@@ -85,7 +95,10 @@ func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, 
 	if err != nil {
 		return nil, err
 	}
-	decoded, err := decodeSettableAttributes(&args.Attributes)
+	if args.Attributes.Mask.Has(nfs4.AttrModeUmask) {
+		return nil, nfs4.ErrInval // It is only for a new file (RFC 8275 section 3).
+	}
+	decoded, err := decodeSettableAttributes(&args.Attributes, inode.Type, inode.UID)
 	if err != nil {
 		return nil, err
 	}

@@ -189,7 +189,7 @@ func (b *Backend) restoreEntry(restoration admin.Restoration) (isMerged bool, er
 }
 
 // createDirectories returns the inode at directoryPath, and creates up to maxCount missing directories of that path.
-// Each gets the owner and the mode of its counterpart in originalPath. If that is gone or another
+// Each gets the owner, the mode and the ACLs of its counterpart in originalPath. If that is gone or another
 // directory, it gets those in ancestors, or else is private to root.
 func (b *Backend) createDirectories(directoryPath, originalPath string, ancestors []namespace.TrashAncestor, maxCount int) (namespace.Inode, error) {
 	directory, err := b.Namespace.ResolvePath(directoryPath)
@@ -205,10 +205,14 @@ func (b *Backend) createDirectories(directoryPath, originalPath string, ancestor
 		original = namespace.Inode{Mode: 0o700}
 	}
 	if len(ancestors) > 0 && ancestors[0].ID != original.ID {
-		original = namespace.Inode{Mode: ancestors[0].Mode, UID: ancestors[0].UID, GID: ancestors[0].GID}
+		original = namespace.Inode{Mode: ancestors[0].Mode, UID: ancestors[0].UID, GID: ancestors[0].GID, ACLs: ancestors[0].ACLs}
 	}
 	directory, _, err = b.Namespace.Create(namespace.Credentials{}, parent.ID, path.Base(directoryPath), namespace.CreateRequest{
-		Type: namespace.TypeDirectory, Attributes: namespace.Attributes{Mode: &original.Mode, UID: &original.UID, GID: &original.GID},
+		Type: namespace.TypeDirectory,
+		Attributes: namespace.Attributes{
+			Mode: &original.Mode, UID: &original.UID, GID: &original.GID,
+			AccessACL: new(original.ACLs.GetAccessOrMode(original.Mode)), DefaultACL: new(original.ACLs.GetDefault()),
+		},
 	}, nil)
 	return directory, err
 }

@@ -1,6 +1,9 @@
 package nfs4
 
-import "github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+import (
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
+)
 
 // Attribute numbers. AttrXxx selects the field Xxx of Attributes.
 const (
@@ -16,6 +19,7 @@ const (
 	AttrUniqueHandles            = 9
 	AttrLeaseTime                = 10
 	AttrReadDirError             = 11
+	AttrACL                      = 12
 	AttrACLSupport               = 13
 	AttrCanSetTime               = 15
 	AttrCaseInsensitive          = 16
@@ -53,7 +57,12 @@ const (
 	AttrLayoutBlockSize          = 65
 	AttrSupportedExclusiveCreate = 75
 	AttrChangeAttributeType      = 79
+	AttrModeUmask                = 81
 	AttrXattrSupport             = 82
+	// AttrACLExtension, AttrAccessACL and AttrDefaultACL are private. Unlike AttrACL, they preserve the mask of a POSIX ACL.
+	AttrACLExtension = 120
+	AttrAccessACL    = 121
+	AttrDefaultACL   = 122
 	// AttrProvisionalSize is private, and has no value. In a GETATTR it accepts a size without a Linux host's unfinished writes.
 	AttrProvisionalSize = 126
 )
@@ -74,10 +83,17 @@ var KnownAttributes = NewBitmap(
 	AttrTimeAccessSet, AttrTimeDelta, AttrTimeMetadata, AttrTimeModify,
 	AttrTimeModifySet, AttrMountedOnFileID, AttrFSLayoutTypes, AttrLayoutBlockSize,
 	AttrSupportedExclusiveCreate, AttrChangeAttributeType, AttrXattrSupport,
+	AttrACL, AttrModeUmask, AttrACLExtension, AttrAccessACL, AttrDefaultACL,
 )
 
 // WriteOnlyAttributes is the set of attributes that can be set but not read.
-var WriteOnlyAttributes = NewBitmap(AttrTimeAccessSet, AttrTimeModifySet)
+var WriteOnlyAttributes = NewBitmap(AttrTimeAccessSet, AttrTimeModifySet, AttrModeUmask, AttrAccessACL, AttrDefaultACL)
+
+// maxACECount is what fits the 64 KiB in which Linux passes an ACL.
+const maxACECount = 4096
+
+// ModeUmask is the mode of a new file, and the umask that applies unless the file inherits an ACL (RFC 8275).
+type ModeUmask struct{ Mode, Umask uint32 }
 
 // SetTime sets a timestamp to Time if IsClientTime is true, and otherwise to
 // the time of the server.
@@ -110,6 +126,7 @@ type Attributes struct {
 	UniqueHandles            bool
 	LeaseTime                uint32
 	ReadDirError             Status
+	ACL                      []acl.ACE
 	ACLSupport               uint32
 	CanSetTime               bool
 	CaseInsensitive          bool
@@ -147,7 +164,11 @@ type Attributes struct {
 	LayoutBlockSize          uint32
 	SupportedExclusiveCreate Bitmap
 	ChangeAttributeType      uint32
+	ModeUmask                ModeUmask
 	XattrSupport             bool
+	ACLExtension             acl.Extension
+	// AccessACL and DefaultACL are results of acl.ACL.EncodeXattr.
+	AccessACL, DefaultACL string
 }
 
 // HasUnknown reports whether Mask exceeds KnownAttributes. Such a value decodes
@@ -196,6 +217,8 @@ func (v *Attributes) codeAttribute(c *xdr.Codec, number uint32) {
 		xdr.Uint32(c, &v.LeaseTime)
 	case AttrReadDirError:
 		xdr.Uint32(c, &v.ReadDirError)
+	case AttrACL:
+		xdr.Slice(c, &v.ACL, maxACECount)
 	case AttrACLSupport:
 		xdr.Uint32(c, &v.ACLSupport)
 	case AttrCanSetTime:
@@ -272,6 +295,15 @@ func (v *Attributes) codeAttribute(c *xdr.Codec, number uint32) {
 		xdr.Uint32(c, &v.ChangeAttributeType)
 	case AttrXattrSupport:
 		xdr.Bool(c, &v.XattrSupport)
+	case AttrModeUmask:
+		xdr.Uint32(c, &v.ModeUmask.Mode)
+		xdr.Uint32(c, &v.ModeUmask.Umask)
+	case AttrACLExtension:
+		v.ACLExtension.CodeXDR(c)
+	case AttrAccessACL:
+		xdr.String(c, &v.AccessACL, MaxDataLength)
+	case AttrDefaultACL:
+		xdr.String(c, &v.DefaultACL, MaxDataLength)
 	default:
 		c.FailInvalid("attribute", number)
 	}

@@ -11,6 +11,7 @@ import (
 	reference "github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/stretchr/testify/require"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr/xdrtest"
 )
@@ -70,6 +71,11 @@ func TestEveryKnownAttributeMatchesTheSpecification(t *testing.T) {
 		reference.FATTR4_LAYOUT_BLKSIZE:     {Attributes{LayoutBlockSize: 7}, list(7)},
 		reference.FATTR4_SUPPATTR_EXCLCREAT: {Attributes{SupportedExclusiveCreate: Bitmap{7}}, list(1, 7)},
 		reference.FATTR4_CHANGE_ATTR_TYPE:   {Attributes{ChangeAttributeType: 7}, list(7)},
+		reference.FATTR4_ACL:                {Attributes{ACL: []acl.ACE{{Type: 1, Flags: 2, AccessMask: 3, Who: "7"}}}, list(1, &reference.Nfsace4{Type: 1, Flag: 2, AccessMask: 3, Who: "7"})},
+		81:                                  {Attributes{ModeUmask: ModeUmask{Mode: 7, Umask: 8}}, list(7, 8)},
+		AttrACLExtension:                    {Attributes{}, list("")},
+		AttrAccessACL:                       {Attributes{AccessACL: "7"}, list("7")},
+		AttrDefaultACL:                      {Attributes{DefaultACL: "7"}, list("7")},
 		82:                                  {Attributes{XattrSupport: true}, list(1)},
 	} {
 		tested.Set(number)
@@ -83,7 +89,7 @@ func TestEveryKnownAttributeMatchesTheSpecification(t *testing.T) {
 }
 
 func TestUnknownAttributeIsDistinguishable(t *testing.T) {
-	for _, mask := range [][]uint32{{1 << reference.FATTR4_ACL}, {6: 1}} {
+	for _, mask := range [][]uint32{{1 << reference.FATTR4_ARCHIVE}, {6: 1}} {
 		var decoded Attributes
 		require.NoError(t, xdr.Unmarshal(xdrtest.Encode(t, &reference.Fattr4{Attrmask: mask, AttrVals: make([]byte, 4)}), &decoded))
 		require.True(t, decoded.HasUnknown())

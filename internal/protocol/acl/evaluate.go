@@ -1,0 +1,73 @@
+package acl
+
+import "slices"
+
+// File holds the attributes that decide the access to a file.
+type File struct {
+	Mode, UID, GID uint32
+	ACLs           Extension
+}
+
+// Caller is an identity without privileges.
+type Caller struct {
+	UID, GID uint32
+	// Groups holds the supplementary groups.
+	Groups []uint32
+	// HasUnknownGroups means that the caller may belong to groups that Groups lacks. It then gets
+	// only what it would get with any such groups: an entry can deny a group what others have.
+	HasUnknownGroups bool
+}
+
+func (c Caller) isInGroup(gid uint32) bool { return c.GID == gid || slices.Contains(c.Groups, gid) }
+
+// IsPermitted reports whether caller has the required permissions at once. That is stricter than having
+// each of them, because one group entry must grant them all.
+func (f File) IsPermitted(caller Caller, required Permissions) bool {
+	isSufficient := func(granted Permissions) bool { return granted&required == required }
+	if caller.UID == f.UID {
+		return isSufficient(extractPermissions(f.Mode, ownerShift))
+	}
+	mask := extractPermissions(f.Mode, groupShift)
+	// Linux ignores an ACL whose mask is empty (acl_permission_check). The kernel of a FUSE mount does that too.
+	if f.ACLs.IsZero() || mask == 0 {
+		return isSufficient(f.getModePermissions(caller))
+	}
+	hasAccessACL, isDeniedByGroup := false, false
+	for entry := range f.ACLs.iterateEntries(accessKind) {
+		hasAccessACL = true
+		isGranted := isSufficient(entry.Permissions & mask)
+		if entry.Tag == NamedUser {
+			if entry.ID == caller.UID {
+				return isGranted
+			}
+			continue
+		}
+		if entry.Tag == OwningGroup {
+			entry.ID = f.GID
+		}
+		isMember := caller.isInGroup(entry.ID)
+		if isMember && isGranted {
+			return true
+		}
+		if !isGranted && (isMember || caller.HasUnknownGroups) {
+			isDeniedByGroup = true
+		}
+	}
+	if !hasAccessACL {
+		return isSufficient(f.getModePermissions(caller))
+	}
+	return !isDeniedByGroup && isSufficient(extractPermissions(f.Mode, 0))
+}
+
+// getModePermissions returns the bits of the mode for a caller other than the owner.
+func (f File) getModePermissions(caller Caller) Permissions {
+	group, other := extractPermissions(f.Mode, groupShift), extractPermissions(f.Mode, 0)
+	switch {
+	case caller.isInGroup(f.GID):
+		return group
+	case caller.HasUnknownGroups:
+		return group & other
+	default:
+		return other
+	}
+}
