@@ -20,6 +20,7 @@ type Handle = fsclient.Handle
 //	AccessTime, ModifyTime, ChangeTime time.Time
 //
 // Its methods IsDir(), FileMode() and FileInfo(name) convert it for package fs.
+// AccessACL() and DefaultACL() return its ACLs, which are empty if it has none.
 type Attributes = fsclient.Attributes
 
 // AttributeUpdate lists attributes to change. A nil field stays unchanged.
@@ -28,6 +29,7 @@ type Attributes = fsclient.Attributes
 //	Size                         *uint64
 //	AccessTime, ModifyTime       *time.Time
 //	AccessTimeNow, ModifyTimeNow bool // Set that time from the server's clock
+//	AccessACL, DefaultACL        *ACL // As for SetAccessACL and SetDefaultACL
 type AttributeUpdate = fsclient.AttributeUpdate
 
 // DirectoryEntry is an entry of a directory, other than "." and "..".

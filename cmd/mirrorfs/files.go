@@ -125,12 +125,17 @@ func newMkdirCommand(global *globalFlags) *cobra.Command {
 				return fmt.Errorf("--mode %q, expected an octal number up to 7777", modeText)
 			}
 			mode := (&client.Attributes{Mode: syscall.S_IFREG | uint32(permissionBits)}).FileMode()
+			ctx := command.Context()
+			if !command.Flags().Changed("mode") {
+				// A default ACL replaces the default mode.
+				ctx, mode = client.WithUmask(ctx, fs.ModePerm&^mode), fs.ModePerm
+			}
 			createDirectory := files.Mkdir
 			if createsParents {
 				createDirectory = files.MkdirAll
 			}
 			return global.changePaths(command, "created", arguments, func(path string) error {
-				return createDirectory(command.Context(), path, mode)
+				return createDirectory(ctx, path, mode)
 			})
 		}),
 	}

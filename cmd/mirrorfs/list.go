@@ -64,6 +64,8 @@ type fileReport struct {
 	ModifyTime time.Time `json:"modify_time"`
 	ChangeTime time.Time `json:"change_time"`
 	LinkTarget string    `json:"link_target,omitempty"`
+	AccessACL  string    `json:"access_acl,omitempty"`
+	DefaultACL string    `json:"default_acl,omitempty"`
 
 	fileMode fs.FileMode
 }
@@ -75,7 +77,7 @@ func newFileReport(ctx context.Context, files *client.Client, path, name string,
 		Mode: fmt.Sprintf("%04o", attributes.Mode&permissionMask), FileID: attributes.FileID,
 		LinkCount: attributes.LinkCount, UID: attributes.UID, GID: attributes.GID,
 		AccessTime: attributes.AccessTime, ModifyTime: attributes.ModifyTime, ChangeTime: attributes.ChangeTime,
-		fileMode: fileMode,
+		AccessACL: attributes.AccessACL().String(), DefaultACL: attributes.DefaultACL().String(), fileMode: fileMode,
 	}
 	if fileMode.Type() == fs.ModeSymlink {
 		if report.LinkTarget, err = files.ReadlinkHandle(ctx, attributes.Handle); err != nil {
@@ -92,6 +94,14 @@ func describePath(ctx context.Context, files *client.Client, path string) (fileR
 		return fileReport{}, err
 	}
 	return newFileReport(ctx, files, path, info.Name(), info.Sys().(*client.Attributes))
+}
+
+// formatPermissions marks a file that has an ACL with "+", as ls -l does.
+func (r *fileReport) formatPermissions() string {
+	if r.AccessACL != "" || r.DefaultACL != "" {
+		return formatMode(r.fileMode) + "+"
+	}
+	return formatMode(r.fileMode)
 }
 
 func (r *fileReport) appendLinkTarget(name string) string {
@@ -125,7 +135,13 @@ func (r *fileReport) printAttributes(output io.Writer) {
 	attributes.addRow("Path:", r.appendLinkTarget(r.Path))
 	attributes.addRow("Type:", r.Type)
 	attributes.addRow("Size:", formatExactSize(r.Size))
-	attributes.addRow("Mode:", fmt.Sprintf("%s (%s)", r.Mode, formatMode(r.fileMode)))
+	attributes.addRow("Mode:", fmt.Sprintf("%s (%s)", r.Mode, r.formatPermissions()))
+	if r.AccessACL != "" {
+		attributes.addRow("ACL:", r.AccessACL)
+	}
+	if r.DefaultACL != "" {
+		attributes.addRow("Default ACL:", r.DefaultACL)
+	}
 	attributes.addRow("Owner:", fmt.Sprintf("%d:%d", r.UID, r.GID))
 	attributes.addRow("File ID:", r.FileID)
 	attributes.addRow("Links:", r.LinkCount)
@@ -220,7 +236,7 @@ func (l *listing) printEntry(report *fileReport, name string) (err error) {
 		}
 		_, err = fmt.Fprintf(l.output, "\n  %s", encoded)
 	case l.isLong:
-		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12d %s %s\n", formatMode(report.fileMode), report.LinkCount, report.UID, report.GID,
+		_, err = fmt.Fprintf(l.output, "%s %3d %5d %5d %12d %s %s\n", report.formatPermissions(), report.LinkCount, report.UID, report.GID,
 			report.Size, report.ModifyTime.Format(time.DateTime), escapeForOutput(report.appendLinkTarget(name)))
 	default:
 		_, err = fmt.Fprintln(l.output, escapeForOutput(name))

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomCallsMatchLocalFileSystem")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of compareRandomCalls")
 	seedCount = flag.Uint64("seed-count", 4, "number of its seeds")
 	stepCount = flag.Int("step-count", 1000, "system calls for each seed")
 )
@@ -27,7 +27,10 @@ func makeSharedDirectory(t *testing.T) string {
 	return directory
 }
 
-func TestRandomCallsMatchLocalFileSystem(t *testing.T) {
+func TestRandomCallsMatchLocalFileSystem(t *testing.T) { compareRandomCalls(t, differential.FileCalls) }
+func TestRandomACLsMatchLocalFileSystem(t *testing.T)  { compareRandomCalls(t, differential.ACLCalls) }
+
+func compareRandomCalls(t *testing.T, workload differential.Workload) {
 	// Until its exec, a child process of another test would keep the locks of a closed local descriptor.
 	cluster := startSerialCluster(t, clustertest.Options{})
 	cluster.admitAllUsers()
@@ -38,7 +41,7 @@ func TestRandomCallsMatchLocalFileSystem(t *testing.T) {
 			require.NoError(t, os.Mkdir(cluster.getPath(0, name), 0o777))
 			// require would truncate the list of calls.
 			if err := differential.Run(differential.Config{
-				Seed: seed, StepCount: *stepCount, LocalDirectory: makeSharedDirectory(t),
+				Workload: workload, Seed: seed, StepCount: *stepCount, LocalDirectory: makeSharedDirectory(t),
 				MountedDirectories: []string{cluster.getPath(0, name), cluster.getPath(1, name)},
 			}); err != nil {
 				t.Fatal(err)
@@ -47,7 +50,7 @@ func TestRandomCallsMatchLocalFileSystem(t *testing.T) {
 	}
 	t.Run("ReportsMountsThatShareNothing", func(t *testing.T) {
 		require.ErrorContains(t, differential.Run(differential.Config{
-			StepCount: 200, LocalDirectory: makeSharedDirectory(t),
+			Workload: workload, StepCount: 200, LocalDirectory: makeSharedDirectory(t),
 			MountedDirectories: []string{makeSharedDirectory(t), makeSharedDirectory(t)},
 		}), ", expected ")
 	})

@@ -1,68 +1,108 @@
 package transfer
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 )
 
-// The stored form of a POSIX ACL is a version and a list of aclEntry (linux/posix_acl_xattr.h).
-const (
-	accessACLName  = aclXattrPrefix + "access"
-	aclHeaderBytes = 4
-	aclEntryBytes  = 8
-
-	aclNamedUser   = 0x02
-	aclOwningGroup = 0x04
-	aclNamedGroup  = 0x08
-)
-
-type aclEntry struct {
-	Tag, Permissions uint16
-	ID               uint32
+// Permissions is the mode and the ACLs of a file.
+type Permissions struct {
+	Mode fs.FileMode
+	ACLs acl.Extension
+	// IncludesACLs is false if the ACLs are to stay unchanged, or if the file cannot have any.
+	IncludesACLs bool
 }
 
-// GetModeWithoutACL implements FileSystem.
-func (Local) GetModeWithoutACL(path string, mode fs.FileMode) (fs.FileMode, error) {
-	if mode.Type() == fs.ModeSymlink {
-		return mode, nil
+// dropACLs returns a mode that grants nobody more than p does.
+func (p Permissions) dropACLs() Permissions {
+	return Permissions{Mode: p.Mode &^ fs.FileMode(p.getAccessACL().GetDeniedModeBits())}
+}
+
+// getAccessACL is never empty, so that setting it sets the mode too. Removing an ACL would give its mask to the group.
+func (p Permissions) getAccessACL() acl.ACL { return p.ACLs.GetAccessOrMode(uint32(p.Mode.Perm())) }
+
+func readPermissions(file entry) (Permissions, error) {
+	if file.isSymlink() {
+		return Permissions{Mode: file.info.Mode()}, nil
 	}
-	entries, err := readAccessACL(path)
-	return restrictMode(mode, entries), wrapPathError("read the ACL of", path, err)
+	acls, err := file.FileSystem.ReadACLs(file.Path, file.info)
+	if errors.Is(err, unix.ENOTSUP) {
+		return Permissions{Mode: file.info.Mode()}, nil
+	}
+	return Permissions{Mode: file.info.Mode(), ACLs: acls, IncludesACLs: true}, err
 }
 
-func readAccessACL(path string) ([]aclEntry, error) {
-	if _, err := unix.Getxattr(path, accessACLName, nil); errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
+// readCopiedPermissions returns the permissions for a copy of source. An archive copy also loses the ACLs that it has inherited.
+func (c *copier) readCopiedPermissions(source entry) (Permissions, error) {
+	permissions, err := readPermissions(source)
+	if !c.options.IsArchive {
+		return permissions.dropACLs(), err
+	}
+	permissions.IncludesACLs = !source.isSymlink()
+	return permissions, err
+}
+
+// hasPermissionsOf reports whether target is known to have the mode and the ACLs of source.
+func hasPermissionsOf(target, source entry) bool {
+	actual, targetErr := readPermissions(target)
+	expected, sourceErr := readPermissions(source)
+	return cmp.Or(targetErr, sourceErr) == nil && actual.Mode == expected.Mode && actual.ACLs == expected.ACLs
+}
+
+// ReadACLs implements FileSystem.
+func (Local) ReadACLs(path string, info fs.FileInfo) (acl.Extension, error) {
+	acls, err := readLocalACLs(path, info.IsDir())
+	return acls, wrapPathError("read the ACL of", path, err)
+}
+
+func readLocalACLs(path string, isDirectory bool) (acl.Extension, error) {
+	var defaults acl.ACL
+	access, err := readLocalACL(path, acl.AccessXattrName)
+	if err == nil && isDirectory {
+		defaults, err = readLocalACL(path, acl.DefaultXattrName)
+	}
+	return acl.NewExtension(access, defaults), err
+}
+
+func readLocalACL(path, xattrName string) (acl.ACL, error) {
+	if _, err := unix.Getxattr(path, xattrName, nil); errors.Is(err, unix.ENODATA) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	value := make([]byte, maxXattrSize)
-	size, err := unix.Getxattr(path, accessACLName, value)
+	size, err := unix.Getxattr(path, xattrName, value)
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]aclEntry, (size-aclHeaderBytes)/aclEntryBytes)
-	_, err = binary.Decode(value[aclHeaderBytes:], binary.LittleEndian, entries)
-	return entries, err
+	return acl.DecodeXattr(value[:size])
 }
 
-// restrictMode removes what the ACL denies. With an ACL, the group bits of mode are only the upper
-// limit of its entries. Without it, a named user falls into the group or the others, and the
-// members of a named group fall into the others.
-func restrictMode(mode fs.FileMode, entries []aclEntry) fs.FileMode {
-	const groupShift, allPermissions = 3, 0o7
-	mask := mode >> groupShift & allPermissions
-	for _, entry := range entries {
-		denied := allPermissions &^ (fs.FileMode(entry.Permissions) & mask)
-		switch entry.Tag {
-		case aclOwningGroup:
-			mode &^= denied << groupShift
-		case aclNamedUser:
-			mode &^= denied<<groupShift | denied
-		case aclNamedGroup:
-			mode &^= denied
+// setLocalPermissions falls back to dropACLs if the ACLs cannot be set, and returns that failure as aclErr.
+func setLocalPermissions(path string, permissions Permissions) (aclErr, modeErr error) {
+	if permissions.IncludesACLs {
+		if aclErr = wrapPathError("set the ACL of", path, setLocalACLs(path, permissions)); aclErr != nil {
+			permissions = permissions.dropACLs()
 		}
 	}
-	return mode
+	return aclErr, os.Chmod(path, permissions.Mode)
+}
+
+func setLocalACLs(path string, permissions Permissions) error {
+	// On a mount, this read costs much less than a change.
+	current, err := readLocalACLs(path, permissions.Mode.IsDir())
+	if current == permissions.ACLs && (err == nil || errors.Is(err, unix.ENOTSUP)) {
+		return nil
+	}
+	err = unix.Setxattr(path, acl.AccessXattrName, permissions.getAccessACL().EncodeXattr(), 0)
+	if err == nil && permissions.Mode.IsDir() {
+		err = unix.Setxattr(path, acl.DefaultXattrName, permissions.ACLs.GetDefault().EncodeXattr(), 0)
+	}
+	return err
 }

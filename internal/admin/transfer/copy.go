@@ -232,7 +232,7 @@ func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 
 // copyAttributes drops the set-ID bits of a file whose copy gets another owner.
 func (c *copier) copyAttributes(ctx context.Context, source entry, target Location) error {
-	mode, err := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
+	permissions, err := c.readCopiedPermissions(source)
 	if err != nil {
 		return err
 	}
@@ -242,13 +242,13 @@ func (c *copier) copyAttributes(ctx context.Context, source entry, target Locati
 		xattrErr = copyXattrs(ctx, source, target)
 		ownerErr = copyOwner(ctx, source, target)
 	}
-	if mode.IsRegular() && mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
+	if mode := permissions.Mode; mode.IsRegular() && mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 {
 		if actual, err := statEntry(ctx, target, true); err != nil || !actual.hasOwnerOf(source) {
-			mode &^= fs.ModeSetuid | fs.ModeSetgid
+			permissions.Mode &^= fs.ModeSetuid | fs.ModeSetgid
 			ownerErr = cmp.Or(ownerErr, err)
 		}
 	}
-	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, mode, source.info.ModTime()))
+	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, permissions, source.info.ModTime()))
 }
 
 // recordError ignores nil, and the errors that follow from the end of ctx.

@@ -9,6 +9,8 @@ import (
 	"iter"
 	"os"
 	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 )
 
 // FileSystem is one side of a copy. Its methods behave as those of package os.
@@ -25,22 +27,22 @@ type FileSystem interface {
 	Readlink(ctx context.Context, path string) (string, error)
 	// Unlink fails for a directory.
 	Unlink(ctx context.Context, path string) error
-	// SetAttributes sets the mode and mtime. If mode has fs.ModeSymlink, it
+	// SetAttributes sets the permissions and mtime. If the mode has fs.ModeSymlink, it
 	// sets only the mtime, of the link itself.
-	SetAttributes(ctx context.Context, path string, mode fs.FileMode, modifyTime time.Time) error
+	SetAttributes(ctx context.Context, path string, permissions Permissions, modifyTime time.Time) error
 	Rename(ctx context.Context, oldPath, newPath string) error
 	Link(ctx context.Context, oldPath, newPath string) error
 	// SetOwner follows a symbolic link unless isLink is set.
 	SetOwner(ctx context.Context, path string, uid, gid uint32, isLink bool) error
-	// ReadXattrs returns the user attributes and the ACLs, by their full names.
+	// ReadXattrs returns the user attributes, by their full names.
 	ReadXattrs(ctx context.Context, path string) (map[string][]byte, error)
 	SetXattr(ctx context.Context, path, name string, value []byte) error
 	HasXattr(ctx context.Context, path, name string) (bool, error)
 	RemoveXattr(ctx context.Context, path, name string) error
 	// GetChangeTime returns the current ctime in nanoseconds, never an outdated one from a cache.
 	GetChangeTime(ctx context.Context, path string, followsLink bool) (int64, error)
-	// GetModeWithoutACL returns the mode that grants nobody more than the file's mode and ACL do.
-	GetModeWithoutACL(path string, mode fs.FileMode) (fs.FileMode, error)
+	// ReadACLs returns the ACLs of the file with info, or ENOTSUP if its file system has none.
+	ReadACLs(path string, info fs.FileInfo) (acl.Extension, error)
 	// GetIdentity extracts the identity from one of this file system's results.
 	GetIdentity(info fs.FileInfo) Identity
 }

@@ -18,8 +18,7 @@ import (
 const (
 	directoryPageSize = 1024
 	// maxXattrSize is the Linux limit of a value, and of a list of names, in bytes.
-	maxXattrSize   = 64 << 10
-	aclXattrPrefix = "system.posix_acl_"
+	maxXattrSize = 64 << 10
 )
 
 // Local is the file system of this host.
@@ -91,18 +90,19 @@ func (Local) Unlink(_ context.Context, path string) error {
 }
 
 // SetAttributes implements FileSystem.
-func (Local) SetAttributes(_ context.Context, path string, mode fs.FileMode, modifyTime time.Time) error {
+func (Local) SetAttributes(_ context.Context, path string, permissions Permissions, modifyTime time.Time) error {
 	flags := 0
-	if mode.Type() == fs.ModeSymlink {
+	var aclErr, err error
+	if permissions.Mode.Type() == fs.ModeSymlink {
 		flags = unix.AT_SYMLINK_NOFOLLOW
-	} else if err := os.Chmod(path, mode); err != nil {
+	} else if aclErr, err = setLocalPermissions(path, permissions); err != nil {
 		return err
 	}
 	timespec, err := unix.TimeToTimespec(modifyTime)
 	if err == nil {
 		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, timespec}, flags)
 	}
-	return wrapPathError("set the mtime of", path, err)
+	return errors.Join(aclErr, wrapPathError("set the mtime of", path, err))
 }
 
 // Link implements FileSystem.
@@ -142,7 +142,7 @@ func (Local) ReadXattrs(_ context.Context, path string) (map[string][]byte, erro
 	buffer := make([]byte, maxXattrSize)
 	valueByName := make(map[string][]byte)
 	for _, name := range names {
-		if strings.HasPrefix(name, userXattrPrefix) || strings.HasPrefix(name, aclXattrPrefix) {
+		if strings.HasPrefix(name, userXattrPrefix) {
 			size, err := unix.Getxattr(path, name, buffer)
 			if err != nil {
 				return nil, wrapPathError("read attribute "+name+" of", path, err)

@@ -71,7 +71,7 @@ func consumeMarkerFile(ctx context.Context, source entry, target Location) error
 		}
 	}
 	if err == nil {
-		err = target.FileSystem.SetAttributes(ctx, target.Path, info.Mode(), time.Unix(0, 0))
+		err = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: info.Mode()}, time.Unix(0, 0))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("an interrupted copy has left %s incomplete: %w", target.Path, err)

@@ -124,7 +124,7 @@ func openInPlace(ctx context.Context, target entry) (*outputFile, error) {
 }
 
 // isReplaceable reports whether a new file gives the result that overwriting the regular file target
-// would: the same owner, mode and xattrs, no link to the old content, and no bypassed write protection.
+// would: the same owner, mode, ACL and xattrs, no link to the old content, and no bypassed write protection.
 func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
 	const ownerWrite = 0o200
 	identity := target.getIdentity()
@@ -135,6 +135,9 @@ func (c *copier) isReplaceable(ctx context.Context, source, target entry) bool {
 	}
 	unresolved, err := statEntry(ctx, target.Location, false)
 	if err != nil || !unresolved.info.Mode().IsRegular() {
+		return false
+	}
+	if permissions, err := readPermissions(target); err != nil || !permissions.ACLs.IsZero() {
 		return false
 	}
 	xattrs, err := target.FileSystem.ReadXattrs(ctx, target.Path)
@@ -181,7 +184,7 @@ func (c *copier) checkReplacement(ctx context.Context, source, target entry, out
 	if actual.UID != expected.UID && actual.UID != former.UID || actual.GID != expected.GID && actual.GID != former.GID {
 		return fmt.Errorf("the target is unchanged: its replacement has the owner %d:%d, expected %d:%d", actual.UID, actual.GID, expected.UID, expected.GID)
 	}
-	if isCurrent && attributeErr != nil && (!c.isCurrent(source, replacement) || !hasXattrsOf(ctx, replacement, source, userXattrPrefix)) {
+	if isCurrent && attributeErr != nil && (!c.isCurrent(source, replacement) || !hasXattrsOf(ctx, replacement, source)) {
 		return errors.New("the target is unchanged: its replacement lacks attributes of the source")
 	}
 	return nil

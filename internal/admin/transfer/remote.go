@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 )
 
 // remote adapts a client to FileSystem. It inherits the methods whose signatures match.
@@ -66,11 +67,14 @@ func (r remote) Mkfifo(ctx context.Context, name string, mode fs.FileMode) error
 	return wrapPathError("mkfifo", name, err)
 }
 
-func (r remote) SetAttributes(ctx context.Context, name string, mode fs.FileMode, modifyTime time.Time) error {
+func (r remote) SetAttributes(ctx context.Context, name string, permissions Permissions, modifyTime time.Time) error {
 	update := client.AttributeUpdate{ModifyTime: &modifyTime}
-	isLink := mode.Type() == fs.ModeSymlink
+	isLink := permissions.Mode.Type() == fs.ModeSymlink
 	if !isLink {
-		update.Mode = new(toPermissionBits(mode))
+		update.Mode = new(toPermissionBits(permissions.Mode))
+	}
+	if permissions.IncludesACLs {
+		update.AccessACL, update.DefaultACL = new(permissions.getAccessACL()), new(permissions.ACLs.GetDefault())
 	}
 	return r.applyUpdate(ctx, "set the mode and mtime of", name, update, isLink)
 }
@@ -174,8 +178,10 @@ func toPermissionBits(mode fs.FileMode) uint32 {
 	return bits
 }
 
-// GetModeWithoutACL returns mode, because a cluster has no ACLs.
-func (remote) GetModeWithoutACL(_ string, mode fs.FileMode) (fs.FileMode, error) { return mode, nil }
+func (remote) ReadACLs(_ string, info fs.FileInfo) (acl.Extension, error) {
+	attributes := info.Sys().(*client.Attributes)
+	return acl.NewExtension(attributes.AccessACL(), attributes.DefaultACL()), nil
+}
 
 func (r remote) GetIdentity(info fs.FileInfo) Identity {
 	attributes := info.Sys().(*client.Attributes)

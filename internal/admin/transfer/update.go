@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 )
@@ -40,23 +38,27 @@ func (c *copier) isComparable(source, target entry) bool {
 }
 
 // wouldChangeOtherNames reports whether skipCurrent would change the attributes of a target with several names, which may be
-// the targets of other files or belong to a snapshot. It ignores an ACL, and an owner that only root could set: no new
-// copy would get those either, so every update would repeat it.
+// the targets of other files or belong to a snapshot. It ignores an ACL that the target cannot have, and an owner that
+// only root could set: no new copy would get those either, so every update would repeat it.
 func (c *copier) wouldChangeOtherNames(ctx context.Context, source, target entry) bool {
 	if !c.options.IsArchive || target.getIdentity().LinkCount < 2 || target.hasOneSource {
 		return false
 	}
-	mode, err := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
+	expected, sourceErr := c.readCopiedPermissions(source)
+	actual, targetErr := readPermissions(target)
+	if !actual.IncludesACLs {
+		expected = expected.dropACLs()
+	}
 	if !target.hasOwnerOf(source) {
 		groupID := source.getIdentity().GID
 		if os.Geteuid() == 0 || groupID != target.getIdentity().GID && isCallerInGroup(groupID) {
 			return true
 		}
-		if mode.IsRegular() {
-			mode &^= fs.ModeSetuid | fs.ModeSetgid
+		if expected.Mode.IsRegular() {
+			expected.Mode &^= fs.ModeSetuid | fs.ModeSetgid
 		}
 	}
-	return err != nil || mode != target.info.Mode() || !hasXattrsOf(ctx, target, source, userXattrPrefix)
+	return errors.Join(sourceErr, targetErr) != nil || actual != expected || !hasXattrsOf(ctx, target, source)
 }
 
 // postponedName is a name of a target for which wouldChangeOtherNames depends on the rest of the walk.
@@ -116,7 +118,7 @@ func isCallerInGroup(groupID uint32) bool {
 // without the mtime, and a resumption must not hide an earlier failure to set them.
 func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	c.recordSkip(source, &c.summary.CurrentCount)
-	if !c.options.IsArchive || target.hasOwnerOf(source) && target.info.Mode() == source.info.Mode() && hasXattrsOf(ctx, target, source, "") {
+	if !c.options.IsArchive || target.hasOwnerOf(source) && hasPermissionsOf(target, source) && hasXattrsOf(ctx, target, source) {
 		return nil
 	}
 	err := c.copyAttributes(ctx, source, target.Location)
@@ -126,17 +128,17 @@ func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	}
 	// Even the owner needs write permission to set an xattr. The second copyAttributes sets the final mode.
 	const ownerWritePermission = 0o200
-	mode, modeErr := source.FileSystem.GetModeWithoutACL(source.Path, source.info.Mode())
-	if modeErr != nil || target.FileSystem.SetAttributes(ctx, target.Path, mode.Perm()|ownerWritePermission, source.info.ModTime()) != nil {
+	permissions, modeErr := readPermissions(source)
+	writable := Permissions{Mode: permissions.dropACLs().Mode.Perm() | ownerWritePermission, IncludesACLs: true}
+	if modeErr != nil || target.FileSystem.SetAttributes(ctx, target.Path, writable, source.info.ModTime()) != nil {
 		return err
 	}
 	return c.copyAttributes(ctx, source, target.Location)
 }
 
-// hasXattrsOf reports whether target is known to have every xattr and ACL of source whose name starts with namePrefix.
-func hasXattrsOf(ctx context.Context, target, source entry, namePrefix string) bool {
+// hasXattrsOf reports whether target is known to have every xattr of source.
+func hasXattrsOf(ctx context.Context, target, source entry) bool {
 	expected, err := readCopiedXattrs(ctx, source)
-	maps.DeleteFunc(expected, func(name string, _ []byte) bool { return !strings.HasPrefix(name, namePrefix) })
 	if len(expected) == 0 {
 		return err == nil
 	}

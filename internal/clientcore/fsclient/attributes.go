@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 )
 
@@ -31,6 +32,8 @@ type Attributes struct {
 	// Change increases whenever data or attributes change at the server.
 	Change                             uint64
 	AccessTime, ModifyTime, ChangeTime time.Time
+
+	acls acl.Extension
 }
 
 // AttributeUpdate lists attributes to change. A nil field stays unchanged.
@@ -41,6 +44,8 @@ type AttributeUpdate struct {
 	AccessTime, ModifyTime *time.Time
 	// AccessTimeNow and ModifyTimeNow set that time from the server's clock.
 	AccessTimeNow, ModifyTimeNow bool
+	// An empty ACL removes the present one. AccessACL overrides the permission bits of Mode.
+	AccessACL, DefaultACL *acl.ACL
 }
 
 const (
@@ -128,7 +133,7 @@ func (i *fileInfo) Sys() any           { return &i.attributes }
 var getAttributesArgs = &nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(
 	nfs4.AttrType, nfs4.AttrChange, nfs4.AttrSize, nfs4.AttrFileHandle, nfs4.AttrFileID,
 	nfs4.AttrMode, nfs4.AttrLinkCount, nfs4.AttrOwner, nfs4.AttrOwnerGroup, nfs4.AttrRawDevice,
-	nfs4.AttrSpaceUsed, nfs4.AttrTimeAccess, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify,
+	nfs4.AttrSpaceUsed, nfs4.AttrTimeAccess, nfs4.AttrTimeMetadata, nfs4.AttrTimeModify, nfs4.AttrACLExtension,
 )}
 
 // getIdentityArgs requests enough to describe a deleted file. The server never delays these attributes.
@@ -152,6 +157,7 @@ func decodeAttributes(wire *nfs4.Attributes) Attributes {
 		AccessTime:  decodeTime(wire.TimeAccess),
 		ModifyTime:  decodeTime(wire.TimeModify),
 		ChangeTime:  decodeTime(wire.TimeMetadata),
+		acls:        wire.ACLExtension,
 	}
 }
 
@@ -196,6 +202,14 @@ func (u *AttributeUpdate) toWire() (wire nfs4.Attributes) {
 	if u.ModifyTime != nil || u.ModifyTimeNow {
 		wire.Mask.Set(nfs4.AttrTimeModifySet)
 		wire.TimeModifySet = encodeSetTime(u.ModifyTime, u.ModifyTimeNow)
+	}
+	if u.AccessACL != nil {
+		wire.Mask.Set(nfs4.AttrAccessACL)
+		wire.AccessACL = string(u.AccessACL.EncodeXattr())
+	}
+	if u.DefaultACL != nil {
+		wire.Mask.Set(nfs4.AttrDefaultACL)
+		wire.DefaultACL = string(u.DefaultACL.EncodeXattr())
 	}
 	return wire
 }

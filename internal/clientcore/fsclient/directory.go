@@ -58,7 +58,7 @@ func (c *Client) create(ctx context.Context, parent location, name string, reque
 		LinkTarget: request.target,
 		Device:     request.device,
 		Name:       name,
-		Attributes: (&AttributeUpdate{Mode: &request.mode}).toWire(),
+		Attributes: encodeCreateAttributes(ctx, request.mode),
 	}
 	return c.callForAttributes(ctx, func(compound *nfs4client.Compound) {
 		parent.appendTo(compound)

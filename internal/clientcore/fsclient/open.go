@@ -84,7 +84,7 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 		owner: strconv.FormatUint(c.openCount.Add(1), 36),
 	}
 	call := &openCall{client: c, request: request, file: file}
-	call.setArguments()
+	call.setArguments(ctx)
 	err := c.callSession(ctx, nfs4client.Request{Credential: file.credential, Build: call.build, Apply: call.apply, Undo: call.undo})
 	if nfs4client.IsAbandoned(err) || file.state == nil {
 		return nil, translateError(err)
@@ -100,7 +100,7 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 	return file, nil
 }
 
-func (o *openCall) setArguments() {
+func (o *openCall) setArguments(ctx context.Context) {
 	o.args = o.file.newOpenArgs(nfs4.ClaimNull)
 	o.args.Name = o.request.leaf
 	if o.request.isByHandle {
@@ -110,7 +110,7 @@ func (o *openCall) setArguments() {
 		return
 	}
 	o.args.Create = true
-	o.args.Attributes = (&AttributeUpdate{Mode: &o.request.mode}).toWire()
+	o.args.Attributes = encodeCreateAttributes(ctx, o.request.mode)
 	if o.request.flag&os.O_EXCL != 0 {
 		o.args.CreateMode = nfs4.CreateExclusive41
 		binary.BigEndian.PutUint64(o.args.Verifier[:], rand.Uint64())
@@ -204,7 +204,7 @@ func (o *openCall) wasCreated() bool {
 
 // isCreator is like wasCreated, but also true if an attempt whose reply was lost has created the file.
 func (o *openCall) isCreator() bool {
-	return o.result.AttributesSet.Has(nfs4.AttrMode)
+	return o.result.AttributesSet.Has(nfs4.AttrMode) || o.result.AttributesSet.Has(nfs4.AttrModeUmask)
 }
 
 // handleDeletion ends an open by name whose lease expired after the OPEN, and whose file was then deleted.

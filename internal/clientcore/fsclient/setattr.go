@@ -20,6 +20,9 @@ func (c *Client) SetAttributes(ctx context.Context, handle Handle, update Attrib
 
 // setAttributes uses the rights of file if it is not nil.
 func (c *Client) setAttributes(ctx context.Context, handle Handle, file *File, update AttributeUpdate) (Attributes, error) {
+	if err := update.normalizeACLs(); err != nil {
+		return Attributes{}, err
+	}
 	if state := c.files.find(handle); state != nil {
 		// A write that began now could be left unsaved behind a truncate, which would discard it.
 		state.adjustAttributeChangeCount(1)

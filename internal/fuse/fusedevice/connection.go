@@ -29,7 +29,7 @@ const inlineTimeout = 20 * time.Millisecond
 // CapabilitySyncFS is FUSE_HAS_SYNCFS of protocol 7.47. Without it, syncfs(2) sends no request.
 const CapabilitySyncFS = 1 << 44
 
-// FirstStaleNodeID starts the node IDs whose requests get ESTALE. Only FORGET and GETATTR reach the file system.
+// FirstStaleNodeID starts the node IDs whose requests get ESTALE. Only FORGET, GETATTR and GETXATTR reach the file system.
 const FirstStaleNodeID = 1 << 63
 
 // Syncer is a file system that serves SYNCFS, which go-fuse lacks.

@@ -2,6 +2,7 @@ package fusedevice
 
 import (
 	"encoding/binary"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -97,7 +98,7 @@ func (r request) hasStaleNode() bool {
 		// Their arguments begin with a second node.
 		nodeID = max(nodeID, binary.NativeEndian.Uint64(r[unsafe.Sizeof(fuse.InHeader{}):]))
 	}
-	return nodeID >= FirstStaleNodeID && r.getOpcode() != opForget && r.getOpcode() != opGetAttr
+	return nodeID >= FirstStaleNodeID && !slices.Contains([]uint32{opForget, opGetAttr, opGetXattr}, r.getOpcode())
 }
 
 // startsInline reports whether the request usually needs no wait; see Connection.

@@ -1,9 +1,13 @@
 package fusefs
 
 import (
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 )
 
 // userPrefix is the only namespace of extended attributes that the server stores (RFC 8276).
@@ -18,6 +22,12 @@ func replyValue(buffer, value []byte) (uint32, fuse.Status) {
 }
 
 func (fs *fileSystem) GetXAttr(interrupted <-chan struct{}, header *fuse.InHeader, fullName string, buffer []byte) (uint32, fuse.Status) {
+	if slices.Contains(aclXattrNames, fullName) {
+		return fs.getACLXattr(header.NodeId, fullName, buffer)
+	}
+	if header.NodeId >= fusedevice.FirstStaleNodeID {
+		return 0, fuse.Status(syscall.ESTALE)
+	}
 	name, isUser := strings.CutPrefix(fullName, userPrefix)
 	if !isUser {
 		return 0, fuse.ENOTSUP
@@ -38,7 +48,7 @@ func (fs *fileSystem) ListXAttr(interrupted <-chan struct{}, header *fuse.InHead
 	if err != nil {
 		return 0, fs.toNodeStatus(header, err)
 	}
-	var list []byte
+	list := fs.listACLXattrs(header.NodeId)
 	for _, name := range names {
 		list = append(list, userPrefix+name+"\x00"...)
 	}
@@ -46,6 +56,9 @@ func (fs *fileSystem) ListXAttr(interrupted <-chan struct{}, header *fuse.InHead
 }
 
 func (fs *fileSystem) SetXAttr(interrupted <-chan struct{}, in *fuse.SetXAttrIn, fullName string, value []byte) fuse.Status {
+	if slices.Contains(aclXattrNames, fullName) {
+		return fs.setACLXattr(interrupted, &in.InHeader, fullName, value)
+	}
 	name, isUser := strings.CutPrefix(fullName, userPrefix)
 	if !isUser {
 		return fuse.ENOTSUP
@@ -58,6 +71,9 @@ func (fs *fileSystem) SetXAttr(interrupted <-chan struct{}, in *fuse.SetXAttrIn,
 }
 
 func (fs *fileSystem) RemoveXAttr(interrupted <-chan struct{}, header *fuse.InHeader, fullName string) fuse.Status {
+	if slices.Contains(aclXattrNames, fullName) {
+		return fs.setACLXattr(interrupted, header, fullName, nil)
+	}
 	name, isUser := strings.CutPrefix(fullName, userPrefix)
 	if !isUser {
 		return fuse.ENOTSUP

@@ -42,12 +42,13 @@ func TestSetAttributesAreReadBack(t *testing.T) {
 	client := server.connect("client")
 	file := server.createInode(namespace.RootID, "file", namespace.TypeRegular, 0o644)
 	beforeEpoch := nfs4.Time{Seconds: -3, Nanoseconds: 999_999_999}
+	mask := nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMode, nfs4.AttrOwner, nfs4.AttrOwnerGroup, nfs4.AttrTimeAccessSet, nfs4.AttrTimeModifySet)
 	var result nfs4.SetAttrResult
 	client.mustCallOnFile(file, &nfs4.SetAttrArgs{Attributes: nfs4.Attributes{
-		Mask: writableAttributes, Size: 5000, Mode: 0o4750, Owner: "7", OwnerGroup: "8",
+		Mask: mask, Size: 5000, Mode: 0o4750, Owner: "7", OwnerGroup: "8",
 		TimeModifySet: nfs4.SetTime{IsClientTime: true, Time: beforeEpoch},
 	}}, &result)
-	require.Equal(t, writableAttributes, result.AttributesSet)
+	require.Equal(t, mask, result.AttributesSet)
 
 	expected := nfs4.Attributes{
 		Mask: nfs4.NewBitmap(nfs4.AttrSize, nfs4.AttrMode, nfs4.AttrOwner, nfs4.AttrOwnerGroup, nfs4.AttrTimeModify),

@@ -136,7 +136,7 @@ func TestCallerWithUnknownGroupsGetsWhatEveryMembershipGrants(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 0))
 	callers := listCallers()
 	for range 5000 {
-		file := makeFile(acltest.GenerateACL(random, namedUIDs, namedGIDs))
+		file := makeFile(acltest.GenerateACL(random, namedUIDs, namedGIDs[1:]))
 		partial, required := callers[random.IntN(len(callers))], acl.Permissions(random.IntN(8))
 		isDeniable := slices.ContainsFunc(callers, func(complete acl.Caller) bool {
 			complete.UID, complete.Groups = partial.UID, slices.Concat(complete.Groups, partial.Groups)

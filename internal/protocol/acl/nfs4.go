@@ -297,7 +297,7 @@ func evaluateRules(rules []rule, subject principal, ownerUID uint32) (allowed, d
 	for _, r := range rules {
 		mayNameOwner := subject.tag == Owner && r.tag == NamedUser
 		alwaysMatches := r.principal == subject || r.tag == Other || mayNameOwner && r.id == ownerUID
-		mayMatch := r.isGroup() || mayNameOwner && ownerUID == undefinedID
+		mayMatch := r.isGroup() && subject.tag != Other || mayNameOwner && ownerUID == undefinedID
 		undecided := r.accessMask &^ decided
 		if r.aceType == aceDeny && (alwaysMatches || mayMatch) {
 			deniable |= undecided

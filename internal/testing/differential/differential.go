@@ -17,6 +17,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Workload selects the calls of a run.
+type Workload int
+
+const (
+	// FileCalls covers content, names, attributes, locks and mappings.
+	FileCalls Workload = iota
+	// ACLCalls covers ACLs, umasks and the permissions that result from them.
+	ACLCalls
+)
+
 // Config describes one run.
 type Config struct {
 	Seed      uint64
@@ -25,6 +35,7 @@ type Config struct {
 	// paths of one other empty directory, on each mount.
 	LocalDirectory     string
 	MountedDirectories []string
+	Workload           Workload
 }
 
 // call is one step. It returns its result, without anything that file systems may choose freely.
@@ -36,6 +47,7 @@ type call struct {
 // run holds the state that both targets share.
 type run struct {
 	random         *rand.Rand
+	workload       Workload
 	local, mounted *target
 	trace          []string
 }
@@ -52,9 +64,10 @@ func Run(config Config) error {
 		}
 		unix.Umask(0)
 		r := &run{
-			random:  rand.New(rand.NewPCG(config.Seed, 0)),
-			local:   newTarget([]string{config.LocalDirectory}),
-			mounted: newTarget(config.MountedDirectories),
+			random:   rand.New(rand.NewPCG(config.Seed, 0)),
+			workload: config.Workload,
+			local:    newTarget([]string{config.LocalDirectory}),
+			mounted:  newTarget(config.MountedDirectories),
 		}
 		err := r.compareSteps(config.StepCount)
 		if err != nil {
@@ -106,6 +119,9 @@ func (r *run) compareCall(caller user, next call) error {
 func choose[T any](r *run, choices ...T) T { return choices[r.random.IntN(len(choices))] }
 
 func (r *run) generateCall() call {
+	if r.workload == ACLCalls {
+		return r.generateACLCall()
+	}
 	return choose(r,
 		r.generateOpen, r.generateOpen, r.generateClose, r.generateFlagChange, r.generateSync,
 		r.generateWrite, r.generateWrite, r.generateWrite, r.generateRead, r.generateRead, r.generateResize,

@@ -132,7 +132,7 @@ func readTree(t *target) (any, error) {
 		if err == nil && entry.Type().IsRegular() {
 			content, err = t.describeContent(name)
 		}
-		fmt.Fprintf(&tree, "[%s: %s; %s]", name, status, content)
+		fmt.Fprintf(&tree, "[%s: %s; %s; %s]", name, status, t.describeACLs(name), content)
 		return err
 	})
 	return tree.String(), err
