@@ -305,7 +305,7 @@ func checkUserXattrs(t *testing.T) {
 	require.Equal(t, "NA12878", string(buffer[:length]))
 	length, err = unix.Listxattr("file", buffer)
 	require.NoError(t, err)
-	require.Equal(t, name+"\x00", string(buffer[:length]))
+	require.Equal(t, "system.nfs4_acl\x00"+name+"\x00", string(buffer[:length]))
 	require.NoError(t, unix.Removexattr("file", name))
 	_, err = unix.Getxattr("file", name, buffer)
 	require.ErrorIs(t, err, syscall.ENODATA)

@@ -14,7 +14,7 @@ type InvalidateFunc func(files []object.FileID, subjects []coherence.Subject)
 func (n *Namespace) SetInvalidateFunc(invalidate InvalidateFunc) { n.invalidate.Store(&invalidate) }
 
 func (i *Inode) hasSamePermissions(other *Inode) bool {
-	return i.getACLFile() == other.getACLFile()
+	return i.Mode == other.Mode && i.UID == other.UID && i.GID == other.GID && i.ACLs == other.ACLs
 }
 
 // invalidateSubjects completes changedSubjects, which already has the entries, and reports them.

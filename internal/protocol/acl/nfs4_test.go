@@ -30,7 +30,7 @@ func parseACEs(text string) (aces []acl.ACE) {
 	for aceText := range strings.SplitSeq(text, ",") {
 		fields := strings.Split(aceText, ":")
 		aces = append(aces, acl.ACE{
-			Type: uint32(strings.Index("ADUL", fields[0])), Flags: parseFlags(fields[1]), Who: fields[2], AccessMask: parseAccessMask(fields[3]), //nolint:gocritic // The literal is the alphabet.
+			Type: uint32(strings.Index("ADUL", fields[0])), Flags: parseFlags(fields[1]), Who: fields[2], AccessMask: parseAccessMask(fields[3]),
 		})
 	}
 	return aces
