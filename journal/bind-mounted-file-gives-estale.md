@@ -28,4 +28,4 @@ that used up, and the next `O_TRUNC` destroyed an archived file. That part is un
 | `bind-mounted-file-gives-estale` | 12 of 12 opens failed | 3 of 3 runs passed, one on 6.1 |
 | `bind-mounted-file-beside-reader-gives-estale` | 11 of 12 | The same |
 
-Every `truncating-open-*` script, and both that the failed attempt had broken, passed one run. `name_repetition_test.go` has the rules.
+Every `truncating-open-*` script, and both that the failed attempt had broken, passed one run. `linux/namecache/repetition_test.go` has the rules.

@@ -9,7 +9,7 @@
 | `third-removed-link-truncates-kept-file` | A truncate was accepted in a round without a lookup of the file. Calls through removed links send none either, so the third passed as the final attempt of the second. |
 
 **Fix:** both exemptions are reverted. An OPEN by filehandle does not identify its call or its name, so an exemption for one call also admits others.
-Both scripts pass in 3 of 3 runs. `name_history_test.go` covers the second rule.
+Both scripts pass in 3 of 3 runs. `linux/namecache/history_test.go` covers the second rule.
 
 **Cost:** the false `ESTALE` errors are back, as a known issue.
 

@@ -32,4 +32,4 @@ The MDS remembers which names each file has lost, and which names and directorie
 
 **Tests:** `linux/truncating-open-destroys-renamed-file` and `linux/open-beside-descriptor-gets-replaced-file` passed 3 of 3 runs, one of them on 6.1.
 So did `linux/concurrent-opens-write-to-removed-file`, which now also requires every open to succeed. `linux/truncating-open-follows-renamed-directory` and
-`linux/proc-reopens-file-that-lost-its-name` passed on both kernels. `name_history_test.go` has the rules.
+`linux/proc-reopens-file-that-lost-its-name` passed on both kernels. `linux/namecache/history_test.go` has the rules.

@@ -33,4 +33,4 @@ A further removal used to discard the record of the refused calls, which were th
 - Refusing hosts that had never seen the name too. After a replacement, a call was refused for the old file and then for the new one, and 1 of 40 opens failed.
 
 **Tests:** each script of the table passed at least 3 of 3 runs, one of them on 6.1, and `linux/removed-link-fails-concurrent-opens` 3 of 3.
-`linux/concurrent-opens-of-moved-file-succeed` and `name_history_test.go` cover the rules.
+`linux/concurrent-opens-of-moved-file-succeed` and `linux/namecache/history_test.go` cover the rules.

@@ -55,7 +55,7 @@ func (c *compound) executeCreate(args *nfs4.CreateArgs) (*nfs4.CreateResult, err
 		return &nfs4.CreateResult{ChangeInfo: c.getReplayedChangeInfo(directory), AttributesSet: args.Attributes.Mask}, nil
 	}
 	location := namespace.Location{Directory: directory, Name: args.Name}
-	defer c.excludeSillyRenames(location)()
+	defer c.sillyRenames.ExcludeRenames(c.client, location)()
 	inode, change, err := c.namespace.Create(c.credentials, directory, args.Name, namespace.CreateRequest{
 		Type:          namespace.FileType(args.Type),
 		Attributes:    decoded.changes,
@@ -82,7 +82,7 @@ func (c *compound) createRegularFile(
 	}
 	request := namespace.CreateRequest{Type: namespace.TypeRegular, Attributes: decoded.changes, Umask: decoded.umask, Verifier: verifier}
 	location := namespace.Location{Directory: directory, Name: name}
-	defer c.excludeSillyRenames(location)()
+	defer c.sillyRenames.ExcludeRenames(c.client, location)()
 	inode, directoryChange, err := c.namespace.Create(c.credentials, directory, name, request, c.addReplayRecord)
 	if err != nil {
 		return inode, change, attributesSet, err
@@ -118,7 +118,7 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 		return &nfs4.LinkResult{ChangeInfo: c.getReplayedChangeInfo(directory)}, nil
 	}
 	location := namespace.Location{Directory: directory, Name: args.Name}
-	defer c.excludeSillyRenames(location)()
+	defer c.sillyRenames.ExcludeRenames(c.client, location)()
 	change, err := c.namespace.Link(c.credentials, file, directory, args.Name, c.addReplayRecord)
 	if err != nil {
 		return nil, err
@@ -126,7 +126,7 @@ func (c *compound) executeLink(args *nfs4.LinkArgs) (*nfs4.LinkResult, error) {
 	c.recordNewName(location)
 	// A file whose only earlier name is that of its creation has been in no other directory.
 	if inode, err := c.namespace.GetInode(file); err != nil || inode.LinkCount > 2 || inode.NameRemovalCount > 0 {
-		c.nameHistory.removeFlaggedInode(c.client, directory, file)
+		c.nameHistory.RemoveFlaggedInode(c.client, directory, file)
 	}
 	c.saved.named = c.describeRemovedFile(file, namespace.TypeRegular)
 	return &nfs4.LinkResult{ChangeInfo: toChangeInfo(change)}, nil
@@ -160,7 +160,7 @@ func (c *compound) executeRemove(args *nfs4.RemoveArgs) (*nfs4.RemoveResult, err
 }
 
 func (c *compound) removeName(location namespace.Location) (namespace.RemoveResult, error) {
-	defer c.excludeSillyRenames(location)()
+	defer c.sillyRenames.ExcludeRenames(c.client, location)()
 	expectedType, err := c.getExpectedType(location)
 	if err != nil {
 		return namespace.RemoveResult{}, err
@@ -202,11 +202,11 @@ func (c *compound) executeRename(args *nfs4.RenameArgs) (*nfs4.RenameResult, err
 		return nil, toUnlinkError(err)
 	}
 	c.recordRemoval(source, result.Moved)
-	c.nameHistory.recordMove(result.Moved.ID)
+	c.nameHistory.RecordMove(result.Moved.ID)
 	c.recordRemoval(target, result.Replaced)
 	c.recordNewName(target)
 	if source.Directory != target.Directory {
-		c.nameHistory.removeFlaggedInode(c.client, target.Directory, result.Moved.ID)
+		c.nameHistory.RemoveFlaggedInode(c.client, target.Directory, result.Moved.ID)
 	}
 	if result.Orphan != 0 {
 		c.ReleaseUnlinkedFile(result.Orphan)

@@ -108,7 +108,7 @@ func (c *compound) executeLookup(name string) error {
 		return err
 	}
 	location := namespace.Location{Directory: directory, Name: name}
-	if inode.NameRemovalCount > 0 && c.isCachedByLinux(&inode) && c.nameHistory.refuseLookup(c.startTime, c.client, location) {
+	if inode.NameRemovalCount > 0 && c.isCachedByLinux(&inode) && c.nameHistory.RefuseLookup(c.startTime, c.client, location) {
 		return nfs4.ErrStale
 	}
 	c.setCurrentNamedFile(&inode)

@@ -5,17 +5,14 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/namecache"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// Linux opens a cached name by its filehandle, and checks the type for rmdir and unlink in its cache.
-// A request that may rest on a removed name therefore gets NFS4ERR_STALE, after which Linux resolves the name again.
-
 const (
-	lookupPollInterval = 5 * time.Millisecond
 	// maxPathDepth is the highest number of components within PATH_MAX.
 	maxPathDepth = 2048
 	// attrMDSThreshold is mdsthreshold (RFC 8881 section 5.12.6). It is listed as supported for Linux, but never returned.
@@ -24,29 +21,29 @@ const (
 
 func (c *compound) recordObservation(location namespace.Location) {
 	if c.profile.Has(clientstate.CachesNames) {
-		c.nameHistory.recordObservation(time.Now(), c.client, location)
+		c.nameHistory.RecordObservation(time.Now(), c.client, location)
 	}
 }
 
 // recordNewName follows the creation of the name at location.
 func (c *compound) recordNewName(location namespace.Location) {
-	c.nameHistory.recordObservation(c.startTime, nameCreator, location)
+	c.nameHistory.RecordCreation(c.startTime, location)
 	c.recordObservation(location)
 }
 
 func (c *compound) recordRemoval(location namespace.Location, file namespace.TypedID) {
 	if file.ID != 0 {
-		c.nameHistory.recordRemoval(nameRemoval{c.client, location, time.Now()}, file)
+		c.nameHistory.RecordRemoval(time.Now(), c.client, location, file)
 	}
 }
 
 // recordNamedOpen follows an OPEN for writing by name with the result err.
 func (o *opening) recordNamedOpen(err error) {
-	location := namespace.Location{Name: namedOpenName}
+	var file object.FileID
 	if err == nil {
-		location.Directory = o.request.File
+		file = o.request.File
 	}
-	o.recordObservation(location)
+	o.nameHistory.RecordNamedOpen(time.Now(), o.client, file)
 }
 
 // getExpectedType returns the type of the file that a REMOVE may remove from location.
@@ -58,7 +55,7 @@ func (c *compound) getExpectedType(location namespace.Location) (namespace.FileT
 		return namespace.AnyType, nil
 	}
 	inode, err := c.namespace.Lookup(c.credentials, location.Directory, location.Name)
-	if err == nil && (c.nameHistory.mayExpectOtherType(c.client, location, inode.Type) || c.nameHistory.mayTrustEarlierTerm(c.client, location)) {
+	if err == nil && (c.nameHistory.MayExpectOtherType(c.client, location, inode.Type) || c.nameHistory.MayTrustEarlierTerm(c.client, location)) {
 		err = nfs4.ErrStale
 	}
 	return inode.Type, err
@@ -78,18 +75,18 @@ func (o *opening) isCachedNameStale(inode *namespace.Inode) bool {
 	if o.isStateRecovery() {
 		return false
 	}
-	attempt := openAttempt{
-		client: o.client, file: inode.ID, arrivalTime: o.startTime, precedingRefusal: o.precedingRefusal,
-		isWrite: o.request.Access&openstate.ShareWrite != 0, isUnlinked: isUnlinked, isOpen: heldAccess != 0,
+	attempt := namecache.OpenAttempt{
+		Client: o.client, File: inode.ID, ArrivalTime: o.startTime, PrecedingRefusal: o.precedingRefusal,
+		IsWrite: o.request.Access&openstate.ShareWrite != 0, IsUnlinked: isUnlinked, IsOpen: heldAccess != 0,
 	}
-	if attempt.isWrite && !isUnlinked {
-		o.nameHistory.addForgottenRemovals(inode)
+	if attempt.IsWrite && !isUnlinked {
+		o.nameHistory.AddForgottenRemovals(inode)
 	}
-	verdict := o.awaitVerdict(&attempt)
-	if verdict == verdictUnknown && isUnlinked {
-		return attempt.isWrite && heldAccess&openstate.ShareWrite == 0
+	verdict := o.nameHistory.AwaitVerdict(&attempt)
+	if verdict == namecache.VerdictUnknown && isUnlinked {
+		return attempt.IsWrite && heldAccess&openstate.ShareWrite == 0
 	}
-	return verdict == verdictRefuse || !attempt.isUnnamed && o.isCachedPathStale(inode.Parent, refusalByHandle)
+	return verdict == namecache.VerdictRefuse || !attempt.IsUnnamed && o.isCachedPathStale(inode.Parent, namecache.RefusalByHandle)
 }
 
 // isLinuxTruncateByName reports whether a SETATTR with mask comes from O_TRUNC or truncate. That of ftruncate also has the mtime.
@@ -115,25 +112,16 @@ func (o *opening) isSystemCall() bool {
 }
 
 // isCachedPathStale reports whether a Linux host may be opening a file for writing through a former name of directory or an ancestor.
-func (o *opening) isCachedPathStale(directory object.FileID, step pathRefusal) (isStale bool) {
+func (o *opening) isCachedPathStale(directory object.FileID, step namecache.PathRefusal) (isStale bool) {
 	if o.request.Access&openstate.ShareWrite == 0 || !o.profile.Has(clientstate.CachesNames) {
 		return false
 	}
 	for depth := 0; directory != 0 && directory != namespace.RootID && depth < maxPathDepth; depth++ {
 		inode, _ := o.namespace.GetInode(directory) // A removed directory has no parent.
-		o.nameHistory.addForgottenRemovals(&inode)
-		attempt := openAttempt{client: o.client, file: directory, isWrite: true, arrivalTime: o.startTime}
-		isStale = o.nameHistory.refusePath(attempt, step) || isStale
+		o.nameHistory.AddForgottenRemovals(&inode)
+		attempt := namecache.OpenAttempt{Client: o.client, File: directory, IsWrite: true, ArrivalTime: o.startTime}
+		isStale = o.nameHistory.RefusePath(attempt, step) || isStale
 		directory = inode.Parent
 	}
 	return isStale
-}
-
-func (s *Server) awaitVerdict(attempt *openAttempt) openVerdict {
-	for {
-		if verdict := s.nameHistory.judgeOpen(time.Now(), attempt); verdict != verdictWait {
-			return verdict
-		}
-		time.Sleep(lookupPollInterval)
-	}
 }

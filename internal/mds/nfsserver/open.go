@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/namecache"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -32,7 +33,7 @@ type opening struct {
 	result  *nfs4.OpenResult
 	// isReopen means that openstate.Table.RequestReopen has caused the OPEN.
 	isReopen         bool
-	precedingRefusal *refusalRound
+	precedingRefusal *namecache.RefusalRound
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
@@ -55,7 +56,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	isLinuxWrite := o.request.Access&openstate.ShareWrite != 0 && c.profile.Has(clientstate.CachesNames)
 	if isLinuxWrite {
-		o.precedingRefusal = c.nameHistory.takePrecedingRefusal(c.client)
+		o.precedingRefusal = c.nameHistory.TakePrecedingRefusal(c.client)
 	}
 	if err := c.checkGrace(o.request.IsReclaim); err != nil {
 		c.view.IncludePendingChanges()
@@ -166,8 +167,8 @@ func (o *opening) openByName(directory object.FileID) error {
 	if err := checkName(o.args.Name); err != nil {
 		return err
 	}
-	if !o.resumesCreate() && o.isCachedPathStale(directory, refusalByName) {
-		o.nameHistory.recordRefusedName(o.startTime, o.client, namespace.Location{Directory: directory, Name: o.args.Name})
+	if !o.resumesCreate() && o.isCachedPathStale(directory, namecache.RefusalByName) {
+		o.nameHistory.RecordRefusedName(o.startTime, o.client, namespace.Location{Directory: directory, Name: o.args.Name})
 		return nfs4.ErrStale
 	}
 	attempt := o.openExisting

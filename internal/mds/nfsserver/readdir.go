@@ -4,6 +4,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/namecache"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
@@ -83,8 +84,8 @@ func (c *compound) limitResultSize(maxCount uint32) (int, nfs4.Status) {
 func (c *compound) readEntries(
 	directory object.FileID, cookie uint64, limit int, attributes *nfs4.Attributes,
 ) (entries []namespace.EntryWithInode, isEnd bool, err error) {
-	c.recordObservation(namespace.Location{Directory: directory, Name: listingName})
-	defer c.excludeSillyRenames(namespace.Location{Directory: directory})()
+	c.recordObservation(namespace.Location{Directory: directory, Name: namecache.ListingName})
+	defer c.sillyRenames.ExcludeRenames(c.client, namespace.Location{Directory: directory})()
 	if !attributes.Mask.Subtract(entryAttributes).IsEmpty() {
 		entries, isEnd, err = c.readDirectoryInodes(directory, cookie, limit)
 		if !errors.Is(err, syscall.EACCES) || !attributes.Mask.Has(nfs4.AttrReadDirError) {

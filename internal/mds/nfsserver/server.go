@@ -17,6 +17,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/cachelease"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/namecache"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sillyrename"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
@@ -63,13 +65,9 @@ type Server struct {
 	latencies          requestLatencies
 	ledger             *accounting.Ledger
 	groups             usergroups.Resolver
-	// sillyRenames maps the original namespace.Location of a file to its recent *sillyRename.
-	sillyRenames sync.Map
-	// replacementMutex guards pendingReplacements, the entries of sillyRenames for which requests wait.
-	replacementMutex    sync.RWMutex
-	pendingReplacements []*sillyRename
-	nameHistory         *nameHistory
-	sizeRefreshes       *sizerefresh.Hosts
+	sillyRenames       sillyrename.Table
+	nameHistory        *namecache.History
+	sizeRefreshes      *sizerefresh.Hosts
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -80,7 +78,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		interruptedCreates: interrupted,
-		nameHistory:        newNameHistory(),
+		nameHistory:        namecache.NewHistory(),
 		sizeRefreshes:      sizerefresh.NewHosts(),
 		leader:             config.Leader,
 		sessions:           config.Sessions,

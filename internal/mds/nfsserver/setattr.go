@@ -103,7 +103,7 @@ func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, 
 		return nil, err
 	}
 	isTruncateByName := c.isLinuxTruncateByName(&inode, args.Attributes.Mask)
-	if isTruncateByName && c.nameHistory.refuseTruncate(time.Now(), c.client, inode.ID) {
+	if isTruncateByName && c.nameHistory.RefuseTruncate(time.Now(), c.client, inode.ID) {
 		return nil, nfs4.ErrStale
 	}
 	if decoded.size != nil && inode.Type == namespace.TypeRegular {
@@ -117,7 +117,7 @@ func (c *compound) executeSetAttr(args *nfs4.SetAttrArgs) (*nfs4.SetAttrResult, 
 		}
 	}
 	if isTruncateByName {
-		c.nameHistory.recordTruncate(c.client, inode.ID)
+		c.nameHistory.RecordTruncate(c.client, inode.ID)
 	}
 	return &nfs4.SetAttrResult{AttributesSet: args.Attributes.Mask}, nil
 }

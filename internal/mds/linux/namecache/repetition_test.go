@@ -1,4 +1,4 @@
-package nfsserver
+package namecache
 
 import (
 	"testing"
@@ -10,12 +10,12 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-func (f *renamedFile) requireWriteVerdict(t *testing.T, delay time.Duration, expected openVerdict) *openAttempt {
+func (f *renamedFile) requireWriteVerdict(t *testing.T, delay time.Duration, expected Verdict) *OpenAttempt {
 	t.Helper()
 	f.now = f.now.Add(delay)
-	attempt := &openAttempt{
-		client: openingHost, file: renamedFileID, isWrite: true, arrivalTime: f.now,
-		precedingRefusal: f.history.takePrecedingRefusal(openingHost),
+	attempt := &OpenAttempt{
+		Client: openingHost, File: renamedFileID, IsWrite: true, ArrivalTime: f.now,
+		PrecedingRefusal: f.history.TakePrecedingRefusal(openingHost),
 	}
 	require.Equal(t, expected, f.history.judgeOpen(f.now, attempt))
 	return attempt
@@ -24,27 +24,27 @@ func (f *renamedFile) requireWriteVerdict(t *testing.T, delay time.Duration, exp
 // isThirdTruncateRefused sends three OPENs for writing. It calls duringWait while the second waits, and afterWait after its refusal.
 func (f *renamedFile) isThirdTruncateRefused(t *testing.T, duringWait, afterWait func(*renamedFile)) bool {
 	t.Helper()
-	f.requireWriteVerdict(t, time.Millisecond, verdictRefuse)
+	f.requireWriteVerdict(t, time.Millisecond, VerdictRefuse)
 	waiting := f.requireWriteVerdict(t, time.Millisecond, verdictWait)
 	duringWait(f)
-	require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
 	afterWait(f)
-	final := f.requireWriteVerdict(t, pathWalkTimeout, verdictAccept)
-	isRefused := f.history.refuseTruncate(f.now, openingHost, renamedFileID)
-	require.Equal(t, !isRefused, final.isUnnamed)
+	final := f.requireWriteVerdict(t, pathWalkTimeout, VerdictAccept)
+	isRefused := f.history.RefuseTruncate(f.now, openingHost, renamedFileID)
+	require.Equal(t, !isRefused, final.IsUnnamed)
 	return isRefused
 }
 
 func newFileWithForgottenRemoval() *renamedFile {
-	f := &renamedFile{newNameHistory(), time.Now()}
-	f.history.addForgottenRemovals(&namespace.Inode{ID: renamedFileID, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
+	f := &renamedFile{NewHistory(), time.Now()}
+	f.history.AddForgottenRemovals(&namespace.Inode{ID: renamedFileID, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
 	return f
 }
 
 func sendNoRequest(*renamedFile) {}
 
 func TestCallWithoutANameTruncatesAndLeavesNoExemption(t *testing.T) {
-	lookUpFile := func(f *renamedFile) { f.history.recordLookup(f.now, openingHost, renamedFileID) }
+	lookUpFile := func(f *renamedFile) { f.history.RecordLookup(f.now, openingHost, renamedFileID) }
 	for _, f := range []*renamedFile{newRenamedFile(), newFileWithForgottenRemoval()} {
 		for range 2 {
 			require.False(t, f.isThirdTruncateRefused(t, lookUpFile, sendNoRequest))
@@ -55,14 +55,14 @@ func TestCallWithoutANameTruncatesAndLeavesNoExemption(t *testing.T) {
 func TestTruncateIsRefusedIfTheOpensMayBelongToSeveralCalls(t *testing.T) {
 	openByName := func(file object.FileID) func(*renamedFile) {
 		return func(f *renamedFile) {
-			f.history.recordObservation(f.now, openingHost, namespace.Location{Directory: file, Name: namedOpenName})
+			f.history.RecordObservation(f.now, openingHost, namespace.Location{Directory: file, Name: namedOpenName})
 		}
 	}
 	for name, requests := range map[string][2]func(*renamedFile){
 		"second waiter":       {func(f *renamedFile) { f.requireWriteVerdict(t, 0, verdictWait) }, sendNoRequest},
 		"open by valid name":  {openByName(renamedFileID), sendNoRequest},
 		"failed open by name": {openByName(0), sendNoRequest},
-		"intervening request": {sendNoRequest, func(f *renamedFile) { f.history.takePrecedingRefusal(openingHost) }},
+		"intervening request": {sendNoRequest, func(f *renamedFile) { f.history.TakePrecedingRefusal(openingHost) }},
 	} {
 		require.True(t, newFileWithForgottenRemoval().isThirdTruncateRefused(t, requests[0], requests[1]), name)
 	}
@@ -70,12 +70,12 @@ func TestTruncateIsRefusedIfTheOpensMayBelongToSeveralCalls(t *testing.T) {
 
 func TestWaiterIsRefusedIfTheRemovedNameCannotBeObserved(t *testing.T) {
 	inRemovedDirectory := newRenamedFile()
-	inRemovedDirectory.history.recordRemoval(nameRemoval{client: renamingClient}, namespace.TypedID{ID: formerLocation.Directory, Type: namespace.TypeDirectory})
+	inRemovedDirectory.history.RecordRemoval(time.Time{}, renamingClient, namespace.Location{}, namespace.TypedID{ID: formerLocation.Directory, Type: namespace.TypeDirectory})
 	for _, f := range []*renamedFile{inRemovedDirectory, newFileWithForgottenRemoval()} {
-		f.requireWriteVerdict(t, time.Millisecond, verdictRefuse)
-		f.history.takePrecedingRefusal(openingHost)
+		f.requireWriteVerdict(t, time.Millisecond, VerdictRefuse)
+		f.history.TakePrecedingRefusal(openingHost)
 		waiting := f.requireWriteVerdict(t, time.Millisecond, verdictWait)
-		waiting.isOpen = true
-		require.Equal(t, verdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+		waiting.IsOpen = true
+		require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
 	}
 }

@@ -1,0 +1,227 @@
+// Package namecache decides, without I/O, which removed names a Linux host may still use.
+//
+// Linux opens a cached name by its filehandle, and checks the type for rmdir and unlink in its cache.
+// A request that may rest on a removed name therefore gets NFS4ERR_STALE, after which Linux resolves the name again.
+package namecache
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sillyrename"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/platform/lru"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+const (
+	// nameHistoryLength is the number of removals that each map of a History holds.
+	nameHistoryLength = 1 << 15
+	// maxRemovalCount limits the removals that are remembered for one file.
+	maxRemovalCount = 4
+	// cachedNameTimeout is Linux's default acdirmax, the longest time for which it trusts a name.
+	cachedNameTimeout = time.Minute
+	// pathWalkTimeout exceeds the time between two requests of one open call.
+	pathWalkTimeout = 2 * time.Second
+	// ListingName is the name in the observation of a READDIR.
+	ListingName = "/"
+	// nameCreator is the client in the observation that records the creation of a name.
+	nameCreator clientstate.Key = 0
+)
+
+// firstObservation is the location under which the time of a client's first observation is stored.
+var firstObservation = namespace.Location{Name: ListingName}
+
+// History decides which names a Linux host may still have cached after their removal. It is safe for concurrent use.
+type History struct {
+	mutex sync.Mutex
+	// Directories have their own map, so that a removal of many files evicts none.
+	directoryRemovals, otherRemovals *lru.Map[namespace.Location, nameRemoval]
+	historyByFile                    *lru.Map[object.FileID, *fileHistory]
+	observationTimes                 *lru.Map[observation, time.Time]
+	precedingRefusals                *lru.Map[clientstate.Key, *RefusalRound]
+	// refusedNameTimes holds the names whose next LOOKUP is refused.
+	refusedNameTimes *lru.Map[observation, time.Time]
+}
+
+// nameRemoval says that client has removed, replaced or renamed the file at location.
+// Without a client and a location, it stands for forgotten removals up to time.
+type nameRemoval struct {
+	client   clientstate.Key
+	location namespace.Location
+	time     time.Time
+}
+
+func (r nameRemoval) isForgotten() bool { return r.client == 0 }
+
+// RefusalRound is the refusal of one OPEN by filehandle, with the OPENs that wait for its outcome.
+type RefusalRound struct {
+	deadline time.Time
+	// removalCount is that of the fileHistory at the start of the round.
+	removalCount uint32
+	// expiryTime is when the host's last call with a removed name has arrived. It is zero while that is unknown.
+	expiryTime time.Time
+	// hasLookup means that the host has reached the file by a name since, which ends the first refused call.
+	hasLookup, hasWaiter, hasJudgedWaiter, hasRefusedWaiter bool
+	// isUnnamed means that the round has refused only one call for writing, twice, and that this call has no name.
+	isUnnamed        bool
+	writeWaiterCount int
+	// exemptionTime is that of the latest OPEN that was accepted as a possible repetition.
+	exemptionTime time.Time
+	// These count the refused truncates that await a lookup, and those that await their repetition after it.
+	refusedTruncateCount, verifiedTruncateCount int
+}
+
+// fileHistory holds the recent removals of a file's names.
+type fileHistory struct {
+	removals []nameRemoval
+	// removalCount is the part of the inode's NameRemovalCount that removals covers.
+	removalCount uint32
+	// isMoved means that the latest removal was a rename, which gave the file another name.
+	isMoved bool
+	// roundByClient holds each host's latest round.
+	roundByClient map[clientstate.Key]*RefusalRound
+	// refusalByClient is used for a directory instead.
+	refusalByClient map[clientstate.Key]PathRefusal
+}
+
+// observation says that client has resolved location. Without a name, it has got the
+// attributes of that directory, or has reached that regular file by any name.
+type observation struct {
+	client   clientstate.Key
+	location namespace.Location
+}
+
+// NewHistory returns the history of a new term.
+func NewHistory() *History {
+	return &History{
+		directoryRemovals: lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
+		otherRemovals:     lru.NewMap[namespace.Location, nameRemoval](nameHistoryLength),
+		historyByFile:     lru.NewMap[object.FileID, *fileHistory](nameHistoryLength),
+		observationTimes:  lru.NewMap[observation, time.Time](4 * nameHistoryLength),
+		precedingRefusals: lru.NewMap[clientstate.Key, *RefusalRound](nameHistoryLength),
+		refusedNameTimes:  lru.NewMap[observation, time.Time](nameHistoryLength),
+	}
+}
+
+func putRecent[K comparable, V any](entries *lru.Map[K, V], key K, value V) {
+	entries.Put(key, value, 1)
+	if excess, found := entries.FindExcess(); found {
+		entries.Remove(excess)
+	}
+}
+
+func (h *History) selectRemovals(isDirectory bool) *lru.Map[namespace.Location, nameRemoval] {
+	if isDirectory {
+		return h.directoryRemovals
+	}
+	return h.otherRemovals
+}
+
+// RecordCreation records that any client has created the name at location.
+func (h *History) RecordCreation(now time.Time, location namespace.Location) {
+	h.RecordObservation(now, nameCreator, location)
+}
+
+// RecordRemoval records that client has removed, replaced or renamed file at location.
+func (h *History) RecordRemoval(now time.Time, client clientstate.Key, location namespace.Location, file namespace.TypedID) {
+	removal := nameRemoval{client, location, now}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	putRecent(h.selectRemovals(file.Type == namespace.TypeDirectory), removal.location, removal)
+	h.addRemovals(file.ID, removal, 1)
+}
+
+// addRemovals adds removal, which stands for count removals, to the history of file.
+func (h *History) addRemovals(file object.FileID, removal nameRemoval, count uint32) {
+	history := &fileHistory{removals: []nameRemoval{removal}, removalCount: count, roundByClient: map[clientstate.Key]*RefusalRound{}}
+	if old, found := h.historyByFile.Get(file); found {
+		history.removals = append(history.removals, old.removals...)
+		history.removalCount += old.removalCount
+		history.roundByClient = old.roundByClient
+	}
+	if len(history.removals) > maxRemovalCount {
+		latest := slices.MaxFunc(history.removals[maxRemovalCount-1:], func(a, b nameRemoval) int { return a.time.Compare(b.time) })
+		history.removals = append(history.removals[:maxRemovalCount-1], nameRemoval{time: latest.time})
+	}
+	putRecent(h.historyByFile, file, history)
+}
+
+// AddForgottenRemovals completes the history of inode after a restart or an eviction.
+func (h *History) AddForgottenRemovals(inode *namespace.Inode) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var knownCount uint32
+	if history, found := h.historyByFile.Get(inode.ID); found {
+		knownCount = history.removalCount
+	}
+	if knownCount < inode.NameRemovalCount {
+		h.addRemovals(inode.ID, nameRemoval{time: time.Unix(0, inode.ChangeTime)}, inode.NameRemovalCount-knownCount)
+	}
+}
+
+// RecordLookup records that client has reached the regular file by a name.
+func (h *History) RecordLookup(now time.Time, client clientstate.Key, file object.FileID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	putRecent(h.observationTimes, observation{client, namespace.Location{Directory: file}}, now)
+	if round := h.findRound(client, file); round != nil {
+		round.hasLookup = true
+		if round.refusedTruncateCount > 0 {
+			round.refusedTruncateCount--
+			round.verifiedTruncateCount++
+		}
+	}
+}
+
+// RecordObservation records that client has resolved location or, if that has no name, has got the attributes of its directory.
+func (h *History) RecordObservation(now time.Time, client clientstate.Key, location namespace.Location) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	putRecent(h.observationTimes, observation{client, location}, now)
+	if h.getObservationTime(client, firstObservation).IsZero() {
+		putRecent(h.observationTimes, observation{client, firstObservation}, now)
+	}
+}
+
+func (h *History) getObservationTime(client clientstate.Key, location namespace.Location) time.Time {
+	observationTime, _ := h.observationTimes.Get(observation{client, location})
+	return observationTime
+}
+
+// getResolutionTime returns when client last began to resolve location or to list its directory.
+func (h *History) getResolutionTime(client clientstate.Key, location namespace.Location) time.Time {
+	listing := namespace.Location{Directory: location.Directory, Name: ListingName}
+	return slices.MaxFunc([]time.Time{h.getObservationTime(client, location), h.getObservationTime(client, listing)}, time.Time.Compare)
+}
+
+// hasNeverSeenName reports whether the observations of client cover the whole lifetime of a removed name, and none is of that name.
+func (h *History) hasNeverSeenName(client clientstate.Key, removal nameRemoval) bool {
+	// No later observation is evicted before that of the creation.
+	creationTime, firstTime := h.observationTimes.Peek(observation{nameCreator, removal.location}), h.getObservationTime(client, firstObservation)
+	isComplete := !firstTime.IsZero() && firstTime.Before(creationTime) && creationTime.Before(removal.time)
+	return isComplete && h.getResolutionTime(client, removal.location).Before(creationTime.Add(-pathWalkTimeout))
+}
+
+// MayExpectOtherType reports whether client may take a file of fileType at location for a directory, or the reverse.
+func (h *History) MayExpectOtherType(client clientstate.Key, location namespace.Location, fileType namespace.FileType) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	removal, found := h.selectRemovals(fileType != namespace.TypeDirectory).Get(location)
+	return found && removal.client != client && !h.getObservationTime(client, location).After(removal.time)
+}
+
+// MayTrustEarlierTerm reports whether client may have checked the type at location in a cache from an earlier term,
+// whose removals are unknown. A lookup replaces that cache entry, and new attributes of its directory invalidate it.
+func (h *History) MayTrustEarlierTerm(client clientstate.Key, location namespace.Location) bool {
+	// Linux does not repeat the REMOVE of a silly-renamed file.
+	if strings.HasPrefix(location.Name, sillyrename.Prefix) {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.getObservationTime(client, location).IsZero() && h.getObservationTime(client, namespace.Location{Directory: location.Directory}).IsZero()
+}

@@ -1,0 +1,91 @@
+package namecache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+)
+
+// renamedFile is a file that another client has renamed, as one Linux host opens it.
+type renamedFile struct {
+	history *History
+	now     time.Time
+}
+
+const renamingClient, openingHost, renamedFileID = 1, 2, 3
+
+var formerLocation = namespace.Location{Directory: namespace.RootID, Name: "result"}
+
+func newRenamedFile() *renamedFile {
+	f := &renamedFile{NewHistory(), time.Now()}
+	f.history.RecordRemoval(f.now, renamingClient, formerLocation, namespace.TypedID{ID: renamedFileID, Type: namespace.TypeRegular})
+	return f
+}
+
+func (f *renamedFile) requireVerdict(t *testing.T, delay time.Duration, isWrite bool, expected Verdict) *OpenAttempt {
+	t.Helper()
+	f.now = f.now.Add(delay)
+	attempt := &OpenAttempt{Client: openingHost, File: renamedFileID, IsWrite: isWrite, ArrivalTime: f.now}
+	require.Equal(t, expected, f.history.judgeOpen(f.now, attempt))
+	return attempt
+}
+
+func TestOpenOfARenamedFileIsAcceptedOnlyIfNoLookupFollowsItsRefusal(t *testing.T) {
+	f := newRenamedFile()
+	require.Equal(t, VerdictAccept, f.history.judgeOpen(f.now, &OpenAttempt{Client: renamingClient, File: renamedFileID, ArrivalTime: f.now}))
+	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	require.Equal(t, VerdictAccept, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	f.history.RecordObservation(f.now, openingHost, formerLocation)
+	for range 2 {
+		require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	}
+	f.requireVerdict(t, pathWalkTimeout, true, VerdictAccept)
+}
+
+func TestReaderThatKnowsOnlyTheNewNameIsNotRefused(t *testing.T) {
+	f := newRenamedFile()
+	f.history.RecordLookup(f.now, openingHost, renamedFileID)
+	f.requireVerdict(t, time.Millisecond, false, VerdictAccept)
+}
+
+func TestWriterIsRefusedUntilItHasDiscardedTheFormerName(t *testing.T) {
+	f := newRenamedFile()
+	for _, delay := range []time.Duration{time.Millisecond, time.Millisecond, 2 * pathWalkTimeout} {
+		f.requireVerdict(t, delay, true, VerdictRefuse)
+		f.history.RecordLookup(f.now, openingHost, renamedFileID)
+	}
+	f.history.RecordObservation(f.now, openingHost, namespace.Location{Directory: formerLocation.Directory})
+	f.requireVerdict(t, 2*pathWalkTimeout, true, VerdictAccept)
+}
+
+func TestWriterIsRefusedForARemovalThatTheHistoryLacks(t *testing.T) {
+	f := &renamedFile{NewHistory(), time.Now()}
+	f.history.AddForgottenRemovals(&namespace.Inode{ID: renamedFileID, NameRemovalCount: 1, ChangeTime: f.now.UnixNano()})
+	f.requireVerdict(t, time.Hour, false, VerdictAccept)
+	f.requireVerdict(t, 0, true, VerdictRefuse)
+	f.requireVerdict(t, 2*pathWalkTimeout, true, VerdictAccept)
+}
+
+func TestTruncateOfAnExemptOpenIsRefusedWithoutALookupOfTheFile(t *testing.T) {
+	f := newRenamedFile()
+	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	f.history.RecordObservation(f.now, openingHost, formerLocation)
+	require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now.Add(pathWalkTimeout), waiting))
+	f.requireVerdict(t, pathWalkTimeout, true, VerdictAccept)
+	require.True(t, f.history.RefuseTruncate(f.now, openingHost, renamedFileID))
+}
+
+func TestNoRoundStartsBeforeTheWaitersOfThePreviousOneAreJudged(t *testing.T) {
+	f := newRenamedFile()
+	f.requireVerdict(t, time.Millisecond, true, VerdictRefuse)
+	waiting := f.requireVerdict(t, time.Millisecond, true, verdictWait)
+	f.history.RecordLookup(f.now, openingHost, renamedFileID)
+	f.requireVerdict(t, pathWalkTimeout, true, verdictWait)
+	require.Equal(t, VerdictRefuse, f.history.judgeOpen(f.now, waiting))
+	f.requireVerdict(t, 0, true, VerdictAccept)
+}

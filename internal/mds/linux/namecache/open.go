@@ -1,0 +1,197 @@
+package namecache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// pollInterval separates the verdicts on an OPEN that waits.
+const pollInterval = 5 * time.Millisecond
+
+// Verdict is the answer to an OPEN by filehandle.
+type Verdict int
+
+const (
+	VerdictUnknown Verdict = iota
+	VerdictAccept
+	VerdictRefuse
+	verdictWait
+)
+
+// OpenAttempt is an OPEN by filehandle.
+type OpenAttempt struct {
+	Client clientstate.Key
+	File   object.FileID
+	// IsOpen means that the client already has the file open.
+	IsWrite, IsUnlinked, IsOpen bool
+	ArrivalTime                 time.Time
+	// round is the one for which the OPEN waits, or nil.
+	round *RefusalRound
+	// PrecedingRefusal is the result of TakePrecedingRefusal for an OPEN for writing.
+	PrecedingRefusal *RefusalRound
+	// IsUnnamed is set by judgeOpen for the final attempt of a call without a name, which depends on no directory.
+	IsUnnamed bool
+}
+
+// judgeOpen refuses an OPEN that may come from a removed name. Linux then discards the name of that call, and resolves it again.
+//
+// Invariant: OPENs for writing are refused until the host is known to have discarded every removed name. A refusal
+// does not show that, because the call may have used a valid name. The only exemption is the time in which refused waiters repeat their OPEN.
+func (h *History) judgeOpen(now time.Time, attempt *OpenAttempt) Verdict {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	history, found := h.historyByFile.Get(attempt.File)
+	switch {
+	case !found:
+		return VerdictUnknown
+	case !h.mayUseAnyName(*attempt, history):
+		return VerdictAccept
+	case attempt.round != nil:
+		return h.judgeWaiter(now, *attempt, history)
+	}
+	switch round := history.roundByClient[attempt.Client]; {
+	case round == nil:
+	case now.Before(round.deadline):
+		if !round.hasLookup || round.hasWaiter || !attempt.IsWrite || attempt.PrecedingRefusal == round {
+			attempt.round, round.hasWaiter = round, true
+			if attempt.IsWrite {
+				round.writeWaiterCount++
+			}
+			return verdictWait
+		}
+	case !attempt.IsWrite && round.removalCount == history.removalCount:
+		return VerdictAccept
+	case round.hasWaiter && !round.hasJudgedWaiter && now.Sub(round.deadline) < pathWalkTimeout:
+		return verdictWait // A new round would refuse the repetitions of the waiters.
+	case round.isUnnamed && attempt.PrecedingRefusal == round && round.removalCount == history.removalCount && now.Sub(round.deadline) < pathWalkTimeout:
+		round.hasRefusedWaiter = false // This is the call's final attempt, so no later OPEN needs the exemption.
+		attempt.IsUnnamed = true
+		return VerdictAccept
+	case round.hasRefusedWaiter && now.Sub(round.deadline) < pathWalkTimeout,
+		round.verifiedTruncateCount > 0 && now.Sub(round.exemptionTime) < pathWalkTimeout:
+		round.exemptionTime = now
+		return VerdictAccept // A third refusal would fail the call.
+	}
+	return h.startRound(now, attempt, history)
+}
+
+func (h *History) startRound(now time.Time, attempt *OpenAttempt, history *fileHistory) Verdict {
+	round := &RefusalRound{deadline: now.Add(pathWalkTimeout), removalCount: history.removalCount}
+	mayBeCached := func(removal nameRemoval) bool {
+		return h.mayUseName(*attempt, removal) && now.Sub(removal.time) < cachedNameTimeout && !h.hasObservedRemoval(attempt.Client, removal, now)
+	}
+	if previous := history.roundByClient[attempt.Client]; previous != nil && previous.removalCount == round.removalCount && !previous.expiryTime.IsZero() {
+		if round.expiryTime = previous.expiryTime; attempt.ArrivalTime.After(round.expiryTime) {
+			return VerdictAccept
+		}
+	} else if !slices.ContainsFunc(history.removals, mayBeCached) {
+		round.expiryTime = round.deadline
+	}
+	history.roundByClient[attempt.Client] = round
+	if attempt.IsWrite {
+		putRecent(h.precedingRefusals, attempt.Client, round)
+	}
+	return VerdictRefuse
+}
+
+// judgeWaiter decides an OPEN that has followed a refusal. A call that used /proc repeats its OPEN at once, which looks
+// like that of a concurrent call. It therefore waits, and is refused only if the host has resolved a name meanwhile.
+func (h *History) judgeWaiter(now time.Time, attempt OpenAttempt, history *fileHistory) Verdict {
+	round := attempt.round
+	if now.Before(round.deadline) {
+		return verdictWait
+	}
+	round.hasJudgedWaiter = true
+	hasResolved := slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
+		return h.getObservationTime(attempt.Client, removal.location).After(removal.time)
+	})
+	mayHaveResolved := hasResolved || slices.ContainsFunc(history.removals, func(removal nameRemoval) bool {
+		if removal.isForgotten() {
+			return !attempt.IsOpen || attempt.IsWrite
+		}
+		// If the directory has lost its name too, the refused call may never have reached the removed name.
+		return attempt.IsWrite && h.historyByFile.Peek(removal.location.Directory) != nil
+	})
+	lookupTime := h.getObservationTime(attempt.Client, namespace.Location{Directory: attempt.File})
+	if !mayHaveResolved && !lookupTime.After(round.getStartTime()) {
+		return VerdictAccept
+	}
+	round.hasRefusedWaiter = true
+	if !hasResolved && h.isUnnamedRepetition(attempt) && !slices.ContainsFunc(history.removals, h.hasLostDirectory) {
+		round.isUnnamed = true
+		putRecent(h.precedingRefusals, attempt.Client, round)
+	}
+	return VerdictRefuse
+}
+
+// RefuseTruncate reports whether a truncate may belong to an exempt OPEN of a removed name. After
+// that refusal, Linux looks up every component of the path, and repeats the call once.
+func (h *History) RefuseTruncate(now time.Time, client clientstate.Key, file object.FileID) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	round := h.findRound(client, file)
+	if round == nil || now.Sub(round.exemptionTime) >= pathWalkTimeout || round.verifiedTruncateCount > 0 {
+		return false
+	}
+	round.refusedTruncateCount++
+	return true
+}
+
+// RecordTruncate follows the success of a truncate that RefuseTruncate has accepted.
+func (h *History) RecordTruncate(client clientstate.Key, file object.FileID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if round := h.findRound(client, file); round != nil && round.verifiedTruncateCount > 0 {
+		round.verifiedTruncateCount--
+	}
+}
+
+func (h *History) findRound(client clientstate.Key, file object.FileID) *RefusalRound {
+	if history, found := h.historyByFile.Get(file); found {
+		return history.roundByClient[client]
+	}
+	return nil
+}
+
+func (h *History) mayUseAnyName(attempt OpenAttempt, history *fileHistory) bool {
+	return slices.ContainsFunc(history.removals, func(removal nameRemoval) bool { return h.mayUseName(attempt, removal) })
+}
+
+func (h *History) mayUseName(attempt OpenAttempt, removal nameRemoval) bool {
+	if removal.client == attempt.Client || h.hasNeverSeenName(attempt.Client, removal) || !attempt.IsWrite && h.isUnlikelyName(attempt, removal) {
+		return false
+	}
+	return !h.hasObservedRemoval(attempt.Client, removal, attempt.ArrivalTime.Add(-pathWalkTimeout))
+}
+
+// isUnlikelyName exempts an OPEN for reading. After a refusal, /proc shows the other opens
+// of a valid name as deleted. Only a possible loss of data justifies that.
+func (h *History) isUnlikelyName(attempt OpenAttempt, removal nameRemoval) bool {
+	if removal.isForgotten() || !attempt.IsUnlinked && attempt.ArrivalTime.Sub(removal.time) > cachedNameTimeout+pathWalkTimeout {
+		return true
+	}
+	lookupTime := h.getObservationTime(attempt.Client, namespace.Location{Directory: attempt.File})
+	return lookupTime.After(removal.time) || !lookupTime.IsZero() && h.getResolutionTime(attempt.Client, removal.location).IsZero()
+}
+
+// hasObservedRemoval reports whether client last resolved the name, or got its directory's attributes, between removal and endTime.
+func (h *History) hasObservedRemoval(client clientstate.Key, removal nameRemoval, endTime time.Time) bool {
+	return slices.ContainsFunc([]namespace.Location{removal.location, {Directory: removal.location.Directory}}, func(location namespace.Location) bool {
+		observationTime := h.getObservationTime(client, location)
+		return observationTime.After(removal.time) && observationTime.Before(endTime)
+	})
+}
+
+// AwaitVerdict returns the answer to attempt, which is never verdictWait.
+func (h *History) AwaitVerdict(attempt *OpenAttempt) Verdict {
+	for {
+		if verdict := h.judgeOpen(time.Now(), attempt); verdict != verdictWait {
+			return verdict
+		}
+		time.Sleep(pollInterval)
+	}
+}
