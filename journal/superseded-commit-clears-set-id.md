@@ -1,4 +1,4 @@
-# A late commit clears a newer set-ID bit (open)
+# A late commit clears a newer set-ID bit
 
 **Found by** the review of the fix for [repeated commits](repeated-commit-undoes-attributes.md).
 
@@ -22,3 +22,5 @@ cut off beyond its lease, or beyond the grace period of a restart. Its repeated 
 its explicit mtime with the time of the write. This also happened before that fix. The cause was not traced, and no fix was attempted.
 
 **Test.** `mds/commit-after-lease-undoes-attributes` is an expected failure. It failed 6 runs of 6, and its control passed. The grace period has no test.
+
+Both cases were later [fixed](late-commit.md).

@@ -117,13 +117,24 @@ func (f *ScriptedFile) requestLayout(mode nfs4.IOMode) error {
 }
 
 func (f *ScriptedFile) requestRange(mode nfs4.IOMode, length uint64) error {
+	f.cluster.t.Helper()
+	return f.sendLayoutGet(nfs4.LayoutGetArgs{IOMode: mode, Length: length})
+}
+
+// GetCommitLayout is GetLayout with GET_COMMIT_LAYOUT.
+func (f *ScriptedFile) GetCommitLayout() {
+	f.cluster.t.Helper()
+	WaitUntil(f.cluster.t, "a layout for a commit is granted", func() bool {
+		return f.sendLayoutGet(nfs4.LayoutGetArgs{IOMode: nfs4.IOModeReadWrite, Length: nfs4.LengthToEOF, IsForCommit: true}) == nil
+	})
+}
+
+func (f *ScriptedFile) sendLayoutGet(args nfs4.LayoutGetArgs) error {
 	t := f.cluster.t
 	t.Helper()
+	args.LayoutType, args.StateID, args.MaxCount = nfs4.LayoutTypeFlexFiles, f.openStateID, maxLayoutBytes
 	var result nfs4.LayoutGetResult
-	if err := f.call(NewContext(t), newOperation(&nfs4.LayoutGetArgs{
-		LayoutType: nfs4.LayoutTypeFlexFiles, IOMode: mode,
-		Length: length, StateID: f.openStateID, MaxCount: maxLayoutBytes,
-	}, &result)); err != nil {
+	if err := f.call(NewContext(t), newOperation(&args, &result)); err != nil {
 		require.True(t, IsTemporary(err), "LAYOUTGET of file %d: %v", f.ID, err)
 		return err
 	}

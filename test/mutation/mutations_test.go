@@ -95,6 +95,18 @@ var clusterMutations = []mutation{
 		expectedMessage: " differ: length",
 	},
 	{
+		name:        "ignore the epoch of a late commit",
+		patches:     []patch{{layoutDirectory + "latecommit.go", "last.Epoch != 0 && last.Epoch < epoch", "false"}},
+		testPackage: scenariosPackage, testName: "TestLateCommitUndoesOnlyAttributesThatPrecedeItsWrite",
+		expectedMessage: "Not equal",
+	},
+	{
+		name:        "ignore the progress of a copy",
+		patches:     []patch{{recoveryDirectory + "prefix.go", "return prefix.Length", "return 0"}},
+		testPackage: scenariosPackage, testName: "TestCopyIntoFormerMirrorSurvivesLossOfCompleteMirrors",
+		expectedMessage: "input/output error",
+	},
+	{
 		name: "grant over an unreclaimed intent",
 		patches: []patch{{recoveryDirectory + "recall.go",
 			"return Action{Blocker: Blocker{Cause: BlockedByGrace, Client: q.Intent.Client}}", "q.holder.revoke()"}},

@@ -30,17 +30,18 @@ func startSlowCopy(t *testing.T, content []byte) (*cluster, *faultyDisk) {
 	disk := c.attachFaultyDisk(c.addDataServer())
 	disk.limitWriteRate(slowCopyBytesPerSecond)
 	c.destroyDataServer("ds0")
-	waitForFirstBlock(t, disk, content)
+	waitForStoredBytes(t, disk.backingDirectory, content[:kibibyte])
 	return c, disk
 }
 
-func waitForFirstBlock(t *testing.T, disk *faultyDisk, content []byte) {
-	harness.WaitUntil(t, "the target has the first block", func() bool {
-		paths, err := filepath.Glob(filepath.Join(disk.backingDirectory, "segments", "*"))
+// waitForStoredBytes waits until a segment of the store in directory contains data.
+func waitForStoredBytes(t *testing.T, directory string, data []byte) {
+	harness.WaitUntil(t, "a segment has the bytes", func() bool {
+		paths, err := filepath.Glob(filepath.Join(directory, "segments", "*"))
 		require.NoError(t, err)
 		return slices.ContainsFunc(paths, func(path string) bool {
 			segment, _ := os.ReadFile(path) // A segment that has been renamed is found in the next poll.
-			return bytes.Contains(segment, content[:kibibyte])
+			return bytes.Contains(segment, data)
 		})
 	})
 }
@@ -125,7 +126,7 @@ func TestCopyIntoFormerMirrorSurvivesLossOfCompleteMirrors(t *testing.T) {
 	c.overwriteLog(c.client, string(content), 0)
 	disk.limitWriteRate(slowCopyBytesPerSecond)
 	c.startNodes("ds2")
-	waitForFirstBlock(t, disk, content)
+	waitForStoredBytes(t, disk.backingDirectory, content[:kibibyte])
 	c.applyToNodes(c.KillNode, "ds0", "ds1")
 	disk.removeLimits()
 	c.addDataServer()

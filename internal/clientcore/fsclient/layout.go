@@ -175,6 +175,9 @@ func (s *fileState) acceptLayout(args *nfs4.LayoutGetArgs, result *nfs4.LayoutGe
 		granted.isSizeKnown = isSizeKnown || granted.fileSize == s.version.size
 		granted.isVersionKnown = isSizeKnown
 		s.applySizeLimit(granted, args.Length)
+		if result.IsCommitOnly() {
+			s.beginRelease(drainTimeout) // That commits the written records, and starts no write.
+		}
 	case granted.isWritable && l.write != nil && granted.epochs.Grant == l.write.epochs.Grant:
 		s.applySizeLimit(granted, args.Length)
 		return nil

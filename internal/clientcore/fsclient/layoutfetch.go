@@ -181,6 +181,7 @@ func (s *fileState) requestLayout(mode nfs4.IOMode) {
 			}
 			if mode == nfs4.IOModeReadWrite {
 				args.Length = s.chooseLayoutLength()
+				args.IsForCommit = s.writes.log.NeedsOnlyCommit()
 				args.SetOverwrittenRange(s.writes.log.GetOverwrittenRange())
 			}
 			compound.Add(&s.putFH, nil)
@@ -192,7 +193,7 @@ func (s *fileState) requestLayout(mode nfs4.IOMode) {
 		Apply: func(compound *nfs4client.Compound) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if isGranted = compound.HasSucceeded(nfs4.OpLayoutGet); !isGranted || generation != fetch.generation {
+			if isGranted = compound.HasSucceeded(args.Opcode()); !isGranted || generation != fetch.generation {
 				return
 			}
 			hasVersion := compound.HasSucceeded(nfs4.OpGetAttr)

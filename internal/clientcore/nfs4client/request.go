@@ -74,7 +74,7 @@ func needsReplayRecord(operation nfs4.Operation) bool { return nfs4.NeedsReplayR
 // isUnrepeatable reports whether a second execution of operation could differ from one.
 func isUnrepeatable(operation nfs4.Operation) bool {
 	switch operation.Args.Opcode() {
-	case nfs4.OpOpen, nfs4.OpClose, nfs4.OpLock, nfs4.OpUnlock, nfs4.OpLayoutGet, nfs4.OpLayoutReturn,
+	case nfs4.OpOpen, nfs4.OpClose, nfs4.OpLock, nfs4.OpUnlock, nfs4.OpLayoutGet, nfs4.OpGetCommitLayout, nfs4.OpLayoutReturn,
 		nfs4.OpLayoutError, nfs4.OpReclaimComplete:
 		return true
 	default:

@@ -16,7 +16,7 @@ type Prefix struct {
 	Start     uint64 // lowest offset of any record
 	End       uint64 // offset after the last byte of any record, or 0 if the size must not change
 	WriteTime int64  // time of the newest write, in Unix nanoseconds
-	// LastWrite is that of the newest record that was sent under the current grant, or zero.
+	// LastWrite is that of the newest record. Its epoch can be that of an earlier grant.
 	LastWrite object.WritePosition
 	// SupersededEpoch is the epoch of the records' last grant if another client's change has followed it, or zero.
 	SupersededEpoch object.Epoch
@@ -58,9 +58,7 @@ func (s *State) GetCommittable() Prefix {
 		}
 		prefix.End = max(prefix.End, written.getEnd())
 		prefix.WriteTime = written.writeTime
-		if written.writeNumber != 0 {
-			prefix.LastWrite = object.WritePosition{Epoch: s.epoch, Count: written.writeNumber}
-		}
+		prefix.LastWrite = written.position
 	}
 	return prefix
 }

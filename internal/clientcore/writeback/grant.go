@@ -54,6 +54,11 @@ func (s *State) GetOverwrittenRange() object.Range {
 	return object.Range{Offset: start, Length: s.end - start}
 }
 
+// NeedsOnlyCommit reports whether the next grant is needed for records that every mirror has already acknowledged.
+func (s *State) NeedsOnlyCommit() bool {
+	return s.phase == phaseNoGrant && s.writtenCount > 0 && s.writtenCount == len(s.records)
+}
+
 // BeginGrant starts a grant and decides the outcome of the writes from earlier ones.
 // Unless there are none, fileSize must have been fetched after the grant.
 func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
@@ -75,9 +80,6 @@ func (s *State) BeginGrant(epochs object.GrantEpochs, fileSize uint64) Outcome {
 	s.fileSize = max(fileSize, s.end)
 	s.epoch = epochs.Grant
 	s.sentCount = 0
-	for index := range s.records {
-		s.records[index].writeNumber = 0
-	}
 	s.backlogThrough = s.GetLast()
 	s.isCommitRefused = false
 	return outcome

@@ -40,7 +40,7 @@ func TestSupersededPrefixIsCommittedAloneWithItsEpoch(t *testing.T) {
 		require.Equal(t, Kept, s.BeginGrant(epochs, 100))
 		requireNoStart(t, s)
 		require.True(t, s.IsCommitDue())
-		require.Equal(t, Prefix{Last: 1, Count: 1, SupersededEpoch: 10}, s.GetCommittable())
+		require.Equal(t, Prefix{Last: 1, Count: 1, LastWrite: object.WritePosition{Epoch: 10, Count: 1}, SupersededEpoch: 10}, s.GetCommittable())
 	}
 	require.False(t, s.RepeatWrittenRecords())
 }

@@ -1,5 +1,7 @@
 package writeback
 
+import "github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+
 // Write is a record in flight. Data does not change until FinishWrite.
 type Write struct {
 	Sequence Sequence
@@ -79,7 +81,7 @@ func (s *State) startNextRecord() Write {
 	next := &s.records[s.startedCount]
 	next.wasStarted = true
 	s.sentCount++
-	next.writeNumber = s.sentCount
+	next.position = object.WritePosition{Epoch: s.epoch, Count: s.sentCount}
 	s.startedCount++
 	s.inFlightCount++
 	return Write{Sequence: s.removedCount + Sequence(s.startedCount), Offset: next.offset, Data: next.data}

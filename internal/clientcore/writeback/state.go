@@ -24,8 +24,8 @@ type record struct {
 	data []byte
 	// writeTime is the time of the latest merged write, in Unix nanoseconds.
 	writeTime int64
-	// writeNumber is State.sentCount after the record's start under the current grant, or zero.
-	writeNumber uint64
+	// position is that of the latest attempt to send the record.
+	position object.WritePosition
 
 	isAppend bool
 	// continuesAppend means that the preceding record holds the start of the same append.

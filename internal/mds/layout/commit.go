@@ -50,11 +50,7 @@ func (m *Manager) CommitLayout(client clientstate.Key, file object.FileID, args 
 		}
 		return nil, nfs4.ErrBadLayout
 	}
-	// No crash may keep the commit together with the bits, because its repetition changes nothing.
-	if err := clearSetIDBits(); err != nil {
-		return nil, err
-	}
-	body, err := m.recordCommitBody(entry, args.Body)
+	body, err := m.recordCommitBody(entry, args.Body, clearSetIDBits)
 	if err != nil {
 		return nil, err
 	}
@@ -127,10 +123,7 @@ func (m *Manager) AnnounceAppend(client clientstate.Key, file object.FileID, arg
 // CommitSuperseded implements nfsserver.Layouts.
 func (m *Manager) CommitSuperseded(client clientstate.Key, file object.FileID, args *nfs4.CommitSupersededArgs, clearSetIDBits func() error) error {
 	return m.updateIntent(client, file, args.StateID, args.Body, func(entry *filestate.Entry) error {
-		if err := clearSetIDBits(); err != nil {
-			return err
-		}
-		_, err := m.recordCommitBody(entry, args.Body)
+		_, err := m.recordCommitBody(entry, args.Body, clearSetIDBits)
 		if err == nil && entry.File.MayHaveRemovedWrites(args.Epoch) {
 			return nfs4.ErrIO
 		}
@@ -169,6 +162,9 @@ func (m *Manager) recordWrite(file *recovery.File, end, byteCount uint64, writeT
 		if body.LastWrite.Compare(inode.CommittedWrite) > 0 {
 			inode.CommittedWrite = body.LastWrite
 		}
+		if precedesEpoch(body.LastWrite, inode.AttributeEpoch) {
+			return nil // An earlier commit, or the revocation, has made the times cover these writes.
+		}
 		now := m.Namespace.Now()
 		if body.SendTime != 0 {
 			// An mtime after the ctime is only the time at which a mirror received the repeated writes.
@@ -196,8 +192,13 @@ func (m *Manager) SetAttributes(ctx context.Context, client clientstate.Key, fil
 		return inode, nfs4.ErrFBig
 	}
 	inode, err = m.changeWithoutWriter(ctx, client, file, hook, func(state *recovery.File, inode *namespace.Inode) error {
-		if err := change(inode); err != nil || size == nil {
+		previousMode := inode.Mode
+		if err := change(inode); err != nil {
 			return err
+		}
+		m.recordAttributeEpochs(inode, previousMode, size != nil)
+		if size == nil {
+			return nil
 		}
 		previousSize := inode.Size
 		if err := m.resizeInode(state, inode, *size); err != nil {

@@ -141,10 +141,7 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 					grant.Mirrors[index].MinimumSequence = m.Registry.GetSequence(location.Store, location.Boot)
 				}
 			}
-			body, err = m.describeLayout(file, grant.Mirrors, grant.Epoch, filehandle.AccessReadWrite)
-			if grant.IsWriteOnly {
-				body.Flags = nfs4.FlexFilesNoReadIO
-			}
+			body, err = m.describeWriteLayout(file, grant, args.IsForCommit)
 			if isLinux {
 				linuxGrant = m.beginLinuxGrant(entry, client, grant, isFlushing, &body)
 			} else {

@@ -6,8 +6,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
 
-// recordCommitBody is recordReceipts for the body of a LAYOUTCOMMIT. It returns the decoded body.
-func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte) (body nfs4.CommitBody, _ error) {
+// recordCommitBody is clearEarlierSetIDBits and recordReceipts for the body of a LAYOUTCOMMIT. It returns the decoded body.
+func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte, clearSetIDBits func() error) (body nfs4.CommitBody, _ error) {
 	if len(encoded) == 0 {
 		entry.File.RecordWritesWithoutReceipts()
 		m.Files.Flush(entry)
@@ -16,6 +16,10 @@ func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte) (body
 	}
 	if body.LastWrite.Epoch > entry.File.GrantEpoch {
 		return body, nfs4.ErrInval
+	}
+	// No crash may keep the commit together with the bits, because its repetition changes nothing.
+	if err := m.clearEarlierSetIDBits(entry.File, body.LastWrite, clearSetIDBits); err != nil {
+		return body, err
 	}
 	return body, m.recordReceipts(entry, body.Receipts)
 }

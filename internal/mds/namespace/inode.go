@@ -74,6 +74,9 @@ type Inode struct {
 	Device      Device
 	// CommittedWrite is the last write that a layout commit has named, or zero.
 	CommittedWrite object.WritePosition
+	// AttributeEpoch follows each write grant that preceded the latest explicit mtime or chmod with a set-ID bit, and SetIDEpoch
+	// each one that preceded the latest new set-ID bit. A late commit of such a grant's writes must not undo that change.
+	AttributeEpoch, SetIDEpoch object.Epoch
 	// Verifier identifies the exclusive create that made a regular file, if HasVerifier is set.
 	Verifier    [8]byte
 	HasVerifier bool
@@ -100,7 +103,7 @@ type Inode struct {
 // inodeRecord is the stored form of an Inode. The ID is in the key.
 type inodeRecord Inode
 
-// These flags in the stored type announce the optional fields quota, trashCount, CommittedWrite, holeBytes, NameRemovalCount, trailingHoleBytes and ACLs.
+// These flags in the stored type announce the optional fields.
 const (
 	hasQuotaFlag          FileType = 1 << 31
 	hasTrashFlag          FileType = 1 << 30
@@ -108,6 +111,7 @@ const (
 	hasHolesFlag          FileType = 1 << 28
 	hasNameRemovalsFlag   FileType = 1 << 27
 	hasTrailingHoleFlag   FileType = 1 << 26
+	hasEpochsFlag         FileType = 1 << 25
 	hasACLsFlag           FileType = 1 << 24
 )
 
@@ -122,6 +126,9 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if r.CommittedWrite.Count != 0 {
 		storedType |= hasCommittedWriteFlag
 	}
+	if r.AttributeEpoch != 0 {
+		storedType |= hasEpochsFlag
+	}
 	if r.holeBytes != 0 {
 		storedType |= hasHolesFlag
 	}
@@ -135,12 +142,13 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 		storedType |= hasACLsFlag
 	}
 	if xdr.Uint32(c, &storedType); c.IsDecoding() {
-		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasACLsFlag)
+		r.Type = storedType &^ (hasQuotaFlag | hasTrashFlag | hasCommittedWriteFlag | hasHolesFlag | hasNameRemovalsFlag | hasTrailingHoleFlag | hasEpochsFlag | hasACLsFlag)
 		r.ACLs = acl.Extension{}
 		r.NameRemovalCount = 0
 		r.holeBytes, r.trailingHoleBytes = 0, 0
 		r.quota = quotaCharge{}
 		r.trashCount = 0
+		r.AttributeEpoch, r.SetIDEpoch = 0, 0
 		r.CommittedWrite = object.WritePosition{}
 	}
 	if storedType&hasTrashFlag != 0 {
@@ -149,6 +157,10 @@ func (r *inodeRecord) CodeXDR(c *xdr.Codec) {
 	if storedType&hasCommittedWriteFlag != 0 {
 		xdr.Uint64(c, &r.CommittedWrite.Epoch)
 		xdr.Uint64(c, &r.CommittedWrite.Count)
+	}
+	if storedType&hasEpochsFlag != 0 {
+		xdr.Uint64(c, &r.AttributeEpoch)
+		xdr.Uint64(c, &r.SetIDEpoch)
 	}
 	if storedType&hasHolesFlag != 0 {
 		xdr.Uint64(c, &r.holeBytes)

@@ -76,7 +76,14 @@ func (c *compound) authorizeWrite(stateID nfs4.StateID) (object.FileID, error) {
 		return c.authorizeIO(stateID, openstate.ShareWrite)
 	}
 	inode, err := c.getCurrentRegularFile()
-	return inode.ID, err
+	if err != nil || inode.Mode&(namespace.ModeSetUID|namespace.ModeSetGID) == 0 {
+		return inode.ID, err
+	}
+	// The layout may have nfs4.FlexFilesCommitOnly, whose grant keeps those bits.
+	if c.opens.GetAccess(c.client, inode.ID)&openstate.ShareWrite == 0 {
+		return inode.ID, nfs4.ErrOpenMode
+	}
+	return inode.ID, c.clearSetIDBitsForLayout(inode.ID, inode.GID)
 }
 
 // writeData always stores the data durably.

@@ -22,7 +22,7 @@ func (l *requestLatencies) selectHistogram(operations []operation) *latency.Hist
 		switch operations[index].opcode {
 		case nfs4.OpOpen:
 			return &l.open
-		case nfs4.OpLayoutGet:
+		case nfs4.OpLayoutGet, nfs4.OpGetCommitLayout:
 			return &l.layoutGet
 		case nfs4.OpLayoutCommit, nfs4.OpAnnounceAppend, nfs4.OpCommitSuperseded:
 			return &l.layoutCommit

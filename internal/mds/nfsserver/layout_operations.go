@@ -63,7 +63,7 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 			c.current.isWritten = true
 		}
 	}
-	if err == nil && isWrite {
+	if err == nil && isWrite && !result.IsCommitOnly() {
 		// The layout lets the client change the content without a commit.
 		err = c.namespace.ClearSetIDBits(c.credentials, inode.ID)
 	}

@@ -98,3 +98,20 @@ func TestRecallUsesTheReboundConnection(t *testing.T) {
 	require.ErrorIs(t, server.sessions.RecallLayout(t.Context(), key, 2, testHandles.Encode(2), fakeLayoutStateID), nfs4.ErrNoMatchingLayout)
 	require.Equal(t, fakeLayoutStateID, <-client.recalls)
 }
+
+func TestWriteUnderLayoutClearsSetIDBits(t *testing.T) {
+	server := newTestServer(t)
+	owner, stranger := server.connectUser("owner", 1000), server.connectUser("stranger", 1001)
+	directory := server.createInode(namespace.RootID, "directory", namespace.TypeDirectory, 0o777)
+	var handle nfs4.GetFHResult
+	owner.mustCall(putFile(directory), newOperation(newCreateArgs("file", nfs4.CreateGuarded, 0o4755), new(nfs4.OpenResult)),
+		newOperation(&nfs4.GetFHArgs{}, &handle))
+	file, err := testHandles.Decode(handle.FileHandle)
+	require.NoError(t, err)
+	write := &nfs4.WriteArgs{StateID: fakeLayoutStateID, Data: []byte("data")}
+	require.Equal(t, nfs4.ErrOpenMode, stranger.callOnFile(file, write, new(nfs4.WriteResult)))
+	require.EqualValues(t, 0o4755, owner.readAttributes(file, nfs4.AttrMode).Mode)
+	// The fake refuses every relayed write, so the bits must be cleared before it.
+	require.Equal(t, nfs4.ErrBadStateID, owner.callOnFile(file, write, new(nfs4.WriteResult)))
+	require.EqualValues(t, 0o755, owner.readAttributes(file, nfs4.AttrMode).Mode)
+}

@@ -21,12 +21,7 @@ func (c *compound) reportWrites(arguments nfs4.Args) (result *nfs4.LayoutCommitR
 		return nil, err
 	}
 	file, groupID := inode.ID, inode.GID
-	clearSetIDBits := func() error {
-		// A mount commits for all its users at once. The grant has applied the rule that depends on the writer's groups.
-		committer := c.credentials
-		committer.GID = groupID
-		return c.namespace.ClearSetIDBits(committer, file)
-	}
+	clearSetIDBits := func() error { return c.clearSetIDBitsForLayout(file, groupID) }
 	switch args := arguments.(type) {
 	case *nfs4.LayoutCommitArgs:
 		if args.LayoutType != nfs4.LayoutTypeFlexFiles {
@@ -64,4 +59,12 @@ func (c *compound) translateLayoutCommit(args *nfs4.LayoutCommitArgs) nfs4.Args 
 		return &nfs4.AnnounceAppendArgs{StateID: args.StateID, Offset: args.Offset, Length: args.Length}
 	}
 	return args
+}
+
+// clearSetIDBitsForLayout clears the set-ID bits for an operation under a layout, which a mount sends for
+// all its users at once. The grant has applied the rule that depends on the writer's groups.
+func (c *compound) clearSetIDBitsForLayout(file object.FileID, groupID uint32) error {
+	writer := c.credentials
+	writer.GID = groupID
+	return c.namespace.ClearSetIDBits(writer, file)
 }

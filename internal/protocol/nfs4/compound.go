@@ -99,7 +99,7 @@ func codeResult(c *xdr.Codec, opcode Opcode, status Status, result xdr.Value) {
 		getResultOrZero[LockResult](result).Denied.CodeXDR(c)
 	case status == ErrDenied && opcode == OpLockTest:
 		getResultOrZero[LockTestResult](result).Denied.CodeXDR(c)
-	case status == ErrLayoutTryLater && opcode == OpLayoutGet:
+	case status == ErrLayoutTryLater && (opcode == OpLayoutGet || opcode == OpGetCommitLayout):
 		xdr.Bool(c, &getResultOrZero[LayoutGetResult](result).WillSignalAvailable)
 	case status == ErrTooSmall && opcode == OpGetDeviceInfo:
 		xdr.Uint32(c, &getResultOrZero[GetDeviceInfoResult](result).MinimumCount)

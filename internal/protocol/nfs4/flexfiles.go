@@ -10,6 +10,8 @@ const (
 	FlexFilesWriteOneMirror
 	// FlexFilesCommitStartOffset is private. It asks the Go client for CommitBody.StartOffset.
 	FlexFilesCommitStartOffset = 1 << 30
+	// FlexFilesCommitOnly is private. The layout's handles permit no write, so its grant has kept the set-ID bits.
+	FlexFilesCommitOnly = 1 << 29
 )
 
 // codeFlexFilesBody codes LayoutTypeFlexFiles followed by an opaque body.

@@ -60,10 +60,17 @@ type LayoutGetArgs struct {
 	MinimumLength   uint64
 	StateID         StateID
 	MaxCount        uint32 // limit of the encoded layouts, in bytes
+	// IsForCommit means that the client only has writes of earlier grants to commit, so it accepts FlexFilesCommitOnly.
+	IsForCommit bool
 }
 
 // Opcode implements Args.
-func (*LayoutGetArgs) Opcode() Opcode { return OpLayoutGet }
+func (v *LayoutGetArgs) Opcode() Opcode {
+	if v.IsForCommit {
+		return OpGetCommitLayout
+	}
+	return OpLayoutGet
+}
 
 // CodeXDR implements xdr.Value.
 func (v *LayoutGetArgs) CodeXDR(c *xdr.Codec) {
@@ -90,6 +97,11 @@ func (v *LayoutGetResult) CodeXDR(c *xdr.Codec) {
 	xdr.Bool(c, &v.ReturnOnClose)
 	v.StateID.CodeXDR(c)
 	xdr.Slice(c, &v.Layouts, maxListLength)
+}
+
+// IsCommitOnly reports whether the result is one layout with FlexFilesCommitOnly.
+func (v *LayoutGetResult) IsCommitOnly() bool {
+	return len(v.Layouts) == 1 && v.Layouts[0].FlexFiles.Flags&FlexFilesCommitOnly != 0
 }
 
 // LayoutCommitArgs holds the arguments of LAYOUTCOMMIT.

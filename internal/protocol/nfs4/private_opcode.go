@@ -18,6 +18,8 @@ const (
 	// OpAnnounceAppend and OpCommitSuperseded report writes that LAYOUTCOMMIT cannot describe.
 	OpAnnounceAppend   Opcode = 0x4d460022
 	OpCommitSuperseded Opcode = 0x4d460023
+	// OpGetCommitLayout is a LAYOUTGET with LayoutGetArgs.IsForCommit.
+	OpGetCommitLayout Opcode = 0x4d460030
 )
 
 var (
@@ -27,6 +29,7 @@ var (
 		OpRenameExclusive:  {"RENAME_EXCLUSIVE", func() Args { return &RenameArgs{IsExclusive: true} }},
 		OpAnnounceAppend:   {"ANNOUNCE_APPEND", newArgs[AnnounceAppendArgs]},
 		OpCommitSuperseded: {"COMMIT_SUPERSEDED", newArgs[CommitSupersededArgs]},
+		OpGetCommitLayout:  {"GET_COMMIT_LAYOUT", func() Args { return &LayoutGetArgs{IsForCommit: true} }},
 	}
 	privateCallbackTypeByOpcode = map[Opcode]operationType{
 		OpCallbackInvalidateCache: {"CB_INVALIDATE_CACHE", newArgs[CallbackInvalidateCacheArgs]},
