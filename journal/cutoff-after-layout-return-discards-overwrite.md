@@ -17,5 +17,5 @@ gave `EIO` and the other host's byte remained, in 3 of 3 runs. `TestWriterResume
 
 **What remains.** The other ends of a reservation start no record, so any other write is a conflict. Time ran out before an attempt at these:
 
-- The MDS restarts before the timeout, and forgets that the writer has unsaved writes. Expected failure: `TestOverwriteSurvivesRestartBeforeReservationTimeout`.
+- The MDS restarts before the timeout, and forgets that the writer has unsaved writes. Expected failure: `TestUnsavedOverwriteFailsAfterRestartBeforeReservationTimeout`.
 - By the source, without a test: the writer's lease ends before the timeout, or its append is still pending then.

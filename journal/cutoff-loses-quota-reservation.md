@@ -18,6 +18,6 @@ usable in the end, and the MDS cannot tell it from one that returns later. For t
 | Save its writes beyond the limit | Go and FUSE writers are promised to stay within it, and the checker tests that under cutoffs. An error from `close` loses no saved data. |
 | Accept a write only once it is saved | That is `O_SYNC` for every file in a quota. |
 
-Expected failure: `TestAcceptedWriteKeepsItsQuotaAfterLeaseExpiry`.
+Expected failure: `TestUnsavedWriteLosesItsQuotaAfterLeaseExpiry`.
 
 That argument does not cover [a revocation within the lease](revocation-loses-quota-reservation.md).

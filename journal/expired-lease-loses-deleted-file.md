@@ -20,7 +20,7 @@ This fix caused three bugs: [zeros after a restore](restored-deleted-file-reads-
 ## What remains
 
 No fix covers a cutoff of any length. The MDS cannot tell that client from a dead one, whose deleted files must free their space in the end.
-Expected failures: `TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage`, and the unit test `TestExpiredOpenKeepsFileBeyondOneHour`.
+Expected failures: `TestDeletedFileIsStaleAfterLeaseExpiryAndSpaceShortage`, and the unit test `TestExpiredOpenKeepsFileForOneHour`.
 
 If the MDS restarts before the lease has expired, it never learns of that client's plain opens, so the client must return within its grace period. That needs a
 commit for each open, or keeping every deleted file for an hour after any missed grace period.
@@ -34,7 +34,7 @@ A narrower form of that prototype is now in place. The older files that have no 
 That covers a file that was already unlinked at the restart, and one that was removed during grace. A later `rm` frees its space at once.
 
 - **Cost:** with a dead client, unrelated files that were removed during grace keep their space for an hour, unless it runs short.
-- **Left:** a removal after grace, which `TestDeletedFileSurvivesGraceExpiry` now waits for; it remains an expected failure. By the source, also a second restart before grace has ended for the other clients,
+- **Left:** a removal after grace, which `TestDeletedFileIsStaleAfterGraceExpiry` now waits for; it remains an expected failure. By the source, also a second restart before grace has ended for the other clients,
   and the files beyond 262,144 divided by the number of missing clients.
 - **Tests:** `TestUnlinkedFileSurvivesMissedGrace` failed 5 of 5 runs before, and passed 5 of 5. `TestFileOfMissedGraceYieldsItsSpace` guards the cost, and passes with or without the fix.
   `mds/missed-grace-loses-deleted-file` runs real processes, and also removes a file during grace. It lost both files in 2 of 2 runs before, and passed 6 of 6.

@@ -8,4 +8,4 @@
 - **Cost:** those writes are slower for the whole hour, even if the client returns or its host has rebooted. Each such grant takes one map entry for the rest of the term.
 - **Test:** `TestOverwriteSurvivesGraceExpiryAndLinuxWriter`, with a scripted Linux client, failed before and passed 3 of 3 runs. No real kernel was run for this case.
 
-The list is not stored, so a further MDS restart ends it. `TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout` now has that restart, and remains an expected failure.
+The list is not stored, so a further MDS restart ends it. `TestUnsavedOverwriteFailsAfterGraceExpiryAndLinuxWriteLayout` now has that restart, and remains an expected failure.

@@ -14,4 +14,4 @@ when it records its blocker, because a later check could combine an old blocker 
 **Tests.** `mds/restart-deletes-kept-file` failed in 4 of 4 runs before, and passed 3 of 3 after, as did `operator/removed-lost-file-blocks-remove-server`.
 
 **What remains.** The file is still deleted if those servers are declared dead and then return. The MDS cannot tell that from
-[a loss](removed-lost-file-blocks-remove-server.md), after which `rm` must make the cluster healthy. Expected failure: `TestDeletedFileSurvivesLeaseExpiryAndReturnOfDeadServers`.
+[a loss](removed-lost-file-blocks-remove-server.md), after which `rm` must make the cluster healthy. Expected failure: `TestDeletedFileIsStaleAfterLeaseExpiryAndReturnOfDeadServers`.

@@ -11,4 +11,4 @@
 
 The write can still fail if the next grant takes over 5 s, or other writers extend the same file into the reserved bytes. A writer that was cut off just after returning its layout is not covered.
 
-The reservation is not stored, which would need a new format, so an MDS restart ends it. `TestAcceptedWriteKeepsItsQuotaAfterOtherWriter` now has that restart, and remains an expected failure.
+The reservation is not stored, which would need a new format, so an MDS restart ends it. `TestUnsavedWriteLosesItsQuotaAfterOtherWriterAndRestart` now has that restart, and remains an expected failure.

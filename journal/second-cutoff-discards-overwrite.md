@@ -20,4 +20,4 @@ A temporary variant with long cutoffs and mostly disjoint overwrites resumed 485
 it also passed 6,000 schedules without the check of the earlier ranges. The process test fails without that check.
 
 **What remains.** The overwrites still fail if the second writer has an uncommitted write on a mirror, or after a third revocation, an MDS restart or the first writer's lease.
-`TestOverwriteSurvivesSecondCutOffWriter` now has such a write, and remains an expected failure.
+`TestUnsavedOverwriteFailsAfterSecondCutOffWriter` now has such a write, and remains an expected failure.

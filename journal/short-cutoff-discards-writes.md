@@ -53,7 +53,7 @@ overlaps no later write is told that no other writer followed that epoch. A clie
 `TestOverwriteOfOtherBytesSurvivesLeaseExpiry` failed before, and passes. `TestExpiredWriterDoesNotOverwriteLaterExpiredWriter` covers the older grant.
 
 **A 17th range** ended the record. The two closest ranges are now merged, which still covers every write. No bounded record is exact for any number of ranges, so
-an overwrite in a merged gap is discarded. `TestCutOffWriterKeepsOverwriteBesideManyRanges` failed before, and passes. Expected failure: `TestOverwriteSurvivesBetweenManyRanges`.
+an overwrite in a merged gap is discarded. `TestCutOffWriterKeepsOverwriteBesideManyRanges` failed before, and passes. Expected failure: `TestUnsavedOverwriteFailsBetweenManyRanges`.
 
 **An interrupted other writer** ended it too, even when the recall for the returning client was the interruption. A writer that returns its layout repeats its writes under the
 next grant, whose commits cover them, so the record now ends only if that reservation is canceled. The interruption counts as an extension, because the size can grow before those commits.
@@ -62,7 +62,7 @@ with `-schedules 20000 -first-seed 90000001`.
 
 If the other writer is [revoked as well](second-cutoff-discards-overwrite.md), with uncommitted writes, the MDS does not learn which bytes it has written. In one execution every mirror has acknowledged its write of the same bytes, which then stands. In
 another it wrote other bytes. The MDS has received the same messages in both, so only data servers that keep each grant's byte ranges could tell. That was not built.
-Expected failure: `TestOverwriteSurvivesSecondCutOffWriter`.
+Expected failure: `TestUnsavedOverwriteFailsAfterSecondCutOffWriter`.
 
 **A Linux writer after the lease** now writes through the MDS for as long as the [expired open](expired-lease-loses-deleted-file.md) lasts, unless the file was truncated.
 Cost: for up to an hour, Linux hosts write more slowly to the files that a dead Go or FUSE client was writing. `TestOverwriteSurvivesLeaseExpiryAndLinuxWriter` replaces the expected failure.

@@ -37,6 +37,6 @@ The last also failed with only the first fix. All three pass. Seed 83001 passed 
 
 Neither fix would have saved that run's client. One that is silent is to the MDS the same as a dead one, whose file other writers must get in the end, and after their write
 of the same bytes it cannot repeat its own. Heartbeats do not renew the lease, because a client that cannot receive would then keep its locks without end.
-Expected failure: `TestWriterSurvivesStallLongerThanLease`, for requests and for replies.
+Expected failure: `TestUnsavedOverwriteFailsAfterStallLongerThanLease`, for requests and for replies.
 
 The 3 s just after an MDS restart are not extended. The MDS does not know of unsaved writes then, so each busy client would delay others on all its idle files.

@@ -14,4 +14,4 @@ saved it with `fdatasync`, which tells the MDS nothing. In another it has reache
 requires that readers get the overwrite. In the second, the loss of A and the return of B then undo it, or else destroy saved data by refusing B.
 Comparing the mirrors for each read only while all are reachable would narrow the case, and was not built.
 
-Expected failure: `TestOverwriteThatWasReadIsNotUndone`.
+Expected failure: `TestLossOfMirrorUndoesOnlyUnsavedOverwrite`.

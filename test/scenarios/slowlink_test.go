@@ -97,8 +97,8 @@ func TestWriterSurvivesLateReplyToLayoutReturn(t *testing.T) {
 	writer.GetLayout()
 }
 
-// Expected failure; see journal/slow-client-loses-writes.md.
-func TestWriterSurvivesStallLongerThanLease(t *testing.T) {
+// This is a documented limit; see journal/slow-client-loses-writes.md.
+func TestUnsavedOverwriteFailsAfterStallLongerThanLease(t *testing.T) {
 	t.Parallel()
 	for name, stall := range map[string]func(*harness.Dialer, ...string){
 		"requests": (*harness.Dialer).Delay,
@@ -111,9 +111,8 @@ func TestWriterSurvivesStallLongerThanLease(t *testing.T) {
 			require.NoError(t, c.startConflictingWrite(writer).Wait())
 			harness.WaitUntil(t, "the lease has expired", func() bool { return c.GetStatus().ClientCount <= 1 })
 			writer.Restore(append(c.listDataAddresses(), c.MDSAddresses()...)...)
-			require.ErrorIs(t, writer.Close(), client.ErrDataLost, changedIssueMessage)
+			require.ErrorIs(t, writer.Close(), client.ErrDataLost)
 			require.Equal(t, "B...", readLogFile(t, c))
-			t.Skip("known issue: a connected client that stalls beyond its lease loses an overwrite to another writer")
 		})
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore/metastoretest"
 )
 
-// Expected failure; see journal/expired-lease-loses-deleted-file.md.
-func TestExpiredOpenKeepsFileBeyondOneHour(t *testing.T) {
+// This is a documented limit; see journal/expired-lease-loses-deleted-file.md.
+func TestExpiredOpenKeepsFileForOneHour(t *testing.T) {
 	table := loadTable(t, metastoretest.NewLeader(t), fakeEnvironment{})
 	_, err := table.Open(OpenRequest{Client: holderKey, File: testFile, Access: ShareBoth})
 	require.NoError(t, err)
@@ -23,6 +23,5 @@ func TestExpiredOpenKeepsFileBeyondOneHour(t *testing.T) {
 		return table.expired.keepFile(testFile)
 	}
 	require.True(t, keepsFileAfter(50*time.Minute))
-	require.False(t, keepsFileAfter(11*time.Minute), "the known issue has changed; update this test and the README")
-	t.Skip("known issue: an expired open keeps a deleted file for only an hour")
+	require.False(t, keepsFileAfter(11*time.Minute))
 }

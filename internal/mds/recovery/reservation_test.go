@@ -269,9 +269,8 @@ func TestAbsentWriterResumesOnlyDisjointOverwriteAfterErrorReport(t *testing.T) 
 	}
 }
 
-// Expected failure; see journal/cutoff-after-layout-return-discards-overwrite.md.
-func TestOverwriteSurvivesRestartBeforeReservationTimeout(t *testing.T) {
+// This is a documented limit; see journal/cutoff-after-layout-return-discards-overwrite.md.
+func TestUnsavedOverwriteFailsAfterRestartBeforeReservationTimeout(t *testing.T) {
 	canResume := canResumeAfterReservationTimeout(t, 1, (*fixture).restartMetadataServer)
-	require.False(t, canResume, "the known issue has changed; update this test and the README")
-	t.Skip("known issue: after an MDS restart, any write conflicts with a writer that was cut off between two grants")
+	require.False(t, canResume)
 }

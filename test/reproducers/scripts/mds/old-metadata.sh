@@ -30,3 +30,17 @@ require_refusal_of_old_metadata() {
   wait
   echo "the old metadata was not served"
 }
+
+# Starts mds0 beside data servers that are as old, which is outside the fault model. It must stop once the current data server $1 returns.
+require_stop_after_return() {
+  timeout 5 mirrorfs node start --cluster "$cluster_directory" mds0 &>/dev/null
+  timeout 8 mirrorfs stat --cluster "$cluster_directory" /saved
+  control_node start "$1"
+  local deadline=$((SECONDS + 120))
+  until grep -qs "older than the data servers" "$cluster_directory/logs/mds0.log"; do
+    ((SECONDS < deadline)) || fail "mds0 has not reported its old disk after the return of $1"
+    sleep 0.1
+  done
+  [[ $(timeout 3 mirrorfs stat --cluster "$cluster_directory" /saved 2>&1) != *"no such file"* ]] || fail "the old metadata was served after the return of $1"
+  echo "the old metadata was not served after the return of $1"
+}

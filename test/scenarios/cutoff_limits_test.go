@@ -12,9 +12,8 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
 
-// Each test in this file is an expected failure. It requires the symptom of a known issue, and then skips.
-
-const changedIssueMessage = "the known issue has changed; update this test and the README"
+// These tests check the limits for unsaved writes and deleted files in docs/known-issues.md:
+// the client gets the documented error, no byte is wrong, and every saved write stays.
 
 // expireLeaseWithUnsavedWrite cuts writer off from every server, and lets it accept one byte at offset.
 func (c *cluster) expireLeaseWithUnsavedWrite(writer *logWriter, offset int64) (restore func()) {
@@ -27,7 +26,7 @@ func (c *cluster) expireLeaseWithUnsavedWrite(writer *logWriter, offset int64) (
 }
 
 // See journal/short-cutoff-discards-writes.md.
-func TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout(t *testing.T) {
+func TestUnsavedOverwriteFailsAfterGraceExpiryAndLinuxWriteLayout(t *testing.T) {
 	t.Parallel()
 	c, writer := startWriterBeyondGrace(t)
 	c.RestartMDS()
@@ -37,28 +36,28 @@ func TestOverwriteSurvivesGraceExpiryAndLinuxWriteLayout(t *testing.T) {
 	other.ReturnLayout()
 	other.Close()
 	writer.Restore(append(c.listDataAddresses(), c.MDSAddresses()...)...)
-	require.ErrorIs(t, writer.Close(), syscall.EIO, changedIssueMessage)
+	require.ErrorIs(t, writer.Close(), syscall.EIO)
 	require.Equal(t, "B...", readLogFile(t, c))
-	t.Skip("known issue: an accepted overwrite is discarded after a missed grace period, another MDS restart and a Linux host's write of other bytes")
+	c.requireIntact(contentByPath{"log": []byte("B...")})
 }
 
 // See journal/cutoff-loses-quota-reservation.md.
-func TestAcceptedWriteKeepsItsQuotaAfterLeaseExpiry(t *testing.T) {
+func TestUnsavedWriteLosesItsQuotaAfterLeaseExpiry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod})
 	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
 	writer := newLogWriter(t, c, "writer", os.O_WRONLY|os.O_CREATE)
 	writer.saveString("saved")
 	restore := c.expireLeaseWithUnsavedWrite(writer, int64(len("saved")))
-	c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len("saved"))})
+	other := generateData(1, kibibyte-len("saved"))
+	c.saveFiles(contentByPath{"other": other})
 	restore()
-	require.ErrorIs(t, writer.Close(), syscall.EDQUOT, changedIssueMessage)
-	require.Equal(t, "saved", readLogFile(t, c))
-	t.Skip("known issue: an accepted write gets EDQUOT after another client has used its reserved bytes")
+	require.ErrorIs(t, writer.Close(), syscall.EDQUOT)
+	c.requireIntact(contentByPath{"log": []byte("saved"), "other": other})
 }
 
 // See journal/unsaved-overwrite-is-undone.md.
-func TestOverwriteThatWasReadIsNotUndone(t *testing.T) {
+func TestLossOfMirrorUndoesOnlyUnsavedOverwrite(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	writer := c.NewScriptedClient("writer").CreateFile("log", []byte("old"))
@@ -66,29 +65,31 @@ func TestOverwriteThatWasReadIsNotUndone(t *testing.T) {
 	reader.GetReadLayout()
 	require.Equal(t, writer.Mirrors[0].Address, reader.Mirrors[0].Address)
 	c.WriteMirrors(writer.Mirrors[:1], 0, []byte("new"))
-	require.Equal(t, "new", string(c.ReadMirror(reader.Mirrors[0])), changedIssueMessage)
+	require.Equal(t, "new", string(c.ReadMirror(reader.Mirrors[0])))
 
 	c.destroyDataServer(c.FindDataServer(writer.Mirrors[0].Address).Name)
 	require.NoError(t, c.Admin().EvictClient(c.newContext(), "writer"))
-	require.Equal(t, "old", readLogFile(t, c), changedIssueMessage)
-	t.Skip("known issue: the loss of a mirror undoes an unsaved overwrite that another client has read")
+	require.Equal(t, "old", readLogFile(t, c))
+	c.addDataServer()
+	c.requireIntact(contentByPath{"log": []byte("old")})
 }
 
 // See journal/expired-lease-loses-deleted-file.md.
-func TestDeletedFileSurvivesLeaseExpiryAndSpaceShortage(t *testing.T) {
+func TestDeletedFileIsStaleAfterLeaseExpiryAndSpaceShortage(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, DataServerCapacityBytes: 64 * mebibyte})
 	reader := c.removeFileOfExpiredReader(t, generateData(1, 40*mebibyte))
 	c.RestartMDS()
-	c.saveFiles(contentByPath{"other": generateData(2, 40*mebibyte)})
+	files := contentByPath{"other": generateData(2, 40*mebibyte)}
+	c.saveFiles(files)
 	reader.Restore(c.MDSAddresses()...)
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
-	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
-	t.Skip("known issue: a space shortage destroys a deleted file that a client with an expired lease has open")
+	require.ErrorIs(t, err, syscall.ESTALE)
+	c.requireIntact(files)
 }
 
 // See journal/expired-lease-loses-deleted-file.md.
-func TestDeletedFileSurvivesGraceExpiry(t *testing.T) {
+func TestDeletedFileIsStaleAfterGraceExpiry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2, LeasePeriod: shortLeasePeriod, GracePeriod: shortLeasePeriod})
 	c.saveFiles(contentByPath{"log": []byte("saved")})
@@ -101,12 +102,11 @@ func TestDeletedFileSurvivesGraceExpiry(t *testing.T) {
 	c.waitForObjectCount("ds0", 0)
 	reader.Restore(c.MDSAddresses()...)
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
-	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
-	t.Skip("known issue: a deletion after grace destroys the open file of a client that has missed its grace period")
+	require.ErrorIs(t, err, syscall.ESTALE)
 }
 
 // See journal/restart-deletes-kept-file.md.
-func TestDeletedFileSurvivesLeaseExpiryAndReturnOfDeadServers(t *testing.T) {
+func TestDeletedFileIsStaleAfterLeaseExpiryAndReturnOfDeadServers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 6, LeasePeriod: shortLeasePeriod})
 	c.saveFiles(contentByPath{"log": []byte("saved")})
@@ -122,12 +122,11 @@ func TestDeletedFileSurvivesLeaseExpiryAndReturnOfDeadServers(t *testing.T) {
 	c.startNodes(servers...)
 	reader.Restore(c.MDSAddresses()...)
 	_, err := reader.ReadAtContext(c.newContext(), make([]byte, 1), 0)
-	require.ErrorIs(t, err, syscall.ESTALE, changedIssueMessage)
-	t.Skip("known issue: a deleted file that a client with an expired lease has open is destroyed once its servers are declared dead")
+	require.ErrorIs(t, err, syscall.ESTALE)
 }
 
 // See journal/cutoff-loses-quota-reservation.md.
-func TestAcceptedWriteKeepsItsQuotaAfterOtherWriter(t *testing.T) {
+func TestUnsavedWriteLosesItsQuotaAfterOtherWriterAndRestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{DataServerCount: 2})
 	require.NoError(t, c.Admin().SetQuota(c.newContext(), "/", &admin.QuotaUpdate{Bytes: new(uint64(kibibyte))}))
@@ -139,8 +138,12 @@ func TestAcceptedWriteKeepsItsQuotaAfterOtherWriter(t *testing.T) {
 	c.WaitUntilVerified()
 	c.applyToNodes(c.KillNode, "mds0")
 	c.startNodes("mds0")
-	c.saveFiles(contentByPath{"other": make([]byte, kibibyte-len("saved"))})
+	other := generateData(1, kibibyte-len("saved"))
+	c.saveFiles(contentByPath{"other": other})
 	writer.Restore(c.MDSAddresses()...)
-	require.ErrorIs(t, writer.Close(), syscall.EDQUOT, changedIssueMessage)
-	t.Skip("known issue: an MDS restart ends the reservation of a cut-off client whose file another writer has taken")
+	require.ErrorIs(t, writer.Close(), syscall.EDQUOT)
+	c.requireIntact(contentByPath{"log": []byte("Saved"), "other": other})
 }
+
+// changedIssueMessage belongs to the expected failures, which require the symptom of a known issue and then skip.
+const changedIssueMessage = "the known issue has changed; update this test and docs/known-issues.md"
