@@ -42,7 +42,10 @@ The header also has the epoch of the last truncate. That tells an idle, prealloc
 - A partial mirror that becomes identical through client writes alone is marked only by its next fence or write.
 - The prefix ends at the first 1 MiB chunk with a damaged block on the source.
 
-**A wrong guess.** `operator/unavailable-file-has-size-of-backup` was expected to pass unchanged. Its second restore now adopted a complete copy that the first had caused,
+**Wrong guesses.** The new fields trail the fence and copy messages, and the previous release was assumed to ignore them. It does so only in replies, so its
+data servers refused every fence. The MDS now repeats such a call without them, which `operator/repair-during-upgrade` checks.
+
+`operator/unavailable-file-has-size-of-backup` was expected to pass unchanged. Its second restore now adopted a complete copy that the first had caused,
 so the file was no longer unavailable. Its two cases changed places. The other 28 strict scripts about restores passed.
 
 **Tests.** `operator/restore-prefers-stale-to-repaired-mirrors`, `operator/restore-rejects-healed-disk`, `operator/restore-truncates-unchanged-open-file` and

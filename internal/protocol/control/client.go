@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -78,7 +79,7 @@ func (c *Client) Probe(ctx context.Context, request ProbeRequest) (ProbeReply, e
 
 // Fence durably applies a batch of fences.
 func (c *Client) Fence(ctx context.Context, request FenceRequest) (FenceReply, error) {
-	reply, err := callProcedure[FenceReply](ctx, c, procedureFence, &request, nil)
+	reply, err := callExtendedProcedure[FenceReply](ctx, c, procedureFence, &request)
 	if err == nil && len(reply.Statuses) != len(request.Fences) {
 		return FenceReply{}, fmt.Errorf("%w: %d statuses for %d fences", rpc.ErrMalformed, len(reply.Statuses), len(request.Fences))
 	}
@@ -87,7 +88,7 @@ func (c *Client) Fence(ctx context.Context, request FenceRequest) (FenceReply, e
 
 // Copy makes the DS copy from the source of request.
 func (c *Client) Copy(ctx context.Context, request CopyRequest) (object.CopyResult, error) {
-	reply, err := callProcedure[copyReply](ctx, c, procedureCopy, &request, nil)
+	reply, err := callExtendedProcedure[copyReply](ctx, c, procedureCopy, &request)
 	return object.CopyResult(reply), err
 }
 
@@ -138,6 +139,21 @@ func (c *Client) HasWrittenRanges(ctx context.Context, source CopySource, length
 // reply is a prefix of buffer, which must hold request.SubrangeCount blocks.
 func (c *Client) ReadDifferences(ctx context.Context, request CompareRequest, buffer []byte) (CompareReply, error) {
 	return callProcedure[CompareReply](ctx, c, procedureReadDifferences, &request, buffer)
+}
+
+// extendedRequest has trailing fields that a DS of the previous release does not know.
+type extendedRequest interface {
+	xdr.Value
+	codePreviousFields(*xdr.Codec)
+}
+
+// callExtendedProcedure repeats a call without those fields if the DS could not decode it, and so has not executed it.
+func callExtendedProcedure[Reply any, P xdr.Pointer[Reply]](ctx context.Context, c *Client, procedure uint32, request extendedRequest) (Reply, error) {
+	reply, err := callProcedure[Reply, P](ctx, c, procedure, request, nil)
+	if errors.Is(err, rpc.ErrGarbageArgs) {
+		return callProcedure[Reply, P](ctx, c, procedure, xdr.Func(request.codePreviousFields), nil)
+	}
+	return reply, err
 }
 
 func callProcedure[Reply any, P xdr.Pointer[Reply]](ctx context.Context, c *Client, procedure uint32, request xdr.Value, buffer []byte) (Reply, error) {

@@ -142,16 +142,20 @@ func codeFence(c *xdr.Codec, v *object.Fence) {
 
 // CodeXDR implements xdr.Value.
 func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
+	v.codePreviousFields(c)
+	if c.HasMoreFields() {
+		for index := range v.Fences {
+			xdr.Bool(c, &v.Fences[index].IsComplete)
+		}
+	}
+}
+
+func (v *FenceRequest) codePreviousFields(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
 	xdr.SliceFunc(c, &v.Fences, MaxFenceCount, codeFence)
 	if c.HasMoreFields() {
 		for index := range v.Fences {
 			codeBaseline(c, &v.Fences[index])
-		}
-	}
-	if c.HasMoreFields() {
-		for index := range v.Fences {
-			xdr.Bool(c, &v.Fences[index].IsComplete)
 		}
 	}
 }
@@ -184,6 +188,14 @@ func (v *FenceReply) CodeXDR(c *xdr.Codec) {
 
 // CodeXDR implements xdr.Value.
 func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
+	v.codePreviousFields(c)
+	if c.HasMoreFields() {
+		codePrefix(c, &v.Prefix)
+		xdr.Bool(c, &v.IsSourceCurrent)
+	}
+}
+
+func (v *CopyRequest) codePreviousFields(c *xdr.Codec) {
 	v.Header.CodeXDR(c)
 	codeCopyMode(c, &v.Mode)
 	xdr.Uint64(c, &v.Epoch)
@@ -193,10 +205,6 @@ func (v *CopyRequest) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &v.SourceBoot)
 	xdr.Int64(c, &v.Budget)
 	codeCopyPriority(c, &v.Priority)
-	if c.HasMoreFields() {
-		codePrefix(c, &v.Prefix)
-		xdr.Bool(c, &v.IsSourceCurrent)
-	}
 }
 
 type copyReply object.CopyResult
