@@ -28,15 +28,15 @@ func newGatewayCommand(global *globalFlags) *cobra.Command {
 		Long: `Forward NFS clients to the active metadata server until SIGINT or SIGTERM.
 
 A gateway stores nothing. It joins the packets of many clients, for members whose network limits the packet rate.
-Give clients the gateways as --mds-address. Both the gateway and the active member must admit a client with --export.`,
+Give clients the gateways as --mds-address. The cluster's export rules apply, and --export can only refuse more clients.`,
 		Example: `  mirrorfs gateway --key-file cluster.key --admin-address 192.0.2.1:7401 \
-    --nfs-listen 192.0.2.20:2049 --export 192.0.2.0/24`,
+    --nfs-listen 192.0.2.20:2049`,
 		Args:   cobra.NoArgs,
 		PreRun: ignoreHangups,
 		RunE:   func(command *cobra.Command, _ []string) error { return options.runServer(command.Context(), global) },
 	}
 	options.register(command.Flags(), "127.0.0.1:2049")
-	options.exports.register(command.Flags())
+	options.exports.register(command.Flags(), "all that the cluster admits")
 	return command
 }
 

@@ -68,7 +68,7 @@ For three members, give each the same three --member flags. SIGHUP reloads the c
 	flags.Uint64Var(&config.MemberID, "member-id", 1, "`ID` of this member, from 1; with --member, the default is the member on this host")
 	flags.StringArrayVar(&options.members, "member", nil, "`ID=NFS,ADMIN,RAFT[,NAME]`: the HOST:PORT addresses of one member, and its name (default the NFS host); repeat it for every member")
 	flags.Uint32Var(&config.MirrorCount, "mirrors", mds.DefaultMirrorCount, "default number of mirrors of a file, 2 or 3")
-	options.exports.register(flags)
+	options.exports.register(flags, "loopback only")
 	registerMDSTimeouts(flags, &config.LeasePeriod, &config.GracePeriod, &config.RecallTimeout, &config.DeadServerTimeout, &config.ExtraMirrorTimeout)
 	return command
 }

@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		newRebalanceCommand(global),
 		newEvictCommand(global),
 		newAcceptUnsavedCommand(global),
+		newExportCommand(global),
 		newQuotaCommand(global),
 		newTrashCommand(global),
 		newRotateKeyCommand(global),

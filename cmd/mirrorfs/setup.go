@@ -51,7 +51,7 @@ and mirrorfs ds joins the cluster as a data server. Existing files are never rep
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&cluster.MemberHosts, "mds", []string{"127.0.0.1"}, "`HOST` name or IP address of each of the 1 or 3 metadata server members")
-	flags.StringArrayVar(&cluster.Exports, "export", nil, exportUsage)
+	flags.StringArrayVar(&cluster.Exports, "export", nil, exportUsage+" (default loopback only)")
 	flags.StringVar(&cluster.StateDirectory, "state-directory", "/var/lib/mirrorfs", "servers keep their state below `DIRECTORY`")
 	flags.StringArrayVar(&cluster.Disks, "disk", nil, "data servers use `DIRECTORY` as one of their disks; repeatable")
 	flags.Uint16Var(&cluster.NFSPort, "nfs-port", 2049, "NFS `PORT` of the metadata servers")

@@ -65,6 +65,7 @@ func NewHandler(backend Backend) http.Handler {
 	registerCall(mux, evictClientPath, func(ctx context.Context, r request) (emptyReply, error) {
 		return emptyReply{}, backend.EvictClient(ctx, string(r.ClientName))
 	})
+	registerExports(mux, backend)
 	registerOperations(mux, backend)
 	registerStopChecks(mux, backend)
 	registerTrash(mux, backend)

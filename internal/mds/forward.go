@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/auth/export"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/proxy"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/connlimit"
 )
@@ -56,19 +57,17 @@ func (n *node) serveForwarder(s *service, forwarder *tls.Conn, protocol string) 
 			return
 		}
 		defer permit.Release()
-		access, isAllowed := n.nfsPort.findAccess(s.ctx, connection, permit)
-		if !isAllowed {
-			return
-		}
-		if host := connlimit.GetHost(connection); protocol != proxy.ServerProtocol {
-			directHosts.addHost(host)
-		} else if !directHosts.hasHost(host) {
-			// A firewall on the members' NFS port must also keep a host from the route through a data server.
-			n.nfsPort.logRefusal(connection, "a data server has forwarded a host that has not connected to a member")
-			connection.Close()
-			return
-		}
-		s.serveNFS(connection, access, permit, protocol != proxy.GatewayProtocol)
+		n.nfsPort.serveIfExported(s, connection, permit, func(access export.Access) {
+			if host := connlimit.GetHost(connection); protocol != proxy.ServerProtocol {
+				directHosts.addHost(host)
+			} else if !directHosts.hasHost(host) {
+				// A firewall on the members' NFS port must also keep a host from the route through a data server.
+				n.nfsPort.logRefusal(connection, "a data server has forwarded a host that has not connected to a member")
+				connection.Close()
+				return
+			}
+			s.serveNFS(connection, access, permit, protocol != proxy.GatewayProtocol)
+		})
 	})
 }
 

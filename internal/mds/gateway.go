@@ -19,8 +19,9 @@ import (
 type GatewayConfig struct {
 	Key clusterkey.Key
 	// AdminAddresses has the operator address of each member.
-	AdminAddresses         []string
-	NFSListener            net.Listener
+	AdminAddresses []string
+	NFSListener    net.Listener
+	// Exports, if not nil, must admit a client in addition to the rules of the leader.
 	Exports                export.Rules
 	MaxHostConnectionCount int
 	Monitoring             *monitoring.Endpoint
@@ -32,6 +33,7 @@ type GatewayConfig struct {
 // interfaces; see journal/scale-run.md.
 type gateway struct {
 	port      *nfsPort
+	filter    export.Rules
 	forwarder *proxy.Forwarder
 }
 
@@ -39,7 +41,8 @@ type gateway struct {
 func RunGateway(ctx context.Context, config GatewayConfig) {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	g := &gateway{
-		port:      newNFSPort(config.Exports, config.MaxHostConnectionCount, logger),
+		port:      newNFSPort(config.MaxHostConnectionCount, logger),
+		filter:    config.Exports,
 		forwarder: proxy.NewForwarder(proxy.Config{Key: config.Key, AdminAddresses: config.AdminAddresses, Logger: logger}, proxy.GatewayProtocol),
 	}
 	g.port.route = g.routeConnection
@@ -51,9 +54,14 @@ func RunGateway(ctx context.Context, config GatewayConfig) {
 }
 
 func (g *gateway) routeConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-	if _, isAllowed := g.port.findAccess(ctx, connection, permit); isAllowed {
-		g.forwarder.ServeConnection(ctx, connection, permit)
+	if g.filter != nil {
+		isPrivileged, privilegeErr := proxy.IsClientPrivileged(connection)
+		if _, refusal := g.filter.FindAccess(connection.RemoteAddr(), isPrivileged); refusal != nil {
+			g.port.refuseClient(ctx, connection, permit, refusal, privilegeErr)
+			return
+		}
 	}
+	g.forwarder.ServeConnection(ctx, connection, permit)
 }
 
 // CheckReadiness implements monitoring.Component.

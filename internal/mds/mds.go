@@ -55,7 +55,7 @@ type Config struct {
 	AdminListener net.Listener
 	// RaftListener is nil if there is only one member.
 	RaftListener net.Listener
-	// Exports admits NFS clients. Nil selects export.GetDefaultRules.
+	// Exports admits NFS clients, together with the rules that the cluster stores. Nil selects export.GetDefaultRules.
 	Exports export.Rules
 	// MaxHostConnectionCount limits the NFS connections and the client IDs of one address.
 	MaxHostConnectionCount int
@@ -146,7 +146,7 @@ func Run(ctx context.Context, config Config) error {
 	// Connections wait for their commits, which may need witnesses or members that no longer answer.
 	defer context.AfterFunc(ctx, store.Stop)()
 	n := &node{config: config, store: store}
-	n.nfsPort = newNFSPort(config.Exports, config.MaxHostConnectionCount, config.Logger)
+	n.nfsPort = newNFSPort(config.MaxHostConnectionCount, config.Logger)
 	n.nfsPort.dialLeader = proxy.NewStreamDialer(config.Key, proxy.MemberProtocol)
 	n.nfsPort.route = n.routeNFSConnection
 	n.serviceStarted.Store(new(make(chan struct{})))

@@ -32,7 +32,7 @@ func newOperatorServer(s *service) *operatorServer {
 		MemberID: self.ID, NFSAddress: self.NFSAddress, CheckMirrorCount: checkMirrorCount,
 		Members: members, Store: s.store, Leader: s.leader, Registry: s.registry, Sessions: s.sessions, Namespace: s.namespace,
 		Files: s.files, Repairs: s.repairs, Layouts: s.layouts, GetLatencies: s.nfs.GetLatencies, Trash: s.trash,
-		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(),
+		AwaitInvalidations: s.nfs.AwaitInvalidations, Opens: s.nfs.GetOpenTable(), Exports: s.exports,
 		Usage: &accounting.Sampler{Ledger: s.nfs.GetLedger(), TakeServerReports: s.registry.TakeUsageReports},
 	}
 	return &operatorServer{service: s, backend: backend, connections: make(chan net.Conn)}

@@ -50,51 +50,50 @@ func (p *port) logRefusal(connection net.Conn, reason string) {
 	})
 }
 
-// nfsPort is the port that applies the export rules. The member or gateway that a
-// client connects to must admit it, and the leader's rule decides its access.
+// nfsPort is the port of NFS clients. The leader's export rules decide their access, so a follower forwards all of them.
 type nfsPort struct {
 	*port
-	exports export.Rules
 	// directHosts has the admitted hosts that are known to have connected to a member or a gateway.
 	directHosts hostSet
 }
 
-// newNFSPort returns a port without a route. Nil exports select export.GetDefaultRules.
-func newNFSPort(exports export.Rules, maxHostConnectionCount int, logger *slog.Logger) *nfsPort {
-	if exports == nil {
-		exports = export.GetDefaultRules()
-	}
-	return &nfsPort{port: newPort(connlimit.NewNFSConfig(maxHostConnectionCount), logger), exports: exports}
+// newNFSPort returns a port without a route.
+func newNFSPort(maxHostConnectionCount int, logger *slog.Logger) *nfsPort {
+	return &nfsPort{port: newPort(connlimit.NewNFSConfig(maxHostConnectionCount), logger)}
 }
 
 func (n *node) routeNFSConnection(ctx context.Context, connection net.Conn, permit *connlimit.Permit) {
-	access, isAllowed := n.nfsPort.findAccess(ctx, connection, permit)
-	if !isAllowed {
-		return
-	}
-	n.nfsPort.directHosts.addHost(connlimit.GetHost(connection))
 	n.routeConnection(ctx, connection, permit, n.nfsPort.port, func(termCtx context.Context) {
 		if s := n.awaitService(termCtx, connection); s != nil {
-			s.serveNFS(connection, access, permit, true)
+			n.nfsPort.serveIfExported(s, connection, permit, func(access export.Access) {
+				n.nfsPort.directHosts.addHost(connlimit.GetHost(connection))
+				s.serveNFS(connection, access, permit, true)
+			})
 		}
 	})
 }
 
-// findAccess applies the export rules. It returns false once it has refused connection.
-func (p *nfsPort) findAccess(ctx context.Context, connection net.Conn, permit *connlimit.Permit) (export.Access, bool) {
-	isPrivileged, err := proxy.IsClientPrivileged(connection)
-	access, refusal := p.exports.FindAccess(connection.RemoteAddr(), isPrivileged)
-	switch {
-	case refusal == nil:
-		return access, true
-	case err != nil:
-		// The cause may be transient, and a client retries a closed connection.
-		p.logRefusal(connection, err.Error())
-		connection.Close()
-	default:
-		nfsserver.RefuseConnection(ctx, connection, permit, func() { p.logRefusal(connection, refusal.Error()) })
+// serveIfExported calls serve or refuses connection. A change of its export rule closes connection.
+func (p *nfsPort) serveIfExported(s *service, connection net.Conn, permit *connlimit.Permit, serve func(export.Access)) {
+	isPrivileged, privilegeErr := proxy.IsClientPrivileged(connection)
+	access, release, refusal := s.exports.AdmitConnection(connection, isPrivileged)
+	defer release()
+	if refusal == nil {
+		serve(access)
+	} else {
+		p.refuseClient(s.ctx, connection, permit, refusal, privilegeErr)
 	}
-	return export.Access{}, false
+}
+
+// refuseClient takes the errors of export.Rules.FindAccess and of proxy.IsClientPrivileged.
+func (p *nfsPort) refuseClient(ctx context.Context, connection net.Conn, permit *connlimit.Permit, refusal, privilegeErr error) {
+	if privilegeErr != nil {
+		// The cause may be transient, and a client retries a closed connection.
+		p.logRefusal(connection, privilegeErr.Error())
+		connection.Close()
+		return
+	}
+	nfsserver.RefuseConnection(ctx, connection, permit, func() { p.logRefusal(connection, refusal.Error()) })
 }
 
 func (s *service) serveNFS(connection net.Conn, access export.Access, permit *connlimit.Permit, offersAdvice bool) {

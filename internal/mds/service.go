@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/mirrorio"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/exporttable"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -20,6 +21,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/trash"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // service is all the state of one leadership term. Nothing outlives it, so a
@@ -29,6 +31,7 @@ type service struct {
 	config    Config
 	store     *metastore.Store
 	leader    *metastore.Leader
+	exports   *exporttable.Table
 	registry  *serverregistry.Registry
 	sessions  *session.Manager
 	namespace *namespace.Namespace
@@ -49,8 +52,8 @@ type service struct {
 func startService(ctx context.Context, config Config, store *metastore.Store, leader *metastore.Leader, fail func(error)) (s *service, err error) {
 	s = &service{ctx: ctx, config: config, store: store, leader: leader, confirmed: make(chan struct{})}
 	logger, startTime := config.Logger, time.Now()
-	exportsEpoch, err := recordExports(leader, config.Exports)
-	if err != nil {
+	var exportsEpoch object.Epoch
+	if s.exports, exportsEpoch, err = exporttable.Load(leader, config.Exports); err != nil {
 		return nil, err
 	}
 	s.registry, err = serverregistry.Start(ctx, serverregistry.Config{

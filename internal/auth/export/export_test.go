@@ -3,6 +3,7 @@ package export
 import (
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,13 +49,38 @@ func TestDefaultRulesAdmitOnlyLoopbackAndSquashRoot(t *testing.T) {
 
 func TestInvalidRuleNamesTheCause(t *testing.T) {
 	for expectedMessage, texts := range map[string][]string{
-		"expected an address such as":      {"*.example.org"},
-		"expected 10.0.0.0/16 or 10.0.0.5": {"10.0.0.5/16"},
-		`option "readonly"`:                {"10.0.0.0/16,readonly"},
-		"ro and rw both apply":             {"10.0.0.0/16,ro,rw"},
-		"already has a rule":               {"10.0.0.1", "10.0.0.1/32,ro"},
+		"expected an address such as":       {"*.example.org"},
+		"expected 10.0.0.0/16 or 10.0.0.5":  {"10.0.0.5/16"},
+		`option "readonly"`:                 {"10.0.0.0/16,readonly"},
+		"ro and rw both apply":              {"10.0.0.0/16,ro,rw"},
+		`path "runs", expected an absolute`: {"10.0.0.1,path=runs"},
+		`path "", expected an absolute`:     {"10.0.0.1,path="},
+		`without ".."`:                      {"10.0.0.1,path=/runs/../other"},
+		"without control characters":        {"10.0.0.1,path=/a\x00b"},
+		"expected UTF-8":                    {"10.0.0.1,path=/\xff"},
+		"no white space at the end":         {"10.0.0.1,path=/runs /"},
+		"2 paths":                           {"10.0.0.1,path=/a,path=/b"},
+		"4111 bytes, expected at most 4096": {"10.0.0.1,path=/" + strings.Repeat("a", MaxRuleLength)},
+		"canonical form has 4097 bytes":     {"1::2:3:4:5:6:7,path=/" + strings.Repeat("a", MaxRuleLength-21)},
+		"4097 export rules":                 make([]string, MaxRuleCount+1),
+		"already has a rule":                {"10.0.0.1", "10.0.0.1/32,ro"},
 	} {
 		_, err := ParseRules(texts)
 		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestCanonicalFormHasTheSameMeaning(t *testing.T) {
+	for text, expected := range map[string]string{
+		"10.0.0.1/32, rw ,path=/":                          "10.0.0.1",
+		"10.0.0.0/8,path=//run_1/./a b/,no_root_squash,ro": "10.0.0.0/8,ro,no-root-squash,path=/run_1/a b",
+		"FE80::/10,linux-sync,insecure":                    "fe80::/10,insecure,linux-sync",
+	} {
+		rule, err := ParseRule(text)
+		require.NoError(t, err)
+		require.Equal(t, expected, rule.String())
+		reparsed, err := ParseRule(expected)
+		require.NoError(t, err)
+		require.Equal(t, rule, reparsed)
 	}
 }

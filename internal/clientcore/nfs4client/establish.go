@@ -76,7 +76,10 @@ func (s *Session) prefetchClientID(ctx context.Context, dialed *connection, tabl
 	}
 }
 
-var errOlderServer = errors.New("the metadata server is older than this client; upgrade the servers first")
+var (
+	errOlderServer = errors.New("the metadata server is older than this client; upgrade the servers first")
+	errNoRoot      = errors.New("the path in the export rule of this host leads to no directory")
+)
 
 func (s *Session) createSession(ctx context.Context, lost *slotTable) (table *slotTable, needsReclaim bool, err error) {
 	client := new(nfs4.ExchangeIDResult)

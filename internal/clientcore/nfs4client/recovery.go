@@ -78,6 +78,15 @@ func (r *Recovery) completeReclaim(ctx context.Context, credential *rpc.Credenti
 		compound.Add(&nfs4.GetAttrArgs{Mask: nfs4.NewBitmap(nfs4.AttrLeaseTime, nfs4.AttrFileHandle)}, &root)
 		compound.Add(&nfs4.ReclaimCompleteArgs{}, nil)
 	}})
+	// The reclaims use no name, so these are errors of PUTROOTFH.
+	if errors.Is(err, nfs4.ErrNoEnt) || errors.Is(err, nfs4.ErrNotDir) {
+		if r.session.identity.reclaimedClientID == 0 {
+			return errNoRoot
+		}
+		// A running client needs its session to save and close its files.
+		root.Attributes.LeaseTime = uint32(time.Duration(r.session.leasePeriod.Load()) / time.Second)
+		_, err = r.session.sendOn(ctx, r.table, &Request{Build: func(compound *Compound) { compound.Add(&nfs4.ReclaimCompleteArgs{}, nil) }})
+	}
 	if err != nil && !errors.Is(err, nfs4.ErrCompleteAlready) {
 		return err
 	}

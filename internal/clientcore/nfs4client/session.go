@@ -149,7 +149,7 @@ func (s *Session) getTimeSinceRenewal() time.Duration {
 
 // isRefusal reports whether only the operator can end the failure err.
 func isRefusal(err error) bool {
-	return errors.Is(err, rpc.ErrAuthTooWeak) || errors.Is(err, errOlderServer)
+	return errors.Is(err, rpc.ErrAuthTooWeak) || errors.Is(err, errOlderServer) || errors.Is(err, errNoRoot)
 }
 
 func (s *Session) recordFailure(err error) {

@@ -14,7 +14,7 @@ const (
 	inodeTable    = 'i' // file ID -> Inode
 	bucketTable   = 'd' // directory ID, name hash -> bucket
 	xattrTable    = 'e' // file ID, name -> value
-	orphanTable   = 'o' // file ID -> nothing
+	orphanTable   = 'o' // file ID -> the directory of its last name, or nothing
 	symlinkTable  = 't' // file ID -> target
 	hardLinkTable = 'u' // file ID, directory ID, cookie -> nothing; omits the link in Inode.Parent
 

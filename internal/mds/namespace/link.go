@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"slices"
 	"syscall"
 
@@ -106,7 +107,7 @@ func (n *Namespace) RemoveOfType(caller Credentials, location Location, expected
 	if err := t.addTrashEntry(destination, &target, caller, now); err != nil {
 		return RemoveResult{}, err
 	}
-	orphan, err := t.decrementLinkCount(target.file, now)
+	orphan, err := t.decrementLinkCount(target.file, target.Directory, now)
 	if err != nil {
 		return RemoveResult{}, err
 	}
@@ -177,7 +178,7 @@ func (t *transaction) writeDirectory(r *resolution, now int64) ChangeInfo {
 
 // decrementLinkCount accounts for the loss of one name of file. After the last one, a regular file
 // becomes an orphan and any other file is deleted.
-func (t *transaction) decrementLinkCount(file *Inode, now int64) (orphan object.FileID, err error) {
+func (t *transaction) decrementLinkCount(file *Inode, directory object.FileID, now int64) (orphan object.FileID, err error) {
 	switch {
 	case file.entryCount > 0:
 		return 0, syscall.ENOTEMPTY
@@ -193,6 +194,6 @@ func (t *transaction) decrementLinkCount(file *Inode, now int64) (orphan object.
 	if file.trashCount > 0 {
 		t.namespace.trash.addedBytes.Add(file.GetSpaceUsed())
 	}
-	t.batch.Set(makeFileKey(orphanTable, file.ID), nil)
+	t.batch.Set(makeFileKey(orphanTable, file.ID), binary.BigEndian.AppendUint64(nil, uint64(directory)))
 	return file.ID, nil
 }

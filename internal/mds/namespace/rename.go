@@ -105,7 +105,7 @@ func (n *Namespace) tryRename(
 		if err := t.addTrashEntry(destination, &target, caller, now); err != nil {
 			return RenameResult{}, err
 		}
-		if result.Orphan, err = t.decrementLinkCount(target.file, now); err != nil {
+		if result.Orphan, err = t.decrementLinkCount(target.file, target.Directory, now); err != nil {
 			return RenameResult{}, err
 		}
 	}

@@ -13,6 +13,9 @@ func (c *compound) executeOperation(args nfs4.Args) (xdr.Value, error) {
 	if err := c.checkReadOnly(args); err != nil {
 		return nil, err
 	}
+	if err := c.checkConfinement(args); err != nil {
+		return nil, err
+	}
 	if err := c.checkLogWitnesses(args); err != nil {
 		return nil, err
 	}

@@ -67,7 +67,13 @@ func (c *compound) executePutFH(args *nfs4.PutFHArgs) error {
 		return err
 	}
 	c.setCurrentFile(file)
-	switch inode, err := c.view.GetInode(file); {
+	inode, err := c.view.GetInode(file)
+	if err == nil {
+		if err := c.checkReachable(&inode); err != nil {
+			return err
+		}
+	}
+	switch {
 	case c.replayed != nil:
 		return nil
 	case err != nil || inode.LinkCount > 0 || c.isLayoutUpdateNext():
@@ -121,7 +127,9 @@ func (c *compound) executeLookupParent() error {
 	if err != nil {
 		return err
 	}
-	if directory == namespace.RootID {
+	if root, err := c.findRoot(); err != nil {
+		return err
+	} else if directory == root {
 		return nfs4.ErrNoEnt
 	}
 	parent, err := c.view.LookupParent(c.credentials, directory)
@@ -129,7 +137,8 @@ func (c *compound) executeLookupParent() error {
 		return err
 	}
 	c.setCurrentFile(parent)
-	return nil
+	// Another host can have moved directory since its own check.
+	return c.checkInSubtree(parent)
 }
 
 func (c *compound) executeSecInfo(args *nfs4.SecInfoArgs) (*nfs4.SecInfoResult, error) {

@@ -16,7 +16,8 @@ func (c *compound) canRunInline(arguments nfs4.Args) bool {
 	switch args := arguments.(type) {
 	case *nfs4.PutFHArgs:
 		file, err := c.namespace.Handles.Decode(args.FileHandle)
-		return err != nil || c.namespace.IsInodeIdle(file)
+		// The ancestors that a confined host's check reads may be on the disk.
+		return err != nil || !c.isConfined() && c.namespace.IsInodeIdle(file)
 	case *nfs4.LayoutCommitArgs, *nfs4.AnnounceAppendArgs, *nfs4.CommitSupersededArgs:
 		return c.leader.HasSpareCapacity() && c.layouts.CanCommitWithoutWait(c.client, c.current.file)
 	case *nfs4.RenewCacheArgs:

@@ -55,6 +55,8 @@ type Layouts interface {
 	TestStateID(client clientstate.Key, stateID nfs4.StateID) error
 	FreeStateID(client clientstate.Key, stateID nfs4.StateID) error
 
+	// HoldsLayout reports whether client has a layout of file, or its write intent from before a restart.
+	HoldsLayout(client clientstate.Key, file object.FileID) bool
 	// ReclaimOpen reports that a CLAIM_PREVIOUS open with write access succeeded.
 	ReclaimOpen(client clientstate.Key, file object.FileID)
 	// RecordReconnect reports that a Linux host with file open for writing has restored a lost connection.

@@ -1,7 +1,6 @@
 package nfsserver
 
 import (
-	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/xdr"
 )
@@ -13,8 +12,7 @@ func (c *compound) executeNamespaceOperation(args nfs4.Args) (xdr.Value, error) 
 	case *nfs4.PutFHArgs:
 		return nil, c.executePutFH(args)
 	case *nfs4.PutRootFHArgs, *nfs4.PutPubFHArgs:
-		c.setCurrentFile(namespace.RootID)
-		return nil, nil
+		return nil, c.executePutRootFH()
 	case *nfs4.GetFHArgs:
 		return c.executeGetFH()
 	case *nfs4.SaveFHArgs:

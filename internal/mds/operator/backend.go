@@ -9,6 +9,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/admin"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/accounting"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/exporttable"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/layout"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/metastore"
@@ -40,6 +41,7 @@ type Backend struct {
 	Repairs      *repair.Scheduler
 	Layouts      *layout.Manager
 	Usage        *accounting.Sampler
+	Exports      *exporttable.Table
 	Opens        *openstate.Table
 	Trash        *trash.Collector
 	// AwaitInvalidations returns once every mount sees the earlier changes of the namespace.

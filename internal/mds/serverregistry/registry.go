@@ -275,7 +275,7 @@ func (r *Registry) updateStatistics() {
 			r.referenceSyncLatency.Store(int64(computeReferenceLatency(online)))
 		}
 		if time.Since(sampleTime) > handleLifetime {
-			r.watermark.Store(uint64(sampleEpoch))
+			r.raiseWatermark(sampleEpoch)
 			sampleTime, sampleEpoch = time.Now(), r.AllocateEpoch()
 		}
 	}

@@ -1,0 +1,97 @@
+package nfsserver
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+)
+
+// An export rule with a path confines its hosts to that directory, which is their root.
+//
+// Invariant: the current file of such a host's compound was in the subtree when it became current, or
+// is a regular file that the client holds. Only PUTROOTFH, PUTFH and LOOKUPP need a check for that,
+// because every other operation moves to an entry of a directory. The path is resolved for each check,
+// so no state can disagree with the namespace after a rename, a reconnection or a failover.
+
+func (c *compound) isConfined() bool { return c.peer.access.Path != "" }
+
+// findRoot returns the root directory of the client's host.
+func (c *compound) findRoot() (object.FileID, error) {
+	if !c.isConfined() {
+		return namespace.RootID, nil
+	}
+	root, err := c.namespace.ResolveDirectory(c.peer.access.Path)
+	if err != nil {
+		c.view.IncludePendingChanges()
+	}
+	return root, err
+}
+
+func (c *compound) executePutRootFH() error {
+	root, err := c.findRoot()
+	if err != nil {
+		return err
+	}
+	if c.isConfined() {
+		c.view.IncludePendingChanges() // The path was not resolved through the view.
+	}
+	c.setCurrentFile(root)
+	return nil
+}
+
+// checkInSubtree returns NFS4ERR_STALE if the host is confined, and file is outside its subtree.
+func (c *compound) checkInSubtree(file object.FileID) error {
+	if !c.isConfined() {
+		return nil
+	}
+	var isInside bool
+	root, err := c.findRoot()
+	if err == nil {
+		isInside, err = c.namespace.IsInSubtree(file, root)
+	}
+	if isInside {
+		return nil
+	}
+	c.view.IncludePendingChanges()
+	if err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) {
+		return nfs4.ErrStale
+	}
+	return replaceError(err, syscall.EAGAIN, nfs4.ErrDelay)
+}
+
+// checkReachable is checkInSubtree, but an open file stays usable after another host has moved it out.
+// Otherwise its writer could neither save nor close it. Only a layout's intent proves that after a restart.
+func (c *compound) checkReachable(inode *namespace.Inode) error {
+	err := c.checkInSubtree(inode.ID)
+	if err != nil && inode.Type == namespace.TypeRegular && (c.opens.GetAccess(c.client, inode.ID) != 0 || c.layouts.HoldsLayout(c.client, inode.ID)) {
+		return nil
+	}
+	return err
+}
+
+// checkConfinement keeps a client from extending its access to a file that it only holds.
+func (c *compound) checkConfinement(arguments nfs4.Args) error {
+	if !c.isConfined() || c.replayed != nil {
+		return nil
+	}
+	switch args := arguments.(type) {
+	case *nfs4.LinkArgs:
+		if c.saved.isSet {
+			return c.checkInSubtree(c.saved.file)
+		}
+	case *nfs4.OpenArgs:
+		requested := openstate.Share(args.ShareAccess & nfs4.ShareAccessBoth)
+		if args.Claim == nfs4.ClaimFH && c.current.isSet && requested&^c.opens.GetAccess(c.client, c.current.file) != 0 {
+			return c.checkInSubtree(c.current.file)
+		}
+	case *nfs4.WriteArgs, *nfs4.AllocateArgs, *nfs4.SetAttrArgs, *nfs4.SetXattrArgs, *nfs4.RemoveXattrArgs:
+		if c.current.isSet && c.opens.GetAccess(c.client, c.current.file)&openstate.ShareWrite == 0 {
+			return c.checkInSubtree(c.current.file)
+		}
+	}
+	return nil
+}
