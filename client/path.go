@@ -23,8 +23,8 @@ func (c *Client) Create(ctx context.Context, name string) (*File, error) {
 	return toFile(c.core().Create(ctx, name))
 }
 
-// OpenFile opens a regular file. flag is a combination of the os.O_* flags and
-// syscall.O_NOFOLLOW. Only a umask from WithUmask is applied to perm.
+// OpenFile opens a regular file. flag is a combination of the os.O_* flags,
+// syscall.O_NOFOLLOW and syscall.O_NOATIME. Only a umask from WithUmask is applied to perm.
 func (c *Client) OpenFile(ctx context.Context, name string, flag int, perm fs.FileMode) (*File, error) {
 	return toFile(c.core().OpenFile(ctx, name, flag, perm))
 }

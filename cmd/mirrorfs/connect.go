@@ -26,9 +26,13 @@ func (g *globalFlags) dialClient(ctx context.Context, options client.Options) (*
 	defer cancel()
 	files, err := client.Dial(ctx, addresses, options)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && err != nil {
-		return nil, fmt.Errorf("the metadata server at %s is unreachable after %s: %w", strings.Join(addresses, ", "), g.connectTimeout, err)
+		return nil, g.explainTimeout(addresses, err)
 	}
 	return files, err
+}
+
+func (g *globalFlags) explainTimeout(addresses []string, err error) error {
+	return fmt.Errorf("the metadata server at %s is unreachable after %s: %w", strings.Join(addresses, ", "), g.connectTimeout, err)
 }
 
 // runWithClient returns a RunE function that gives run a connected client.

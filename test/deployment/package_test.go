@@ -112,3 +112,33 @@ func TestServicesRestartWithoutLimit(t *testing.T) {
 		require.Regexp(t, `\nRestart=(on-failure|always)\n`, serviceSection, path)
 	}
 }
+
+func TestMountHelperMountsBeforeTheClusterStarts(t *testing.T) {
+	t.Parallel()
+	helper := filepath.Join(extractPackage(t), "usr/sbin/mount.mirrorfs")
+	s := startSite(t, 1)
+	s.startTwoDataServers()
+	s.mustRunCommand("mkdir", "-p", "/runs, old:/42")
+	s.servers[0].stop()
+	source, mountPoint, abandonedMountPoint := s.nfsAddresses[0]+":/runs, old:/", t.TempDir(), t.TempDir()
+	output, err := exec.Command(helper, source, mountPoint, "-o", "fg,connect-timeout=100ms").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "unreachable")
+
+	abandoned := exec.CommandContext(s.newContext(), s.executable, "mount", "--mds-address", s.nfsAddresses[0], "--wait-for-server", "--connect-timeout=100ms", abandonedMountPoint)
+	require.NoError(t, abandoned.Start())
+	waitUntil(t, "the mount waits", func() bool { return mountpoint.IsMounted(abandonedMountPoint) })
+	require.NoError(t, abandoned.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, abandoned.Wait())
+	require.False(t, mountpoint.IsMounted(abandonedMountPoint))
+
+	runProgram(t, helper, source, mountPoint, "-o", "_netdev,connect-timeout=100ms")
+	t.Cleanup(func() { require.NoError(t, mountpoint.Detach(mountPoint)) })
+	var listing strings.Builder
+	lister := exec.CommandContext(s.newContext(), "ls", mountPoint)
+	lister.Stdout = &listing
+	require.NoError(t, lister.Start())
+	s.startServer("mds", "--member-id", "1", "--directory", filepath.Join(s.directory, "mds1"))
+	require.NoError(t, lister.Wait())
+	require.Equal(t, "42\n", listing.String())
+}

@@ -52,7 +52,11 @@ func TestCreateIsNotRepeatedAfterLeaseLossAndDeletion(t *testing.T) {
 	mountPoint := t.TempDir()
 	var server errgroup.Group
 	server.Go(func() error {
-		return fusefs.Serve(ctx, (*fsclient.Client)(files), mountPoint, fusefs.Options{LogRequests: true, Logger: slog.New(slog.NewTextHandler(observer, nil))})
+		root, err := fusefs.FindRoot(ctx, (*fsclient.Client)(files), "/")
+		if err != nil {
+			return err
+		}
+		return fusefs.Serve(ctx, root, mountPoint, fusefs.Options{LogRequests: true, Logger: slog.New(slog.NewTextHandler(observer, nil))})
 	})
 	t.Cleanup(func() { assert.NoError(t, server.Wait()) })
 	waitUntil(t, "the file system is mounted", observer.isMounted.Load)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/nfs4client"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // OpenHandle opens a regular file. flag is as for OpenFile, without os.O_CREATE.
@@ -72,6 +73,9 @@ type openCall struct {
 func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 	if isDotName(request.leaf) {
 		return nil, syscall.EISDIR
+	}
+	if request.flag&syscall.O_NOATIME != 0 {
+		ctx = c.WithCallerFlags(ctx, rpc.KeepsAccessTime)
 	}
 	file := &File{
 		cursorLock: semaphore.NewWeighted(1),

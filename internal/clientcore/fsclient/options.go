@@ -90,6 +90,17 @@ func WithCredentials(ctx context.Context, credentials Credentials) context.Conte
 	return context.WithValue(ctx, credentialKey{}, credentials.toWire())
 }
 
+// WithCallerFlags adds flags to the credentials of ctx.
+func (c *Client) WithCallerFlags(ctx context.Context, flags rpc.CallerFlags) context.Context {
+	current := c.getCredential(ctx)
+	if current.Flags&flags == flags {
+		return ctx
+	}
+	credential := *current
+	credential.Flags |= flags
+	return context.WithValue(ctx, credentialKey{}, &credential)
+}
+
 func (c *Client) getCredential(ctx context.Context) *rpc.Credential {
 	if credential, found := ctx.Value(credentialKey{}).(*rpc.Credential); found {
 		return credential

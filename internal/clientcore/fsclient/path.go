@@ -50,8 +50,8 @@ func (c *Client) Create(ctx context.Context, name string) (*File, error) {
 	return c.OpenFile(ctx, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
 }
 
-// OpenFile opens a regular file. flag is a combination of the os.O_* flags and
-// syscall.O_NOFOLLOW. No umask is applied to perm.
+// OpenFile opens a regular file. flag is a combination of the os.O_* flags,
+// syscall.O_NOFOLLOW and syscall.O_NOATIME. No umask is applied to perm.
 func (c *Client) OpenFile(ctx context.Context, name string, flag int, perm fs.FileMode) (*File, error) {
 	current := name
 	for range maxSymlinkCount {

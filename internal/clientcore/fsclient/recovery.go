@@ -110,7 +110,7 @@ func (l *taskList) add(credential *rpc.Credential, task nfs4client.Task) {
 }
 
 func isSameIdentity(a, b *rpc.Credential) bool {
-	return a.UID == b.UID && a.GID == b.GID && slices.Equal(a.Groups, b.Groups) && a.Capabilities.Equal(b.Capabilities)
+	return a.UID == b.UID && a.GID == b.GID && a.Flags == b.Flags && slices.Equal(a.Groups, b.Groups) && a.Capabilities.Equal(b.Capabilities)
 }
 
 func collectOpenReclaims(s *fileState, tasks *taskList) {

@@ -36,6 +36,8 @@ func mountWithPrivilege(mountPoint string, options *fuse.MountOptions, kernelOpt
 		switch option {
 		case "noexec":
 			flags |= unix.MS_NOEXEC
+		case "noatime":
+			flags |= unix.MS_NOATIME
 		case "suid":
 			flags &^= unix.MS_NOSUID
 		default:

@@ -12,6 +12,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/fuse/fusedevice"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/capability"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // credentialLifetime is how long a thread's supplementary groups and capabilities are cached.
@@ -22,13 +23,17 @@ type callerContext struct {
 	context.Context
 	fsclient.Credentials
 	capabilities *capability.Set
+	// hasHiddenGroups means that the mount cannot read the status of the caller, as outside its PID namespace.
+	hasHiddenGroups bool
 }
 
 // credentialCache holds the credentials of recent callers, because FUSE requests
 // lack supplementary groups and capabilities. A revoked one grants nothing meanwhile: the
 // kernel checks permissions first. RefreshCredentials finds a new one.
 type credentialCache struct {
-	client     *fsclient.Client
+	client *fsclient.Client
+	// flags apply to every caller.
+	flags      rpc.CallerFlags
 	generation atomic.Pointer[credentialGeneration]
 }
 
@@ -68,7 +73,17 @@ func (c *credentialCache) readContext(caller fuse.Caller) *callerContext {
 	if capabilities != nil {
 		ctx = c.client.WithCapabilities(ctx, uint64(capabilities.Mask), capabilities.Users, capabilities.Groups)
 	}
-	return &callerContext{ctx, credentials, capabilities}
+	flags, hasHiddenGroups := c.flags, status == "" && caller.Uid != 0
+	if hasHiddenGroups {
+		flags |= rpc.HasHiddenGroups
+	}
+	return &callerContext{c.client.WithCallerFlags(ctx, flags), credentials, capabilities, hasHiddenGroups}
+}
+
+// needsKernelCheck reports whether a CREATE may have been refused only because the file
+// exists. The kernel has not checked its permissions then, so no hidden group counts.
+func (fs *fileSystem) needsKernelCheck(ctx context.Context, header *fuse.InHeader, name string) bool {
+	return fs.credentials.getContext(header.Caller).hasHiddenGroups && fs.lookUpFileID(ctx, entryName{header.NodeId, name}) != 0
 }
 
 var _ fusedevice.CredentialRefresher = (*fileSystem)(nil)
@@ -82,5 +97,6 @@ func (fs *fileSystem) RefreshCredentials(caller fuse.Caller) (hasChanged bool) {
 	value, _ := fs.credentials.getGeneration().contextByCaller.Swap(caller, current)
 	// Without an entry, the credentials of the request have expired since, and may differ.
 	previous, found := value.(*callerContext)
-	return !found || !slices.Equal(previous.Groups, current.Groups) || !previous.capabilities.Equal(current.capabilities)
+	return !found || previous.hasHiddenGroups != current.hasHiddenGroups ||
+		!slices.Equal(previous.Groups, current.Groups) || !previous.capabilities.Equal(current.capabilities)
 }

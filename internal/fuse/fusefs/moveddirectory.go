@@ -33,7 +33,7 @@ func (fs *fileSystem) checkParent(ctx context.Context, threadID uint32, director
 	if err != nil || parent.FileID == directory.unreachableParentID.Load() {
 		return
 	}
-	if parent.FileID != directory.parentID.Load() {
+	if fs.toNodeID(parent.FileID) != directory.parentID.Load() {
 		directory.isMovePending.Store(true)
 	}
 	if err := fs.moveDirectoryDentry(ctx, directory, parentCheckTimeout); errors.Is(err, syscall.EACCES) || errors.Is(err, errMountDetached) {

@@ -141,12 +141,18 @@ func (fs *fileSystem) lookUpDirectory(directory *node, childName string) error {
 func (fs *fileSystem) lookUpPresentPath(directory *node, childName string, user *callerContext) error {
 	ctx, cancel := context.WithTimeout(user, reattachTimeout)
 	defer cancel()
-	path := childName
-	for current := (fsclient.Attributes{FileID: directory.id, Handle: directory.handle}); current.FileID != fuse.FUSE_ROOT_ID; {
+	path, groups := childName, user.Groups
+	for current := (fsclient.Attributes{FileID: directory.id, Handle: directory.handle}); current.FileID != fs.rootFileID; {
 		parent, err := fs.client.Lookup(ctx, current.Handle, "..")
 		// By now the kernel has forgotten a detached directory that no process uses.
 		if err != nil || fs.nodes.get(directory.id) == nil {
 			return err
+		}
+		if parent.FileID == current.FileID {
+			return fmt.Errorf("directory %d has left the mounted subdirectory: %w", directory.id, syscall.EACCES)
+		}
+		if user.hasHiddenGroups {
+			groups = append(groups, parent.GID) // The walk reveals nothing to the user.
 		}
 		name, err := fs.findEntryName(ctx, parent.Handle, current.FileID)
 		if err != nil {
@@ -157,7 +163,7 @@ func (fs *fileSystem) lookUpPresentPath(directory *node, childName string, user 
 	}
 	var credential *syscall.Credential
 	if os.Geteuid() == 0 && user.UID != 0 {
-		credential = &syscall.Credential{Uid: user.UID, Gid: user.GID, Groups: user.Groups}
+		credential = &syscall.Credential{Uid: user.UID, Gid: user.GID, Groups: groups}
 	}
 	if err := fs.pathCalls.LookUpAsUser(ctx, filepath.Join(fs.mountPoint, path), credential); err != nil {
 		return fmt.Errorf("%w: %w", errPathWalkFailed, err)

@@ -40,7 +40,7 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 			return nil, err
 		}
 		// Read layouts expire within hours, so this covers a file that stays open for days.
-		if err := c.namespace.RecordAccess(inode.ID); err != nil {
+		if err := c.recordAccess(inode.ID); err != nil {
 			return nil, err
 		}
 	}

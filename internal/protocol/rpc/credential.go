@@ -33,12 +33,28 @@ const (
 // authSysCapable is a private flavor: authSysLong, followed by Credential.Capabilities.
 const authSysCapable AuthFlavor = 0x4d460002
 
+// authSysFlagged is a private flavor: Credential.Flags, followed by authSysLong or authSysCapable.
+const authSysFlagged AuthFlavor = 0x4d460003
+
+// CallerFlags states how a metadata server must treat a caller, where AUTH_SYS cannot.
+type CallerFlags uint32
+
+const (
+	// KeepsAccessTime means that the caller's opens and reads change no atime.
+	KeepsAccessTime CallerFlags = 1 << iota
+	// HasHiddenGroups means that a mount cannot read the caller's supplementary
+	// groups, but its kernel has checked the permissions of the call with them.
+	HasHiddenGroups
+
+	allCallerFlags = KeepsAccessTime | HasHiddenGroups
+)
+
 // getLimits returns the limits of a credential that has flavor f on the wire.
 func (f AuthFlavor) getLimits() (maxBodyLength, maxGroupCount int) {
 	switch f {
 	case authSysLong:
 		return maxLongAuthBodyLength, MaxLongGroupCount
-	case authSysCapable:
+	case authSysCapable, authSysFlagged:
 		return maxLongAuthBodyLength + capability.MaxEncodedLength, MaxLongGroupCount
 	}
 	return maxAuthBodyLength, MaxGroupCount
@@ -55,6 +71,7 @@ type Credential struct {
 	Groups      []uint32
 	// Capabilities is nil unless the caller has some in a user namespace.
 	Capabilities *capability.Set
+	Flags        CallerFlags
 }
 
 // CodeAuthSys codes the fields after Flavor as authsys_parms.

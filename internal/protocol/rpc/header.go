@@ -91,7 +91,9 @@ func decodeAuth(c *xdr.Codec) (flavor AuthFlavor, body []byte) {
 // encodeCallHeader encodes everything between the XID and the arguments.
 func encodeCallHeader(c *xdr.Codec, call *Call) {
 	flavor := call.Credential.Flavor
-	if flavor == AuthSys && call.Credential.Capabilities != nil {
+	if flavor == AuthSys && call.Credential.Flags != 0 {
+		flavor = authSysFlagged
+	} else if flavor == AuthSys && call.Credential.Capabilities != nil {
 		flavor = authSysCapable
 	} else if flavor == AuthSys && len(call.Credential.Groups) > MaxGroupCount {
 		flavor = authSysLong
@@ -99,10 +101,14 @@ func encodeCallHeader(c *xdr.Codec, call *Call) {
 	maxBodyLength, maxGroupCount := flavor.getLimits()
 	encodeWords(c, messageTypeCall, protocolVersion, call.Program, call.Version, call.Procedure, uint32(flavor))
 	xdr.Nested(c, maxBodyLength, func(c *xdr.Codec) {
-		if call.Credential.Flavor == AuthSys {
-			call.Credential.codeParameters(c, maxGroupCount)
+		if call.Credential.Flavor != AuthSys {
+			return
 		}
-		if flavor == authSysCapable {
+		if flavor == authSysFlagged {
+			xdr.Uint32(c, &call.Credential.Flags)
+		}
+		call.Credential.codeParameters(c, maxGroupCount)
+		if call.Credential.Capabilities != nil {
 			call.Credential.Capabilities.CodeXDR(c)
 		}
 	})
@@ -115,20 +121,24 @@ func decodeCredential(c *xdr.Codec, credential *Credential) AuthStatus {
 	flavor, body := decodeAuth(c)
 	_, maxGroupCount := flavor.getLimits()
 	hasCapabilities := flavor == authSysCapable
-	if flavor == authSysLong || hasCapabilities {
+	hasFlags := flavor == authSysFlagged
+	if flavor == authSysLong || hasCapabilities || hasFlags {
 		flavor = AuthSys
 	}
 	credential.Flavor = flavor
-	credential.Capabilities = nil
+	credential.Capabilities, credential.Flags = nil, 0
 	if c.Err() != nil || (flavor != AuthNone && flavor != AuthSys) {
 		return ErrBadCredential
 	}
 	if flavor == AuthSys {
 		bodyDecoder := xdr.NewDecoder(body)
-		if credential.codeParameters(bodyDecoder, maxGroupCount); bodyDecoder.Err() != nil {
+		if hasFlags {
+			xdr.Uint32(bodyDecoder, &credential.Flags)
+		}
+		if credential.codeParameters(bodyDecoder, maxGroupCount); bodyDecoder.Err() != nil || credential.Flags&^allCallerFlags != 0 {
 			return ErrBadCredential
 		}
-		if hasCapabilities {
+		if hasCapabilities || hasFlags && len(bodyDecoder.Remaining()) > 0 {
 			// Decoding a slice of structures would move bodyDecoder to the heap in every call.
 			credential.Capabilities = new(capability.Set)
 			if xdr.Unmarshal(bodyDecoder.Remaining(), credential.Capabilities) != nil {

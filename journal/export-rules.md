@@ -1,0 +1,33 @@
+# Export rules: storage, live changes and subtrees
+
+**Problem.** Each member read the rules at its start, so a new instrument needed three edits and three restarts, and got the whole namespace.
+Except where a number is given, the options were compared by argument.
+
+## Stored rules beside configured ones
+
+| Option | Result |
+|---|---|
+| Import the configuration once | A later edit of the file would do nothing, which breaks the documented procedure. |
+| Apply the difference between successive configurations | With unequal files, two failovers bring a removed rule back. |
+| **Stored changes override the configuration, by network** | Chosen. The result depends on no history, and `export list` names the source. |
+
+Only the leader reads the store, so followers no longer filter. A gateway filters only if it has its own `export` setting.
+
+## Connected clients
+
+A connection whose verdict changes is closed, so no request pays for a lookup. That alone leaves a demoted host its locks, its cached
+permissions and its data server handles. Ending the lease removes all of these with existing code, at the price of the locks on files
+that the host may still use. Read handles have no owner, so all expire, but only if someone has lost a right to read.
+
+## Subtrees
+
+| Option | Result |
+|---|---|
+| Sign each filehandle for one subtree | No walk, but a directory that is moved out stays reachable, and callbacks need a handle for each client. |
+| Bind the rule to an inode | A configured rule can precede its directory, and the stored ID would disagree with the text. |
+| **Resolve the path and walk the ancestors at each PUTFH** | Chosen. No state, and hosts without a path pay nothing. A confined host loses the inline path of commits. |
+
+- A deleted file has no parent. Admitting all of them would open others' deleted files during a grace period, so the orphan record now holds the last directory.
+- Refusing an open file that was moved out would also refuse its commit and its CLOSE. It stays reachable, without new rights.
+- A replay record covers only opcodes, so a replay's filehandles are checked too.
+- The Go client sends PUTROOTFH with RECLAIM_COMPLETE. With a removed root it could never have finished a recovery, so it now completes without one.
