@@ -53,7 +53,7 @@ func (p *treePair) generateTree(root string, depth int, modifyTime time.Time) {
 		case kind == 3:
 			linkText := strings.Repeat("../", p.random.IntN(strings.Count(relativePath, "/"))) + []string{"a", "b", "c", "a/b"}[p.random.IntN(4)]
 			require.NoError(p.t, os.Symlink(linkText, localPath))
-			require.NoError(p.t, p.local.FileSystem.SetAttributes(p.t.Context(), localPath, transfer.Permissions{Mode: fs.ModeSymlink}, modifyTime))
+			require.NoError(p.t, p.local.FileSystem.SetAttributes(p.t.Context(), localPath, transfer.Permissions{Mode: fs.ModeSymlink}, transfer.Times{Modify: modifyTime}))
 		case kind == 4:
 			continue
 		case kind == 5 && p.linkFile(relativePath):

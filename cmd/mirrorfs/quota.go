@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -78,9 +77,6 @@ A new quota counts the existing files once. The command waits for that, and then
 			if command.Flags().Changed("files") {
 				update.FileCount = &limit.FileCount
 			}
-			if err := checkUpdateSupport(command.Context(), operator, update); err != nil {
-				return err
-			}
 			if err := operator.SetQuota(command.Context(), toRemotePath(arguments[0]), &update); err != nil {
 				return err
 			}
@@ -94,15 +90,6 @@ A new quota counts the existing files once. The command waits for that, and then
 	command.Flags().Var((*byteSize)(&limit.Bytes), "bytes", "limit of the total file size, or 0 for none")
 	command.Flags().Var((*decimalCount)(&limit.FileCount), "files", "limit of the number of files and directories, or 0 for none")
 	return command
-}
-
-// checkUpdateSupport refuses to send an omitted limit to a metadata server that would remove it.
-func checkUpdateSupport(ctx context.Context, operator *admin.Client, update admin.QuotaUpdate) error {
-	status, err := operator.GetStatus(ctx)
-	if err == nil && status.IsFromFirstRelease() && (update.Bytes == nil || update.FileCount == nil) {
-		return errors.New("the metadata server is too old to keep an omitted limit; pass both --bytes and --files")
-	}
-	return err
 }
 
 func waitUntilCounted(ctx context.Context, operator *admin.Client) ([]admin.Quota, error) {

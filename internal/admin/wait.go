@@ -61,21 +61,12 @@ func checkSafe(status Status) error {
 	return nil
 }
 
-// IsFromFirstRelease reports whether the metadata server is of the release that
-// neither counts offline mirrors nor keeps the omitted limit of a QuotaUpdate.
-func (s Status) IsFromFirstRelease() bool { return s.Health.State == "" }
-
 func checkVerified(status Status) error {
 	if status.IsUnconfirmed {
 		return fmt.Errorf("no client is served: %s", status.Health.FormatProblems())
 	}
 	if status.LacksLogWitnesses && status.IsVerified() {
 		return fmt.Errorf("all changes wait: %s", status.Health.FormatProblems())
-	}
-	for _, server := range status.DataServers {
-		if status.IsFromFirstRelease() && !server.IsOnline && server.State != ServerDead && !server.IsEmpty {
-			return fmt.Errorf("data server %s is offline", server.Name)
-		}
 	}
 	if status.IsVerified() {
 		return nil

@@ -65,3 +65,25 @@ func TestOnlyOrdinaryReadChangesAccessTime(t *testing.T) {
 	readFile(t, path)
 	require.NotEqual(t, oldAccessTime, readAccessTime(t, path), "an ordinary read after one with O_NOATIME")
 }
+
+func TestArchiveCopyKeepsAccessTimes(t *testing.T) {
+	cluster := startCluster(t, clustertest.Options{})
+	runCopy := func(source, target string) {
+		output, err := cluster.RunCommand("cp", "-a", "-u", source, target)
+		require.NoError(t, err, output)
+	}
+	source, exported := filepath.Join(t.TempDir(), "tree"), t.TempDir()
+	require.NoError(t, os.Mkdir(source, 0o755))
+	writeFile(t, source+"/file", "content")
+	require.NoError(t, os.Chtimes(source+"/file", oldAccessTime, time.Time{}))
+	imported := cluster.getPath(0, "tree/file")
+	runCopy(source, "mirrorfs:/")
+	require.Equal(t, oldAccessTime, readAccessTime(t, source+"/file"))
+	require.Equal(t, oldAccessTime, readAccessTime(t, imported))
+	runCopy("mirrorfs:/tree", exported)
+	require.Equal(t, oldAccessTime, readAccessTime(t, exported+"/tree/file"))
+
+	require.NoError(t, os.Chmod(source+"/file", 0o600))
+	runCopy(source, "mirrorfs:/")
+	require.NotEqual(t, oldAccessTime, readAccessTime(t, imported), "an update must not hide the read of a current file")
+}

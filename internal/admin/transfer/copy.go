@@ -9,6 +9,7 @@ import (
 	"path"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -230,8 +231,17 @@ func (c *copier) release(ctx context.Context, directory *pendingDirectory) {
 	}
 }
 
-// copyAttributes drops the set-ID bits of a file whose copy gets another owner.
+// copyAttributes is updateAttributes for a new copy, which in an archive gets the atime of source.
 func (c *copier) copyAttributes(ctx context.Context, source entry, target Location) error {
+	var accessTime time.Time
+	if c.options.IsArchive {
+		accessTime = source.FileSystem.GetAccessTime(source.info)
+	}
+	return c.updateAttributes(ctx, source, target, accessTime)
+}
+
+// updateAttributes drops the set-ID bits of a file whose copy gets another owner.
+func (c *copier) updateAttributes(ctx context.Context, source entry, target Location, accessTime time.Time) error {
 	permissions, err := c.readCopiedPermissions(source)
 	if err != nil {
 		return err
@@ -248,7 +258,7 @@ func (c *copier) copyAttributes(ctx context.Context, source entry, target Locati
 			ownerErr = cmp.Or(ownerErr, err)
 		}
 	}
-	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, permissions, source.info.ModTime()))
+	return errors.Join(xattrErr, ownerErr, target.FileSystem.SetAttributes(ctx, target.Path, permissions, Times{Access: accessTime, Modify: source.info.ModTime()}))
 }
 
 // recordError ignores nil, and the errors that follow from the end of ctx.

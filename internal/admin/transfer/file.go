@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 )
 
 // chunkSize is the unit of reads and writes, in bytes.
@@ -102,8 +103,26 @@ func openEntry(ctx context.Context, existing entry, flag int) (File, error) {
 	}
 }
 
+// openKeepingAccessTime opens a file for reading. Linux keeps the atime only for its owner and for root.
+func openKeepingAccessTime(ctx context.Context, existing entry) (File, error) {
+	file, err := openEntry(ctx, existing, os.O_RDONLY|syscall.O_NOATIME)
+	if errors.Is(err, syscall.EPERM) {
+		return openEntry(ctx, existing, os.O_RDONLY)
+	}
+	return file, err
+}
+
+// openSource keeps the atime for the repetition of an interrupted import. A copy
+// from the cluster counts as a read, so that a purge by atime spares the inputs of jobs.
+func (c *copier) openSource(ctx context.Context, source entry) (File, error) {
+	if _, isLocal := source.FileSystem.(Local); isLocal && c.options.IsArchive {
+		return openKeepingAccessTime(ctx, source)
+	}
+	return openEntry(ctx, source, os.O_RDONLY)
+}
+
 func (c *copier) copyContent(ctx context.Context, source, target entry) (int64, error) {
-	input, err := openEntry(ctx, source, os.O_RDONLY)
+	input, err := c.openSource(ctx, source)
 	if err != nil {
 		return 0, err
 	}

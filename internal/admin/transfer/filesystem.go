@@ -27,9 +27,9 @@ type FileSystem interface {
 	Readlink(ctx context.Context, path string) (string, error)
 	// Unlink fails for a directory.
 	Unlink(ctx context.Context, path string) error
-	// SetAttributes sets the permissions and mtime. If the mode has fs.ModeSymlink, it
-	// sets only the mtime, of the link itself.
-	SetAttributes(ctx context.Context, path string, permissions Permissions, modifyTime time.Time) error
+	// SetAttributes sets the permissions and times. If the mode has fs.ModeSymlink, it
+	// sets only the times, of the link itself.
+	SetAttributes(ctx context.Context, path string, permissions Permissions, times Times) error
 	Rename(ctx context.Context, oldPath, newPath string) error
 	Link(ctx context.Context, oldPath, newPath string) error
 	// SetOwner follows a symbolic link unless isLink is set.
@@ -45,7 +45,12 @@ type FileSystem interface {
 	ReadACLs(path string, info fs.FileInfo) (acl.Extension, error)
 	// GetIdentity extracts the identity from one of this file system's results.
 	GetIdentity(info fs.FileInfo) Identity
+	// GetAccessTime extracts the atime from such a result.
+	GetAccessTime(info fs.FileInfo) time.Time
 }
+
+// Times are the times of a file. A zero Access leaves the atime unchanged.
+type Times struct{ Access, Modify time.Time }
 
 // File is an open file. Close reports a write that could not be saved.
 type File interface {

@@ -90,7 +90,7 @@ func (Local) Unlink(_ context.Context, path string) error {
 }
 
 // SetAttributes implements FileSystem.
-func (Local) SetAttributes(_ context.Context, path string, permissions Permissions, modifyTime time.Time) error {
+func (Local) SetAttributes(_ context.Context, path string, permissions Permissions, times Times) error {
 	flags := 0
 	var aclErr, err error
 	if permissions.Mode.Type() == fs.ModeSymlink {
@@ -98,9 +98,12 @@ func (Local) SetAttributes(_ context.Context, path string, permissions Permissio
 	} else if aclErr, err = setLocalPermissions(path, permissions); err != nil {
 		return err
 	}
-	timespec, err := unix.TimeToTimespec(modifyTime)
+	timespecs := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, {}}
+	if timespecs[1], err = unix.TimeToTimespec(times.Modify); err == nil && !times.Access.IsZero() {
+		timespecs[0], err = unix.TimeToTimespec(times.Access)
+	}
 	if err == nil {
-		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, timespec}, flags)
+		err = unix.UtimesNanoAt(unix.AT_FDCWD, path, timespecs, flags)
 	}
 	return errors.Join(aclErr, wrapPathError("set the mtime of", path, err))
 }
@@ -184,6 +187,11 @@ func (Local) GetChangeTime(_ context.Context, path string, followsLink bool) (in
 		}
 	}
 	return time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano(), wrapPathError("statx", path, err)
+}
+
+// GetAccessTime implements FileSystem.
+func (Local) GetAccessTime(info fs.FileInfo) time.Time {
+	return time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
 }
 
 // GetIdentity implements FileSystem.

@@ -71,7 +71,7 @@ func consumeMarkerFile(ctx context.Context, source entry, target Location) error
 		}
 	}
 	if err == nil {
-		err = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: info.Mode()}, time.Unix(0, 0))
+		err = target.FileSystem.SetAttributes(ctx, target.Path, Permissions{Mode: info.Mode()}, Times{Modify: time.Unix(0, 0)})
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("an interrupted copy has left %s incomplete: %w", target.Path, err)
@@ -99,12 +99,12 @@ func checkPartialCopy(ctx context.Context, source, target entry) error {
 
 // hasOnlySourceBytes reports whether each byte of target equals that of source, or is zero, as an unwritten one is.
 func hasOnlySourceBytes(ctx context.Context, source, target entry) (_ bool, err error) {
-	sourceFile, err := openEntry(ctx, source, os.O_RDONLY)
+	sourceFile, err := openKeepingAccessTime(ctx, source)
 	if err != nil {
 		return false, err
 	}
 	defer func() { err = cmp.Or(err, sourceFile.Close()) }()
-	targetFile, err := openEntry(ctx, target, os.O_RDONLY)
+	targetFile, err := openKeepingAccessTime(ctx, target)
 	if err != nil {
 		return false, err
 	}

@@ -67,8 +67,11 @@ func (r remote) Mkfifo(ctx context.Context, name string, mode fs.FileMode) error
 	return wrapPathError("mkfifo", name, err)
 }
 
-func (r remote) SetAttributes(ctx context.Context, name string, permissions Permissions, modifyTime time.Time) error {
-	update := client.AttributeUpdate{ModifyTime: &modifyTime}
+func (r remote) SetAttributes(ctx context.Context, name string, permissions Permissions, times Times) error {
+	update := client.AttributeUpdate{ModifyTime: &times.Modify}
+	if !times.Access.IsZero() {
+		update.AccessTime = &times.Access
+	}
 	isLink := permissions.Mode.Type() == fs.ModeSymlink
 	if !isLink {
 		update.Mode = new(toPermissionBits(permissions.Mode))
@@ -181,6 +184,10 @@ func toPermissionBits(mode fs.FileMode) uint32 {
 func (remote) ReadACLs(_ string, info fs.FileInfo) (acl.Extension, error) {
 	attributes := info.Sys().(*client.Attributes)
 	return acl.NewExtension(attributes.AccessACL(), attributes.DefaultACL()), nil
+}
+
+func (remote) GetAccessTime(info fs.FileInfo) time.Time {
+	return info.Sys().(*client.Attributes).AccessTime
 }
 
 func (r remote) GetIdentity(info fs.FileInfo) Identity {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // isNewer reports whether an update keeps target because it was changed after source, other than by an interrupted overwrite.
@@ -121,19 +122,20 @@ func (c *copier) skipCurrent(ctx context.Context, source, target entry) error {
 	if !c.options.IsArchive || target.hasOwnerOf(source) && hasPermissionsOf(target, source) && hasXattrsOf(ctx, target, source) {
 		return nil
 	}
-	err := c.copyAttributes(ctx, source, target.Location)
+	// The target keeps its atime, because it may have been read since it was copied.
+	err := c.updateAttributes(ctx, source, target.Location, time.Time{})
 	isShared := target.getIdentity().LinkCount > 1 && !target.hasOneSource
 	if !errors.Is(err, syscall.EACCES) || !target.info.Mode().IsRegular() || isShared {
 		return err
 	}
-	// Even the owner needs write permission to set an xattr. The second copyAttributes sets the final mode.
+	// Even the owner needs write permission to set an xattr. The second updateAttributes sets the final mode.
 	const ownerWritePermission = 0o200
 	permissions, modeErr := readPermissions(source)
 	writable := Permissions{Mode: permissions.dropACLs().Mode.Perm() | ownerWritePermission, IncludesACLs: true}
-	if modeErr != nil || target.FileSystem.SetAttributes(ctx, target.Path, writable, source.info.ModTime()) != nil {
+	if modeErr != nil || target.FileSystem.SetAttributes(ctx, target.Path, writable, Times{Modify: source.info.ModTime()}) != nil {
 		return err
 	}
-	return c.copyAttributes(ctx, source, target.Location)
+	return c.updateAttributes(ctx, source, target.Location, time.Time{})
 }
 
 // hasXattrsOf reports whether target is known to have every xattr of source.

@@ -96,7 +96,7 @@ func (n *Namespace) ApplyAttributes(caller Credentials, inode *Inode, changes At
 		inode.Mode &^= caller.getSetIDBits(inode)
 	}
 	changes.assignTo(inode, now)
-	if (changes.Mode != nil || isNonEmpty(changes.AccessACL)) && !caller.canKeepSetGID(inode) {
+	if (changes.Mode != nil || isNonEmpty(changes.AccessACL)) && !caller.canKeepSetGID(inode) && !caller.keepsSetGIDByHiddenGroup(inode, changes) {
 		inode.Mode &^= ModeSetGID
 	}
 	return nil

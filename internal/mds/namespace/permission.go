@@ -15,6 +15,7 @@ type Credentials struct {
 	Groups []uint32
 	// HasUnknownGroups means that the caller may belong to groups that Groups lacks.
 	HasUnknownGroups bool
+	HiddenGroups     HiddenGroups
 	// Capabilities are those of a user namespace, or nil. The checks that use them follow Linux.
 	Capabilities *capability.Set
 }
@@ -48,7 +49,7 @@ func (c Credentials) canChangeOwner(inode *Inode, uid, gid uint32) bool {
 	if c.isSuperuser() || c.hasCapability(capability.ChangeOwner, inode) && c.Capabilities.CoversFile(capability.ChangeOwner, uid, gid) {
 		return true
 	}
-	return c.UID == inode.UID && uid == inode.UID && (gid == inode.GID || c.isInGroup(gid))
+	return c.UID == inode.UID && uid == inode.UID && (gid == inode.GID || c.isInGroup(gid) || c.HiddenGroups.mayInclude(gid))
 }
 
 func (c Credentials) isInGroup(gid uint32) bool {
@@ -96,7 +97,8 @@ func (i *Inode) getACLFile() acl.File {
 
 // CheckPermission returns EACCES unless c has the required permissions on inode at once; see acl.File.IsPermitted.
 func (c Credentials) CheckPermission(inode *Inode, required Permission) error {
-	if !c.isPermittedByCapability(inode, required) && !inode.getACLFile().IsPermitted(c.getACLCaller(), required) {
+	if !c.isPermittedByCapability(inode, required) && !inode.getACLFile().IsPermitted(c.getACLCaller(), required) &&
+		!c.isPermittedByHiddenGroup(inode, required) {
 		return syscall.EACCES
 	}
 	return nil

@@ -25,7 +25,11 @@ func (c *compound) setCaller(credential *rpc.Credential) {
 	if len(c.credentials.Groups) == rpc.MaxGroupCount {
 		c.completeGroups()
 	}
+	if credential.Flags&rpc.HasHiddenGroups != 0 {
+		c.credentials.HiddenGroups = namespace.AnyHiddenGroups
+	}
 	if !c.peer.access.TrustsRoot {
+		c.credentials.HiddenGroups = min(c.credentials.HiddenGroups, namespace.HiddenGroupsExceptRoot)
 		c.credentials.UID, c.credentials.GID = squashID(c.credentials.UID), squashID(c.credentials.GID)
 		c.credentials.Groups = slices.DeleteFunc(c.credentials.Groups, func(group uint32) bool { return group == 0 })
 		if c.credentials.Capabilities != nil {

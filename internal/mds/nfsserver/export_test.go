@@ -130,3 +130,26 @@ func TestReportsOfAReadOnlyClientAreNoEvidence(t *testing.T) {
 	}}, nil)
 	require.Equal(t, []nfs4.DeviceError{unreachable}, s.fake.getCalls("ReportLayoutError")[0].deviceErrors)
 }
+
+func TestHiddenGroupsGrantOnlyWhatTheKernelHasChecked(t *testing.T) {
+	s := newTestServer(t)
+	createFile := func(name string, gid, mode uint32) object.FileID {
+		file := s.createInode(namespace.RootID, name, namespace.TypeRegular, mode)
+		_, err := s.namespace.SetAttributes(namespace.Credentials{}, file, namespace.Attributes{GID: &gid}, nil)
+		require.NoError(t, err)
+		return file
+	}
+	shared, private, rootGroup := createFile("shared", 5000, 0o660), createFile("private", 5000, 0o600), createFile("root", 0, 0o660)
+	s.access = export.Access{}
+	c := s.connectUser("mount", 1000)
+	getStatus := func(file object.FileID) nfs4.Status {
+		return c.getOpenStatus(file, nfs4.ClaimFH, nfs4.ShareAccessBoth, 0)
+	}
+	require.Equal(t, nfs4.ErrAccess, getStatus(shared))
+	c.credential.Flags = rpc.HasHiddenGroups
+	_, status := c.tryOpen(namespace.RootID, newCreateArgs("shared", nfs4.CreateUnchecked, 0o644))
+	require.Equal(t, nfs4.ErrAccess, status, "a create that finds a file")
+	require.Equal(t, nfs4.OK, getStatus(shared))
+	require.Equal(t, nfs4.ErrAccess, getStatus(private))
+	require.Equal(t, nfs4.ErrAccess, getStatus(rootGroup), "root squash")
+}

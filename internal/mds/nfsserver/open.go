@@ -237,6 +237,8 @@ func (o *opening) createOrOpen(directory object.FileID) error {
 		return nfs4.ErrExist
 	}
 
+	// The kernel of a mount has checked only the directory, because it expected a new file.
+	o.credentials.HiddenGroups = namespace.NoHiddenGroups
 	// An unchecked creation of an existing file applies only a size of 0.
 	if err := o.checkOpenable(&inode); err != nil {
 		return err

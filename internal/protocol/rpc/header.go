@@ -91,11 +91,13 @@ func decodeAuth(c *xdr.Codec) (flavor AuthFlavor, body []byte) {
 // encodeCallHeader encodes everything between the XID and the arguments.
 func encodeCallHeader(c *xdr.Codec, call *Call) {
 	flavor := call.Credential.Flavor
-	if flavor == AuthSys && call.Credential.Flags != 0 {
+	switch {
+	case flavor != AuthSys:
+	case call.Credential.Flags != 0:
 		flavor = authSysFlagged
-	} else if flavor == AuthSys && call.Credential.Capabilities != nil {
+	case call.Credential.Capabilities != nil:
 		flavor = authSysCapable
-	} else if flavor == AuthSys && len(call.Credential.Groups) > MaxGroupCount {
+	case len(call.Credential.Groups) > MaxGroupCount:
 		flavor = authSysLong
 	}
 	maxBodyLength, maxGroupCount := flavor.getLimits()
