@@ -80,6 +80,7 @@ func printStatus(output io.Writer, status admin.Status) {
 	}
 
 	printInterruptedFlushes(output, status)
+	printRelayedHosts(output, status.RelayedHosts)
 
 	var servers table
 	servers.addRow("NAME", "STATE", "ONLINE", "DOMAIN", "NFS", "CAPACITY", "FREE", "OBJECTS", "DISK", "VERSION")
@@ -113,6 +114,29 @@ func printInterruptedFlushes(output io.Writer, status admin.Status) {
 	flushes.print(output)
 	if omittedCount := status.InterruptedFlushCount + status.LostFlushCount - len(status.InterruptedFlushes); omittedCount > 0 {
 		fmt.Fprintf(output, "and %d more\n", omittedCount)
+	}
+}
+
+// maxPrintedHostCount limits the rows of printRelayedHosts.
+const maxPrintedHostCount = 20
+
+func printRelayedHosts(output io.Writer, hosts []admin.RelayedHost) {
+	if len(hosts) == 0 {
+		return
+	}
+	var rows table
+	rows.addRow("RELAYED HOST", "ADDRESS", "STATE")
+	for _, host := range hosts[:min(len(hosts), maxPrintedHostCount)] {
+		state := "mounted without the export option linux-sync"
+		if host.NeedsNewMount {
+			state = "uses pNFS without the export option linux-sync: unmount and mount it"
+		}
+		rows.addRow(host.Name, host.Address, state)
+	}
+	fmt.Fprintln(output)
+	rows.print(output)
+	if omittedCount := len(hosts) - maxPrintedHostCount; omittedCount > 0 {
+		fmt.Fprintf(output, "and %d more, which --json lists\n", omittedCount)
 	}
 }
 

@@ -51,10 +51,21 @@ type Status struct {
 	LostFlushCount        int `json:"lost_flush_count"`
 	// InterruptedFlushes lists some files of both kinds, the lost ones first.
 	InterruptedFlushes []InterruptedFlush `json:"interrupted_flushes"`
+	// RelayedHosts is sorted by name.
+	RelayedHosts []RelayedHost `json:"relayed_hosts"`
 
 	// BlockedRepairs lists the most urgent of the pending repairs that cannot proceed.
 	BlockedRepairs []BlockedRepair `json:"blocked_repairs"`
 	DataServers    []DataServer    `json:"data_servers"`
+}
+
+// RelayedHost is a Linux host that reads and writes through the metadata server, because its
+// export rule lacks the option linux-sync, or lacked it when the host mounted.
+type RelayedHost struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// NeedsNewMount means that the host mounted while it could get layouts, so its flushes can still be interrupted.
+	NeedsNewMount bool `json:"needs_new_mount"`
 }
 
 // InterruptedFlush is a file for which close may have succeeded on a Linux host that has not saved all its data.

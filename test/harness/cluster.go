@@ -36,6 +36,13 @@ type Cluster struct {
 // Start returns a ready cluster, which is killed and removed when the test ends.
 func Start(t testing.TB, options clustertest.Options) *Cluster {
 	t.Helper()
+	options.DeclaresLinuxSync = true
+	return wrapCluster(t, clustertest.Start(t, options))
+}
+
+// StartRelayed is like Start, but Linux hosts get no layouts.
+func StartRelayed(t testing.TB, options clustertest.Options) *Cluster {
+	t.Helper()
 	return wrapCluster(t, clustertest.Start(t, options))
 }
 

@@ -17,7 +17,7 @@ const aclScriptPrelude = `run_as() { setpriv --reuid "$1" --regid "$1" --clear-g
 	umask 022; `
 
 func TestNFS4ACLsAreEnforcedAndInherited(t *testing.T) {
-	runOnVersions(t, []clientVersion{linux612V42, linux61V42, linux61V41}, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions([]clientVersion{linux612V42, linux61V42, linux61V41}), func(t *testing.T, g *guest) {
 		m := g.mountNewCluster(t, clustertest.Options{})
 		files := m.cluster.NewClient(client.Options{})
 		requireACL := func(name, expected string) {

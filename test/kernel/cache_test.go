@@ -13,7 +13,7 @@ import (
 )
 
 func TestCachingClientSeesEachChangeOfLinuxHost(t *testing.T) {
-	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
 		m := g.mountWithoutOptions(t, clustertest.Options{})
 		files := m.cluster.NewClient(client.Options{CachesDirectories: true})
 		_, err := files.Lookup(t.Context(), files.Root(), outputName)

@@ -22,7 +22,7 @@ import (
 var (
 	checkerSeed     = flag.Uint64("checker-seed", 1, "seed of the checker's load and faults")
 	checkerDuration = flag.Duration("checker-duration", 20*time.Second, "duration of the checker's faults")
-	// O_DSYNC has the effect of the mount option sync. Without it, an exit during a reclaim is a known issue.
+	// O_DSYNC has the effect of the mount option sync. Hosts with layouts have declared it, and relayed hosts run without it.
 	checkerBuffersJobs = flag.Bool("checker-buffers-jobs", false, "let the checker's jobs append without O_DSYNC")
 )
 
@@ -72,12 +72,16 @@ func (f jobFile) Sync() error  { return f.SyncData() }
 func (f jobFile) Close() error { return f.exit() }
 
 func TestCheckerPassesThroughMounts(t *testing.T) {
-	runChecker(t, func(g *guest) load.Mount { return load.Mount{OpenFile: g.openCheckedFile} })
+	runOnGuestPairs(t, func(t *testing.T, guests []*guest) {
+		runChecker(t, guests, func(g *guest) load.Mount { return load.Mount{OpenFile: g.openCheckedFile} })
+	})
 }
 
 // Each appender is a process of its own, which exits without a close.
-func TestCheckerPassesWithLinuxJobs(t *testing.T) {
-	runChecker(t, func(g *guest) load.Mount {
+func TestCheckerPassesWithLinuxJobs(t *testing.T) { runOnGuestPairs(t, runCheckerWithJobs) }
+
+func runCheckerWithJobs(t *testing.T, guests []*guest) {
+	runChecker(t, guests, func(g *guest) load.Mount {
 		sharedProcess, _, err := g.startProcess()
 		require.NoError(t, err)
 		return load.Mount{RunsJobs: true, OpenFile: func(path string, flag int) (load.Descriptor, error) {
@@ -88,7 +92,7 @@ func TestCheckerPassesWithLinuxJobs(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			if !*checkerBuffersJobs {
+			if !*checkerBuffersJobs && !g.version.isRelayed {
 				flag |= syscall.O_DSYNC
 			}
 			reply, err := process.call("Open", Request{Path: path, Flags: flag})
@@ -98,12 +102,10 @@ func TestCheckerPassesWithLinuxJobs(t *testing.T) {
 }
 
 // runChecker runs the checker on the host with all its faults. Two guests and a Go client share its files.
-func runChecker(t *testing.T, newMount func(*guest) load.Mount) {
-	requireKernelTests(t)
-	guests := []*guest{startGuest(t, linux612V42), startGuest(t, linux61V41)}
+func runChecker(t *testing.T, guests []*guest, newMount func(*guest) load.Mount) {
 	options := clustertest.Options{MDSMemberCount: 3, DataServerCount: 4, LeasePeriod: shortLeaseOptions.LeasePeriod, GracePeriod: shortLeaseOptions.LeasePeriod}
 	faults.SetDefaultTimeouts(&options)
-	cluster := clustertest.Start(t, options)
+	cluster := guests[0].startCluster(t, options)
 	var mounts []load.Mount
 	for index, g := range guests {
 		directory := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[index], defaultMountOptions).directory

@@ -123,10 +123,14 @@ func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
 		sync; sync; echo 3 >/proc/sys/vm/drop_caches
 		for name in "${copied[@]}"; do cmp /run/source "$name"; done
 		cat /run/error`
-	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
+		dataServerError := "Input/output error|"
+		if g.version.isRelayed {
+			dataServerError = ""
+		}
 		g.runSubtest(t, "full_cluster", func(t *testing.T, g *guest) {
 			m := g.mountWithoutOptions(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: 64 * mebibyte})
-			require.Regexp(t, "Input/output error|No space left", m.runScript(fmt.Sprintf(copyScript, 3)))
+			require.Regexp(t, dataServerError+"No space left", m.runScript(fmt.Sprintf(copyScript, 3)))
 		})
 		g.runSubtest(t, "quota", func(t *testing.T, g *guest) {
 			m := g.mountWithoutOptions(t, clustertest.Options{})
@@ -135,7 +139,7 @@ func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
 				m.runScript("mkdir " + directory)
 				_, err := m.cluster.RunCommand("quota", "set", "/"+directory, "--bytes", "1MiB")
 				require.NoError(t, err)
-				require.Regexp(t, "Input/output error|quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
+				require.Regexp(t, dataServerError+"quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
 			}
 		})
 	})
@@ -144,7 +148,7 @@ func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
 func skipNodeAction(string) error { return nil }
 
 func (g *guest) mountWithoutOptions(t *testing.T, options clustertest.Options) *mount {
-	cluster := clustertest.Start(t, options)
+	cluster := g.startCluster(t, options)
 	return g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], defaultMountOptions)
 }
 

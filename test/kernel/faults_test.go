@@ -19,7 +19,7 @@ import (
 var shortLeaseOptions = clustertest.Options{LeasePeriod: 12 * time.Second, GracePeriod: 30 * time.Second}
 
 func TestIOContinuesThroughDataServerFaults(t *testing.T) {
-	runOnVersions(t, clientVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(clientVersions), func(t *testing.T, g *guest) {
 		g.runSubtest(t, "killed", func(t *testing.T, g *guest) {
 			m := g.mountNewCluster(t, clustertest.Options{})
 			writeThroughFault(m, func(server string) { require.NoError(t, m.cluster.KillNode(server)) })
@@ -90,7 +90,7 @@ func readThroughFault(m *mount, injectFault, removeFault func(server string) err
 }
 
 func TestMountSurvivesMetadataServerFaults(t *testing.T) {
-	runOnVersions(t, clientVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(clientVersions), func(t *testing.T, g *guest) {
 		g.runSubtest(t, "failover_through_follower", checkFailoverThroughFollower)
 		g.runSubtest(t, "namespace_changes_run_once", checkNamespaceChangesRunOnce)
 		g.runSubtest(t, "restarts_under_writer", func(t *testing.T, g *guest) {
@@ -102,14 +102,16 @@ func TestMountSurvivesMetadataServerFaults(t *testing.T) {
 			checkRestartsUnderWriter(t, g, (*localcluster.Cluster).RestartNode)
 		})
 		g.runSubtest(t, "commit_after_restart", checkCommitAfterRestart)
-		g.runSubtest(t, "sync_after_eviction", checkSyncAfterEviction)
+		if !g.version.isRelayed {
+			g.runSubtest(t, "sync_after_eviction", checkSyncAfterEviction)
+		}
 		g.runSubtest(t, "fdatasync_then_client_death", checkSizeRecoveryAfterClientDeath)
 	})
 }
 
 func checkFailoverThroughFollower(t *testing.T, g *guest) {
 	const name, size = "output.bam", 4 * mebibyte
-	cluster := clustertest.Start(t, clustertest.Options{MDSMemberCount: 3})
+	cluster := g.startCluster(t, clustertest.Options{MDSMemberCount: 3})
 	leader, err := cluster.FindLeader(t.Context())
 	require.NoError(t, err)
 	addresses := cluster.MDSAddresses()
@@ -123,7 +125,9 @@ func checkFailoverThroughFollower(t *testing.T, g *guest) {
 	t.Logf("failover stall %s", time.Since(faultTime))
 	require.NoError(t, file.Close())
 	m.requireContent(name, content)
-	require.EqualValues(t, 1, m.waitUntilVerified().ReclaimedIntentCount)
+	if !g.version.isRelayed {
+		require.EqualValues(t, 1, m.waitUntilVerified().ReclaimedIntentCount)
+	}
 	require.Empty(t, m.explainFile(name).History)
 }
 
@@ -178,7 +182,10 @@ func checkRestartsUnderWriter(t *testing.T, g *guest, restartNode func(*localclu
 	}
 	require.NoError(t, file.Close())
 	m.requireContent(name, content)
-	require.Empty(t, m.describeHistory(name))
+	// A restart can interrupt a relayed write between its mirrors, which then need a repair.
+	if !g.version.isRelayed {
+		require.Empty(t, m.describeHistory(name))
+	}
 }
 
 // checkCommitAfterRestart leaves a LAYOUTCOMMIT pending, which Linux sends with

@@ -13,7 +13,7 @@ import (
 // A Linux waiter sleeps for 30 s unless CB_NOTIFY_LOCK wakes it, and would then be passed by the other processes.
 func TestLockWaitersAlternate(t *testing.T) {
 	const processCount, roundCount = 3, 8
-	runOnVersions(t, []clientVersion{linux612V42, {"6.1", linux612V41.protocol}}, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions([]clientVersion{linux612V42, linux61V41}), func(t *testing.T, g *guest) {
 		m := g.mountNewCluster(t, clustertest.Options{})
 		holders := strings.Fields(m.runScript(fmt.Sprintf(
 			`for process in $(seq %d); do for round in $(seq %d); do flock file sh -c "echo $process; sleep 0.3"; done & done; wait`,

@@ -41,14 +41,32 @@ func requireKernelTests(t *testing.T) {
 	t.Parallel()
 }
 
-// clientVersion is a kernel series and the NFS version of its mounts.
-type clientVersion struct{ kernel, protocol string }
+// clientVersion is a kernel series, the NFS version of its mounts, and their data path.
+type clientVersion struct {
+	kernel, protocol string
+	// isRelayed means that the guest's clusters do not declare linux-sync.
+	isRelayed bool
+}
+
+func (v clientVersion) formatName() string {
+	if v.isRelayed {
+		return "linux" + v.kernel + "_nfs" + v.protocol + "_relayed"
+	}
+	return "linux" + v.kernel + "_nfs" + v.protocol + "_direct"
+}
+
+// addRelayedVersions appends the relayed forms of the first and the last of versions.
+func addRelayedVersions(versions []clientVersion) []clientVersion {
+	first, last := versions[0], versions[len(versions)-1]
+	first.isRelayed, last.isRelayed = true, true
+	return append(slices.Clone(versions), first, last)
+}
 
 var (
-	linux612V42    = clientVersion{"6.12", "4.2"}
-	linux612V41    = clientVersion{"6.12", "4.1"}
-	linux61V42     = clientVersion{"6.1", "4.2"}
-	linux61V41     = clientVersion{"6.1", "4.1"}
+	linux612V42    = clientVersion{kernel: "6.12", protocol: "4.2"}
+	linux612V41    = clientVersion{kernel: "6.12", protocol: "4.1"}
+	linux61V42     = clientVersion{kernel: "6.1", protocol: "4.2"}
+	linux61V41     = clientVersion{kernel: "6.1", protocol: "4.1"}
 	clientVersions = []clientVersion{linux612V42, linux612V41, linux61V42, linux61V41}
 )
 
@@ -56,9 +74,25 @@ var (
 func runOnVersions(t *testing.T, versions []clientVersion, test func(*testing.T, *guest)) {
 	requireKernelTests(t)
 	for _, version := range versions {
-		t.Run("linux"+version.kernel+"_nfs"+version.protocol, func(t *testing.T) {
+		t.Run(version.formatName(), func(t *testing.T) {
 			t.Parallel()
 			test(t, startGuest(t, version))
+		})
+	}
+}
+
+// runOnGuestPairs runs test for each data path in parallel, on one guest of each kernel series.
+func runOnGuestPairs(t *testing.T, test func(*testing.T, []*guest)) {
+	requireKernelTests(t)
+	for _, name := range []string{"direct", "relayed"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var guests []*guest
+			for _, version := range toolVersions {
+				version.isRelayed = name == "relayed"
+				guests = append(guests, startGuest(t, version))
+			}
+			test(t, guests)
 		})
 	}
 }

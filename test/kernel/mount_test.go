@@ -42,10 +42,17 @@ type mount struct {
 	directory string
 }
 
+// startCluster starts a cluster with the export rule for the guest's data path.
+func (g *guest) startCluster(t *testing.T, options clustertest.Options) *clustertest.Cluster {
+	t.Helper()
+	options.DeclaresLinuxSync = !g.version.isRelayed
+	return clustertest.Start(t, options)
+}
+
 // mountNewCluster starts a cluster and mounts it.
 func (g *guest) mountNewCluster(t *testing.T, options clustertest.Options) *mount {
 	t.Helper()
-	cluster := clustertest.Start(t, options)
+	cluster := g.startCluster(t, options)
 	return g.mountCluster(t, cluster, cluster.MDSAddresses()[0])
 }
 

@@ -15,7 +15,7 @@ import (
 // Linux accepts a smaller size from any reply once its pages are clean, even before its LAYOUTCOMMIT.
 // Its next append would then overwrite saved data.
 func TestAppendFollowsOwnWriteWithoutLayoutCommit(t *testing.T) {
-	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
 		runSubtest := func(name string, fetchAttributes func(*mount)) {
 			g.runSubtest(t, name, func(t *testing.T, g *guest) {
 				m := g.mountWithoutOptions(t, clustertest.Options{})
@@ -39,14 +39,16 @@ func TestAppendFollowsOwnWriteWithoutLayoutCommit(t *testing.T) {
 			m.cluster.RestartNode("mds0")
 			require.NoError(m.t, m.openFile(outputName, unix.O_RDONLY).Close())
 		})
-		g.runSubtest(t, "late_commit_reply", checkAppendAfterLateCommitReply)
+		if !g.version.isRelayed {
+			g.runSubtest(t, "late_commit_reply", checkAppendAfterLateCommitReply)
+		}
 		g.runSubtest(t, "concurrent_opens", checkAppendsBesideOpens)
 	})
 }
 
 // checkAppendAfterLateCommitReply saves an append while the LAYOUTCOMMIT of the previous one has no reply.
 func checkAppendAfterLateCommitReply(t *testing.T, g *guest) {
-	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster := g.startCluster(t, clustertest.Options{})
 	var dialer harness.Dialer
 	// With expired attributes, the second append would wait for the MDS, which is reachable only after it.
 	m := g.mountWithOptions(t, cluster, dialer.StartProxy(t, cluster.MDSAddresses()[0]), "actimeo=600")

@@ -14,7 +14,7 @@ import (
 
 // Linux attributes the change attribute in the reply to its own change to that change alone.
 func TestOwnChangeDoesNotHideWriteOfAnotherClient(t *testing.T) {
-	runOnVersions(t, []clientVersion{linux612V42, linux61V42}, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions([]clientVersion{linux612V42, linux61V42}), func(t *testing.T, g *guest) {
 		const blockSize = 4 * kibibyte
 		initial := generateBytes(1, 3*blockSize)
 		foreignBlock := generateBytes(2, blockSize)

@@ -31,7 +31,7 @@ var omittedPosixtestChecks = map[string]string{
 }
 
 func TestMountHasPOSIXSemantics(t *testing.T) {
-	runOnVersions(t, clientVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(clientVersions), func(t *testing.T, g *guest) {
 		m := g.mountNewCluster(t, clustertest.Options{})
 		executable, err := os.Executable()
 		require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestMountHasPOSIXSemantics(t *testing.T) {
 			mountVariable, protocolVariable, g.version.protocol, executable))
 		require.Contains(t, output, "--- PASS: TestPOSIXInsideGuest ")
 		t.Log(output)
-		require.Empty(t, g.readTrace(t).selectEvents(fallbackPattern))
+		g.requireDataPath(t)
 		m.verifyAllFiles()
 	})
 }

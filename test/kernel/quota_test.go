@@ -12,7 +12,7 @@ import (
 )
 
 func TestQuotaErrorsReachApplications(t *testing.T) {
-	runOnVersions(t, clientVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(clientVersions), func(t *testing.T, g *guest) {
 		m := g.mountNewCluster(t, clustertest.Options{})
 		m.runScript("mkdir -p project/run")
 		_, err := m.cluster.RunCommand("quota", "set", "/project", "--bytes", "1MiB")
@@ -31,7 +31,7 @@ func TestQuotaErrorsReachApplications(t *testing.T) {
 
 // Without periodic writeback, a writer that calls only fdatasync sends no LAYOUTCOMMIT.
 func TestQuotaStopsWriterThatNeverCommits(t *testing.T) {
-	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
 		g.writeFile(t, "/proc/sys/vm/dirty_writeback_centisecs", []byte("0"))
 		m := g.mountNewCluster(t, clustertest.Options{})
 		_, err := m.cluster.RunCommand("quota", "set", "/", "--bytes", "1MiB")

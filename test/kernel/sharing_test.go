@@ -18,8 +18,8 @@ import (
 )
 
 func TestTwoHostsShareFiles(t *testing.T) {
-	runOnVersions(t, []clientVersion{linux612V42, linux612V41}, func(t *testing.T, g *guest) {
-		other := startGuest(t, clientVersion{"6.1", g.version.protocol})
+	runOnVersions(t, []clientVersion{linux612V42, linux612V41, {kernel: "6.12", protocol: "4.2", isRelayed: true}}, func(t *testing.T, g *guest) {
+		other := startGuest(t, clientVersion{kernel: "6.1", protocol: g.version.protocol, isRelayed: g.version.isRelayed})
 		runSubtest := func(name string, options clustertest.Options, check func(t *testing.T, first, second *mount)) {
 			t.Run(name, func(t *testing.T) {
 				first := g.mountNewCluster(t, options)
@@ -105,6 +105,10 @@ func writeConcurrently(t *testing.T, name string, mounts []*mount, blockCount in
 	}
 	require.NoError(t, writers.Wait())
 	for index, m := range mounts {
+		if m.guest.version.isRelayed {
+			m.guest.requireDataPath(t)
+			continue
+		}
 		require.Empty(t, m.guest.readTrace(t).selectEvents(lateFallbackPattern), "Linux can hang if a flush moves to the metadata server halfway")
 		fallbackCount := len(m.guest.readTrace(t).selectEvents(fallbackPattern))
 		require.NoError(t, m.createFile(fmt.Sprint("private", index), generateBytes(1, 64*kibibyte)).Close())

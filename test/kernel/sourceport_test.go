@@ -40,7 +40,7 @@ const guestClusterScript = `
 // The guest has a single privileged port, so each new connection has the addresses
 // of the previous one, which the server's kernel may still hold in TIME_WAIT.
 func TestMountReconnectsFromPrivilegedPort(t *testing.T) {
-	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
 		const directory, sourcePort = "/run/cluster", "700"
 		runScript := func(script string) string {
 			t.Helper()

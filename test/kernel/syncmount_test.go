@@ -13,7 +13,7 @@ import (
 func TestCloseOnSyncMountSavesDataAfterAFailedWrite(t *testing.T) {
 	const writePattern = `nfs4_(pnfs_)?(write|commit|commit_ds):`
 	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
-		cluster := clustertest.Start(t, clustertest.Options{DataServerCount: 4})
+		cluster := g.startCluster(t, clustertest.Options{DataServerCount: 4})
 		m := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], "sync")
 		content := generateBytes(1, 300*kibibyte)
 		file := m.createFile(outputName, generateBytes(2, kibibyte))

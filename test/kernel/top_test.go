@@ -10,7 +10,7 @@ import (
 )
 
 func TestUsageSeparatesUsersOfOneHost(t *testing.T) {
-	runOnVersions(t, toolVersions, func(t *testing.T, g *guest) {
+	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
 		m := g.mountNewCluster(t, clustertest.Options{MDSMemberCount: 3})
 		m.runScript("head -c 64k /dev/urandom >input; chmod 644 input")
 		finished := startCall(func() error {

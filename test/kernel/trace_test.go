@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -53,6 +55,18 @@ type trace []string
 func (g *guest) readTrace(t *testing.T) trace {
 	t.Helper()
 	return strings.Split(string(g.readFile(t, tracePath)), "\n")
+}
+
+// requireDataPath checks that all I/O since the mount or clearTrace took the guest's data path.
+func (g *guest) requireDataPath(t *testing.T) {
+	t.Helper()
+	events := g.readTrace(t)
+	if g.version.isRelayed {
+		require.NotEmpty(t, events.selectEvents(fallbackPattern))
+		require.Empty(t, events.selectEvents(`nfs4_layoutget:|nfs4_pnfs_`))
+	} else {
+		require.Empty(t, events.selectEvents(fallbackPattern))
+	}
 }
 
 // selectEvents returns the events that match the regular expression pattern.

@@ -8,11 +8,22 @@
 // out the trigger, in the scripts that mention it. FUSE_KERNEL=6.1 or 6.12 moves the
 // FUSE mounts of a script's Python program into a guest with that kernel.
 //
-// The second line of a script for a known issue is one of
+// A script in scripts/linux runs with LINUX_MODE=direct, in which its cluster declares linux-sync
+// and grants layouts, and with LINUX_MODE=relayed. One of these lines changes that:
+//
+//	# Needs layouts: REASON          (direct only)
+//	# Limit of the Linux client.     (also knfsd, the control on Linux's own server; see knfsd/README.md)
+//	export LINUX_MODE=MODE           (that mode only, for a script in any directory)
+//
+// A script for a known issue has one of the lines
 //
 //	# Expected failure: REGEXP
 //	# Intermittent failure: REGEXP
 //
 // A failure then counts as the known issue only if the last line matches REGEXP.
 // An expected failure fails the test by passing, and an intermittent one does not.
+// A list of modes restricts a line, as in "# Expected failure (direct, knfsd): REGEXP".
+//
+// costs.txt holds the seconds and CPU seconds of each run, by which the runs are scheduled.
+// The flag -update-costs rewrites the lines of the selected runs.
 package reproducers

@@ -1,15 +1,21 @@
 package reproducers
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 )
 
 const (
@@ -17,83 +23,97 @@ const (
 	scriptTimeout  = "700s"
 )
 
-var knownIssuePattern = regexp.MustCompile(`\A.*\n# (Expected|Intermittent) failure: (.+)\n`)
+var updatesCosts = flag.Bool("update-costs", false, "write the measured cost of each selected run to "+costsPath)
 
 // emulatorFaultPattern matches a guest's panic with reserved bits set in EFLAGS, which no instruction can do,
 // and a SIGSEGV of QEMU that ends the script.
 var emulatorFaultPattern = regexp.MustCompile(`(?s)EFLAGS: ([1-9a-f]|0[1-9a-f]|00[4-9a-f]).*Kernel panic|\(QEMU exit status 139\)\s*\z`)
 
-// checkResult compares a script's result with the one that its source declares.
-func checkResult(source string, hasPassed bool, output string) error {
-	knownIssue := knownIssuePattern.FindStringSubmatch(source)
-	switch {
-	case hasPassed && knownIssue != nil && knownIssue[1] == "Expected":
-		return fmt.Errorf("the script passed, but expects the failure %q", knownIssue[2])
-	case hasPassed:
-		return nil
-	case knownIssue == nil:
-		return fmt.Errorf("the script failed: %s", getLastLine(output))
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != reaperArgument {
+		os.Exit(m.Run())
 	}
-	isKnownSymptom, err := regexp.MatchString(knownIssue[2], getLastLine(output))
-	if err == nil && !isKnownSymptom {
-		return fmt.Errorf("the script failed with %q, which does not match %q", getLastLine(output), knownIssue[2])
+	exitStatus, err := runAsReaper(os.Args[2:])
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		exitStatus = 1
 	}
-	return err
+	os.Exit(exitStatus)
 }
 
-func getLastLine(output string) string {
-	output = strings.TrimSpace(output)
-	return output[strings.LastIndexByte(output, '\n')+1:]
-}
-
+// TestScript starts the longest runs first, so that none of them ends long after the others.
+// The flag -parallel is the number of cores that the concurrent runs may occupy.
 func TestScript(t *testing.T) {
 	if os.Getenv(enableVariable) != "1" {
 		t.Skipf("set %s=1 to run the reproducers, as root", enableVariable)
 	}
-	paths, err := filepath.Glob("scripts/*/*")
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
-		// Files with an extension are the scripts' libraries and programs.
-		if filepath.Ext(path) != "" || filepath.Base(path) == "__pycache__" {
-			continue
-		}
-		t.Run(strings.TrimPrefix(path, "scripts/"), func(t *testing.T) {
-			t.Parallel()
-			runScript(t, path)
+	t.Setenv(clustertest.ExecutableVariable, clustertest.GetExecutable(t))
+	runs := listRuns(t)
+	costs := loadCosts(t, runs)
+	slices.SortStableFunc(runs, func(first, second scriptRun) int { return costs.getCost(second).seconds - costs.getCost(first).seconds })
+
+	capacity := 1000 * int64(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	processors := semaphore.NewWeighted(capacity)
+	var subtests sync.WaitGroup
+	for _, run := range runs {
+		millicores := min(costs.getCost(run).getMillicores(), capacity)
+		// The -run flag can exclude the subtest, which must then not wait for processors.
+		admitted := make(chan struct{})
+		markAdmitted := sync.OnceFunc(func() { close(admitted) })
+		subtests.Go(func() {
+			defer markAdmitted()
+			t.Run(run.getName(), func(t *testing.T) {
+				require.NoError(t, processors.Acquire(t.Context(), millicores))
+				defer processors.Release(millicores)
+				markAdmitted()
+				runScript(t, run, costs)
+			})
 		})
+		<-admitted
+	}
+	subtests.Wait()
+	if *updatesCosts {
+		costs.saveCosts(t)
 	}
 }
 
-func runScript(t *testing.T, path string) {
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	output, runErr := executeScript(t, path)
+func runScript(t *testing.T, run scriptRun, costs *costTable) {
+	output, runErr := executeScript(t, run, costs)
 	if runErr != nil && emulatorFaultPattern.Match(output) {
 		t.Logf("the emulator failed, so the script runs once more; output:\n%s", output)
-		output, runErr = executeScript(t, path)
+		output, runErr = executeScript(t, run, costs)
 	}
-	require.NoError(t, checkResult(string(source), runErr == nil, string(output)), "%v; output:\n%s", runErr, output)
+	require.NoError(t, run.checkResult(runErr == nil, string(output)), "%v; output:\n%s", runErr, output)
 	if runErr != nil {
 		t.Skipf("known issue: %s", getLastLine(string(output)))
 	}
 }
 
-func executeScript(t *testing.T, path string) ([]byte, error) {
-	absolutePath, err := filepath.Abs(path)
+func executeScript(t *testing.T, run scriptRun, costs *costTable) ([]byte, error) {
+	absolutePath, err := filepath.Abs(filepath.Join("scripts", run.script))
 	require.NoError(t, err)
 	// A pipe would stay open for as long as any process that the script has started.
 	outputFile, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	defer outputFile.Close()
 
-	command := exec.Command("timeout", "--kill-after=30s", scriptTimeout, absolutePath)
+	arguments := []string{reaperArgument, "timeout", "--kill-after=30s", scriptTimeout}
+	if run.mode == modeKnfsd {
+		arguments = append(arguments, "test/reproducers/knfsd/run-on-knfsd")
+	}
+	command := exec.Command("/proc/self/exe", append(arguments, absolutePath)...)
 	command.Dir = filepath.Join("..", "..")
+	command.Env = append(command.Environ(), "LINUX_MODE="+run.mode)
 	command.Stdout, command.Stderr = outputFile, outputFile
-	runErr := command.Run()
+	startTime := time.Now()
+	require.NoError(t, command.Start())
+	runErr := command.Wait()
+	duration, cpuTime := time.Since(startTime), command.ProcessState.UserTime()+command.ProcessState.SystemTime()
+	costs.recordCost(run, duration, cpuTime)
 
 	output, err := os.ReadFile(outputFile.Name())
 	require.NoError(t, err)
+	t.Logf("%s took %.0f s and %.0f CPU seconds: %.300s", run.getName(), duration.Seconds(), cpuTime.Seconds(), getLastLine(string(output)))
 	return output, runErr
 }
 
@@ -109,22 +129,4 @@ func TestOnlySegmentationFaultOfQEMUShowsAnEmulatorFault(t *testing.T) {
 	// A guest's panic gives 0, and a script that kills its guest 137.
 	require.NotRegexp(t, emulatorFaultPattern, fmt.Sprintf(message, 0))
 	require.NotRegexp(t, emulatorFaultPattern, fmt.Sprintf(message, 137))
-}
-
-func TestKnownIssueMatchesOnlyItsSymptom(t *testing.T) {
-	const (
-		plain        = "#!/bin/bash\n# A comment.\n"
-		expected     = "#!/bin/bash\n# Expected failure: ^\\d+ records are lost\n"
-		intermittent = "#!/bin/bash\n# Intermittent failure: ^\\d+ records are lost\n"
-		symptom      = "started\n3 records are lost\n"
-		setupFailure = "3 records are lost\nbuild failed\n"
-	)
-	require.NoError(t, checkResult(plain, true, ""))
-	require.Error(t, checkResult(plain, false, symptom))
-	require.Error(t, checkResult(expected, true, ""))
-	require.NoError(t, checkResult(intermittent, true, ""))
-	for _, source := range []string{expected, intermittent} {
-		require.NoError(t, checkResult(source, false, symptom))
-		require.Error(t, checkResult(source, false, setupFailure))
-	}
 }

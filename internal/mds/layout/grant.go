@@ -164,6 +164,9 @@ func (m *Manager) GetLayout(ctx context.Context, client clientstate.Key, file ob
 			}
 		}
 	} else {
+		if m.isWithdrawn(client) {
+			return nil, nfs4.ErrLayoutUnavailable
+		}
 		err = m.retryUntilAvailable(ctx, entry, func() error {
 			if len(entry.File.Mirrors) == 0 && !entry.File.PlaceMirrors() {
 				return nfs4.ErrLayoutUnavailable

@@ -23,13 +23,15 @@ func (m *Manager) describeMirrors(locations []recovery.Location, epoch object.Ep
 	return mirrors
 }
 
-// Read serves a READ that a client sends to the metadata server.
-func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error) {
+// Read serves a READ that a client sends to the metadata server. data is a prefix of buffer.
+func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, buffer []byte) (data []byte, eof bool, err error) {
+	count := uint64(len(buffer))
+	clear(buffer) // A file without mirrors, or a hole between surviving ranges, fills nothing.
 	var locations []recovery.Location
 	var mirrors []mirrorio.Mirror
 	var salvage recovery.Salvage
 	err = m.UpdateFile(file, func(entry *filestate.Entry) error {
-		if inode, err := m.Namespace.GetInode(file); err == nil && offset+uint64(count) >= inode.Size {
+		if inode, err := m.Namespace.GetInode(file); err == nil && offset+count >= inode.Size {
 			if _, err := m.refreshInode(ctx, entry, client); err != nil {
 				return err
 			}
@@ -41,7 +43,7 @@ func (m *Manager) Read(ctx context.Context, client clientstate.Key, file object.
 			}
 			size := entry.HiddenTail.LimitSize(client, inode.Size)
 			remaining := size - min(size, offset)
-			data, eof = make([]byte, min(uint64(count), remaining)), remaining <= uint64(count)
+			data, eof = buffer[:min(count, remaining)], remaining <= count
 			if len(data) > 0 && len(entry.File.Mirrors) > 0 {
 				locations, err = m.grantRead(entry)
 				salvage = entry.File.PlanSalvage()

@@ -136,6 +136,11 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	isBlocked := func() bool {
 		return barrier.IsBlockingChanges(client, entry.File.Intent.Client) && !isContinuing() || isBehindOwnMark() || isBehindHoles()
 	}
+	if isBehindHoles() {
+		if err := m.awaitRelayedTail(entry); err != nil {
+			return err
+		}
+	}
 	if err := m.awaitMarks(ctx, entry, client, isBlocked); err != nil {
 		return err
 	}

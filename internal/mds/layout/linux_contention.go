@@ -62,6 +62,9 @@ func (m *Manager) isContended(entry *filestate.Entry, client clientstate.Key) bo
 	} else if file.IsHeldBy(client) {
 		return entry.Barrier.IsBlockingChanges(client, client)
 	}
+	if m.isWithdrawn(client) {
+		return true
+	}
 	// The waiter for which a marked host was recalled can be a truncate, which needs no open.
 	wasRecalled := !entry.ContentionTime.IsZero() && entry.Barrier.Marks[client] != nil
 	// A grant would wait for the COMMIT of the host's own flush, which can follow that grant.
@@ -103,7 +106,9 @@ func (m *Manager) hasExpiredWriter(entry *filestate.Entry) bool {
 
 // divertFlush answers the LAYOUTGET of a flush of a contended file.
 func (m *Manager) divertFlush(ctx context.Context, entry *filestate.Entry, client clientstate.Key) (*nfs4.LayoutGetResult, error) {
-	m.recordContention(entry)
+	if !m.isWithdrawn(client) {
+		m.recordContention(entry)
+	}
 	m.recordFlushResult(entry, client, nil)
 	if m.canRefuseFlush(entry, client) {
 		return nil, nfs4.ErrLayoutUnavailable

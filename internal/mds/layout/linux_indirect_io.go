@@ -47,7 +47,7 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	switch call.Procedure {
 	case object.IndirectRead:
 		execute = func() (err error) {
-			result.Data, result.EOF, err = m.Read(ctx, client, call.File, min(call.ID.Offset, object.MaxLength), min(call.ReadCount, maxDeviceIO))
+			result.Data, result.EOF, err = m.Read(ctx, client, call.File, min(call.ID.Offset, object.MaxLength), make([]byte, min(call.ReadCount, maxDeviceIO)))
 			isBeyondTruncate = len(result.Data) < int(call.ReadCount) && m.opens.HasOutdatedSize(client, call.File)
 			return err
 		}

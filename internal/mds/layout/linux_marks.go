@@ -83,7 +83,7 @@ func (m *Manager) recordRefusedFlush(entry *filestate.Entry, client clientstate.
 
 // delayChangesAfterReclaim follows the reclaim of an open for writing.
 func (m *Manager) delayChangesAfterReclaim(entry *filestate.Entry, client clientstate.Key) {
-	if m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
+	if m.canInterruptFlush(client) {
 		entry.Barrier.RecordReclaimedOpen(time.Now(), client)
 		m.scheduleTask(entry, flushbarrier.WriteBackTimeout, func() {
 			if entry.Barrier.HasReclaimDelayElapsed(time.Now(), client) {

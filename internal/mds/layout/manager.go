@@ -35,6 +35,7 @@ type Sessions interface {
 	IsInGrace(clientstate.Key) bool
 	HasClient(clientstate.Key) bool
 	GetProfile(clientstate.Key) clientstate.Profile
+	GetDataPath(clientstate.Key) clientstate.DataPath
 	// RecallLayout sends one CB_LAYOUTRECALL and returns its status or a transport error.
 	RecallLayout(context.Context, clientstate.Key, object.FileID, nfs4.FileHandle, nfs4.StateID) error
 }

@@ -133,8 +133,12 @@ func (c *compound) completeExecution() {
 // may never become durable.
 func (c *compound) finishRequest(durabilityErr error) {
 	if c.hasRequest {
+		var reply []byte
+		if c.request.CachesReply(c.reply.Len()) {
+			reply = c.reply.Bytes() // This copies the payload of a READ.
+		}
 		// The request has stayed in progress until now, so a slow disk expires no lease.
-		c.sessions.EndRequest(&c.request, c.reply.Bytes())
+		c.sessions.EndRequest(&c.request, reply)
 	}
 	// This wait lasts while no data server is up, so it keeps no lease alive.
 	if c.isReplyHeld && c.logWitnesses != nil {
@@ -233,6 +237,7 @@ func (c *compound) executeSequence() {
 	c.connection.conn.MarkAuthenticated()
 	c.hasRequest = true
 	c.setClient(c.request.GetClient())
+	c.applyDataPath()
 	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && !c.profile.Has(clientstate.ChecksPermissions)
 	c.beginUsage()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()

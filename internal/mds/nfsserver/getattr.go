@@ -72,6 +72,9 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 	if requested.Has(nfs4.AttrSupportedAttributes) && c.profile.Has(clientstate.UsesKernelLayoutDriver) {
 		attributes.SupportedAttributes.Set(attrMDSThreshold)
 	}
+	if requested.Has(nfs4.AttrFSLayoutTypes) && !c.offersLayouts() {
+		attributes.FSLayoutTypes = nil
+	}
 	if requested.Has(nfs4.AttrLeaseTime) {
 		// Rounding down makes clients renew early, never late.
 		attributes.LeaseTime = uint32(max(c.sessions.GetLeasePeriod()/time.Second, 1))

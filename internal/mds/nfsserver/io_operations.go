@@ -57,8 +57,21 @@ func (c *compound) readData(args *nfs4.ReadArgs) (*nfs4.ReadResult, error) {
 	if args.Offset >= object.MaxLength {
 		return &nfs4.ReadResult{EOF: true}, nil
 	}
-	data, eof, err := c.layouts.Read(c.newIOContext(), c.client, file, args.Offset, min(args.Count, maxIOSize))
+	buffer := c.allocateReadBuffer(int(min(args.Count, maxIOSize)))
+	if buffer == nil {
+		return nil, nfs4.ErrDelay
+	}
+	data, eof, err := c.layouts.Read(c.newIOContext(), c.client, file, args.Offset, buffer)
 	return &nfs4.ReadResult{EOF: eof, Data: data}, err
+}
+
+// allocateReadBuffer waits for the memory of a READ, and returns nil if the connection ends first. A request
+// has one pooled payload. The size limit of the reply bounds the buffers of its further READs.
+func (c *compound) allocateReadBuffer(length int) []byte {
+	if c.hasExecuted(nfs4.OpRead) {
+		return make([]byte, length)
+	}
+	return c.rpcRequest.AllocatePayload(length)
 }
 
 // getWriteVerifier differs between server instances (RFC 8881 section 18.32.3), except for Linux. No restart loses
@@ -106,11 +119,12 @@ func (c *compound) writeData(args *nfs4.WriteArgs) (*nfs4.WriteResult, error) {
 	if err := c.namespace.ClearSetIDBits(c.credentials, file); err != nil {
 		return nil, err
 	}
+	write := c.layouts.Write
 	if args.Stability == nfs4.Unstable && c.profile.Has(clientstate.FlushesPageCache) {
 		result.Stability = nfs4.Unstable // The COMMIT then tells the end of the flush.
-		return result, c.layouts.WriteUnstable(c.newIOContext(), c.client, file, args.Offset, data)
+		write = c.layouts.WriteUnstable
 	}
-	return result, c.layouts.Write(c.newIOContext(), c.client, file, args.Offset, data)
+	return result, c.trackOwnWrite(file, func() error { return write(c.newIOContext(), c.client, file, args.Offset, data) })
 }
 
 // commitData has nothing to flush, because writeData leaves nothing unstable.

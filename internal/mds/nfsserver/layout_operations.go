@@ -3,6 +3,7 @@ package nfsserver
 import (
 	"slices"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/namespace"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/openstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -24,6 +25,7 @@ func (c *compound) getLayout(args *nfs4.LayoutGetArgs) (*nfs4.LayoutGetResult, e
 	if c.replayed != nil {
 		return nil, nfs4.ErrLayoutTryLater
 	}
+	c.updateDataPath(clientstate.EventLayoutGet)
 	inode, err := c.getLayoutFile(args.LayoutType)
 	if err != nil {
 		return nil, err

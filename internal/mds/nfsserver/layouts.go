@@ -95,7 +95,7 @@ type Layouts interface {
 	// CheckAttributeAccess returns NFS4ERR_DELAY if client must not learn the
 	// size and change attribute yet.
 	CheckAttributeAccess(client clientstate.Key, file object.FileID) error
-	Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, count uint32) (data []byte, eof bool, err error)
+	Read(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, buffer []byte) (data []byte, eof bool, err error)
 	// Write stores data durably on all mirrors and updates the size and the
 	// modification time.
 	Write(ctx context.Context, client clientstate.Key, file object.FileID, offset uint64, data []byte) error

@@ -176,8 +176,8 @@ func (f *fakeLayouts) CheckAttributeAccess(clientstate.Key, object.FileID) error
 	return f.attributeError
 }
 
-func (f *fakeLayouts) Read(_ context.Context, _ clientstate.Key, _ object.FileID, _ uint64, count uint32) ([]byte, bool, error) {
-	return make([]byte, count), false, nil
+func (f *fakeLayouts) Read(_ context.Context, _ clientstate.Key, _ object.FileID, _ uint64, buffer []byte) ([]byte, bool, error) {
+	return make([]byte, len(buffer)), false, nil
 }
 
 func (f *fakeLayouts) RelayWrite(context.Context, clientstate.Key, object.FileID, nfs4.StateID, uint64, []byte) error {

@@ -1,6 +1,7 @@
 package nfsserver
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -28,8 +29,12 @@ func (c *compound) isCachedByLinux(inode *namespace.Inode) bool {
 func (c *compound) recordRevealedChange(inode *namespace.Inode) error {
 	switch {
 	case !c.isCachedByLinux(inode):
-	case c.hasExecuted(nfs4.OpWrite), c.hasExecuted(nfs4.OpAllocate):
+	case c.hasExecuted(nfs4.OpAllocate):
 		return c.incrementChange(inode.ID)
+	case c.hasExecuted(nfs4.OpWrite):
+		if !c.isRelayed() || !c.opens.IsKnownChange(c.client, inode.ID, inode.Change) {
+			return c.incrementChange(inode.ID)
+		}
 	case c.hasExecuted(nfs4.OpLayoutCommit):
 		if !c.opens.AdvanceKnownChange(c.client, inode.ID, inode.Change) {
 			return c.incrementChange(inode.ID)
@@ -38,6 +43,20 @@ func (c *compound) recordRevealedChange(inode *namespace.Inode) error {
 		c.opens.InitializeKnownChange(c.client, inode.ID, inode.Change)
 	}
 	return nil
+}
+
+// trackOwnWrite runs write, so that a relayed host that is the only writer of file keeps its cached pages.
+func (c *compound) trackOwnWrite(file object.FileID, write func() error) error {
+	if !c.isRelayed() {
+		return write()
+	}
+	c.opens.AnticipateKnownChange(c.client, file)
+	err := write()
+	if err != nil && c.opens.ForgetKnownChange(c.client, file) {
+		// The reply to a concurrent WRITE may have attributed another client's change to this one.
+		return cmp.Or(c.incrementChange(file), err)
+	}
+	return err
 }
 
 // incrementChange succeeds for a file that has been deleted meanwhile, because the caller's change has succeeded.

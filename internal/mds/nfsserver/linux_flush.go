@@ -20,7 +20,7 @@ func (s *Server) HasOutdatedSize(client clientstate.Key, file object.FileID) boo
 
 // recordStateRecovery follows any event that runs the state manager of a Linux host, during which an exiting process skips its flush.
 func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(clientstate.Key, object.FileID)) {
-	if c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
+	if c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) && c.sessions.GetDataPath(client) != clientstate.PathRelayed {
 		for _, file := range c.opens.ListWriteOpens(client) {
 			recordFile(client, file)
 		}

@@ -96,7 +96,7 @@ func (c *compound) recordRevealedSize(inode *namespace.Inode) {
 
 // skipsFlushInRecovery reports whether a process on the compound's host gives up its flush if it exits during a state recovery.
 func (c *compound) skipsFlushInRecovery() bool {
-	return c.profile.Has(clientstate.UsesKernelLayoutDriver)
+	return c.profile.Has(clientstate.UsesKernelLayoutDriver) && !c.isRelayed()
 }
 
 // examineUnlock precedes a LOCKU. An exit releases its locks with one for the whole file, even if it has skipped its flush.

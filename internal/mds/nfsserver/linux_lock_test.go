@@ -74,6 +74,7 @@ type sharedLog struct {
 
 func openSharedLog(t *testing.T) *sharedLog {
 	log := &sharedLog{server: newTestServer(t)}
+	log.server.access.DeclaresLinuxSync = true
 	log.writer = log.server.connect("writer")
 	log.written = log.writer.createFile("log")
 	log.writer.setSize(log.written, 10)

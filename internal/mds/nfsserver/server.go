@@ -26,6 +26,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/platform/contexttime"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
 // maxIOSize limits one READ or WRITE through the metadata server, in bytes.
@@ -68,6 +69,8 @@ type Server struct {
 	sillyRenames       sillyrename.Table
 	nameHistory        *namecache.History
 	sizeRefreshes      *sizerefresh.Hosts
+	// relayMemory limits the connections of the hosts without clientstate.PathDirect.
+	relayMemory *rpc.MemoryPool
 }
 
 // New loads the durable open state and becomes the StateKeeper of config.Sessions.
@@ -78,6 +81,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		interruptedCreates: interrupted,
+		relayMemory:        rpc.NewMemoryPool(maxRelayBytes),
 		nameHistory:        namecache.NewHistory(),
 		sizeRefreshes:      sizerefresh.NewHosts(),
 		leader:             config.Leader,

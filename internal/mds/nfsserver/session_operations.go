@@ -6,7 +6,10 @@ import (
 )
 
 func (c *compound) describeCaller() session.Caller {
-	return session.Caller{Connection: c.connection, Host: c.peer.host, Principal: c.principal, MinorVersion: c.minorVersion}
+	return session.Caller{
+		Connection: c.connection, Host: c.peer.host, Principal: c.principal, MinorVersion: c.minorVersion,
+		DeclaresLinuxSync: c.peer.access.DeclaresLinuxSync,
+	}
 }
 
 func (c *compound) exchangeID(args *nfs4.ExchangeIDArgs) (*nfs4.ExchangeIDResult, error) {

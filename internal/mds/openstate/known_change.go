@@ -29,3 +29,32 @@ func (t *Table) AdvanceKnownChange(client clientstate.Key, id object.FileID, cha
 	h.knownChange = change
 	return true
 }
+
+// AnticipateKnownChange precedes a WRITE of client, which increments the change attribute once. Concurrent WRITEs
+// finish in any order, so each counts beforehand. The known value can then cover another client's change, but only
+// until the last of those WRITEs has finished. If one fails, the caller must call ForgetKnownChange.
+func (t *Table) AnticipateKnownChange(client clientstate.Key, id object.FileID) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	if h := f.holderByClient[client]; h != nil && h.knownChange != 0 {
+		h.knownChange++
+	}
+}
+
+// IsKnownChange reports whether the WRITEs of client explain every change of a file from its first open up to change.
+func (t *Table) IsKnownChange(client clientstate.Key, id object.FileID, change uint64) bool {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	h := f.holderByClient[client]
+	return h != nil && change <= h.knownChange
+}
+
+// ForgetKnownChange makes every later change count as another client's, and reports whether client had a known one.
+func (t *Table) ForgetKnownChange(client clientstate.Key, id object.FileID) (wasKnown bool) {
+	f := t.lockFile(id)
+	defer t.unlockFile(f)
+	if h := f.holderByClient[client]; h != nil {
+		wasKnown, h.knownChange = h.knownChange != 0, 0
+	}
+	return wasKnown
+}

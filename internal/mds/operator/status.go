@@ -68,6 +68,7 @@ func (b *Backend) GetStatus(ctx context.Context) (admin.Status, error) {
 		}
 	}
 	b.addInterruptedFlushes(&status)
+	status.RelayedHosts = b.listRelayedHosts()
 	status.Repair.OfflineMirrorFileCount = census.OfflineCount
 	status.Repair.AtRiskFileCount = census.AtRiskCount + max(0, counts.LastCopies-census.LastCopyCount)
 	status.Repair.IsLowerBound = counts.IsLowerBound || census.IsLowerBound || domainScanCount > 0

@@ -23,6 +23,8 @@ type Caller struct {
 	// Principal is the AUTH_SYS user ID.
 	Principal    uint32
 	MinorVersion uint32
+	// DeclaresLinuxSync is the option linux-sync of the export rule of Host.
+	DeclaresLinuxSync bool
 }
 
 // client is in one of three states: recorded in an earlier term and not
@@ -53,6 +55,8 @@ type client struct {
 	hasCompletedReclaim atomic.Bool
 	// profile is the clientstate.Profile of the latest EXCHANGE_ID, or that of the owner ID before one.
 	profile atomic.Uint32
+	// dataPath is a clientstate.DataPath. It changes only under Manager.mutex.
+	dataPath atomic.Uint32
 	// isReclaiming means that the client has sent a reclaim since the last Tick.
 	isReclaiming atomic.Bool
 	// isInGrace mirrors Manager.grace for readers that hold no lock.
@@ -203,11 +207,12 @@ func (m *Manager) isBusy(c *client) bool {
 
 // confirmClient makes c the client of its owner ID. It inherits the key, and so
 // the right to reclaim, only from a record with the same identity.
-func (m *Manager) confirmClient(c *client) {
+func (m *Manager) confirmClient(c *client, caller Caller) {
 	previous := m.confirmedByOwner[c.owner]
 	if previous != nil && previous.id == 0 && previous.identity == c.identity {
 		c.key, c.recordedLease = previous.key, previous.recordedLease
 		c.replyDelayTime.Store(previous.replyDelayTime.Load())
+		c.setDataPath(previous.getDataPath())
 		c.isInGrace.Store(true)
 		if c.host.As16() != previous.host.As16() || previous.absentTime != 0 {
 			c.recordedLease = 0 // The record is out of date.
@@ -219,6 +224,7 @@ func (m *Manager) confirmClient(c *client) {
 			m.revokeClient(previous, "replaced by a client with the same owner ID")
 		}
 		c.key = clientstate.Key(m.leader.AllocateID())
+		c.setDataPath(c.getProfile().SelectDataPath(caller.DeclaresLinuxSync))
 	}
 	delete(m.unconfirmedByOwner, c.owner)
 	m.registerClient(c)

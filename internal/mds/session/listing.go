@@ -8,16 +8,17 @@ import (
 
 // ClientSummary describes a client for operators.
 type ClientSummary struct {
-	Key  clientstate.Key
-	Name string
-	Host netip.Addr
+	Key      clientstate.Key
+	Name     string
+	Host     netip.Addr
+	DataPath clientstate.DataPath
 }
 
 // ListClients returns the clients that are confirmed or may still reclaim.
 func (m *Manager) ListClients() (clients []ClientSummary) {
 	for _, value := range m.clientByKey.Range {
 		c := value.(*client)
-		clients = append(clients, ClientSummary{Key: c.key, Name: c.formatName(), Host: c.host})
+		clients = append(clients, ClientSummary{Key: c.key, Name: c.formatName(), Host: c.host, DataPath: c.getDataPath()})
 	}
 	return clients
 }

@@ -38,6 +38,7 @@ type record struct {
 	host [16]byte
 	// absentTime is the grace time that has passed since the client last connected.
 	absentTime time.Duration
+	dataPath   clientstate.DataPath
 }
 
 func (r *record) CodeXDR(c *xdr.Codec) {
@@ -49,6 +50,11 @@ func (r *record) CodeXDR(c *xdr.Codec) {
 	xdr.FixedOpaque(c, r.host[:])
 	if c.FormatVersion >= 3 {
 		xdr.Int64(c, &r.absentTime)
+	}
+	if c.FormatVersion >= 4 {
+		xdr.Uint32(c, &r.dataPath)
+	} else if clientstate.SelectProfile(r.owner, "").Has(clientstate.FlushesPageCache) {
+		r.dataPath = clientstate.PathWithdrawn // Every mount used pNFS, and no rule had linux-sync.
 	}
 }
 
@@ -77,7 +83,9 @@ func (m *Manager) saveAbsentTimes(now time.Time) {
 }
 
 func (m *Manager) submitRecord(c *client) {
-	records.Set(m.leader, makeRecordKey(c.key), &record{identity: c.identity, leasePeriod: c.recordedLease, host: c.host.As16(), absentTime: c.absentTime})
+	records.Set(m.leader, makeRecordKey(c.key), &record{
+		identity: c.identity, leasePeriod: c.recordedLease, host: c.host.As16(), absentTime: c.absentTime, dataPath: c.getDataPath(),
+	})
 }
 
 func (m *Manager) loadRecord(key, value []byte) error {
@@ -89,6 +97,7 @@ func (m *Manager) loadRecord(key, value []byte) error {
 	c.key = clientstate.Key(binary.BigEndian.Uint64(key[1:]))
 	c.recordedLease, c.host = loaded.leasePeriod, netip.AddrFrom16(loaded.host).Unmap()
 	c.absentTime = loaded.absentTime
+	c.setDataPath(loaded.dataPath)
 	c.isInGrace.Store(true)
 	m.registerClient(c)
 	return nil

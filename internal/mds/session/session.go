@@ -68,7 +68,7 @@ func (m *Manager) CreateSession(caller Caller, args *nfs4.CreateSessionArgs) (*n
 	case len(c.getSessions()) >= MaxSessionCount:
 		return nil, nfs4.ErrNoSpc
 	case c.key == 0:
-		m.confirmClient(c)
+		m.confirmClient(c, caller)
 	}
 	s.client = c
 	if c.getProfile().Has(clientstate.UsesKernelLayoutDriver) {

@@ -144,7 +144,7 @@ func (m *Manager) EndRequest(request *Request, reply []byte) {
 			slot.reply = nil // One large reply must not keep its memory forever.
 		}
 		slot.reply = slot.reply[:0]
-		if request.cacheThis || len(reply) <= alwaysCachedReplySize {
+		if request.CachesReply(len(reply)) {
 			slot.reply = append(slot.reply, reply...)
 		}
 		if growth := slot.getLargeReplyBytes() - previousBytes; growth != 0 {
@@ -155,6 +155,9 @@ func (m *Manager) EndRequest(request *Request, reply []byte) {
 	request.slot.mutex.Unlock()
 	m.dropSessionReference(request.session)
 }
+
+// CachesReply reports whether EndRequest keeps a reply of length bytes. Otherwise that reply may be nil.
+func (r *Request) CachesReply(length int) bool { return r.cacheThis || length <= alwaysCachedReplySize }
 
 func (s *slot) getLargeReplyBytes() int64 {
 	if len(s.reply) <= alwaysCachedReplySize {

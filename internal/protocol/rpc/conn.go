@@ -86,8 +86,7 @@ type Config struct {
 	// unauthenticated connection. If it returns true, the connection is authenticated
 	// before it waits for memory, which can take longer than the Limiter allows.
 	IsAuthentic func(argumentPrefix []byte) bool
-	// MemoryPool, if not nil, limits this connection together with others. It requires
-	// Serve, and handlers that call Request.AllocatePayload before they return.
+	// MemoryPool, if not nil, limits this connection together with others. It requires Serve.
 	MemoryPool *MemoryPool
 }
 
@@ -173,11 +172,13 @@ func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
 func (c *Conn) Serve(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { c.fail(net.ErrClosed) })()
 	if pool := c.config.MemoryPool; pool != nil {
-		pool.addConnection(c)
-		defer pool.removeConnection(c)
+		c.JoinMemoryPool(pool)
 	}
 	c.receiveMessages()
 	c.handlers.Wait()
+	if pool := c.memory.pool.Load(); pool != nil {
+		pool.removeConnection(c)
+	}
 	return c.Err()
 }
 

@@ -106,6 +106,19 @@ func (p *MemoryPool) sweepConnections() {
 	}
 }
 
+// JoinMemoryPool is Config.MemoryPool for the later calls of a connection that is already served.
+// It does nothing if the connection has a pool or has ended.
+func (c *Conn) JoinMemoryPool(pool *MemoryPool) {
+	if c.memory.pool.Load() != nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.closed && c.memory.pool.CompareAndSwap(nil, pool) {
+		pool.addConnection(c)
+	}
+}
+
 func (p *MemoryPool) addConnection(c *Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -32,7 +32,7 @@ func (c *Conn) awaitInput(length int) error {
 	if c.reader.socket == nil || missingLength <= 0 {
 		return nil
 	}
-	if pool := c.config.MemoryPool; pool != nil {
+	if pool := c.memory.pool.Load(); pool != nil {
 		if err := pool.growingBuffers.Wait(c.ctx, 1); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func pollInput(descriptor, length int) bool {
 // adjustReceiveBuffer fixes the size of the receive buffer while the pool is overloaded, and
 // afterwards returns it to the kernel's tuning. It ignores errors, which cost only speed.
 func (c *Conn) adjustReceiveBuffer() {
-	pool := c.config.MemoryPool
+	pool := c.memory.pool.Load()
 	if pool == nil || c.reader.socket == nil || pool.isOverloaded() == c.memory.isBufferFixed {
 		return
 	}

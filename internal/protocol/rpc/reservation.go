@@ -23,6 +23,9 @@ type reservation struct {
 
 // memoryAccount is the state of one connection in its MemoryPool.
 type memoryAccount struct {
+	// pool is nil until the connection joins one, and then never changes.
+	pool atomic.Pointer[MemoryPool]
+
 	// Conn.mutex guards these two fields.
 	bytesByClass [memoryClassCount]int
 	isClosed     bool
@@ -75,7 +78,7 @@ func (c *Conn) reserveLargeCall(length, missingLength int) (reservation, error) 
 // reserveNextSmallCall reports whether the next reserveSmallCall, for a buffer of
 // capacity bytes, is certain not to wait. The caller holds c.mutex.
 func (c *Conn) reserveNextSmallCall(capacity int) bool {
-	pool := c.config.MemoryPool
+	pool := c.memory.pool.Load()
 	if pool == nil {
 		return true
 	}
@@ -111,7 +114,7 @@ func (c *Conn) awaitOutputSpace() error {
 // reserveMemory waits for byteCount bytes of the pool, if the connection has one. If they
 // are contended, it first calls awaitPeer, which may be nil. It fails if the connection ends.
 func (c *Conn) reserveMemory(class memoryClass, byteCount int, awaitPeer func() error) (reservation, error) {
-	pool := c.config.MemoryPool
+	pool := c.memory.pool.Load()
 	if pool == nil {
 		return reservation{}, nil
 	}
@@ -137,6 +140,11 @@ func (c *Conn) reserveMemory(class memoryClass, byteCount int, awaitPeer func() 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.memory.isClosed {
+		// The request has outlived its handler and the connection, so nothing else would release the bytes.
+		pool.budgetByClass[class].Release(byteCount)
+		return reservation{}, ErrClosed
+	}
 	c.memory.bytesByClass[class] += byteCount
 	return reservation{class: class, byteCount: byteCount}, nil
 }
@@ -154,7 +162,7 @@ func (c *Conn) awaitShare(class memoryClass, shareBytes int) {
 func (c *Conn) releaseMemory(reserved reservation) {
 	if reserved.byteCount > 0 && !c.memory.isClosed {
 		c.memory.bytesByClass[reserved.class] -= reserved.byteCount
-		c.config.MemoryPool.budgetByClass[reserved.class].Release(reserved.byteCount)
+		c.memory.pool.Load().budgetByClass[reserved.class].Release(reserved.byteCount)
 	}
 }
 

@@ -70,6 +70,14 @@ func (t *HiddenTail) GetFlushEnd(client clientstate.Key) uint64 {
 	return 0
 }
 
+// ListWriters returns the hosts whose flushes await a COMMIT.
+func (t *HiddenTail) ListWriters() (writers []clientstate.Key) {
+	for _, flush := range t.flushes {
+		writers = append(writers, flush.writer)
+	}
+	return writers
+}
+
 // RevealPrefix records that the holes below endOffset are those of a sparse file.
 func (t *HiddenTail) RevealPrefix(endOffset uint64) { t.content.AddRange(0, endOffset) }
 
