@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl/acltest"
 )
@@ -43,6 +45,16 @@ func TestRevokedACLEntryEndsCachedLookupsAndOpens(t *testing.T) {
 			require.ErrorIs(t, access(), syscall.EACCES, name)
 		}
 	}
+}
+
+func TestProvisionalLookupCachesTheRightsOfAnotherUser(t *testing.T) {
+	t.Parallel()
+	h := startCachingHost(t)
+	require.NoError(t, createAt(t, h.other, h.Root(), "file"))
+	h.repeatUntilCached(func() { warmCache(t, h.Client, "file") }, func(ctx context.Context) {
+		_, err := h.Lookup(fsclient.WithProvisionalSize(client.WithCredentials(ctx, client.Credentials{UID: 5003})), h.Root(), "file")
+		require.NoError(t, err)
+	})
 }
 
 func TestLongestACLIsInheritedAndInvalidOnesAreRefused(t *testing.T) {

@@ -37,10 +37,13 @@ func (f *cacheFill) addResults(compound *nfs4client.Compound, startIndex int) {
 			name = args.Name
 			current = ""
 		case *nfs4.GetAttrArgs:
+			wire := &operation.Result.(*nfs4.GetAttrResult).Attributes
 			if args == getAttributesArgs {
-				wire := &operation.Result.(*nfs4.GetAttrResult).Attributes
-				current = Handle(wire.FileHandle)
 				f.addAttributes(wire)
+			}
+			// A provisional size is unfit for the cache, but the entry and the caller's right to look it up are not.
+			if args == getAttributesArgs || args.Mask.Has(nfs4.AttrProvisionalSize) {
+				current = Handle(wire.FileHandle)
 				f.addLookup(parent, cachedEntry{name, object.FileID(wire.FileID)})
 			}
 		case *nfs4.AccessArgs:
