@@ -101,7 +101,7 @@ func TestLongestACLFitsEveryEncoding(t *testing.T) {
 	_, _, err := acl.DecodeNFS4(aces, ownerUID, true)
 	require.NoError(t, err)
 
-	_, _, err = acl.DecodeNFS4(append(aces, acl.ACE{Who: "7"}), ownerUID, true)
+	_, _, err = acl.DecodeNFS4(append(aces, aces[0]), ownerUID, true)
 	require.ErrorIs(t, err, syscall.E2BIG)
 	_, err = acltest.MakeLongACL(acl.MaxEntryCount + 1).Normalize()
 	require.ErrorIs(t, err, syscall.E2BIG)
