@@ -87,6 +87,7 @@ func Dial(ctx context.Context, addresses []string, options Options) (*Client, er
 	if options.CachesDirectories {
 		c.cache = newMetadataCache(c)
 		config.InvalidateCache = c.cache.applyInvalidations
+		config.HandlePushes = c.cache.handlePushes
 		config.ExtendBatch = c.cache.extendBatch
 	}
 	c.session = nfs4client.NewSession(config)

@@ -105,7 +105,7 @@ func (c *Client) open(ctx context.Context, request openRequest) (*File, error) {
 }
 
 func (o *openCall) setArguments(ctx context.Context) {
-	o.args = o.file.newOpenArgs(nfs4.ClaimNull)
+	o.args = o.client.newOpenArgs(o.file, nfs4.ClaimNull)
 	o.args.Name = o.request.leaf
 	if o.request.isByHandle {
 		o.args.Claim = nfs4.ClaimFH
@@ -252,6 +252,10 @@ func (o *openCall) undo() {
 	}
 }
 
-func (f *File) newOpenArgs(claim nfs4.ClaimType) nfs4.OpenArgs {
-	return nfs4.OpenArgs{ShareAccess: f.access, Owner: nfs4.StateOwner{Owner: f.owner}, Claim: claim}
+func (c *Client) newOpenArgs(file *File, claim nfs4.ClaimType) nfs4.OpenArgs {
+	args := nfs4.OpenArgs{ShareAccess: file.access, Owner: nfs4.StateOwner{Owner: file.owner}, Claim: claim}
+	if c.cache.receivesPushes() {
+		args.ShareAccess |= nfs4.ShareAccessPush
+	}
+	return args
 }

@@ -37,6 +37,10 @@ func (s *Session) serveCallback(_ context.Context, request *rpc.Request) {
 			} else {
 				result = new(s.config.InvalidateCache(args.Invalidations))
 			}
+		case *nfs4.CallbackPushVersionsArgs:
+			if s.config.HandlePushes != nil && s.config.HandlePushes(args.Versions) != nil {
+				status = nfs4.ErrDelay
+			}
 		case *nfs4.CallbackNotifyLockArgs:
 			if s.config.NotifyLock != nil {
 				s.config.NotifyLock(args.FileHandle, args.Owner.Owner)

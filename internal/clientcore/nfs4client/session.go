@@ -25,7 +25,7 @@ const maxRenewalInterval = 5 * time.Second
 // ErrClosed is the result of requests that Close interrupted, and of later ones.
 var ErrClosed = errors.New("session is closed")
 
-// Config configures a Session. Only InvalidateCache, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
+// Config configures a Session. Only InvalidateCache, HandlePushes, ExtendBatch, NotifyLock and HasUnsavedWrites are optional.
 type Config struct {
 	// Addresses are the members of one metadata server, as host:port.
 	Addresses   []string
@@ -36,6 +36,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// InvalidateCache applies invalidations, and returns the position to acknowledge.
 	InvalidateCache func(coherence.Invalidations) coherence.Position
+	// HandlePushes applies new versions of open files. It may block.
+	HandlePushes func([]coherence.FileVersion) error
 	// ExtendBatch may append batchExtensionOperations operations after those of submitted tasks, and
 	// those that the tasks have left of MaxTaskOperations. Its result, if not nil, receives the reply before the tasks.
 	ExtendBatch func(*Compound, []Task) (apply func(*Compound))

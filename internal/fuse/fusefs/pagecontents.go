@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"os"
+	"slices"
 	"sync"
 )
 
@@ -48,9 +49,11 @@ type pageContents struct {
 	// filled holds the pages whose fill began after their last drop began. filledByDrop holds
 	// those that a drop in progress has taken from it.
 	filled       byteRangeSet
-	filledByDrop map[*byteRangeSet]struct{}
-	// fillCount counts the fills in progress.
-	fillCount int
+	filledByDrop map[*byteRange]*byteRangeSet
+	// fills holds the ranges of the fills in progress, and unansweredFills those that have not reached awaitLoweringReplies.
+	fills, unansweredFills []byteRange
+	// mayResetSize means that an open with O_TRUNC has overlapped the present writers. It sets the kernel's size to 0 at some time after its reply.
+	mayResetSize bool
 }
 
 func (p *pageContents) hasPages() bool {
@@ -84,7 +87,7 @@ func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minS
 	if !p.wasCached {
 		p.wasCached, p.remoteChange = true, remoteChange
 	}
-	p.fillCount++
+	p.fills, p.unansweredFills = append(p.fills, requested), append(p.unansweredFills, requested)
 	p.filled.addRange(pages)
 	p.outdated.removeRange(pages)
 	p.padding.removeRange(pages)
@@ -98,7 +101,8 @@ func (p *pageContents) beginFill(requested byteRange, remoteChange uint64) (minS
 func (p *pageContents) endFill(requested byteRange, count int, minSizeAtBegin uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.fillCount--
+	index := slices.Index(p.fills, requested)
+	p.fills = slices.Delete(p.fills, index, index+1)
 	// The kernel takes the end of a short read as the size.
 	end := requested.start + uint64(count)
 	if count < 0 || end == requested.end {
@@ -126,10 +130,13 @@ func (p *pageContents) listPadding(r byteRange) []byteRange {
 	return p.padding.listOverlaps(r)
 }
 
-func (p *pageContents) isFilling() bool {
+func (p *pageContents) isFilling() bool { return p.isFillingPage(newOpenRange(0)) }
+
+// isFillingPage reports whether a fill in progress overlaps r.
+func (p *pageContents) isFillingPage(r byteRange) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.fillCount > 0
+	return slices.ContainsFunc(p.fills, func(fill byteRange) bool { return fill.start < r.end && r.start < fill.end })
 }
 
 // beginDrop precedes the invalidation of the pages that r overlaps. Call endDrop after it.
@@ -142,28 +149,38 @@ func (p *pageContents) beginDrop(r byteRange) (endDrop func()) {
 		p.filled.removeRange(filled)
 	}
 	if p.filledByDrop == nil {
-		p.filledByDrop = make(map[*byteRangeSet]struct{})
+		p.filledByDrop = make(map[*byteRange]*byteRangeSet)
 	}
-	p.filledByDrop[taken] = struct{}{}
+	p.filledByDrop[&r] = taken
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		delete(p.filledByDrop, taken)
+		delete(p.filledByDrop, &r)
 	}
 }
 
-// isDropping reports whether an invalidation is in progress.
-func (p *pageContents) isDropping() bool {
+// isDroppingSeveralPages reports whether an invalidation of more than one page is in progress.
+func (p *pageContents) isDroppingSeveralPages() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.filledByDrop) > 0
+	for dropped := range p.filledByDrop {
+		if dropped.end-dropped.start > pageSize {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeFilled is false if no page of r holds the result of a READ.
 func (p *pageContents) mayBeFilled(r byteRange) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for taken := range p.filledByDrop {
+	return p.mayBeFilledLocked(r)
+}
+
+// mayBeFilledLocked requires the mutex.
+func (p *pageContents) mayBeFilledLocked(r byteRange) bool {
+	for _, taken := range p.filledByDrop {
 		if len(taken.listOverlaps(r)) > 0 {
 			return true
 		}

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,4 +58,18 @@ func (fs *fileSystem) newRegistrationCheck(threadID uint32, n *node) func(transf
 		path, err := getPath()
 		return err == nil && strings.Contains(string(getStatuses()[requested.ringInode]), fmt.Sprintf("\n%5d: %s\n", requested.descriptor, pathEscaper.Replace(path)))
 	}
+}
+
+// findDescriptorPath returns the link in /proc of a descriptor that the thread has open for n.
+func (fs *fileSystem) findDescriptorPath(n *node, threadID uint32) (path string, found bool) {
+	directory := fmt.Sprintf("/proc/%d/fd", threadID)
+	// After an error, the list is incomplete or empty.
+	descriptors, _ := os.ReadDir(directory)
+	for _, descriptor := range descriptors {
+		path = filepath.Join(directory, descriptor.Name())
+		if fs.leadsToNode(path, n) {
+			return path, true
+		}
+	}
+	return "", false
 }

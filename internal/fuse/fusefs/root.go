@@ -47,6 +47,7 @@ func (fs *fileSystem) attachRoot(ctx context.Context, connect func(context.Conte
 		return false, err
 	}
 	fs.client, fs.credentials.client = root.client, root.client
+	fs.client.SetPushHandler(fs.handlePush)
 	fs.rootFileID = uint64(coherence.DecodeFileID([]byte(root.handle)))
 	fs.nodes.acquire(&fsclient.Attributes{FileID: fuse.FUSE_ROOT_ID, Handle: root.handle})
 	return true, nil

@@ -8,9 +8,9 @@ type sizeBounds struct {
 	min uint64
 	// valid is at most min. No page holds padding before it.
 	valid uint64
-	// minAppendOffset is a lower bound of the offset that the kernel gives to the next append.
-	// It chooses that offset before the mount sees the request, so only a write raises this bound.
-	minAppendOffset uint64
+	// The kernel chooses the offset of an append before the mount sees the request. That of the next one is at least minAppendOffset,
+	// and at most maxAppendOffset or max. Only a request under the inode's lock narrows these bounds.
+	minAppendOffset, maxAppendOffset uint64
 	// max is an upper bound of the kernel's size. raiseCount counts the events that can raise that size beyond observed.
 	max, raiseCount uint64
 	// announced is the target of the latest raise, or the size in a child's SETATTR. The kernel applies no later reply with a smaller size.
@@ -82,8 +82,8 @@ func (n *node) observeSizeLocked() (sizes sizeBounds, isOpen bool) {
 }
 
 // recordReportedSize precedes a reply with attributes. For an open file, observeSize has lowered the bounds.
-// The caller must void an outdated reply.
-func (n *node) recordReportedSize(size uint64, watchReply func() *watchedReply) (isOutdated bool) {
+// Beside a reader, only a child may lower the size, because the mount can watch its thread.
+func (n *node) recordReportedSize(size uint64, isOfChild bool, watchReply func() *watchedReply) (mustVoid bool) {
 	p, s := &n.pages, &n.pages.sizes
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -91,13 +91,13 @@ func (n *node) recordReportedSize(size uint64, watchReply func() *watchedReply) 
 		p.recordObservation(size)
 	}
 	if n.readerCount.Load() > 0 && size < s.max {
-		if isOutdated = size < max(s.min, s.announced); !isOutdated {
+		if mustVoid = !isOfChild || size < max(s.min, s.announced) || p.exposesPage(size); !mustVoid {
 			p.loweringReplies = append(p.loweringReplies, &loweringReply{size, watchReply()})
 		}
 	}
 	p.raiseMaxSize(size)
 	s.minReplied, s.unreported = min(s.minReplied, size), size
-	return isOutdated
+	return mustVoid
 }
 
 // raiseMaxSize accompanies anything that gives the kernel a size. It requires the mutex.
@@ -114,6 +114,7 @@ func (p *pageContents) lowerMaxSize(observation sizeBounds) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if s := &p.sizes; s.shrinkCount == observation.shrinkCount && s.raiseCount == observation.raiseCount {
+		s.maxAppendOffset = max(s.maxAppendOffset, s.max)
 		s.max, s.unreported = min(s.max, s.observed), min(s.unreported, s.observed)
 		p.includeNotifiedRaises()
 	}
@@ -142,7 +143,7 @@ func (p *pageContents) raiseValidSize(observation sizeBounds) {
 // that size, and drops all pages if its own differs. It requires the mutex. Unless isWatched, nothing
 // shows when the caller has applied the reply, so the upper bound stays.
 func (p *pageContents) recordTruncate(observation sizeBounds, size uint64, isWatched bool) {
-	if size < observation.min || size > observation.unreported {
+	if size < observation.min {
 		p.filled = byteRangeSet{}
 	}
 	if size < p.sizes.min {
@@ -162,5 +163,6 @@ func (n *node) recordTruncatingOpen() {
 	n.isStale.Store(true)
 	n.pages.mutex.Lock()
 	defer n.pages.mutex.Unlock()
+	n.pages.mayResetSize = true
 	n.pages.recordTruncate(observation, 0, false)
 }

@@ -13,8 +13,8 @@ const (
 	idleTimeDivisor     = 8
 )
 
-// sizePoll keeps the kernel's size of a file with a reader up to date. splice, sendfile, copy_file_range and
-// asynchronous reads end at that size without a request, so they would never see another host's append.
+// sizePoll finds the changes of a file with a reader that no push has delivered: those during a
+// cutoff of this host, and the writes that a Linux host has sent to the mirrors without a commit.
 type sizePoll struct {
 	mutex sync.Mutex
 	// timer is nil until the poll starts.
@@ -33,7 +33,7 @@ func (fs *fileSystem) startSizePoll(open *openFile) {
 }
 
 func (fs *fileSystem) pollSize(open *openFile) {
-	ctx := context.Background()
+	ctx := withCallerKind(context.Background(), lacksInodeLock)
 	attributes, err := open.file.GetAttributes(ctx)
 	if err == nil {
 		err = fs.prepareAttributes(ctx, &attributes)

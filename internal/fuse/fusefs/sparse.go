@@ -17,10 +17,11 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 	ctx, end := fs.beginRequest(interrupted, &in.InHeader)
 	defer end()
 	open := getOpen[openFile](fs, in.Fh)
+	open.node.beginHold(exclusiveHolder)
+	defer fs.endHold(open.node)
 	if err := open.allocateRange(ctx, in.Offset, in.Length); err != nil {
 		return fs.toStatus(err)
 	}
-	open.node.pages.confirmForcedSize()
 	open.hasAllocated.Store(true)
 	// The kernel would raise its size to the end of the range, and keep the padding that hides other hosts' writes.
 	err := runUntilDone(ctx, func() error { return fs.publishSize(open.node, math.MaxUint64) })
@@ -28,7 +29,7 @@ func (fs *fileSystem) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateI
 		return fs.toStatus(err)
 	}
 	// recordRaise relies on the caller's hold of the inode's lock, so it must not outlive the request.
-	raise := pendingRaise{in.Offset + in.Length, fs.watchReply(&in.InHeader).hasUpdatedSize}
+	raise := fs.newReplyRaise(&in.InHeader, in.Offset+in.Length)
 	return fs.toStatus(fs.recordRaise(open.node, raise, raise.size, true))
 }
 

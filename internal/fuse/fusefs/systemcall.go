@@ -215,8 +215,15 @@ func (fs *fileSystem) findTransfers(threadID uint32, n *node, isWrite bool) []tr
 	isNodeByDescriptor := make(map[uint32]bool)
 	return slices.DeleteFunc(readSystemCall(threadID).listTransfers(), func(requested transfer) bool {
 		if _, isKnown := isNodeByDescriptor[requested.descriptor]; !isKnown {
-			_, isNodeByDescriptor[requested.descriptor] = fs.readKernelSize(fmt.Sprintf("/proc/%d/fd/%d", threadID, requested.descriptor), n)
+			isNodeByDescriptor[requested.descriptor] = fs.leadsToNode(fmt.Sprintf("/proc/%d/fd/%d", threadID, requested.descriptor), n)
 		}
 		return requested.isWrite != isWrite || !isNodeByDescriptor[requested.descriptor] && !requested.isRegistered
 	})
+}
+
+// leadsToNode sends no request to any file system.
+func (fs *fileSystem) leadsToNode(path string, n *node) bool {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+	return err == nil && status.Ino == n.id && unix.Mkdev(status.Dev_major, status.Dev_minor) == fs.device
 }

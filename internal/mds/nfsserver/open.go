@@ -37,7 +37,7 @@ type opening struct {
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
-	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner
+	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner | nfs4.ShareAccessPush
 	if access == 0 || access > nfs4.ShareAccessBoth || deny > nfs4.ShareDenyBoth {
 		return 0, 0, nfs4.ErrInval
 	}
@@ -51,6 +51,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	o := opening{compound: c, args: args, result: newOpenResult(args)}
 	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
+	o.request.ReceivesPushes = args.ShareAccess&nfs4.ShareAccessPush != 0
 	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
 		return nil, err
 	}

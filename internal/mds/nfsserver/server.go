@@ -59,6 +59,8 @@ type Server struct {
 	awaitFiles         func() error
 	opens              *openstate.Table
 	cacheLeases        *cachelease.Manager
+	pusher             *cachelease.Pusher
+	termStartTime      time.Time
 	interruptedCreates *interruptedCreates
 	undeliveredGrants  undeliveredGrants
 	scope              string
@@ -91,6 +93,7 @@ func New(config Config) (*Server, error) {
 		logWitnesses:       config.LogWitnesses,
 		awaitFiles:         config.AwaitFiles,
 		cacheLeases:        cachelease.NewManager(config.StartTime, config.Sessions),
+		termStartTime:      config.StartTime,
 		groups:             usergroups.Resolver{Lookup: usergroups.LookUpGroups},
 		ledger:             accounting.NewLedger(config.Sessions),
 		scope:              config.ServerScope,
@@ -103,6 +106,7 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.pusher = cachelease.NewPusher(s.sendPushes)
 	config.Namespace.SetInvalidateFunc(s.cacheLeases.Invalidate)
 	config.Sessions.SetStateKeeper(stateKeeper{s})
 	s.logFailure("uncharge files of expired opens", s.opens.UnchargeLoadedFiles())
@@ -128,6 +132,9 @@ func (s *Server) Run(ctx context.Context) {
 	tasks.Go(func() { runPeriodically(ctx, s.interruptedCreates.lifetime, s.removeExpiredCreates) })
 	tasks.Go(func() { runPeriodically(ctx, expiredOpenSweepInterval, s.sweepExpiredOpens) })
 	tasks.Go(func() { runPeriodically(ctx, cachelease.SweepInterval, s.cacheLeases.RemoveExpired) })
+	tasks.Go(func() {
+		runPeriodically(ctx, cachelease.PushRetryInterval, func() { s.pusher.RetryFailedPushes(s.sessions.HasClient) })
+	})
 	tasks.Go(func() { runPeriodically(ctx, accounting.SweepInterval, s.ledger.RemoveFormerClients) })
 	runPeriodically(ctx, session.TickInterval, func() { s.sessions.Tick(time.Now()) })
 }

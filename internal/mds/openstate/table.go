@@ -133,6 +133,8 @@ type holder struct {
 	// unreclaimed is the durable record from before the restart. It is kept
 	// until the client completes its reclaim, and covers all that it reclaimed.
 	unreclaimed *record
+	// receivesPushes is set by OpenRequest.ReceivesPushes.
+	receivesPushes bool
 	// recordsAccess is set by RecordOpens.
 	recordsAccess bool
 	// knownChange is a change attribute up to which the client has seen or caused every change, or zero.

@@ -178,6 +178,11 @@ func (m *Manager) InvalidateCache(ctx context.Context, key clientstate.Key, inva
 	return applied, nil
 }
 
+// PushVersions sends CB_PUSH_VERSIONS, and waits for the reply.
+func (m *Manager) PushVersions(ctx context.Context, key clientstate.Key, versions []coherence.FileVersion) error {
+	return m.sendFileCallback(ctx, key, 0, &nfs4.CallbackPushVersionsArgs{Versions: versions}, nil)
+}
+
 // NotifyLock sends CB_NOTIFY_LOCK for a lock-owner, and waits for the reply.
 func (m *Manager) NotifyLock(ctx context.Context, key clientstate.Key, file object.FileID, handle nfs4.FileHandle, owner string) error {
 	return m.sendFileCallback(ctx, key, file, &nfs4.CallbackNotifyLockArgs{FileHandle: handle, Owner: nfs4.StateOwner{ClientID: m.GetClientID(key), Owner: owner}}, nil)

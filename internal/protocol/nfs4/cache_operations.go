@@ -48,3 +48,17 @@ type CallbackInvalidateCacheArgs struct {
 
 // Opcode implements Args.
 func (*CallbackInvalidateCacheArgs) Opcode() Opcode { return OpCallbackInvalidateCache }
+
+// CallbackPushVersionsArgs delivers new versions of files that the client has opened with ShareAccessPush.
+// It has no result. NFS4ERR_DELAY means that the client could not apply them in time.
+type CallbackPushVersionsArgs struct {
+	Versions []coherence.FileVersion
+}
+
+// Opcode implements Args.
+func (*CallbackPushVersionsArgs) Opcode() Opcode { return OpCallbackPushVersions }
+
+// CodeXDR implements xdr.Value.
+func (v *CallbackPushVersionsArgs) CodeXDR(c *xdr.Codec) {
+	xdr.Slice(c, &v.Versions, coherence.MaxPushCount)
+}

@@ -16,6 +16,8 @@ const (
 	ShareAccessCancelDelegation ShareAccess = 0x0500
 	// ShareAccessAsOwner is private. With ClaimFH, it opens a file for its owner whatever its mode.
 	ShareAccessAsOwner ShareAccess = 0x40000000
+	// ShareAccessPush is private, and asks for CB_PUSH_VERSIONS.
+	ShareAccessPush ShareAccess = 0x08000000
 )
 
 // ShareDeny is the access that an open denies to other opens.

@@ -10,6 +10,8 @@ const (
 	// returned, so that a dead holder would block changes for a whole lease period. See package coherence.
 	OpRenewCache              Opcode = 0x4d460010
 	OpCallbackInvalidateCache Opcode = 0x4d460011
+	// OpCallbackPushVersions updates the kernels of the mounts that have a changed file open.
+	OpCallbackPushVersions Opcode = 0x4d460012
 	// OpReclaimLayout keeps a layout across a restart. In RFC 8881 a restart ends every layout, so
 	// each open file would need a LAYOUTGET and a new durable grant before its next write.
 	OpReclaimLayout Opcode = 0x4d460020
@@ -33,5 +35,6 @@ var (
 	}
 	privateCallbackTypeByOpcode = map[Opcode]operationType{
 		OpCallbackInvalidateCache: {"CB_INVALIDATE_CACHE", newArgs[CallbackInvalidateCacheArgs]},
+		OpCallbackPushVersions:    {"CB_PUSH_VERSIONS", newArgs[CallbackPushVersionsArgs]},
 	}
 )

@@ -1,0 +1,101 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// Without its caller's system call, only the offset tells the mode of a WRITE. That of an append is a size that the kernel has had
+// since the previous holder of the inode's lock. A write whose offset leaves the mode open is refused if a wrong choice would lose data.
+
+// mayBeAppendOffset is false only if the kernel cannot have chosen offset for the append in progress.
+func (s sizeBounds) mayBeAppendOffset(offset uint64) bool {
+	return s.minAppendOffset <= offset && offset <= max(s.maxAppendOffset, s.max)
+}
+
+// confirmAppendOffset follows a raise for another host's change. Once a child has held the inode's lock,
+// no append has the old size as its offset, so a write there is known to be an overwrite.
+func (fs *fileSystem) confirmAppendOffset(ctx context.Context, n *node) error {
+	raised := n.pages.getSizes()
+	for sizes := raised; n.writerCount.Load() > 0 && sizes.minAppendOffset < min(raised.min, sizes.min); sizes = n.pages.getSizes() {
+		select {
+		case result := <-fs.startSizeRequest(n):
+			if result.Err != nil {
+				return nil //nolint:nilerr // The bounds stay valid.
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// prepareAppendOffset follows the revalidation for a writable open.
+func (fs *fileSystem) prepareAppendOffset(ctx context.Context, open *openFile) {
+	n, p := open.node, &open.node.pages
+	p.mutex.Lock()
+	if n.writerCount.Load() == 1 {
+		// No write is in progress.
+		p.sizes.minAppendOffset, p.sizes.maxAppendOffset, p.mayResetSize = p.sizes.min, 0, open.isTruncating
+	}
+	isConfirmed := p.sizes.minAppendOffset >= p.sizes.min
+	p.mutex.Unlock()
+	if open.isAppender.Load() || open.isTruncating || isConfirmed && !n.mayHaveExcessSize() {
+		return
+	}
+	// The child's lookup can need the lock of a directory, which a CREATE holds. The bounds stay valid after a timeout.
+	ctx, cancel := context.WithTimeout(ctx, inodeLockTimeout)
+	defer cancel()
+	_ = errors.Join(fs.lowerKernelSize(ctx, n), fs.confirmAppendOffset(ctx, n))
+}
+
+// checkWriteMode precedes a WRITE whose mode matters.
+func (fs *fileSystem) checkWriteMode(ctx context.Context, open *openFile, in *fuse.WriteIn, call writeCall) error {
+	switch {
+	case call.isTraced:
+		return nil
+	case call.isAppend:
+		return fs.checkUntracedAppend(ctx, open.node, in.Offset)
+	default:
+		return fs.checkUntracedWrite(ctx, open, in.Offset, int(in.Size))
+	}
+}
+
+// checkUntracedWrite takes a WRITE without O_APPEND that is not at the end of the file. It may be an RWF_APPEND that
+// another host's append has overtaken. A hole is no reason to refuse it, because hosts fill their parts of one file in any order.
+func (fs *fileSystem) checkUntracedWrite(ctx context.Context, open *openFile, offset uint64, length int) error {
+	if !open.node.pages.getSizes().mayBeAppendOffset(offset) {
+		return nil
+	}
+	replaced, err := open.file.ReadForWrite(ctx, offset, length)
+	if err == nil && slices.ContainsFunc(replaced, func(value byte) bool { return value != 0 }) {
+		fs.logger.Warn("refusing a write over another host's concurrent one, because the mount cannot trace whether it has RWF_APPEND",
+			"file", open.node.id, "offset", offset)
+		return syscall.ESTALE
+	}
+	return err
+}
+
+// checkUntracedAppend takes a WRITE with O_APPEND. For RWF_NOAPPEND it gives the error of the kernels without that flag.
+// An overwrite would lose data if the bounds were wrong, as they are after a failed write.
+func (fs *fileSystem) checkUntracedAppend(ctx context.Context, n *node, offset uint64) error {
+	n.pages.mutex.Lock()
+	sizes, mayResetSize := n.pages.sizes, n.pages.mayResetSize
+	n.pages.mutex.Unlock()
+	var isOverwrite bool
+	switch path := fs.getPrivatePath(n); {
+	case sizes.mayBeAppendOffset(offset):
+	case offset > sizes.max:
+		isOverwrite = fs.pathCalls.CheckSize(ctx, path, offset-1) == nil
+	case !mayResetSize:
+		isOverwrite = errors.Is(fs.pathCalls.CheckSize(ctx, path, offset), syscall.ERANGE)
+	}
+	if isOverwrite {
+		return syscall.EOPNOTSUPP
+	}
+	return nil
+}

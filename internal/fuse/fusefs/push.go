@@ -1,0 +1,114 @@
+package fusefs
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/fuse/pathcall"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+)
+
+// splice, sendfile, copy_file_range, mappings and the offset of an append use the kernel's size and pages without a request.
+// The server therefore pushes each change of an open file, and confirms it to its writer only after handlePush.
+
+// pushHistory shows an open in progress whether it has missed a push. The zero value is ready for use.
+type pushHistory struct {
+	clock atomic.Uint64
+	// clockByShard holds the clock of the latest push to any file of a shard.
+	clockByShard [1024]atomic.Uint64
+}
+
+func (h *pushHistory) getShard(nodeID uint64) *atomic.Uint64 {
+	return &h.clockByShard[nodeID%uint64(len(h.clockByShard))]
+}
+
+func (h *pushHistory) recordPush(nodeID uint64) {
+	shard, clock := h.getShard(nodeID), h.clock.Add(1)
+	for previous := shard.Load(); previous < clock && !shard.CompareAndSwap(previous, clock); {
+		previous = shard.Load()
+	}
+}
+
+// pushStep is a part of handlePush. A local change of the file can hold a lock of the kernel and wait for the other
+// host, which waits for the push. A step that may be behind such a change therefore continues in the background.
+type pushStep struct {
+	run         func(context.Context, *node) error
+	mayDeadlock func(inodeActivity) bool
+}
+
+func isWritingBack(activity inodeActivity) bool { return activity.writeBackCount > 0 }
+
+func isChanging(activity inodeActivity) bool {
+	return isWritingBack(activity) || activity.holder == lendingHolder || activity.holder == exclusiveHolder
+}
+
+// handlePush is an fsclient.PushHandler.
+func (fs *fileSystem) handlePush(ctx context.Context, version coherence.FileVersion) error {
+	// The record precedes the search, so each open is found here or finds the record.
+	fs.pushes.recordPush(uint64(version.File))
+	n := fs.nodes.get(uint64(version.File))
+	if n == nil {
+		return nil
+	}
+	opens := n.listOpens()
+	if len(opens) == 0 {
+		return nil
+	}
+	applyVersion := func(ctx context.Context, _ *node) error { return opens[0].file.ApplyPush(ctx, version) }
+	for _, step := range []pushStep{
+		{applyVersion, func(activity inodeActivity) bool { return version.Change == 0 && isChanging(activity) }},
+		{fs.lowerKernelSize, isChanging},
+		{fs.publishChange, func(activity inodeActivity) bool {
+			return isWritingBack(activity) || activity.holder == exclusiveHolder && n.readWriterCount.Load() > 0
+		}},
+		{fs.confirmAppendOffset, isChanging},
+	} {
+		if err := fs.runPushStep(ctx, n, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runPushStep fails only if ctx ends. A repetition would not cure an error of the step, which the next call on the file gets too.
+func (fs *fileSystem) runPushStep(ctx context.Context, n *node, step pushStep) error {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if err := step.run(withCallerKind(context.Background(), lacksInodeLock), n); err != nil && n.isOpen() {
+			fs.logger.Warn("applying another host's change failed", "file", n.id, "error", err)
+		}
+	}()
+	for {
+		activity, changed := n.inodeLock.watchActivity()
+		if step.mayDeadlock(activity) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ended:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// publishChange is revalidate, but keeps the pages of writable mappings. A direct read can have pinned one of them, and would lose its data.
+func (fs *fileSystem) publishChange(ctx context.Context, n *node) error {
+	if !n.mayHaveDirtyPages() {
+		return fs.revalidate(ctx, n)
+	}
+	// The eviction starts a write-back, so two hosts that store through mappings would keep pushing to each other.
+	if err := fs.updateKernelCache(ctx, n, nil, ignoreChanges); err != nil || n.hasStoringOpen() {
+		return err
+	}
+	return fs.pathCalls.RunCall(ctx, pathcall.EvictUnusedPages, fs.getPrivatePath(n))
+}
+
+func ignoreChanges() (isChanged, isStale bool) { return false, false }
+
+func (n *node) hasStoringOpen() bool {
+	return slices.ContainsFunc(n.listOpens(), func(open *openFile) bool { return open.hasWrittenBack.Load() })
+}

@@ -1,0 +1,67 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// When a reply lowers its size, the kernel zeroes the rest of the last page in place, although a pipe, a socket or a read can be using
+// that page. The mount may see a truncate and later appends as one change, so those bytes need never have been zeros. The page is
+// therefore dropped first, which leaves its users the old data, and its next fill waits until the kernel has the smaller size.
+
+// errPageExposed means that a fill has followed dropTruncatedPage.
+var errPageExposed = errors.New("the page with the new end of the file holds data")
+
+// exposesPage reports whether a reply with size could make the kernel zero bytes that a reader has. It requires the mutex.
+func (p *pageContents) exposesPage(size uint64) bool {
+	// The range is empty for a multiple of pageSize.
+	page := byteRange{size, size}.expandToPages()
+	// A page is locked and unreadable until its fill is answered.
+	isLocked := func(fill byteRange) bool { return fill.start <= size && size < fill.end }
+	return size < p.sizes.max && page.start < page.end && p.mayBeFilledLocked(page) && !slices.ContainsFunc(p.unansweredFills, isLocked)
+}
+
+func (p *pageContents) needsDropBeforeLowering(size uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.exposesPage(size)
+}
+
+// dropTruncatedPage precedes a reply with size. It also returns if ctx ends, or once a fill has locked the page, because that fill can wait for the reply.
+func (fs *fileSystem) dropTruncatedPage(ctx context.Context, n *node, size uint64) {
+	if !n.pages.needsDropBeforeLowering(size) {
+		return
+	}
+	dropped := make(chan struct{})
+	go func() {
+		defer close(dropped)
+		if err := fs.dropPages(n, byteRange{size, size}.expandToPages()); err != nil {
+			fs.logger.Warn("a spliced page can get zeros", "file", n.id, "error", err)
+		}
+	}()
+	for !isClosed(dropped) && ctx.Err() == nil && n.pages.needsDropBeforeLowering(size) {
+		select {
+		case <-dropped:
+		case <-ctx.Done():
+		case <-time.After(sizeReadBackInterval):
+		}
+	}
+}
+
+// awaitLoweringReplies precedes the reply to a fill. It returns once no reader can see the bytes that an earlier reply will zero.
+func (p *pageContents) awaitLoweringReplies(requested, filled byteRange) {
+	p.mutex.Lock()
+	// From here on, exposesPage holds back each further reply.
+	index := slices.Index(p.unansweredFills, requested)
+	p.unansweredFills = slices.Delete(p.unansweredFills, index, index+1)
+	var replies []*loweringReply
+	for _, reply := range p.loweringReplies {
+		if reply.watchedReply != nil && filled.start < reply.size && reply.size < filled.end {
+			replies = append(replies, reply)
+		}
+	}
+	p.mutex.Unlock()
+	pollUntilFinished(replies, func(reply *loweringReply) bool { return !reply.hasUpdatedSize() })
+}
