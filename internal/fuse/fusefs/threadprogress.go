@@ -69,15 +69,22 @@ type watchedReply struct {
 	// sent is closed once the reply has woken the thread. getFirstProgress requires that.
 	sent             <-chan struct{}
 	getFirstProgress func() threadProgress
+	// childCallEnd is nil unless the thread is a child, whose state can be that of its next call.
+	childCallEnd <-chan struct{}
 }
 
 func (fs *fileSystem) watchReply(header *fuse.InHeader) *watchedReply {
-	reply := &watchedReply{threadID: header.Pid, sent: fs.connection.WatchReply(header.Unique)}
+	reply := &watchedReply{threadID: header.Pid, sent: fs.connection.WatchReply(header.Unique), childCallEnd: fs.pathCalls.WatchCall(header.Pid)}
 	reply.getFirstProgress = sync.OnceValue(reply.readProgress)
 	return reply
 }
 
-func (r *watchedReply) readProgress() threadProgress { return readThreadProgress(r.threadID) }
+func (r *watchedReply) readProgress() threadProgress {
+	if isClosed(r.childCallEnd) {
+		return threadProgress{state: "X", readAt: time.Now()}
+	}
+	return readThreadProgress(r.threadID)
+}
 
 // hasSleptOrFinished reports whether the thread has updated the inode's size and link count, which it does without sleeping.
 func (r *watchedReply) hasSleptOrFinished() bool {

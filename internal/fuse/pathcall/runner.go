@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -23,7 +24,8 @@ var errChildEnded = errors.New("the child process has ended")
 // Runner starts and reuses the children, and recognizes their requests. A call can wait for another
 // one, so each gets a child of its own. The zero value is ready for use.
 type Runner struct {
-	childIDs sync.Map
+	// childByID holds the *child of each process ID.
+	childByID sync.Map
 
 	mutex sync.Mutex
 	// idleChildren is a stack, so that the surplus children reach idleTimeout.
@@ -35,6 +37,8 @@ type child struct {
 	input     io.Writer
 	output    io.Reader
 	idleTimer *time.Timer
+	// callEnd is closed when the latest call has returned.
+	callEnd atomic.Pointer[chan struct{}]
 }
 
 // RunCall returns the syscall.Errno of a failed call.
@@ -69,8 +73,18 @@ func (r *Runner) CheckPageMissing(ctx context.Context, path string, offset uint6
 
 // IsChild reports whether a FUSE request comes from a call of r.
 func (r *Runner) IsChild(threadID uint32) bool {
-	_, found := r.childIDs.Load(threadID)
+	_, found := r.childByID.Load(threadID)
 	return found
+}
+
+// WatchCall returns a channel that is closed at the end of the call that has sent a FUSE request. It is nil unless IsChild.
+func (r *Runner) WatchCall(threadID uint32) <-chan struct{} {
+	if sender, found := r.childByID.Load(threadID); found {
+		if callEnd := sender.(*child).callEnd.Load(); callEnd != nil {
+			return *callEnd
+		}
+	}
+	return nil
 }
 
 func (r *Runner) runRequest(ctx context.Context, call Call, path string, argument uint64) (err error) {
@@ -110,12 +124,13 @@ func (r *Runner) startChild(user *syscall.Credential) (*child, error) {
 		return nil, fmt.Errorf("start a child process: %w", err)
 	}
 	processID := uint32(command.Process.Pid)
-	r.childIDs.Store(processID, command)
+	started := &child{process: command.Process, input: input, output: output}
+	r.childByID.Store(processID, started)
 	go func() {
 		_ = command.Wait() // It closes the pipes, so sendRequest reports the exit.
-		r.childIDs.CompareAndDelete(processID, command)
+		r.childByID.CompareAndDelete(processID, started)
 	}()
-	return &child{process: command.Process, input: input, output: output}, nil
+	return started, nil
 }
 
 // takeIdleChild returns nil if there is none.
@@ -142,6 +157,9 @@ func (c *child) killProcess() { _ = c.process.Kill() } // It fails only after th
 // sendRequest kills the child if ctx ends.
 func (c *child) sendRequest(ctx context.Context, call Call, path string, argument uint64) error {
 	defer context.AfterFunc(ctx, c.killProcess)()
+	callEnd := make(chan struct{})
+	defer close(callEnd)
+	c.callEnd.Store(&callEnd)
 	request, err := binary.Append(nil, binary.NativeEndian, requestHeader{call, uint32(len(path)), argument})
 	if err != nil {
 		return err
