@@ -210,7 +210,7 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 	s := u.state
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	closed := u.closed
+	closed, known := u.closed, s.version
 	for operation, status := range results.All() {
 		isTemporary := nfs4client.IsTemporary(status)
 		switch args := operation.Args.(type) {
@@ -235,7 +235,7 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 			u.applyReturn(args.StateID, status)
 		case *nfs4.GetAttrArgs:
 			if status == nfs4.OK {
-				s.applyOwnVersion(decodeVersion(&operation.Result.(*nfs4.GetAttrResult).Attributes))
+				s.applyCommittedVersion(decodeVersion(&operation.Result.(*nfs4.GetAttrResult).Attributes), known)
 			}
 		case *nfs4.CloseArgs:
 			if !isTemporary {
@@ -249,6 +249,16 @@ func (u *fileUpdate) ApplyResults(results nfs4client.Results) (isDone bool) {
 	}
 	u.isActive = nfs4client.IsTemporary(results.Status)
 	return !u.isActive
+}
+
+// applyCommittedVersion follows applyCommit. known is the version from before the reply, which a push or another reply
+// can have overtaken. If it is the newer one, its size stands: another client may have truncated the committed bytes.
+func (s *fileState) applyCommittedVersion(committed, known fileVersion) {
+	if known.change > committed.change {
+		s.dataGeneration++
+		committed = known
+	}
+	s.applyOwnVersion(committed)
 }
 
 // isVersionKnown reports whether the update returned the version that it asked for.

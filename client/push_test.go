@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/coherence"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+)
+
+func newPushReceiver(cluster *clustertest.Cluster, handler fsclient.PushHandler) *client.Client {
+	files := cluster.NewClient(client.Options{CachesDirectories: true})
+	(*fsclient.Client)(files).SetPushHandler(handler)
+	return files
+}
+
+func TestOnlyOtherOpenersReceivePushes(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	var writerPushCount, readerPushCount atomic.Uint64
+	var readFile atomic.Pointer[fsclient.File]
+	writer := newPushReceiver(cluster, func(context.Context, coherence.FileVersion) error {
+		writerPushCount.Add(1)
+		return nil
+	})
+	reader := newPushReceiver(cluster, func(ctx context.Context, version coherence.FileVersion) error {
+		readerPushCount.Add(1)
+		return readFile.Load().ApplyPush(ctx, version)
+	})
+	file := createFile(t, writer, "file")
+	writeAt(t, file, []byte("unshared"), 0)
+	require.NoError(t, file.Sync())
+	readFile.Store((*fsclient.File)(openFile(t, reader, "file", os.O_RDONLY)))
+	require.Zero(t, readerPushCount.Load())
+
+	requirePushedSize := func(expected uint64) {
+		t.Helper()
+		require.Eventually(t, func() bool { return readFile.Load().GetKnownSize() == expected }, waitTimeout, pollInterval, "push of size %d", expected)
+	}
+	writeAt(t, file, []byte("shared"), 8)
+	require.NoError(t, file.Sync())
+	requirePushedSize(14)
+	require.NoError(t, file.Truncate(3))
+	requirePushedSize(3)
+	require.NoError(t, file.Allocate(t.Context(), 0, 100))
+	requirePushedSize(100)
+	require.Zero(t, writerPushCount.Load())
+}
+
+func TestTruncateThatOvertakesCommitReplyKeepsItsSize(t *testing.T) {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	var reader atomic.Pointer[client.File]
+	var isTruncatePushed, isCommitPushed atomic.Bool
+	files := newPushReceiver(cluster, func(ctx context.Context, version coherence.FileVersion) error {
+		defer isTruncatePushed.Store(true)
+		return (*fsclient.File)(reader.Load()).ApplyPush(ctx, version)
+	})
+	// This client delays the reply to the commit.
+	delayCtx, endDelay := context.WithCancel(t.Context())
+	defer endDelay()
+	slowClient := newPushReceiver(cluster, func(context.Context, coherence.FileVersion) error {
+		isCommitPushed.Store(true)
+		<-delayCtx.Done()
+		return nil
+	})
+	truncater := cluster.NewClient(client.Options{})
+	writer := createFile(t, files, "file")
+	reader.Store(openFile(t, files, "file", os.O_RDONLY))
+	openFile(t, slowClient, "file", os.O_RDONLY)
+
+	writeAt(t, writer, []byte("truncated data"), 0)
+	var changes errgroup.Group
+	changes.Go(writer.Close)
+	require.Eventually(t, isCommitPushed.Load, waitTimeout, pollInterval)
+	changes.Go(func() error { return truncater.Truncate(t.Context(), "file", 0) })
+	require.Eventually(t, isTruncatePushed.Load, waitTimeout, pollInterval)
+	endDelay()
+	require.NoError(t, changes.Wait())
+	require.Zero(t, (*fsclient.File)(reader.Load()).GetKnownSize())
+}
