@@ -29,6 +29,10 @@ func (m *metadataCache) handlePushes(versions []coherence.FileVersion) error {
 	defer cancel()
 	var updates errgroup.Group
 	for _, version := range versions {
+		// The idle open of a program keeps other clients from writing it.
+		m.mutex.Lock()
+		m.closeIdleOpens(version.File)
+		m.mutex.Unlock()
 		updates.Go(func() error { return (*handler)(ctx, version) })
 	}
 	return updates.Wait()

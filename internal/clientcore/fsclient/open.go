@@ -17,10 +17,14 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
+// OpenForExecution is the flag of OpenHandle with which Linux opens a program, __FMODE_EXEC. While the
+// File is open, other clients' writers get ETXTBSY. So does the open while such a writer exists.
+const OpenForExecution = 0x20
+
 // OpenHandle opens a regular file. flag is as for OpenFile, without os.O_CREATE.
 func (c *Client) OpenHandle(ctx context.Context, handle Handle, flag int) (*File, error) {
 	request := openRequest{target: location{base: handle}, isByHandle: true, flag: flag &^ (os.O_CREATE | os.O_EXCL)}
-	if c.cache != nil && request.flag == os.O_RDONLY {
+	if c.cache != nil && request.flag&^OpenForExecution == os.O_RDONLY {
 		return c.cache.openForReading(ctx, request)
 	}
 	return c.open(ctx, request)
@@ -254,6 +258,9 @@ func (o *openCall) undo() {
 
 func (c *Client) newOpenArgs(file *File, claim nfs4.ClaimType) nfs4.OpenArgs {
 	args := nfs4.OpenArgs{ShareAccess: file.access, Owner: nfs4.StateOwner{Owner: file.owner}, Claim: claim}
+	if file.flag&OpenForExecution != 0 {
+		args.ShareAccess |= nfs4.ShareAccessExecute
+	}
 	if c.cache.receivesPushes() {
 		args.ShareAccess |= nfs4.ShareAccessPush
 	}

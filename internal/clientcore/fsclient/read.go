@@ -191,6 +191,13 @@ func (f *File) readSaved(ctx context.Context, buffer []byte, offset uint64) (cou
 // Only the size at the grant is known to be committed on the mirrors of a read layout. A larger
 // size may predate a truncate, and then cover another client's append that is not committed yet.
 func (f *File) awaitReadLayout(ctx context.Context, end uint64) (*layout, error) {
+	if f.access&nfs4.ShareAccessRead == 0 {
+		// ReadForWrite cannot fetch a read layout through this open.
+		if current := f.state.findReadyLayout(nfs4.IOModeRead); current != nil && current.isWritable {
+			return current, nil
+		}
+		return nil, nil
+	}
 	current, err := f.awaitLayout(ctx, nfs4.IOModeRead)
 	if err == nil && current != nil && !current.isWritable && end > current.fileSize {
 		// The layout may be the older of the two. Other reads that wait for it need a new request.

@@ -37,7 +37,7 @@ type opening struct {
 }
 
 func decodeShares(access nfs4.ShareAccess, deny nfs4.ShareDeny) (openstate.Share, openstate.Share, error) {
-	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner | nfs4.ShareAccessPush
+	access &^= delegationPreferenceBits | nfs4.ShareAccessAsOwner | nfs4.ShareAccessPush | nfs4.ShareAccessExecute
 	if access == 0 || access > nfs4.ShareAccessBoth || deny > nfs4.ShareDenyBoth {
 		return 0, 0, nfs4.ErrInval
 	}
@@ -51,6 +51,7 @@ func (c *compound) openFile(args *nfs4.OpenArgs) (*nfs4.OpenResult, error) {
 	}
 	o := opening{compound: c, args: args, result: newOpenResult(args)}
 	o.request = openstate.OpenRequest{Client: c.client, UID: c.principal, Owner: args.Owner.Owner, IsReclaim: args.Claim == nfs4.ClaimPrevious}
+	o.request.IsExecution = args.ShareAccess&nfs4.ShareAccessExecute != 0
 	o.request.ReceivesPushes = args.ShareAccess&nfs4.ShareAccessPush != 0
 	if o.request.Access, o.request.Deny, err = decodeShares(args.ShareAccess, args.ShareDeny); err != nil {
 		return nil, err
@@ -298,7 +299,7 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 	if size != nil {
 		writeRequest := o.request
 		writeRequest.Access |= openstate.ShareWrite
-		if err := o.opens.CheckOpen(writeRequest); err != nil {
+		if err := o.retryBusyProgram(file, func() error { return o.opens.CheckOpen(writeRequest) }); err != nil {
 			return err
 		}
 		if err := o.setAttributes(file, size, namespace.Attributes{HasWriteOpen: true}); err != nil {
@@ -311,7 +312,11 @@ func (o *opening) registerOpen(file object.FileID, size *uint64) (err error) {
 			return err
 		}
 	}
-	if o.result.StateID, err = o.opens.Open(o.request); err == nil {
+	err = o.retryBusyProgram(file, func() (err error) {
+		o.result.StateID, err = o.opens.Open(o.request)
+		return err
+	})
+	if err == nil {
 		o.invalidateForOpen(&o.request)
 	}
 	isNewReader := o.request.Access&openstate.ShareRead != 0 && !o.request.IsReclaim && !o.request.IsCreator

@@ -43,7 +43,7 @@ var errnoMappings = []struct {
 	{ErrDenied, syscall.EAGAIN},
 	{ErrGrace, syscall.EAGAIN},
 	{ErrLocked, syscall.EAGAIN},
-	{ErrShareDenied, syscall.EACCES},
+	{ErrShareDenied, syscall.ETXTBSY},
 	{ErrWrongSec, syscall.EPERM},
 	{ErrAttrNotSupp, syscall.EOPNOTSUPP},
 	{ErrLockNotSupp, syscall.EOPNOTSUPP},

@@ -18,6 +18,8 @@ const (
 	ShareAccessAsOwner ShareAccess = 0x40000000
 	// ShareAccessPush is private, and asks for CB_PUSH_VERSIONS.
 	ShareAccessPush ShareAccess = 0x08000000
+	// ShareAccessExecute is private, and marks a running program. It excludes the write access of other clients.
+	ShareAccessExecute ShareAccess = 0x04000000
 )
 
 // ShareDeny is the access that an open denies to other opens.
