@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -151,11 +152,16 @@ func (p *pageContents) beginDrop(r byteRange) (endDrop func()) {
 	if p.filledByDrop == nil {
 		p.filledByDrop = make(map[*byteRange]*byteRangeSet)
 	}
+	earlierDrops := slices.Collect(maps.Values(p.filledByDrop))
 	p.filledByDrop[&r] = taken
 	return func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		delete(p.filledByDrop, &r)
+		// An earlier drop can still be waiting for another page.
+		for _, earlier := range earlierDrops {
+			earlier.removeRange(r.expandToPages())
+		}
 	}
 }
 
