@@ -58,6 +58,10 @@ The guess that the second buffer explained the excess was wrong: it was garbage.
   in 1 of 3. The probable cause is the order in which it applies the replies.
 - The holes of a stopped host's flush blocked truncates and grants for 80 s. For relayed hosts, that wait is now the one of a COMMIT: until no
   WRITE has come for 2 s. knfsd shows such holes at once.
+- A stream starved every other writer of its file. Its 48 waiting WRITEs raced for the grant, so the tail always had a hole, and a layout
+  waits for a tail without one: 2 of 2 runs got none in 10 attempts and over 35 s. No test on a guest showed this, because an emulated host
+  is slower than the server. WRITEs now take turns, and none may leave a new hole while a grant or a truncate waits.
+  The same test, with three grants, then took about 1.5 s. Ignoring the new holes would have been simpler, but shows zeros to readers.
 
 ## Not done
 

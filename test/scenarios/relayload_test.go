@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -112,4 +113,43 @@ func TestRelayHasBoundedMemoryAndStarvesNoClient(t *testing.T) {
 			require.Less(t, residentBytes, maxResidentBytes)
 		})
 	}
+}
+
+// The queued WRITEs of a stream finish in any order, so its tail almost always has a hole.
+func TestRelayedStreamStarvesNoOtherWriterOfItsFile(t *testing.T) {
+	t.Parallel()
+	const requestCount, writeSize = 48, 4 * kibibyte
+	c := harness.StartRelayed(t, clustertest.Options{})
+	other := c.NewScriptedClient("other").OpenFile("output")
+	reader := c.NewClient(client.Options{})
+	attributes, err := reader.Resolve(t.Context(), "output")
+	require.NoError(t, err)
+	session, data := startRelayedSession(t, c, "host"), bytes.Repeat([]byte("x"), writeSize)
+	var stream errgroup.Group
+	var endOffset atomic.Uint64
+	var isStopping atomic.Bool
+	for range requestCount {
+		stream.Go(func() (err error) {
+			for err == nil && !isStopping.Load() {
+				offset := endOffset.Add(writeSize) - writeSize
+				err = session.Call(t.Context(), nfs4client.Request{Build: func(compound *nfs4client.Compound) {
+					compound.Add(&nfs4.PutFHArgs{FileHandle: nfs4.FileHandle(attributes.Handle)}, nil)
+					compound.Add(&nfs4.WriteArgs{Offset: offset, Data: data}, new(nfs4.WriteResult))
+				}})
+			}
+			return err
+		})
+	}
+	for range 3 {
+		startOffset := endOffset.Load()
+		harness.WaitUntil(t, "the stream advances", func() bool { return endOffset.Load() > startOffset+2*requestCount*writeSize })
+		requireSuccessWithoutLongWait(t, other.TryGetLayout)
+		content, err := reader.ReadFile(harness.NewContext(t), "output")
+		require.NoError(t, err)
+		require.Zero(t, bytes.Count(content, []byte{0}), "zeros among %d bytes", len(content))
+		other.ReturnLayout()
+	}
+	isStopping.Store(true)
+	require.NoError(t, stream.Wait())
+	c.RequireMirrors(other.ID, bytes.Repeat([]byte("x"), int(endOffset.Load())))
 }

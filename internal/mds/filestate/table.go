@@ -47,6 +47,10 @@ type Entry struct {
 	IsTailExpiryScheduled bool
 	RecentHoles           map[clientstate.Key]*coverage.RecentHoles
 	PendingWrites         []PendingWrite
+	// WriteQueue holds the pending writes that wait only for the grant, in the order of their arrival.
+	WriteQueue []*PendingWrite
+	// TailWaiterCount is the number of requests that need a HiddenTail without holes.
+	TailWaiterCount int
 	// ReservationCount counts the size limits that mirrors have got; package layout maintains it.
 	ReservationCount uint32
 	// RevokedReservations holds the size limits that revoked writers may still use; package layout maintains it.

@@ -107,7 +107,7 @@ func (m *Manager) writeData(ctx context.Context, client clientstate.Key, file ob
 			defer trackPendingWrite(entry, filestate.PendingWrite{Offset: offset, EndOffset: endOffset})()
 			err := m.writeOnce(ctx, entry, client, offset, data, isUnstable)
 			m.recordWriteResult(entry, client, err)
-			if isUnstable && errors.Is(err, recovery.ErrMustWait) {
+			if isUnstable && errors.Is(err, recovery.ErrMustWait) && !errors.Is(err, errTailFrozen) {
 				entry.HiddenTail.RecordDelayedWrite(time.Now())
 			}
 			return err
@@ -129,7 +129,8 @@ func (m *Manager) writeOnce(ctx context.Context, entry *filestate.Entry, client 
 		return err
 	}
 	var grant recovery.Grant
-	err := m.awaitChange(ctx, entry, client, writer, func() (err error) {
+	write := &filestate.PendingWrite{Offset: offset, EndOffset: offset + uint64(len(data))}
+	err := m.awaitWriteTurn(ctx, entry, client, write, func() (err error) {
 		if entry.Layouts[writer] != nil {
 			return recovery.ErrMustWait
 		}

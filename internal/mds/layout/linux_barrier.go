@@ -136,6 +136,9 @@ func (m *Manager) queueChange(ctx context.Context, entry *filestate.Entry, clien
 	isBlocked := func() bool {
 		return barrier.IsBlockingChanges(client, entry.File.Intent.Client) && !isContinuing() || isBehindOwnMark() || isBehindHoles()
 	}
+	if waiter != recovery.ServerWriter {
+		defer freezeTail(entry)()
+	}
 	if isBehindHoles() {
 		if err := m.awaitRelayedTail(entry); err != nil {
 			return err

@@ -34,17 +34,3 @@ func (m *Manager) isWithdrawn(client clientstate.Key) bool {
 func (m *Manager) canInterruptFlush(client clientstate.Key) bool {
 	return m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) && m.Sessions.GetDataPath(client) != clientstate.PathRelayed
 }
-
-// awaitRelayedTail precedes a grant or a change of the attributes, which reveals the hidden tail. If only
-// relayed hosts are flushing, it waits for the WRITEs that they have queued, as their COMMIT would. A host that
-// has stopped thus does not block the file: its holes are unsaved data, as on any NFS server. It unlocks entry meanwhile.
-func (m *Manager) awaitRelayedTail(entry *filestate.Entry) error {
-	var endOffset uint64
-	for _, writer := range entry.HiddenTail.ListWriters() {
-		if m.canInterruptFlush(writer) {
-			return nil
-		}
-		endOffset = max(endOffset, entry.HiddenTail.GetFlushEnd(writer))
-	}
-	return m.awaitQueuedWrites(entry, endOffset)
-}

@@ -38,6 +38,11 @@ func (t *HiddenTail) IsActive() bool { return len(t.flushes) > 0 }
 // HasHoles reports whether a part of the file is hidden.
 func (t *HiddenTail) HasHoles() bool { return t.content.GetContiguousLength() < t.content.GetLength() }
 
+// IsBeyondEnd reports whether a WRITE at offset would leave a new hole in an active tail.
+func (t *HiddenTail) IsBeyondEnd(offset uint64) bool {
+	return t.IsActive() && offset > t.content.GetLength()
+}
+
 // GetExpiryTime returns the time from which the missing WRITEs count as lost.
 func (t *HiddenTail) GetExpiryTime() time.Time { return t.expiryTime }
 

@@ -1,0 +1,71 @@
+package layout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/filestate"
+	"github.com/marrick-sequencing/mirrorfs/internal/mds/recovery"
+)
+
+// A host that streams a file through the metadata server always has WRITEs waiting, and they arrive in any order.
+// Two rules keep it from starving the file's other writers. The WRITEs get the grant in the order of their arrival.
+// And while a grant or a truncate waits for the holes of the hidden tail, no WRITE extends that tail, so the holes only shrink.
+
+// errTailFrozen is recovery.ErrMustWait for a WRITE that the second rule has held back. No hole waits for it.
+var errTailFrozen = fmt.Errorf("another request waits for the holes of the file: %w", recovery.ErrMustWait)
+
+// awaitWriteTurn is awaitChange for a write of client through the metadata server.
+func (m *Manager) awaitWriteTurn(ctx context.Context, entry *filestate.Entry, client clientstate.Key, write *filestate.PendingWrite, attempt func() error) error {
+	checkTail := func() error {
+		if entry.TailWaiterCount > 0 && entry.HiddenTail.IsBeyondEnd(write.Offset) && !m.canInterruptFlush(client) {
+			return errTailFrozen
+		}
+		return nil
+	}
+	if err := m.retryUntilAvailable(ctx, entry, checkTail, nil); err != nil {
+		return err
+	}
+	var tailErr error
+	err := m.awaitChange(ctx, entry, client, recovery.ServerWriter, func() error {
+		if tailErr = checkTail(); tailErr != nil {
+			return errFlushInterrupted // The request that froze the tail may be behind this one in the queue of waiters.
+		}
+		if !slices.Contains(entry.WriteQueue, write) {
+			entry.WriteQueue = append(entry.WriteQueue, write)
+		}
+		if entry.WriteQueue[0] != write {
+			return recovery.ErrMustWait
+		}
+		return attempt()
+	})
+	entry.WriteQueue = slices.DeleteFunc(entry.WriteQueue, func(queued *filestate.PendingWrite) bool { return queued == write })
+	return cmp.Or(tailErr, err)
+}
+
+// freezeTail applies the second rule until the call of the function that it returns.
+func freezeTail(entry *filestate.Entry) (unfreeze func()) {
+	entry.TailWaiterCount++
+	return func() {
+		if entry.TailWaiterCount--; entry.HiddenTail.IsActive() {
+			entry.WakeWaiters()
+		}
+	}
+}
+
+// awaitRelayedTail precedes a grant or a change of the attributes, which reveals the hidden tail. If only
+// relayed hosts are flushing, it waits for the WRITEs that they have queued, as their COMMIT would. A host that
+// has stopped thus does not block the file: its holes are unsaved data, as on any NFS server. It unlocks entry meanwhile.
+func (m *Manager) awaitRelayedTail(entry *filestate.Entry) error {
+	var endOffset uint64
+	for _, writer := range entry.HiddenTail.ListWriters() {
+		if m.canInterruptFlush(writer) {
+			return nil
+		}
+		endOffset = max(endOffset, entry.HiddenTail.GetFlushEnd(writer))
+	}
+	return m.awaitQueuedWrites(entry, endOffset)
+}
