@@ -15,22 +15,58 @@ import (
 
 const confirmationPollInterval = 10 * time.Millisecond
 
-// writeConfirmer supplies objectstore.Config.ConfirmWrites.
+// writeConfirmer supplies ConfirmWrites and RecordWrites of objectstore.Config.
+//
+// Both have the sequence number recorded before they ask about an object. The MDS confirms nothing of a writer
+// that it has revoked without a fence, and a later revocation takes a sequence number that covers the writes.
 type writeConfirmer struct {
 	// queryMDS is Config.ConfirmWrites.
-	queryMDS func(context.Context, []object.WriteQuery) ([]object.WritePosition, error)
-	// isMDSOutdated means that the MDS has not been upgraded yet, and so undoes no write.
-	isMDSOutdated atomic.Bool
+	queryMDS objectstore.ConfirmFunc
+	recorder *flushRecorder
+	// store is nil until it is open.
+	store atomic.Pointer[objectstore.Store]
 }
 
-func (c *writeConfirmer) confirmWrites(ctx context.Context, queries []object.WriteQuery) (positions []object.WritePosition, err error) {
-	if c.queryMDS != nil && !c.isMDSOutdated.Load() {
-		return c.queryMDS(ctx, queries)
+func (c *writeConfirmer) confirmWrites(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+	if err := c.recordSequence(ctx); err != nil {
+		return nil, err
 	}
-	for _, query := range queries {
-		positions = append(positions, query.LastWrite)
+	return c.queryMDS(ctx, queries)
+}
+
+func (c *writeConfirmer) recordWrites(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+	if err := c.recordSequence(ctx); err != nil {
+		return nil, err
 	}
-	return positions, nil
+	return c.confirmUnlessRevoked(ctx, queries)
+}
+
+func (c *writeConfirmer) recordSequence(ctx context.Context) error {
+	store := c.store.Load()
+	if store == nil {
+		return errors.New("the store is not open yet")
+	}
+	if err := store.Sync(); err != nil {
+		return err
+	}
+	return c.recorder.awaitRecord(ctx, store.GetSequence())
+}
+
+// confirmUnlessRevoked confirms each query in whole, unless its object has missed the fence of a revocation.
+func (c *writeConfirmer) confirmUnlessRevoked(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+	// No other mirror can lack a write from before every grant, so only a revocation leaves it unconfirmed.
+	earliestWrite := object.WritePosition{Count: 1}
+	probes := make([]object.WriteQuery, len(queries))
+	for index, query := range queries {
+		probes[index] = object.WriteQuery{Object: query.Object, LastWrite: earliestWrite}
+	}
+	positions, err := c.queryMDS(ctx, probes)
+	for index := range positions {
+		if positions[index] == earliestWrite {
+			positions[index] = queries[index].LastWrite
+		}
+	}
+	return positions, err
 }
 
 // writeExtent stores extent. It waits for up to mdsOutageTimeout while the store could not undo it.

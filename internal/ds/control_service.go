@@ -42,7 +42,6 @@ func (s controlService) Probe(_ context.Context, request control.ProbeRequest) (
 	}
 	s.lastProbeTime.Store(new(time.Now()))
 	s.leases.applyRenewal(request.Lease)
-	s.confirmer.isMDSOutdated.Store(len(s.leases.getLeases()) == 0)
 	s.state.changeState(func(state *serviceState) { state.advanceHistory(request.History) })
 	s.store.RaiseWatermark(request.Watermark)
 	history := s.state.getDurableState().history
@@ -68,7 +67,7 @@ func (s controlService) Fence(ctx context.Context, request control.FenceRequest)
 		fences[index] = objectstore.Fence{
 			Object: fence.Object, Epoch: fence.Epoch, TruncateLength: fence.TruncateLength, IsDelete: fence.Purpose == object.FenceToDelete,
 			IsComplete: fence.IsComplete,
-			Baseline:   fence.Baseline,
+			Undo:       fence.Undo,
 		}
 	}
 	infos, err := s.store.Fence(fences)

@@ -3,9 +3,13 @@ package ds
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/control"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/filehandle"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/rpc"
 )
 
@@ -16,6 +20,9 @@ import (
 // Linux sends the MDS no receipts, and after fdatasync nothing at all. Without that record, a disk that
 // has lost its last acknowledged write could not be told from one that lost power just before that write.
 type flushRecorder struct {
+	// outageEpoch is that of the latest control.OutageNotice.
+	outageEpoch atomic.Uint64
+
 	// mutex guards the following fields. changed signals each change of them.
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -33,19 +40,51 @@ func newFlushRecorder() *flushRecorder {
 
 // awaitFlushRecord must precede a reply that tells a client that its writes are durable.
 // Only Linux hosts wait: other clients pass the sequence number on in their layout commit.
-func (s *server) awaitFlushRecord(ctx context.Context, request *rpc.Request) error {
+func (s *server) awaitFlushRecord(ctx context.Context, request *rpc.Request, handle filehandle.Handle) error {
 	if !isLinuxWriter(request) {
 		return nil
 	}
 	waitContext, cancel := context.WithTimeout(ctx, mdsOutageTimeout)
 	defer cancel()
-	switch err := s.flushRecorder.awaitRecord(waitContext, s.store.GetSequence()); {
+	err := s.flushRecorder.awaitRecord(waitContext, s.store.GetSequence())
+	if err == nil && uint64(handle.Epoch) < s.flushRecorder.outageEpoch.Load() {
+		err = s.checkWriterIsCurrent(waitContext, handle)
+	}
+	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() == nil:
 		return nfs3.ErrJukebox // Linux repeats the call, whereas its timeout would end the flush.
 	}
 	return errConnectionAbandoned
+}
+
+// checkWriterIsCurrent follows the record of a flush whose grant has preceded an outage of this server. If its
+// writer was revoked meanwhile, the record has come too late: the next fence undoes the flush, or has done so.
+func (s *server) checkWriterIsCurrent(ctx context.Context, handle filehandle.Handle) error {
+	if s.config.ConfirmWrites != nil {
+		query := object.WriteQuery{Object: handle.Object, LastWrite: object.WritePosition{Epoch: handle.Epoch}}
+		positions, err := s.confirmer.confirmUnlessRevoked(ctx, []object.WriteQuery{query})
+		if err != nil {
+			return err
+		}
+		if positions[0] != query.LastWrite {
+			return fencing.ErrFenced
+		}
+	}
+	_, err := s.store.CheckAccess(handle.Object, convertToAccess(handle))
+	return err
+}
+
+func (s controlService) ReportOutage(notice control.OutageNotice) error {
+	if err := s.admission.checkHeader(notice.Header); err != nil {
+		return err
+	}
+	r := s.flushRecorder
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.outageEpoch.Store(max(r.outageEpoch.Load(), uint64(notice.Epoch)))
+	return nil
 }
 
 func (s controlService) ConfirmSequence(recorded control.RunSequence) error {

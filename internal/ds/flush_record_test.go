@@ -2,6 +2,7 @@ package ds
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,4 +91,21 @@ func TestLinuxReadOnNewConnectionWaitsForTheMDSOnce(t *testing.T) {
 	go func() { _, _ = s.control.AwaitUnrecordedSequence(t.Context(), recorded) }() // It ends with the test.
 	require.NoError(t, readAsLinux())
 	require.NoError(t, readAsLinux(), "without another call of the MDS")
+}
+
+func TestFlushFromBeforeAnOutageNeedsACurrentWriter(t *testing.T) {
+	var isRevoked atomic.Bool
+	isRevoked.Store(true)
+	s := startServer(t, Config{ConfirmWrites: func(_ context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
+		if isRevoked.Load() {
+			return make([]object.WritePosition, 1), nil
+		}
+		return []object.WritePosition{queries[0].LastWrite}, nil
+	}})
+	require.NoError(t, s.writeAsLinux(nfs3.FileSync), "without an outage, the server need not ask")
+	require.NoError(t, s.control.ReportOutage(t.Context(), control.OutageNotice{Header: s.getHeader(), Epoch: 2}))
+	require.ErrorIs(t, s.writeAsLinux(nfs3.FileSync), nfs3.ErrJukebox)
+	require.ErrorIs(t, s.commitAsLinux(), nfs3.ErrJukebox)
+	isRevoked.Store(false)
+	require.NoError(t, s.writeAsLinux(nfs3.FileSync))
 }

@@ -41,7 +41,7 @@ func (s *server) checkLease(ctx context.Context, handle filehandle.Handle, write
 	if handle.Access != filehandle.AccessRead {
 		return nil
 	}
-	if writeTime == object.BaselineWriteTime {
+	if object.IsUndoTime(writeTime) {
 		// Only a handle from before the fence can have read an undone write.
 		if info, err := s.store.GetInfo(handle.Object); err != nil || handle.Epoch > info.MinimumEpoch {
 			return err

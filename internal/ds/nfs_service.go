@@ -197,7 +197,7 @@ func (c *nfsConnection) trackWrite(ctx context.Context, request *rpc.Request, ha
 		c.calls.recordCall(request.XID)
 	}
 	if isDirect && err == nil && stability != nfs3.Unstable {
-		if err = c.awaitFlushRecord(ctx, request); err == nil {
+		if err = c.awaitFlushRecord(ctx, request, handle); err == nil {
 			err = c.flushes.awaitQueuedWrites(ctx, flushKey{handle.Object, handle.Epoch}, endOffset)
 		}
 	}
@@ -276,7 +276,7 @@ func (c *nfsConnection) serveCommit(ctx context.Context, request *rpc.Request) {
 			if err != nil {
 				return err
 			}
-			return c.awaitFlushRecord(ctx, request)
+			return c.awaitFlushRecord(ctx, request, handle)
 		})
 	}
 	if errors.Is(err, errConnectionAbandoned) {

@@ -98,14 +98,19 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 			return err
 		}
 	}
-	confirmer := &writeConfirmer{queryMDS: config.ConfirmWrites}
-	store, err := objectstore.Open(objectstore.Config{
+	confirmer := &writeConfirmer{queryMDS: config.ConfirmWrites, recorder: newFlushRecorder()}
+	storeConfig := objectstore.Config{
 		Directory: config.Directory, CapacityBytes: config.CapacityBytes, Logger: config.Logger, FileSystem: config.FileSystem,
-		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID, ConfirmWrites: confirmer.confirmWrites,
-	})
+		ClockSkew: config.ClockSkew, SyncInterval: config.SyncInterval, ExpectedID: *storeID,
+	}
+	if config.ConfirmWrites != nil {
+		storeConfig.ConfirmWrites, storeConfig.RecordWrites = confirmer.confirmWrites, confirmer.recordWrites
+	}
+	store, err := objectstore.Open(storeConfig)
 	if err != nil {
 		return err
 	}
+	confirmer.store.Store(store)
 	*storeID = store.GetID()
 	defer func() {
 		if closeError := store.Close(); err == nil {
@@ -141,7 +146,7 @@ func runWithStore(ctx context.Context, config Config, storeID *object.StoreID) (
 		ClientTLS: config.Key.ClientTLSConfig(), RecordEvent: s.events.recordEvent,
 	})
 	defer s.copies.Close()
-	s.flushRecorder = newFlushRecorder()
+	s.flushRecorder = confirmer.recorder
 	defer config.Monitoring.Register(s)()
 	config.Logger.Info("data server started", "name", config.Name, "store", store.GetID(), "boot", boot,
 		"nfs_address", config.AdvertisedNFSAddress, "control_address", config.AdvertisedControlAddress)

@@ -53,7 +53,7 @@ var simulationMutations = []mutation{
 		patch{recoveryDirectory + "plan.go", "hasRepairWork := p.Evidence != 0", "hasRepairWork := false && p.Evidence != 0"}),
 	{
 		name:        "simulation: use a mirror with revoked writes",
-		patches:     []patch{{recoveryDirectory + "unfenced.go", "!mirror.UnfencedState.hasRevokedWrites(status)", "status == mirror.round.status"}},
+		patches:     []patch{{recoveryDirectory + "unfenced.go", "!undo.IsNeededFor(mirror.round.status)", "true"}},
 		testPackage: "./test/simulation", testName: "TestRevokedWritersKeepInvariants", expectedMessage: ": no revoked write: ",
 	},
 	newSimulationMutation("grant a single mirror", "two copies",

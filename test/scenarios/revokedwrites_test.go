@@ -128,6 +128,7 @@ func TestOnlyWritesOnEveryMirrorAreConfirmed(t *testing.T) {
 }
 
 // blockRepairByRevokedWrite is loseFencedMirror with a write that only that mirror has, so no undo gives the baseline.
+// Its writer has committed without receipts, so the MDS knows no log position either.
 func (c *cluster) blockRepairByRevokedWrite(content []byte) (unsaved []byte) {
 	unsaved = generateData(2, 8*kibibyte)
 	c.loseFencedMirror(content, unsavedWrites{data: unsaved, count: 1, fencedData: []byte("unsaved")})
@@ -139,14 +140,7 @@ func (c *cluster) requireBlockedByRevokedWrites() {
 	harness.WaitUntil(c.t, "the repair has ended or is blocked", func() bool {
 		return c.isBlockedByRevokedWrites() || c.ExplainFile("file").State == "clean"
 	})
-	require.True(c.t, c.isBlockedByRevokedWrites(), changedIssueMessage)
-}
-
-// Expected failure: see journal/undo-log-drops-needed-entries.md.
-func TestSavedDataSurvivesDifferentOverwritesOnBothMirrors(t *testing.T) {
-	t.Parallel()
-	startCluster(t, clustertest.Options{DataServerCount: 2}).blockRepairByRevokedWrite(generateData(1, mebibyte))
-	t.Skip("known issue: the file waits for accept-unsaved, which keeps the revoked write")
+	require.True(c.t, c.isBlockedByRevokedWrites())
 }
 
 func TestRevokedWritesEnterAFileOnlyWhenOperatorAcceptsThem(t *testing.T) {

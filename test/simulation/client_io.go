@@ -40,8 +40,9 @@ func (c *client) callStores(locations []recovery.Location, serve func(*store, re
 		}
 		c.sendRepeatable(func() {
 			s.runAfterDiskLatency(func() {
-				if err := serve(s, location); errors.Is(err, errUnrecorded) {
-					s.recordLinuxFlush(earlierRun{s.boot, s.current.sequence}, func() { sendReply(nil) })
+				err := serve(s, location)
+				if flush, isFlush := errors.AsType[unrecordedFlushError](err); isFlush {
+					s.recordLinuxFlush(earlierRun{s.boot, s.current.sequence}, location.Object.Serial, flush.epoch, func() { sendReply(nil) })
 				} else {
 					sendReply(err)
 				}
@@ -93,7 +94,7 @@ func (c *client) writeBlocks() {
 	commitOnStore := func(s *store, location recovery.Location) error {
 		err := s.commitWrites(location, epoch)
 		if err == nil && c.isLinux && !s.isRunUnrecorded(s.boot) {
-			return errUnrecorded
+			return unrecordedFlushError{epoch}
 		}
 		return err
 	}

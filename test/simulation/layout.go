@@ -198,6 +198,10 @@ func (m *metadataServer) commitLayout(key clientstate.Key, layoutID, start, end 
 		file.RecordWritesWithoutReceipts()
 	}
 	for _, received := range receipts {
+		if !file.RecordReceipt(received.Store, received.sequence) {
+			m.count("commits refused after an undo")
+			return errRolledBack
+		}
 		if !m.recordReceipt(received) && !file.RecordUnconfirmedReceipt(received.Store, received.Boot) {
 			m.count("commits refused after a rollback")
 			return errRolledBack

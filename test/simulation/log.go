@@ -42,6 +42,7 @@ type serverRecord struct {
 	unconfirmedBoot object.BootID
 	bootSequence    uint64
 	rollbackEpoch   object.Epoch
+	outageEpoch     object.Epoch
 	isDraining      bool
 }
 

@@ -82,6 +82,9 @@ func (m *metadataServer) updateServer(id object.StoreID, change func(*serverView
 	before := m.GetServer(id)
 	view := &m.servers[id-1]
 	change(view, &m.state.servers[id-1])
+	if view.state >= recovery.ServerDown && before.State < recovery.ServerDown {
+		m.state.servers[id-1].outageEpoch = m.AllocateEpoch()
+	}
 	if view.state == recovery.ServerUp {
 		view.clockSample = &recovery.ClockSample{ServerTime: m.getStore(id).readClock(), SendTime: m.Now(), ReceiveTime: m.Now()}
 	}
@@ -228,6 +231,14 @@ func (m *metadataServer) sendCopy(planned recovery.Copy, onResult func(object.Co
 		func(respond func(object.CopyResult, uint64, error)) {
 			m.startTransfer(planned, term, func(reply object.CopyResult, err error) { respond(reply, reply.Sequence, err) })
 		}, onResult)
+}
+
+// GetSavedSequence implements recovery.Environment.
+func (m *metadataServer) GetSavedSequence(id object.StoreID) uint64 {
+	if record := &m.state.servers[id-1]; !m.isRunUnrecorded(record.boot) {
+		return record.sequence
+	}
+	return 0
 }
 
 // IsRunConfirmed implements recovery.Environment.

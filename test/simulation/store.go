@@ -27,9 +27,12 @@ var (
 	errWrongBoot = errors.New("wrong boot or not admitted")
 	errNoSpace   = errors.New("no space")
 	errDamaged   = control.ErrDamaged
-	// errUnrecorded is a success whose reply must wait for recordLinuxFlush.
-	errUnrecorded = errors.New("flush is not recorded")
 )
+
+// unrecordedFlushError is the success of a flush under the grant with epoch. Its reply must wait for recordLinuxFlush.
+type unrecordedFlushError struct{ epoch object.Epoch }
+
+func (unrecordedFlushError) Error() string { return "flush is not recorded" }
 
 // blockSet has one bit for each block.
 type blockSet uint32
@@ -229,7 +232,7 @@ func (s *store) writeBlock(location recovery.Location, id writeID) error {
 	}
 	s.appliedWrites[id] = true
 	s.renewLease()
-	stored.undoLog = &undoEntry{written.block, stored.blocks[written.block], stored.undoLog}
+	stored.undoLog = &undoEntry{sequence: s.current.sequence + 1, epoch: written.epoch, block: written.block, previous: *stored}
 	stored.State = stored.ApplyWrite(written.epoch, written.block+1)
 	stored.setBlock(written.block, id)
 	if location.IsPartial {
@@ -258,11 +261,19 @@ func (s *store) commitWrites(location recovery.Location, epoch object.Epoch) err
 func (w *world) isRunUnrecorded(boot object.BootID) bool { return w.HasUnrecordedRuns && boot%2 == 0 }
 
 // recordLinuxFlush calls onRecorded once the metadata server has durably recorded flushed, unless that run ends first.
-func (s *store) recordLinuxFlush(flushed earlierRun, onRecorded func()) {
+// A flush whose writer has been revoked without a fence on this store gets no reply.
+func (s *store) recordLinuxFlush(flushed earlierRun, serial, epoch object.Epoch, onRecorded func()) {
 	if !s.isRunning || s.boot != flushed.boot {
 		return
 	}
 	if durable := s.log.durable.servers[s.id-1]; durable.boot == flushed.boot && durable.sequence >= flushed.sequence {
+		isUnfenced := slices.ContainsFunc(s.log.durable.record.Mirrors, func(mirror recovery.Mirror) bool {
+			return mirror.Serial == serial && mirror.UnfencedState.RevokeTime != 0
+		})
+		if epoch < durable.outageEpoch && (isUnfenced || s.current.getObject(serial).MinimumEpoch > epoch) {
+			s.count("flushes of revoked writers")
+			return
+		}
 		s.count("recorded flushes")
 		onRecorded()
 		return
@@ -273,7 +284,7 @@ func (s *store) recordLinuxFlush(flushed earlierRun, onRecorded func()) {
 		m.log.submit(m.state, nil)
 		delay = s.drawLatency()
 	}
-	s.schedule(delay, func() { s.recordLinuxFlush(flushed, onRecorded) })
+	s.schedule(delay, func() { s.recordLinuxFlush(flushed, serial, epoch, onRecorded) })
 }
 
 // readBlock returns a block of stored, and records the damage that it finds.
@@ -309,8 +320,8 @@ func (s *store) checkHeader(header control.Header) error {
 func (s *store) applyFence(fence object.Fence) object.Status {
 	stored := s.current.getObject(fence.Object.Serial)
 	if fence.Epoch > stored.MinimumEpoch {
-		if fence.Baseline != nil {
-			s.restoreBaseline(stored, *fence.Baseline)
+		if fence.Undo != nil {
+			s.undoWrites(stored, *fence.Undo)
 		}
 		stored.undoLog = nil
 	}

@@ -38,7 +38,7 @@ func (l Leases) CheckRead(epoch object.Epoch, writeTime, now int64) (isAllowed, 
 	for index, lease := range slices.Backward(l) {
 		if lease.Epoch <= epoch {
 			// A time after now is from an earlier run, whose clock was ahead. An undo may have followed the read.
-			mayBeRevoked := lease.End < writeTime && writeTime <= now || writeTime == object.BaselineWriteTime && lease.End < now
+			mayBeRevoked := lease.End < writeTime && writeTime <= now || object.IsUndoTime(writeTime) && lease.End < now
 			return !mayBeRevoked, index == len(l)-1
 		}
 	}

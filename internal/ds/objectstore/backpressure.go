@@ -97,7 +97,7 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 	if s.space.getTotals().isFull() {
 		confirmationCtx, cancel := context.WithTimeout(ctx, spaceConfirmationTimeout)
 		defer cancel()
-		confirmationError = s.confirmWrites(confirmationCtx)
+		confirmationError = s.confirmWrites(confirmationCtx, s.config.ConfirmWrites)
 		// The cleaner may have skipped segments that are no longer pinned.
 		hasMoreWork = hasMoreWork || s.space.countPinnedBytes() != pinnedBytesBefore
 		if err := s.writeCheckpointIf(s.hasFreeableSpace); err != nil {
@@ -116,6 +116,6 @@ func (s *Store) reclaimForWriters(ctx context.Context, cleaner *cleaner) (hasMor
 	lacksConfirmation := confirmationError != nil || pinnedBytesBefore >= maxFrameBytes
 	s.backpressure.lacksConfirmation.Store(isStalled && lacksConfirmation)
 	s.backpressure.finishRound(isStalled && !lacksConfirmation, before.liveBytes)
-	s.releaseStalledPins(isStalled && lacksConfirmation && confirmationError == nil)
+	s.releaseStalledPins(ctx, isStalled && lacksConfirmation && confirmationError == nil)
 	return hasMoreWork, nil
 }

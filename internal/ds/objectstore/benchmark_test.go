@@ -51,7 +51,7 @@ func BenchmarkStableAppend(b *testing.B) {
 		b.Run(fmt.Sprintf("stores=%d/workers=%d/bytes=%d", c.storeCount, c.workerCount, c.size), func(b *testing.B) {
 			stores := make([]*Store, c.storeCount)
 			for i := range stores {
-				stores[i] = openStore(b, Config{Directory: b.TempDir()})
+				stores[i] = openStore(b, Config{Directory: b.TempDir(), ConfirmWrites: confirmAllWrites, RecordWrites: confirmAllWrites})
 			}
 			data := generateData(1, c.size)
 			b.SetBytes(int64(c.size))

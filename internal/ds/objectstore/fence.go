@@ -23,8 +23,8 @@ type Fence struct {
 	IsDelete bool
 	// IsComplete is that of object.Fence.
 	IsComplete bool
-	// Baseline is that of object.Fence.
-	Baseline *object.Status
+	// Undo is that of object.Fence.
+	Undo *object.Undo
 }
 
 // Fence applies the fences in order, makes them and all earlier changes
@@ -50,8 +50,8 @@ func (s *Store) Fence(fences []Fence) ([]Info, error) {
 }
 
 func (o *lockedObject) applyFence(fence Fence) error {
-	if fence.Baseline != nil && fence.Epoch > o.entry.header.MinimumEpoch {
-		if err := o.restoreBaseline(*fence.Baseline); err != nil && !errors.Is(err, errBaselineUnreachable) {
+	if fence.Undo != nil && fence.Epoch > o.entry.header.MinimumEpoch {
+		if err := o.undoWrites(*fence.Undo); err != nil {
 			return err
 		}
 	}

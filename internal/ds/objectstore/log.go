@@ -116,6 +116,7 @@ func (l *writeLog) appendRecord(r *record, parts [][]byte) (location, error) {
 	if l.frameStart == 0 || l.frameRecordBytes+len(encoded) > maxFrameRecordBytes || !l.hasRoom(blockCount) {
 		l.startFrame(blockCount)
 	}
+	r.sequence = l.sequence
 	l.frameRecordBytes += copy(l.getHeaderBlock()[frameRecordsOffset+l.frameRecordBytes:], encoded)
 	for _, part := range parts {
 		l.open.length += copy(l.open.data[l.open.length:], part)

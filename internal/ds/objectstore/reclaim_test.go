@@ -111,8 +111,9 @@ func TestMoveKeepsChangesMadeAfterItsRead(t *testing.T) {
 	clear(getBlockAt(expected, 3))
 	var changeError error
 	fileSystem.onRead = func() {
-		changeError = errors.Join(store.Write(objectA, makeWriteAccess(1), blockSize, getBlockAt(expected, 1), false),
-			store.SetLength(objectA, 1, 3*blockSize), store.SetLength(objectA, 1, 4*blockSize))
+		writeError := store.Write(objectA, makeWriteAccess(1), blockSize, getBlockAt(expected, 1), false)
+		_, fenceError := store.Fence([]Fence{{Object: objectA, Epoch: 2, TruncateLength: 3 * blockSize}})
+		changeError = errors.Join(writeError, fenceError, store.SetLength(objectA, 2, 4*blockSize))
 	}
 	requireCleanedSegment(t, store, getBlockLocation(t, store, objectA, 0).getSegment())
 	fileSystem.onRead = nil

@@ -59,6 +59,9 @@ type record struct {
 	header objectHeader
 	// watermark raises the store's.
 	watermark object.Epoch
+
+	// sequence is that of the record's frame, once it has one. It is not encoded.
+	sequence uint64
 }
 
 // The first integer of a record is its kind.

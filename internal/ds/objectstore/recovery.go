@@ -246,6 +246,7 @@ func (s *Store) replayFrame(header *frameHeader) error {
 	dataStart := header.location + 1
 	for i := range header.records {
 		r := &header.records[i]
+		r.sequence = header.sequence
 		entry, _, err := getValue(s.index, makeKey(objectTable, r.object, 0), decodeObjectEntry)
 		if err != nil {
 			return err

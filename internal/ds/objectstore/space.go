@@ -59,6 +59,8 @@ type spaceMap struct {
 	// plannedHoles holds what the next checkpoint must punch.
 	plannedHoles  map[segmentID]holeList
 	undoBySegment map[segmentID]undoReferences
+	// pinnedCount counts the stored blocks to which unconfirmed undo entries point.
+	pinnedCount int
 	// blockCount excludes holes.
 	blockCount, liveCount int64
 	freedSegmentCount     uint64
@@ -247,6 +249,8 @@ type spaceTotals struct {
 	logBytes uint64
 	// freeBytes excludes the reserves, and diskFreeBytes includes them.
 	freeBytes, diskFreeBytes uint64
+	// undoBytes is what an undo may write. It can exceed the capacity, and use half of the disk's reserve.
+	undoBytes uint64
 	// diskUsedBytes includes the files of other stores and programs.
 	diskUsedBytes uint64
 	// freedSegmentCount counts the segments freed, in whole or by holes, since Open.
@@ -298,9 +302,12 @@ func (m *spaceMap) computeTotals() spaceTotals {
 		diskUsedBytes:     m.disk.UsedBytes,
 		freedSegmentCount: m.freedSegmentCount,
 	}
+	diskReserveBytes := min(m.disk.TotalBytes/16, maxDiskReserveBytes)
+	totals.undoBytes = subtractSaturating(totals.diskFreeBytes, diskReserveBytes/2)
+	// An undo writes the pinned blocks again, so no later write may take that space.
 	available := min(
 		subtractSaturating(m.capacityBytes, totals.usedBytes),
-		subtractSaturating(totals.diskFreeBytes, min(m.disk.TotalBytes/16, maxDiskReserveBytes)))
+		subtractSaturating(totals.diskFreeBytes, diskReserveBytes+uint64(m.pinnedCount)*blockSize))
 	totals.freeBytes = subtractSaturating(available, reservedSegmentCount*m.segmentBlocks*blockSize)
 	return totals
 }

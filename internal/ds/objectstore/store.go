@@ -72,8 +72,9 @@ type Config struct {
 	FileSystem vfs.FS
 	// ClockSkew is added to ReadClock.
 	ClockSkew time.Duration
-	// ConfirmWrites returns the answer to each query. If it is nil, every write counts as confirmed.
-	ConfirmWrites func(context.Context, []object.WriteQuery) ([]object.WritePosition, error)
+	// ConfirmWrites confirms the writes that the metadata server has recorded and that the other mirrors have.
+	// RecordWrites does so whether or not they have them. If both are nil, every write counts as confirmed.
+	ConfirmWrites, RecordWrites ConfirmFunc
 }
 
 // Store holds the objects of one disk. It is safe for concurrent use. After the

@@ -3,74 +3,133 @@ package objectstore
 import (
 	"errors"
 	"maps"
-	"math/bits"
 	"slices"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// A fence with a baseline undoes the client writes that the baseline lacks. The store does not know which
-// those are, but a digest is a sum over blocks, so it can compute the digest without any set of writes.
+// A fence with an object.Undo takes an object back to an earlier position of its own log. It prefers one with the
+// content of the baseline, which it finds by the digest, because readers have seen that content since the revocation.
+// Otherwise it takes the position that the metadata server had recorded by then.
 //
-// Invariant: an undo starts only once its result is known to have the baseline's length and digest, and
-// all its blocks have passed their checksums. A missing or outdated undoEntry can therefore only prevent it.
+// Invariant: an undo starts only once all the blocks that it restores have passed their checksums. Its own
+// records get entries too, and only the fence removes any, so a fence that is repeated after a crash completes it.
 
-// reorderWindow is the number of overwrites before and after the baseline's last write that
-// two mirrors may have applied in different orders. The search takes 2^reorderWindow steps.
-const reorderWindow = 16
+var errUndoImpossible = errors.New("the undo log does not lead to the requested position")
 
-var errBaselineUnreachable = errors.New("the undo log does not lead to the baseline")
+// undoPlan is the difference between an object and one of its earlier states.
+type undoPlan struct {
+	pointerByBlock map[uint64]blockPointer
+	// addedRanges leave the written ranges.
+	addedRanges []span
+	length      uint64
+	lastWrite   object.WritePosition
+	writeTime   int64
+}
 
-// restoreBaseline gives the object the content of baseline, or returns errBaselineUnreachable and changes nothing.
-func (o *lockedObject) restoreBaseline(baseline object.Status) error {
-	if o.entry.header.Presence != fencing.Present || o.entry.header.Length < baseline.Length {
-		return errBaselineUnreachable
+// undoWrites applies undo, or changes nothing if that is impossible.
+func (o *lockedObject) undoWrites(undo object.Undo) error {
+	if o.entry.header.Presence != fencing.Present {
+		return nil
 	}
 	// The blocks of confirmed entries must not disappear between their check and their copy.
-	for _, entry := range o.store.listUndoEntries(o.id) {
+	entries := o.store.listUndoEntries(o.id)
+	for _, entry := range entries {
 		o.store.space.addUndoReferences(entry, 0, 1)
 		defer o.store.space.addUndoReferences(entry, 0, -1)
 	}
-	search := undoSearch{object: o, baseline: baseline}
-	pointerByBlock, err := search.findReplacedBlocks()
+	plan, err := undoSearch{object: o, baseline: undo.Baseline}.planUndo(entries)
 	if err == nil {
-		err = o.rewriteBlocks(pointerByBlock)
+		err = o.applyUndoPlan(plan)
 	}
-	if err != nil {
+	if errors.Is(err, errUndoImpossible) && undo.IsNeededFor(o.getInfo().Status) {
+		if plan, err = o.planUndoToSequence(entries, undo); err == nil {
+			err = o.applyUndoPlan(plan)
+		}
+	}
+	if errors.Is(err, errUndoImpossible) {
+		return nil
+	}
+	return err
+}
+
+// newUndoPlan returns the plan that undoes nothing.
+func (o *lockedObject) newUndoPlan() undoPlan {
+	header := o.entry.header
+	return undoPlan{
+		pointerByBlock: map[uint64]blockPointer{}, length: header.Length,
+		lastWrite: object.WritePosition{Epoch: header.writeEpoch, Count: header.writeCount}, writeTime: object.BaselineWriteTime,
+	}
+}
+
+// planUndoToSequence takes entries newest first.
+func (o *lockedObject) planUndoToSequence(entries []undoEntry, undo object.Undo) (undoPlan, error) {
+	plan := o.newUndoPlan()
+	// An earlier fence has removed the entries, whether or not it could undo their writes.
+	if undo.SavedSequence == 0 || o.entry.header.isFenced() {
+		return plan, errUndoImpossible
+	}
+	var records []undoEntry
+	for _, entry := range entries {
+		records = append(records, entry.listRecords()...)
+	}
+	for _, entry := range records {
+		if entry.sequence == unknownSequence {
+			return plan, errUndoImpossible
+		}
+		if entry.sequence <= undo.SavedSequence || entry.position.Epoch <= undo.OtherWriterEpoch {
+			break
+		}
+		for _, block := range entry.blocks {
+			plan.pointerByBlock[block.number] = block.pointer
+		}
+		plan.addedRanges = append(plan.addedRanges, entry.addedRanges...)
+		plan.length = min(plan.length, entry.previousLength)
+		plan.lastWrite = object.WritePosition{Epoch: entry.position.Epoch, Count: entry.position.Count - 1}
+		plan.writeTime = object.UndoneWriteTime
+	}
+	maps.DeleteFunc(plan.pointerByBlock, func(number uint64, _ blockPointer) bool { return number >= countBlocks(plan.length) })
+	return plan, nil
+}
+
+func (o *lockedObject) applyUndoPlan(plan undoPlan) error {
+	if err := o.rewriteBlocks(plan.pointerByBlock); err != nil {
 		return err
 	}
-	header := o.entry.header
-	if len(pointerByBlock) > 0 || header.Length > baseline.Length {
-		header.Length, header.writeEpoch, header.writeCount = baseline.Length, baseline.WriteEpoch, baseline.WriteCount
+	for _, bytes := range plan.addedRanges {
+		if _, err := o.commitRecord(record{header: o.entry.header, unwrittenBytes: bytes}); err != nil {
+			return err
+		}
 	}
-	header.writeTime = object.BaselineWriteTime
+	header := o.entry.header
+	header.Length, header.writeEpoch, header.writeCount, header.writeTime = plan.length, plan.lastWrite.Epoch, plan.lastWrite.Count, plan.writeTime
 	return o.replaceHeader(header)
 }
 
-// undoSearch finds the overwrites that separate an object from a baseline that is not longer.
+// undoSearch finds the latest writes of an object without which it has the content of a baseline.
 type undoSearch struct {
 	object   *lockedObject
 	baseline object.Status
 }
 
-// findReplacedBlocks returns the blocks that must be rewritten, apart from the truncate to the baseline's length.
-func (s undoSearch) findReplacedBlocks() (map[uint64]blockPointer, error) {
-	current, err := s.sumCurrentBlocks()
-	if err != nil {
-		return nil, err
+// planUndo takes entries newest first. A digest is a sum over blocks, so only a partial last block is read.
+func (s undoSearch) planUndo(entries []undoEntry) (undoPlan, error) {
+	plan := s.object.newUndoPlan()
+	if plan.length < s.baseline.Length {
+		return plan, errUndoImpossible
 	}
-	difference := summary{digest: s.baseline.Digest}.subtract(current)
-	entries := s.object.store.listUndoEntries(s.object.id)
-	_, changes, err := s.simulateUndo(entries)
-	if err != nil {
-		return nil, err
+	total, err := s.sumCurrentBlocks()
+	for ; err == nil && total.digest != s.baseline.Digest; entries = entries[1:] {
+		if len(entries) == 0 {
+			return plan, errUndoImpossible
+		}
+		total, err = s.simulateUndo(entries[0], plan.pointerByBlock, total)
 	}
-	pointerByBlock, changes, err := s.simulateUndo(selectUndoneEntries(entries[:len(changes)], changes, difference, s.baseline.GetLastWrite()))
-	if err == nil && sumSummaries(changes).digest != difference.digest {
-		return s.findMissingAppends(difference)
+	if len(plan.pointerByBlock) > 0 || plan.length > s.baseline.Length {
+		plan.length, plan.lastWrite = s.baseline.Length, s.baseline.GetLastWrite()
 	}
-	return pointerByBlock, err
+	return plan, err
 }
 
 // sumCurrentBlocks returns the summary of the object after a truncate to the baseline's length.
@@ -106,88 +165,29 @@ func (s undoSearch) summarizeBlock(number uint64, pointer blockPointer) (summary
 	return pointer.getSummary(number), nil
 }
 
-// simulateUndo returns the blocks after the undo of entries, and the change of the object's
-// summary by each entry. changes ends before the first entry for which that is unknown.
-func (s undoSearch) simulateUndo(entries []undoEntry) (pointerByBlock map[uint64]blockPointer, changes []summary, err error) {
-	pointerByBlock = map[uint64]blockPointer{}
-	for _, entry := range entries {
-		var change summary
-		for _, block := range entry.blocks {
-			if block.number >= countBlocks(s.baseline.Length) {
-				continue
+// simulateUndo adds the blocks of entry to pointerByBlock, and returns what then becomes of the object's summary total.
+func (s undoSearch) simulateUndo(entry undoEntry, pointerByBlock map[uint64]blockPointer, total summary) (summary, error) {
+	for _, block := range entry.blocks {
+		if block.number >= countBlocks(s.baseline.Length) {
+			continue
+		}
+		pointer, isFound := pointerByBlock[block.number]
+		if !isFound {
+			current, err := s.object.getPage(block.number / pageBlocks)
+			if err != nil {
+				return total, err
 			}
-			pointer, isFound := pointerByBlock[block.number]
-			if !isFound {
-				current, err := s.object.getPage(block.number / pageBlocks)
-				if err != nil {
-					return nil, nil, err
-				}
-				pointer = current.getPointer(block.number)
-			}
-			removed, removedError := s.summarizeBlock(block.number, pointer)
-			restored, restoredError := s.summarizeBlock(block.number, block.pointer)
-			if removedError != nil || restoredError != nil {
-				return s.simulateUndo(entries[:len(changes)])
-			}
-			change = change.subtract(removed).add(restored)
-			pointerByBlock[block.number] = block.pointer
+			pointer = current.getPointer(block.number)
 		}
-		changes = append(changes, change)
-	}
-	return pointerByBlock, changes, nil
-}
-
-// selectUndoneEntries returns entries whose changes add up to the digest of difference, if it finds
-// any. entries is newest first and parallel to changes. lastWrite is that of the baseline.
-func selectUndoneEntries(entries []undoEntry, changes []summary, difference summary, lastWrite object.WritePosition) []undoEntry {
-	remainder, laterCount := difference, 0
-	for index, entry := range entries {
-		if remainder.digest == (object.Digest{}) {
-			return entries[:index]
+		removed, removedError := s.summarizeBlock(block.number, pointer)
+		restored, restoredError := s.summarizeBlock(block.number, block.pointer)
+		if err := errors.Join(removedError, restoredError); err != nil {
+			return total, err
 		}
-		remainder = remainder.subtract(changes[index])
-		if entry.position.Compare(lastWrite) > 0 {
-			laterCount++
-		}
+		total = total.subtract(removed).add(restored)
+		pointerByBlock[block.number] = block.pointer
 	}
-	if remainder.digest == (object.Digest{}) {
-		return entries
-	}
-	// A meet-in-the-middle search for a subset of the entries around lastWrite.
-	start, end := max(0, laterCount-reorderWindow), min(len(entries), laterCount+reorderWindow)
-	remainder = difference.subtract(sumSummaries(changes[:start]))
-	laterMaskByRemainder := map[object.Digest]int{}
-	for mask, sum := range sumSubsets(changes[start:laterCount]) {
-		laterMaskByRemainder[remainder.subtract(sum).digest] = mask
-	}
-	for earlierMask, sum := range sumSubsets(changes[laterCount:end]) {
-		if laterMask, isFound := laterMaskByRemainder[sum.digest]; isFound {
-			selected := slices.Clone(entries[:start])
-			for mask := uint64(earlierMask)<<(laterCount-start) | uint64(laterMask); mask != 0; mask &= mask - 1 {
-				selected = append(selected, entries[start+bits.TrailingZeros64(mask)])
-			}
-			return selected
-		}
-	}
-	return selectWithDisplacedEntry(entries, changes, difference)
-}
-
-func sumSummaries(summaries []summary) (total summary) {
-	for _, term := range summaries {
-		total = total.add(term)
-	}
-	return total
-}
-
-// sumSubsets returns the sum of each subset of terms, at the index that is its bit mask.
-func sumSubsets(terms []summary) []summary {
-	sums := make([]summary, 1, 1<<len(terms))
-	for _, term := range terms {
-		for _, sum := range sums {
-			sums = append(sums, sum.add(term))
-		}
-	}
-	return sums
+	return total, nil
 }
 
 // readBlockVersion fills content, which is zeroed, with a block that may be dead.
@@ -195,25 +195,40 @@ func (s *Store) readBlockVersion(pointer blockPointer, content []byte) error {
 	if pointer.location == holeLocation {
 		return nil
 	}
-	if _, hasSegment := s.space.getUsage(pointer.location.getSegment()); !hasSegment {
-		return errBaselineUnreachable
+	if _, hasSegment := s.space.getUsage(pointer.location.getSegment()); pointer.isDamaged() || !hasSegment {
+		return errUndoImpossible
 	}
 	isRead := s.log.readUnwritten(pointer.location, content) || s.files.readCached(pointer.location, content) == nil
 	if !isRead || computeChecksum(content) != pointer.checksum {
-		return errBaselineUnreachable
+		return errUndoImpossible
 	}
 	return nil
 }
 
 // rewriteBlocks writes the given versions of blocks again. It changes nothing unless all are readable and fit.
 func (o *lockedObject) rewriteBlocks(pointerByBlock map[uint64]blockPointer) error {
-	numbers := slices.Sorted(maps.Keys(pointerByBlock))
-	// The write that has filled the store may be among the undone ones, so the undo can use half of the reserves.
-	if totals := o.store.space.getTotals(); uint64(len(numbers))*blockSize > max(totals.freeBytes, totals.diskFreeBytes/2) {
-		return errBaselineUnreachable
+	var numbers []uint64
+	var holes []span
+	for _, number := range slices.Sorted(maps.Keys(pointerByBlock)) {
+		switch last := len(holes) - 1; {
+		case pointerByBlock[number].location != holeLocation:
+			numbers = append(numbers, number)
+		case last >= 0 && holes[last].end == number && number%pageBlocks != 0:
+			holes[last].end++
+		default:
+			holes = append(holes, span{number, number + 1})
+		}
+	}
+	if uint64(len(numbers))*blockSize > o.store.space.getTotals().undoBytes {
+		return errUndoImpossible
 	}
 	if err := o.store.readBlockRuns(numbers, pointerByBlock, func(span, []byte) error { return nil }); err != nil {
 		return err
+	}
+	for _, blocks := range holes {
+		if _, err := o.commitRecord(record{header: o.entry.header, clearedBlocks: blocks}); err != nil {
+			return err
+		}
 	}
 	return o.store.readBlockRuns(numbers, pointerByBlock, func(bytes span, data []byte) error {
 		o.store.log.awaitQueueSpace()

@@ -10,11 +10,14 @@ import (
 )
 
 // Invariant: an undoEntry and the blocks to which it points stay until its object is fenced, or
-// Config.ConfirmWrites has confirmed its write. At a limit the store refuses further writes instead.
-// The only exception is releaseStalledPins.
+// its write is confirmed. At a limit the store refuses further writes instead. The metadata server
+// confirms a write only once it has recorded its sequence number, so no object.Undo can require its entry.
 
 // ErrUnconfirmed means that a write has changed nothing, and can succeed once earlier ones are confirmed or undone.
 var ErrUnconfirmed = errors.New("too many overwrites are unconfirmed")
+
+// ConfirmFunc returns the last confirmed write for each query.
+type ConfirmFunc func(context.Context, []object.WriteQuery) ([]object.WritePosition, error)
 
 const (
 	// At confirmationThresholdCost, the store asks about all its unconfirmed entries.
@@ -24,7 +27,7 @@ const (
 	exemptUndoCost = maxRecordBlocks
 	// An undo writes the blocks again, so they may fill only one in undoSpaceDivisor free bytes of the disk.
 	undoSpaceDivisor = 4
-	// pinStallTimeout is how long a full store waits for any progress of the other mirrors.
+	// pinStallTimeout is how long a full store waits for the other mirrors before it calls Config.RecordWrites.
 	pinStallTimeout = 2 * time.Second
 )
 
@@ -34,10 +37,13 @@ func (l *undoLog) isAboveLimit(space *spaceMap, factor int) bool {
 		uint64(factor*l.unconfirmedBlockCount)*blockSize > space.getTotals().diskFreeBytes/undoSpaceDivisor
 }
 
-// admitOverwrite precedes a client write that may replace blocks of object id.
-func (s *Store) admitOverwrite(id object.ID) error {
+// admitWrite precedes a client write to object id. An append pins no block, so only the memory of its entry limits it.
+func (s *Store) admitWrite(id object.ID, isOverwrite bool) error {
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
+	if !isOverwrite && s.undo.unconfirmedCost < 2*maxUnconfirmedCost {
+		return nil
+	}
 	if s.undo.unconfirmedByObject[id].cost < exemptUndoCost || !s.undo.isAboveLimit(s.space, 1) {
 		return nil
 	}
@@ -57,16 +63,16 @@ func (s *Store) runConfirmations(ctx context.Context) {
 		case <-s.confirmationRequests:
 		case <-time.After(maintenanceInterval):
 		}
-		if err := s.confirmWrites(ctx); err != nil {
+		if err := s.confirmWrites(ctx, s.config.ConfirmWrites); err != nil {
 			s.config.Logger.Debug("overwrites stay unconfirmed", "error", err)
 		}
 	}
 }
 
 // confirmWrites confirms as many as it can of the entries whose memory or space is needed.
-func (s *Store) confirmWrites(ctx context.Context) error {
+func (s *Store) confirmWrites(ctx context.Context, sendQueries ConfirmFunc) error {
 	for queries := range slices.Chunk(s.listWriteQueries(), object.MaxWriteQueryCount) {
-		positions, err := s.config.ConfirmWrites(ctx, queries)
+		positions, err := sendQueries(ctx, queries)
 		if err != nil {
 			return err
 		}
@@ -77,31 +83,34 @@ func (s *Store) confirmWrites(ctx context.Context) error {
 	return nil
 }
 
-// releaseStalledPins treats all entries as confirmed once isStalled has been true for pinStallTimeout. Two full
-// mirrors would otherwise wait for each other. isStalled must be false while the metadata server is unreachable.
-func (s *Store) releaseStalledPins(isStalled bool) {
+// releaseStalledPins stops waiting for the other mirrors once isStalled has been true for pinStallTimeout.
+// Two full mirrors would otherwise wait for each other.
+func (s *Store) releaseStalledPins(ctx context.Context, isStalled bool) {
 	switch stallTime := &s.backpressure.pinStallTime; {
 	case !isStalled:
 		*stallTime = time.Time{}
 	case stallTime.IsZero():
 		*stallTime = time.Now()
 	case time.Since(*stallTime) >= pinStallTimeout:
-		for _, query := range s.listWriteQueries() {
-			s.confirmUndoEntries(query.Object, query.LastWrite)
+		ctx, cancel := context.WithTimeout(ctx, spaceConfirmationTimeout)
+		defer cancel()
+		if err := s.confirmWrites(ctx, s.config.RecordWrites); err != nil {
+			s.config.Logger.Debug("overwrites stay unrecorded", "error", err)
 		}
 	}
 }
 
 func (s *Store) listWriteQueries() (queries []object.WriteQuery) {
-	isNeededSegment := s.space.findPinnedDeadSegments()
-	pinsNeededSegment := func(entry undoEntry) bool {
-		return slices.ContainsFunc(entry.blocks, func(block replacedBlock) bool { return isNeededSegment[block.pointer.location.getSegment()] })
+	isNeededSegment, isFull := s.space.findPinnedDeadSegments(), s.space.getTotals().isFull()
+	pinsNeededBlock := func(entry undoEntry) bool {
+		return slices.ContainsFunc(entry.blocks, func(block replacedBlock) bool { return isFull || isNeededSegment[block.pointer.location.getSegment()] })
 	}
+	needsSpace := isFull || len(isNeededSegment) > 0
 	s.undo.mutex.Lock()
 	defer s.undo.mutex.Unlock()
-	needsAll := s.undo.unconfirmedCost > confirmationThresholdCost || s.undo.isAboveLimit(s.space, 2) || s.space.getTotals().isFull()
+	needsAll := s.undo.unconfirmedCost > confirmationThresholdCost || s.undo.isAboveLimit(s.space, 2)
 	for id, queue := range s.undo.unconfirmedByObject {
-		if needsAll || len(isNeededSegment) > 0 && slices.ContainsFunc(queue.entries, pinsNeededSegment) {
+		if needsAll || needsSpace && slices.ContainsFunc(queue.entries, pinsNeededBlock) {
 			queries = append(queries, object.WriteQuery{Object: id, LastWrite: queue.entries[len(queue.entries)-1].position})
 		}
 	}

@@ -17,15 +17,13 @@ import (
 func makeConfirmingConfig(fileSystem vfs.FS, capacityBytes uint64, isReachable *atomic.Bool) Config {
 	config := makeConfig(fileSystem)
 	config.CapacityBytes = capacityBytes
-	config.ConfirmWrites = func(_ context.Context, queries []object.WriteQuery) (positions []object.WritePosition, err error) {
+	config.ConfirmWrites = func(ctx context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
 		if !isReachable.Load() {
 			return nil, errors.New("the metadata server is unreachable")
 		}
-		for _, query := range queries {
-			positions = append(positions, query.LastWrite)
-		}
-		return positions, nil
+		return confirmAllWrites(ctx, queries)
 	}
+	config.RecordWrites = config.ConfirmWrites
 	return config
 }
 
@@ -50,7 +48,7 @@ func TestUnconfirmedOverwritesAreUndoneAfterFullStoreAndCrash(t *testing.T) {
 	store = openStore(t, makeConfirmingConfig(fileSystem.CrashClone(vfs.CrashCloneCfg{}), capacityBytes, new(atomic.Bool)))
 	stopBackgroundTasks(store)
 	reclaimAll(t, store)
-	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
+	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Undo: &object.Undo{Baseline: baseline}}})
 	require.NoError(t, err)
 	requireContent(t, store, unfencedMirror, 0, content)
 	require.Empty(t, store.space.undoBySegment)
@@ -84,7 +82,7 @@ func TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks(t *testing.T) {
 	const blockCount, chunkSize, capacityBytes = 44, 1 << 20, 64 << 20
 	config := makeConfig(vfs.Default)
 	config.Directory, config.CapacityBytes = t.TempDir(), capacityBytes
-	config.ConfirmWrites = confirmNoWrites
+	config.ConfirmWrites, config.RecordWrites = confirmNoWrites, confirmNoWrites
 	store, content := openStore(t, config), generateData(0, blockCount*blockSize)
 	for index := range blockCount {
 		writeStable(t, store, unfencedMirror, uint64(index*blockSize), getBlockAt(content, index))
@@ -96,36 +94,51 @@ func TestUnconfirmedOverwritesPinOnlyTheirOwnBlocks(t *testing.T) {
 	for index := range uint64(blockCount) {
 		writeStable(t, store, object.ID{File: 2, Serial: 1}, index*chunkSize, generateData(3, chunkSize))
 	}
-	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
+	_, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Undo: &object.Undo{Baseline: baseline}}})
 	require.NoError(t, err)
 	requireContent(t, store, unfencedMirror, 0, content)
 }
 
-// overwriteBeyondCapacity fills a store with unconfirmed writes, and requires that it delays and then accepts the next one.
-func overwriteBeyondCapacity(t *testing.T) (store *Store, baseline object.Status) {
-	config := makeConfig(vfs.NewMem())
-	config.CapacityBytes, config.ConfirmWrites = 32<<20, confirmNoWrites
-	store = openStore(t, config)
-	writeStable(t, store, unfencedMirror, 0, generateData(0, 16<<20))
-	baseline = getStatus(t, store, unfencedMirror)
-	require.ErrorIs(t, overwriteUntilRefused(store, 16<<20, 1<<20, 100), ErrUnconfirmed)
-	require.Eventually(t, func() bool { return overwriteUntilRefused(store, 16<<20, 1<<20, 1) == nil }, time.Minute, time.Millisecond)
-	return store, baseline
-}
-
-func TestStoreThatIsAheadOfOtherMirrorDelaysOverwrites(t *testing.T) {
-	overwriteBeyondCapacity(t)
-}
-
-// Expected failure: see journal/concurrent-overwrites-give-enospc.md.
+// No other mirror ever has the writes. The metadata server records them until it revokes their writer.
 func TestUndoSurvivesStoreFullOfUnconfirmedWrites(t *testing.T) {
-	store, baseline := overwriteBeyondCapacity(t)
-	infos, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: object.NoTruncate, Baseline: &baseline}})
-	require.NoError(t, err)
-	require.False(t, infos[0].Status.HasSameContent(baseline), "the known issue has changed; update this test and the README")
-	t.Skip("known issue: a store that unconfirmed writes have filled cannot undo them")
+	const length = 16 << 20
+	var isRecording atomic.Bool
+	config := makeConfirmingConfig(vfs.NewMem(), 32<<20, &isRecording)
+	config.ConfirmWrites = confirmNoWrites
+	store := openStore(t, config)
+	writeStable(t, store, unfencedMirror, 0, generateData(0, length))
+	isWritable := func() bool { return overwriteUntilRefused(store, length, 1<<20, 1) == nil }
+	require.ErrorIs(t, overwriteUntilRefused(store, length, 1<<20, 100), ErrUnconfirmed)
+	isRecording.Store(true)
+	require.Eventually(t, isWritable, time.Minute, time.Millisecond, "two full mirrors must not wait for each other")
+
+	isRecording.Store(false)
+	require.NoError(t, store.Sync())
+	expected, savedSequence := getStatus(t, store, unfencedMirror), store.GetSequence()
+	for deadline := time.Now().Add(2 * pinStallTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		require.ErrorIs(t, overwriteUntilRefused(store, length, 512<<10, 200), ErrUnconfirmed)
+	}
+	require.False(t, getStatus(t, store, unfencedMirror).HasSameContent(expected))
+	require.True(t, fenceWithSequence(t, store, 100, savedSequence, object.NoTruncate).HasSameContent(expected))
+}
+
+func TestWritesCannotTakeTheSpaceThatAnUndoNeeds(t *testing.T) {
+	const diskBytes, pinnedCount = 1 << 30, 200 << 20 / blockSize
+	space := newSpaceMap(diskBytes, vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes})
+	space.addUndoReferences(undoEntry{blocks: []replacedBlock{{pointer: blockPointer{location: makeLocation(1, 1)}}}}, 0, pinnedCount)
+	for !space.getTotals().isFull() {
+		space.addAllocation(maxFrameBytes)
+	}
+	require.GreaterOrEqual(t, space.getTotals().undoBytes, uint64(pinnedCount*blockSize))
 }
 
 func confirmNoWrites(_ context.Context, queries []object.WriteQuery) ([]object.WritePosition, error) {
 	return make([]object.WritePosition, len(queries)), nil
+}
+
+func confirmAllWrites(_ context.Context, queries []object.WriteQuery) (positions []object.WritePosition, _ error) {
+	for _, query := range queries {
+		positions = append(positions, query.LastWrite)
+	}
+	return positions, nil
 }

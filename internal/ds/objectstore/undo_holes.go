@@ -51,15 +51,10 @@ func (s *Store) listPinnedBlocks(segment segmentID) (blocks []uint64) {
 }
 
 // countPinnedBytes returns the disk space of the blocks that unconfirmed entries need.
-func (m *spaceMap) countPinnedBytes() (byteCount uint64) {
+func (m *spaceMap) countPinnedBytes() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for segment, references := range m.undoBySegment {
-		if !segment.containsBlock(holeLocation) {
-			byteCount += uint64(references.unconfirmedCount) * blockSize
-		}
-	}
-	return byteCount
+	return uint64(m.pinnedCount) * blockSize
 }
 
 // listPinnedSegments returns the pinned segments before end.

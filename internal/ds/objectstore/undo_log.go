@@ -3,14 +3,16 @@ package objectstore
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"slices"
 	"sync"
 
+	"github.com/marrick-sequencing/mirrorfs/internal/ds/fencing"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
 // The cost of an undoEntry is its number of blocks, and at least minUndoCost. The limits are for confirmed
-// entries, which an undo needs only if the mirrors have applied their writes in different orders.
+// entries, which only an undo to a baseline can use.
 const (
 	minUndoCost       = 16
 	maxObjectUndoCost = 64 << 20 / blockSize
@@ -23,11 +25,38 @@ type replacedBlock struct {
 	pointer blockPointer
 }
 
-// undoEntry holds the blocks that one record of a client write has changed. It is immutable.
+// unknownSequence is the sequence of an entry from before format 5, which has no previousLength and addedRanges either.
+const unknownSequence = 0
+
+// undoEntry holds what one record of a client write has changed. It is immutable.
 type undoEntry struct {
 	key      indexKey
 	position object.WritePosition
-	blocks   []replacedBlock
+	// blocks has those before previousLength. A truncate undoes the others.
+	blocks                   []replacedBlock
+	sequence, previousLength uint64
+	// addedRanges are the bytes that have joined the written ranges of a partial mirror.
+	addedRanges []span
+	// earlierAppends has the records that directly precede an append and are appends too, oldest first.
+	earlierAppends []appendRecord
+}
+
+// maxMergedAppendCount limits undoEntry.earlierAppends, which saves an index entry for each append.
+const maxMergedAppendCount = 64
+
+// appendRecord is a record that has only extended its object.
+type appendRecord struct{ sequence, previousLength, writeCount uint64 }
+
+func (e undoEntry) isAppend() bool { return len(e.blocks) == 0 && len(e.addedRanges) == 0 }
+
+// listRecords returns an entry for each record of e, newest first.
+func (e undoEntry) listRecords() []undoEntry {
+	entries := []undoEntry{e}
+	for _, earlier := range slices.Backward(e.earlierAppends) {
+		position := object.WritePosition{Epoch: e.position.Epoch, Count: earlier.writeCount}
+		entries = append(entries, undoEntry{position: position, sequence: earlier.sequence, previousLength: earlier.previousLength})
+	}
+	return entries
 }
 
 func (e undoEntry) getCost() int { return max(len(e.blocks), minUndoCost) }
@@ -37,6 +66,14 @@ func (e undoEntry) appendEncoding(buffer []byte) []byte {
 	for _, block := range e.blocks {
 		buffer = appendIntegers(buffer, block.number, uint64(block.pointer.location), block.pointer.checksum)
 	}
+	buffer = appendIntegers(buffer, e.sequence, e.previousLength, uint64(len(e.addedRanges)))
+	for _, bytes := range e.addedRanges {
+		buffer = appendIntegers(buffer, bytes.start, bytes.end)
+	}
+	buffer = appendIntegers(buffer, uint64(len(e.earlierAppends)))
+	for _, earlier := range e.earlierAppends {
+		buffer = appendIntegers(buffer, earlier.sequence, earlier.previousLength, earlier.writeCount)
+	}
 	return buffer
 }
 
@@ -44,6 +81,16 @@ func decodeUndoEntry(d *decoder) undoEntry {
 	entry := undoEntry{position: object.WritePosition{Epoch: object.Epoch(d.readInteger()), Count: d.readInteger()}}
 	for range d.readBoundedInteger(maxRecordBlocks) {
 		entry.blocks = append(entry.blocks, replacedBlock{d.readInteger(), blockPointer{location(d.readInteger()), d.readInteger()}})
+	}
+	if len(d.remaining) == 0 {
+		return entry
+	}
+	entry.sequence, entry.previousLength = d.readInteger(), d.readInteger()
+	for range d.readBoundedInteger(maxRecordBlocks * blockSize) {
+		entry.addedRanges = append(entry.addedRanges, span{d.readInteger(), d.readInteger()})
+	}
+	for range d.readBoundedInteger(maxMergedAppendCount) {
+		entry.earlierAppends = append(entry.earlierAppends, appendRecord{d.readInteger(), d.readInteger(), d.readInteger()})
 	}
 	return entry
 }
@@ -74,38 +121,81 @@ type undoQueue struct {
 	cost     int
 }
 
+// isFenced reports whether a fence, which also precedes every copy, has followed the last client write.
+func (h objectHeader) isFenced() bool { return h.MinimumEpoch != h.writeEpoch }
+
 // updateUndoLog precedes the application of r to an object with the header previous.
 func (s *Store) updateUndoLog(previous objectHeader, r *record, dataStart location) error {
 	if s.undo.queueByObject == nil {
 		return nil // A rebuild of the index replays only some of the records.
 	}
-	// A fence, and so every copy, raises the minimum epoch above that of the last client write.
-	isFenced := r.header.MinimumEpoch != r.header.writeEpoch
-	if isFenced && r.header.MinimumEpoch != previous.MinimumEpoch || r.header.Length < previous.Length {
-		s.removeUndoEntries(r.object)
-	}
-	if isFenced {
+	if r.header.isFenced() || r.header.Presence != fencing.Present {
+		if r.header.State != previous.State {
+			s.removeUndoEntries(r.object)
+		}
 		return nil
+	}
+	addedRanges, err := s.listUnwrittenSpans(r.object, r.writtenBytes)
+	if err != nil {
+		return err
 	}
 	entry := undoEntry{
 		key:      makeKey(undoTable, r.object, uint64(dataStart)),
 		position: object.WritePosition{Epoch: r.header.writeEpoch, Count: r.header.writeCount},
+		sequence: r.sequence, previousLength: previous.Length, addedRanges: addedRanges,
 	}
-	// A truncate undoes the blocks beyond the previous length.
 	for number := r.firstBlock; number < min(r.firstBlock+uint64(len(r.checksums)), countBlocks(previous.Length)); number++ {
 		current, err := s.getPage(r.object, number/pageBlocks)
 		if err != nil {
 			return err
 		}
-		if pointer := current.getPointer(number); !pointer.isDamaged() && pointer.checksum != r.checksums[number-r.firstBlock] {
+		switch pointer := current.getPointer(number); {
+		case pointer.checksum == r.checksums[number-r.firstBlock]:
+		case pointer.isDamaged():
+			entry.blocks = append(entry.blocks, replacedBlock{number, blockPointer{location: damagedLocation}})
+		default:
 			entry.blocks = append(entry.blocks, replacedBlock{number, pointer})
 		}
 	}
-	if len(entry.blocks) > 0 {
+	if !entry.isAppend() || r.header.Length > previous.Length && !s.mergeAppend(entry) {
 		s.index.setValue(entry.key, entry)
 		s.addUndoEntry(entry)
 	}
 	return nil
+}
+
+// mergeAppend replaces the latest unconfirmed entry of an object with one that also covers entry, if it can.
+func (s *Store) mergeAppend(entry undoEntry) bool {
+	s.undo.mutex.Lock()
+	defer s.undo.mutex.Unlock()
+	entries := s.undo.unconfirmedByObject[entry.key.getObject()].entries
+	if len(entries) == 0 {
+		return false
+	}
+	latest := &entries[len(entries)-1]
+	if !latest.isAppend() || latest.position.Epoch != entry.position.Epoch || len(latest.earlierAppends) == maxMergedAppendCount {
+		return false
+	}
+	entry.key, entry.earlierAppends = latest.key, latest.earlierAppends
+	entry.earlierAppends = append(entry.earlierAppends, appendRecord{latest.sequence, latest.previousLength, latest.position.Count})
+	*latest = entry
+	s.index.setValue(entry.key, entry)
+	return true
+}
+
+// listUnwrittenSpans returns the parts of bytes that are outside the written ranges of object id.
+func (s *Store) listUnwrittenSpans(id object.ID, bytes span) (unwritten []span, _ error) {
+	if bytes.isEmpty() {
+		return nil, nil
+	}
+	written, err := s.listWrittenSpans(id, bytes, math.MaxInt)
+	for _, next := range append(written, span{bytes.end, bytes.end}) {
+		if bytes.start < next.start {
+			unwritten = append(unwritten, span{bytes.start, next.start})
+		}
+		bytes.start = max(bytes.start, next.end)
+	}
+	return unwritten, err
 }
 
 // loadUndoLog precedes the replay of the log.
@@ -168,6 +258,10 @@ func (s *Store) confirmUndoEntries(id object.ID, last object.WritePosition) {
 
 // addConfirmedEntry requires s.undo.mutex.
 func (s *Store) addConfirmedEntry(entry undoEntry) {
+	if len(entry.blocks) == 0 {
+		s.index.setValue(entry.key, nil) // A baseline states its own length.
+		return
+	}
 	id := entry.key.getObject()
 	queue := s.undo.queueByObject[id]
 	s.undo.queueByObject[id] = undoQueue{append(queue.elements, s.undo.entries.PushBack(entry)), queue.cost + entry.getCost()}
@@ -238,6 +332,9 @@ func (m *spaceMap) addUndoReferences(entry undoEntry, confirmedDelta, unconfirme
 		references := m.undoBySegment[segment]
 		references.confirmedCount += confirmedDelta
 		references.unconfirmedCount += unconfirmedDelta
+		if block.pointer.isStored() {
+			m.pinnedCount += unconfirmedDelta
+		}
 		references.newestWrite = max(references.newestWrite, location(entry.key.getPosition()))
 		if references.confirmedCount == 0 && references.unconfirmedCount == 0 {
 			delete(m.undoBySegment, segment)

@@ -1,8 +1,9 @@
 package objectstore
 
 import (
+	"math"
 	"math/rand/v2"
-	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,7 @@ var fencedMirror, unfencedMirror = object.ID{File: 1, Serial: 1}, object.ID{File
 
 // fenceWithBaseline fences unfencedMirror with the content of fencedMirror as the baseline.
 func fenceWithBaseline(t *testing.T, store *Store, truncateLength uint64) object.Status {
-	infos, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: truncateLength, Baseline: new(getStatus(t, store, fencedMirror))}})
+	infos, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: 100, TruncateLength: truncateLength, Undo: &object.Undo{Baseline: getStatus(t, store, fencedMirror)}}})
 	require.NoError(t, err)
 	return infos[0].Status
 }
@@ -59,21 +60,78 @@ func TestFenceUndoesWritesThatTheBaselineLacks(t *testing.T) {
 	}
 }
 
-func TestFenceUndoesReorderedWritesAndThenTruncates(t *testing.T) {
-	const blockCount = 100
-	store, content := openStore(t, makeConfig(vfs.NewMem())), generateData(0, blockCount*blockSize)
-	writeBothMirrors(t, store, content)
-	for block := range uint64(blockCount) {
-		data := generateData(1+block, blockSize)
-		writeStable(t, store, unfencedMirror, block*blockSize, data)
-		if block < 40 || slices.Contains([]uint64{41, 45, 52}, block) {
-			writeStable(t, store, fencedMirror, block*blockSize, data)
-			copy(content[block*blockSize:], data)
+// fenceWithSequence fences unfencedMirror with a baseline that no undo leads to.
+func fenceWithSequence(t *testing.T, store *Store, epoch object.Epoch, savedSequence, truncateLength uint64) object.Status {
+	undo := object.Undo{Baseline: object.Status{Length: 1, Digest: object.Digest{1}}, SavedSequence: savedSequence}
+	infos, err := store.Fence([]Fence{{Object: unfencedMirror, Epoch: epoch, TruncateLength: truncateLength, Undo: &undo}})
+	require.NoError(t, err)
+	return infos[0].Status
+}
+
+func TestFenceUndoesWritesAfterTheSavedSequence(t *testing.T) {
+	for seed := range uint64(48) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fileSystem := vfs.NewCrashableMem()
+		store := openStore(t, makeConfirmingConfig(fileSystem, testCapacityBytes, new(atomic.Bool)))
+		maxLength, isPartial := []int{10, 3 * blockSize, pageBytes + blockSize}[seed%3], seed%4 >= 2
+		writeRandomRanges := func() {
+			for range 1 + random.IntN(6) {
+				offset, data := uint64(random.IntN(2*maxLength)), generateData(random.Uint64(), 1+random.IntN(maxLength))
+				if seed%5 == 0 { // Aligned appends share an entry.
+					offset = countBlocks(getStatus(t, store, unfencedMirror).Length) * blockSize
+				}
+				require.NoError(t, store.Write(unfencedMirror, makeWriteAccess(1), offset, data, isPartial))
+				if random.IntN(4) == 0 {
+					require.NoError(t, store.writeCheckpoint())
+				}
+			}
+			require.NoError(t, store.Sync())
 		}
+		listWrittenRanges := func() []span {
+			spans, err := store.listWrittenSpans(unfencedMirror, span{0, object.MaxLength}, math.MaxInt)
+			require.NoError(t, err)
+			return spans
+		}
+		writeRandomRanges()
+		expected, expectedRanges, savedSequence := getStatus(t, store, unfencedMirror), listWrittenRanges(), store.GetSequence()
+		content := make([]byte, expected.Length)
+		_, _, err := store.Read(unfencedMirror, makeWriteAccess(1), 0, content)
+		require.NoError(t, err)
+		writeRandomRanges()
+		if seed%2 == 0 {
+			store = openStore(t, makeConfirmingConfig(fileSystem.CrashClone(vfs.CrashCloneCfg{}), testCapacityBytes, new(atomic.Bool)))
+		}
+		stopBackgroundTasks(store)
+		reclaimAll(t, store)
+		expected.WriteTime = object.UndoneWriteTime
+		require.Equal(t, expected, fenceWithSequence(t, store, 99, savedSequence, object.NoTruncate), "seed %d", seed)
+		require.Equal(t, expected, fenceWithSequence(t, store, 100, savedSequence, object.NoTruncate), "seed %d, after a lost reply", seed)
+		require.Equal(t, expectedRanges, listWrittenRanges(), "seed %d", seed)
+		requireContent(t, store, unfencedMirror, 0, content)
+		require.Empty(t, store.listUndoEntries(unfencedMirror))
+		require.Zero(t, store.space.countPinnedBytes())
+		requireConsistentSpaceMap(t, store)
 	}
+}
+
+func TestFenceUndoesWritesAndThenTruncates(t *testing.T) {
+	store, content := openStore(t, makeConfig(vfs.NewMem())), generateData(0, 100*blockSize)
+	writeStable(t, store, unfencedMirror, 0, content)
+	savedSequence := store.GetSequence()
+	writeStable(t, store, unfencedMirror, 0, generateData(1, len(content)))
 	content = content[:len(content)-1]
-	require.EqualValues(t, len(content), fenceWithBaseline(t, store, uint64(len(content))).Length)
+	require.EqualValues(t, len(content), fenceWithSequence(t, store, 100, savedSequence, uint64(len(content))).Length)
 	requireContent(t, store, unfencedMirror, 0, content)
+}
+
+func TestFenceAfterFailedUndoReportsNoSuccess(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	writeStable(t, store, unfencedMirror, 0, []byte("saved"))
+	savedSequence := store.GetSequence()
+	writeStable(t, store, unfencedMirror, 0, []byte("later"))
+	expected := fenceWithSequence(t, store, 99, 0, object.NoTruncate)
+	require.Positive(t, expected.WriteTime)
+	require.Equal(t, expected, fenceWithSequence(t, store, 100, savedSequence, object.NoTruncate))
 }
 
 func TestFenceUndoesNothingIfTheBaselineIsUnreachable(t *testing.T) {

@@ -43,8 +43,8 @@ func (s *Store) Write(id object.ID, access fencing.Access, offset uint64, data [
 
 // writeRange stores data, which fills bytes, in an object that admits access.
 func (o *lockedObject) writeRange(access fencing.Access, bytes span, data []byte, isPartial bool) error {
-	if access.Mode == fencing.Write && bytes.start/blockSize < countBlocks(o.entry.header.Length) {
-		if err := o.store.admitOverwrite(o.id); err != nil {
+	if access.Mode == fencing.Write {
+		if err := o.store.admitWrite(o.id, bytes.start/blockSize < countBlocks(o.entry.header.Length)); err != nil {
 			return err
 		}
 	}

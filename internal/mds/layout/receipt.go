@@ -25,16 +25,23 @@ func (m *Manager) recordCommitBody(entry *filestate.Entry, encoded []byte, clear
 }
 
 // recordReceipts must precede the inode change of the writes that receipts cover.
-// It returns nfs4.ErrIO if the file went on from an old disk without those writes.
+// It returns nfs4.ErrIO if the file went on from an old disk or an undo without those writes.
 func (m *Manager) recordReceipts(entry *filestate.Entry, receipts nfs4.Receipts) error {
+	version := entry.File.GetVersion()
 	for _, receipt := range receipts {
 		store, boot := parseDeviceID(receipt.Device)
-		if m.Signer.IsValidSequence(store, boot, receipt.Sequence) && m.Registry.RecordReceipt(store, boot, receipt.Sequence.Number) {
+		isValid := m.Signer.IsValidSequence(store, boot, receipt.Sequence)
+		if !entry.File.RecordReceipt(store, receipt.Sequence.Number) {
+			return nfs4.ErrIO
+		}
+		if isValid && m.Registry.RecordReceipt(store, boot, receipt.Sequence.Number) {
 			continue
 		}
 		if !entry.File.RecordUnconfirmedReceipt(store, boot) {
 			return nfs4.ErrIO
 		}
+	}
+	if entry.File.GetVersion() != version {
 		m.Files.Flush(entry)
 	}
 	return nil

@@ -26,6 +26,9 @@ const absentWriterVersion = 7
 // absentGrantVersion is the first one whose AbsentWriter has a GrantEpoch.
 const absentGrantVersion = 8
 
+// savedSequenceVersion is the first one with UnfencedState.SavedSequence and Record.Repetition.
+const savedSequenceVersion = 9
+
 // CodeXDR implements xdr.Value.
 func (r *Record) CodeXDR(c *xdr.Codec) {
 	xdr.Uint32(c, &r.MirrorCount)
@@ -98,6 +101,9 @@ func (r *Record) CodeXDR(c *xdr.Codec) {
 	if c.FormatVersion == 0 || c.FormatVersion >= absentWriterVersion {
 		r.AbsentWriter.CodeXDR(c)
 	}
+	if c.FormatVersion == 0 || c.FormatVersion >= savedSequenceVersion {
+		xdr.Uint32(c, &r.Repetition)
+	}
 }
 
 // CodeXDR implements xdr.Value.
@@ -149,6 +155,11 @@ func (e *UnfencedState) CodeXDR(c *xdr.Codec) {
 	xdr.Uint64(c, &e.Baseline.Digest[1])
 	xdr.Uint64(c, &e.Baseline.WriteEpoch)
 	xdr.Uint64(c, &e.Baseline.WriteCount)
+	if c.FormatVersion == 0 || c.FormatVersion >= savedSequenceVersion {
+		xdr.Uint32(c, &e.Position)
+		xdr.Uint64(c, &e.SavedSequence)
+		xdr.Uint64(c, &e.OtherWriterEpoch)
+	}
 }
 
 // CodeXDR implements xdr.Value.

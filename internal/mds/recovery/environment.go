@@ -30,8 +30,6 @@ type Server struct {
 	FailureDomain string
 	// Boot is the run that was admitted last, and PreviousBoot the one that was admitted before it.
 	Boot, PreviousBoot object.BootID
-	// IsConfirmationPending means that the sequence witnesses of an earlier run have not decided yet, and are expected to.
-	IsConfirmationPending bool
 	// RollbackEpoch is when the store was last found to have lost durable writes.
 	RollbackEpoch object.Epoch
 	IsFull        bool
@@ -69,6 +67,8 @@ type Environment interface {
 	GetServer(object.StoreID) Server
 	// IsRunConfirmed reports whether a store is known to have every write that the finished run boot, or a later one, acknowledged to Linux hosts.
 	IsRunConfirmed(store object.StoreID, boot object.BootID) bool
+	// GetSavedSequence returns a sequence number of store that covers all its receipts and Linux flushes so far, or zero.
+	GetSavedSequence(store object.StoreID) uint64
 	// GetClockSample returns nil only if the server has not been up in this term.
 	GetClockSample(object.StoreID) *ClockSample
 	// GetLeaseEnd returns the end of every object.Lease that covers a read handle for the server. It advances only while the server is up.

@@ -66,6 +66,8 @@ func (f *fixture) IsRunConfirmed(store object.StoreID, boot object.BootID) bool 
 	return isLatestRun && boot == f.confirmedBoots[store]
 }
 
+func (f *fixture) GetSavedSequence(object.StoreID) uint64 { return testSavedSequence }
+
 func (f *fixture) RequestSpace(shortage Shortage) bool {
 	f.shortages = append(f.shortages, shortage)
 	return false

@@ -115,6 +115,7 @@ func (q *grantQueue) ReturnIntent(client clientstate.Key) {
 		// The client will not repeat the writes of its error report, so no commit will cover them.
 		q.AbsentWriter = AbsentWriter{}
 	}
+	q.advanceRepetition(repetitionRequested, repetitionNone)
 	q.trust.ObserveServers()
 	q.releaseIntent()
 	if q.Evidence == 0 {
@@ -230,16 +231,20 @@ func (q *grantQueue) RecordUnconfirmedReceipt(store object.StoreID, boot object.
 	if mayBecomeSource || slices.ContainsFunc(q.UncomparedSources, func(source UncomparedSource) bool {
 		return source.Store == store && source.mayFollowRun(boot, q.environment.GetServer(store))
 	}) {
-		// The client may discard its writes, so a fence must recover the size before the next grant.
-		// That fence can end the intent before the client's layout return asks for the next grant.
-		if q.HasIntent() {
-			q.reserveNextGrant(q.Intent.Client)
-			q.AbandonIntent(q.Intent.Client)
-		}
+		q.refuseCommit()
 		return false
 	}
 	if mirror != nil {
 		q.trust.markUnwitnessed(mirror)
 	}
 	return true
+}
+
+func (q *grantQueue) refuseCommit() {
+	// The client may discard its writes, so a fence must recover the size before the next grant.
+	// That fence can end the intent before the client's layout return asks for the next grant.
+	if q.HasIntent() {
+		q.reserveNextGrant(q.Intent.Client)
+		q.AbandonIntent(q.Intent.Client)
+	}
 }

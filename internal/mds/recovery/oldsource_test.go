@@ -25,14 +25,11 @@ func newFileWithOldDiskAhead(t *testing.T) *fixture {
 
 func TestConfirmedMirrorOutranksHigherWriteCount(t *testing.T) {
 	f := newFileWithOldDiskAhead(t)
-	f.servers[storeB].IsConfirmationPending = true
-	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeB}, f.planPastFences().Blocker)
-	f.servers[storeB].IsConfirmationPending = false
 	f.confirmRestart(storeB)
 	f.requireCopy(object.CopyDifferences, storeB, storeA)
 }
 
-func TestOldDiskIsNoSourceWithoutSequenceWitnesses(t *testing.T) {
+func TestOldDiskIsNoSourceAfterUnconfirmedRuns(t *testing.T) {
 	f := newFileWithOldDiskAhead(t)
 	require.Equal(t, Blocker{Cause: BlockedByUnconfirmedMirrors, Store: storeA}, f.planPastFences().Blocker)
 	_, err := f.GrantRead()
@@ -52,10 +49,6 @@ func TestMoveReadsTheMirrorThatStays(t *testing.T) {
 
 func TestDeathOfOtherMirrorConfirmsNoDisk(t *testing.T) {
 	for name, endWait := range map[string]func(*fixture){
-		"witnesses confirm": func(f *fixture) {
-			f.confirmRestart(storeB)
-			f.requireCopy(object.CopyDifferences, storeB, storeC)
-		},
 		"operator accepts": func(f *fixture) {
 			require.True(f.t, f.AcceptRevokedWrites())
 			f.requireCopy(object.CopyDifferences, storeB, storeC)
@@ -70,10 +63,7 @@ func TestDeathOfOtherMirrorConfirmsNoDisk(t *testing.T) {
 			f := newFileAfterPowerLoss(t, 2, true)
 			f.LoseClient(writer)
 			require.False(t, f.AcceptRevokedWrites(), "storeA is expected back")
-			f.servers[storeB].IsConfirmationPending = true
 			f.setState(storeA, ServerDead)
-			require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeB}, f.planPastFences().Blocker)
-			f.servers[storeB].IsConfirmationPending = false
 			require.Equal(t, Blocker{Cause: BlockedByUnconfirmedMirrors, Store: storeB}, f.planPastFences().Blocker)
 			_, err := f.GrantRead()
 			require.ErrorIs(t, err, ErrMustWait)

@@ -68,6 +68,9 @@ func (p *repairPlanner) planMirrors() Action {
 	}
 	if p.Evidence != 0 {
 		action = p.trust.explainQuarantine(p.planRepair())
+		if action.Blocker.Cause == BlockedByRevokedWrites && p.trust.acceptUndoneMirrors() {
+			return p.planMirrors()
+		}
 		p.round.recordBlocker(action.Blocker.Cause)
 		if p.trust.isDataLost() {
 			p.trust.recoverSalvagedSize()
@@ -179,7 +182,7 @@ func (p *repairPlanner) listFences(purpose object.FencePurpose, mirrors []*Mirro
 		fences = append(fences, Fence{
 			Fence: object.Fence{
 				Object: p.Locate(mirror).Object, Epoch: p.round.epoch, Purpose: purpose, IsComplete: isCertainlyComplete(mirror),
-				TruncateLength: mirror.TruncateLength, Baseline: mirror.UnfencedState.getBaseline(),
+				TruncateLength: mirror.TruncateLength, Undo: p.trust.planUndo(mirror),
 			},
 			Store: mirror.Store, Boot: mirror.Boot, QueriesWrittenRanges: mirror.Coverage == CoverageCandidate,
 		})

@@ -33,6 +33,7 @@ type Record struct {
 	// mirror may have acknowledged them. Under a consecutive grant, their writer sees that from the size
 	// and repeats them. After another client's change it cannot, so its commit of them is refused.
 	RemovedTails []EpochRange
+	Repetition   repetitionState
 	// MayHaveSavedTail is true from a grant without Intent.UsesWriteBack until the size is next
 	// recovered. Meanwhile a tail is removed only if some mirror certainly never had it.
 	MayHaveSavedTail bool

@@ -18,14 +18,17 @@ type EpochRange struct {
 // recordRemovedTail records the removal of writes from the latest series of consecutive grants.
 // The writer may know only an earlier one of them, because the reply to a LAYOUTGET can be lost.
 func (t *tailTracker) recordRemovedTail() {
-	removed := EpochRange{After: max(t.Succession.OtherWriterEpoch, t.Succession.TruncateEpoch), Through: t.GrantEpoch}
-	ranges := slices.DeleteFunc(slices.Clone(t.RemovedTails), func(earlier EpochRange) bool { return earlier.After == removed.After })
+	t.recordRemovedWrites(EpochRange{After: t.Succession.getSeriesStart(), Through: t.GrantEpoch})
+}
+
+func (r *Record) recordRemovedWrites(removed EpochRange) {
+	ranges := slices.DeleteFunc(slices.Clone(r.RemovedTails), func(earlier EpochRange) bool { return earlier.After == removed.After })
 	ranges = append(ranges, removed)
 	if len(ranges) > maxRemovedTailCount {
-		ranges[1].After = ranges[0].After
+		ranges[1].After = min(ranges[0].After, ranges[1].After)
 		ranges = ranges[1:]
 	}
-	t.RemovedTails = ranges
+	r.RemovedTails = ranges
 }
 
 // MayHaveRemovedWrites reports whether the file may lack uncommitted writes that every

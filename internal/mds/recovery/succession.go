@@ -19,6 +19,9 @@ type Succession struct {
 	TruncateEpoch object.Epoch
 }
 
+// getSeriesStart returns an epoch that only the latest series of consecutive grants exceeds.
+func (s Succession) getSeriesStart() object.Epoch { return max(s.OtherWriterEpoch, s.TruncateEpoch) }
+
 // GetEpochs returns what the client needs to know about the grant's predecessors.
 func (g Grant) GetEpochs() object.GrantEpochs {
 	return object.GrantEpochs{Grant: g.Epoch, OtherWriter: g.succession.OtherWriterEpoch, Truncate: g.succession.TruncateEpoch}

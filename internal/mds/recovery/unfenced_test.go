@@ -117,3 +117,42 @@ func TestRevocationWaitsForTheLeaseOfAnUnfencedMirror(t *testing.T) {
 	require.Equal(t, f.leaseEnd, f.now)
 	require.False(t, f.HasIntent())
 }
+
+const testSavedSequence = 100
+
+func TestLateReceiptRaisesThePositionUntilItIsSent(t *testing.T) {
+	f := newFileWithUnfencedMirror(t, storeA)
+	require.True(t, f.RecordReceipt(storeB, testSavedSequence+5))
+	f.restartMetadataServer()
+	f.setState(storeB, ServerUp)
+	f.statuses[storeB].WriteTime = object.UndoneWriteTime
+	f.planPastFences()
+	f.restartMetadataServer()
+	require.EqualValues(t, testSavedSequence+5, f.planUndo(f.findMirrorOnStore(storeB)).SavedSequence)
+	require.True(t, f.RecordReceipt(storeB, testSavedSequence+5))
+	require.False(t, f.RecordReceipt(storeB, testSavedSequence+6))
+}
+
+func TestUndoneMirrorIsTheLastResortAndMakesTheNextWriterRepeat(t *testing.T) {
+	f := newFileWithUnfencedMirror(t, storeA)
+	f.overwriteLate(object.UndoneWriteTime)
+	f.setState(storeB, ServerUp)
+	f.setState(storeA, ServerDown)
+	require.Equal(t, Blocker{Cause: BlockedByServer, Store: storeA}, f.planPastFences().Blocker)
+	require.False(t, f.MayHaveRemovedWrites(f.GrantEpoch))
+	f.setState(storeA, ServerDead)
+	f.requireCopy(object.CopyWrittenRanges, storeC, storeB)
+	require.True(t, f.MayHaveRemovedWrites(f.GrantEpoch))
+
+	requireCommit := func(isAccepted bool) {
+		f.runToEnd(true)
+		_, err := f.GrantWrite(Intent{Client: writer, UsesWriteBack: true}, nil)
+		require.NoError(t, err)
+		require.Equal(t, isAccepted, f.RecordReceipt(storeB, 2*testSavedSequence))
+	}
+	requireCommit(false)
+	f.LoseClient(writer) // It may have missed the refusal.
+	requireCommit(false)
+	f.ReturnIntent(writer)
+	requireCommit(true)
+}

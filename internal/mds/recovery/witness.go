@@ -12,8 +12,8 @@ import (
 // An admitted mirror whose saved writes are all witnessed therefore holds them, and needs
 // no comparison with another mirror. model/rollback_witness.pml checks these rules.
 //
-// Linux sends no receipts. Other servers record the sequence number of its writes, and
-// are asked after the admission. Those writes are witnessed once Environment.IsRunConfirmed says so.
+// Linux sends no receipts, so its data servers have each flush recorded before they reply. Only a restore
+// of the metadata or an upgrade leaves a run without those records; see Environment.IsRunConfirmed.
 
 // mayHideRollback reports whether only another mirror can show that m holds all saved writes.
 func (m *Mirror) mayHideRollback() bool {
@@ -24,18 +24,15 @@ func (m *Mirror) hasUnconfirmedLinuxWrites() bool {
 	return m.LinuxWriteBoot != 0 && m.LinuxWriteBoot != m.Boot
 }
 
-// mayHideLinuxWriteLoss is mayHideRollback for saved writes alone. It includes a disk that its witnesses have proved old.
+// mayHideLinuxWriteLoss is mayHideRollback for saved writes alone.
 func (m *Mirror) mayHideLinuxWriteLoss() bool { return m.IsSuspect && m.hasUnconfirmedLinuxWrites() }
 
 func (t *mirrorTrust) hasDeadMirror(isMatch func(*Mirror) bool) bool {
 	return t.findMirror(func(mirror *Mirror) bool { return isMatch(mirror) && t.getServer(mirror).State == ServerDead }) != nil
 }
 
-// blockOnConfirmation waits for the witnesses of mirror, for another complete mirror, or else for the operator.
+// blockOnConfirmation waits for another complete mirror, or else for the operator.
 func (t *mirrorTrust) blockOnConfirmation(mirror *Mirror) Action {
-	if t.getServer(mirror).IsConfirmationPending {
-		return blockOnServer(mirror)
-	}
 	if awaited := t.findAwaitedMirror(); awaited != nil {
 		return blockOnServer(awaited)
 	}
@@ -43,18 +40,12 @@ func (t *mirrorTrust) blockOnConfirmation(mirror *Mirror) Action {
 }
 
 // planConfirmation withholds a best source that may be an old disk, if another candidate differs. A higher write count does
-// not show that source has that one's saved writes, and Linux repeats none. So their witnesses decide, or else the operator.
+// not show that source has that one's saved writes, and Linux repeats none. So the operator decides.
 func (t *mirrorTrust) planConfirmation(source *Mirror, candidates []*Mirror) (action Action, isNeeded bool) {
-	isPending := func(mirror *Mirror) bool {
-		return t.getServer(mirror).IsConfirmationPending && mirror.hasUnconfirmedLinuxWrites()
-	}
 	mayLackSavedWrite := false
 	for _, rival := range candidates {
 		if rival == source || !source.mayHideRollback() || rival.round.status.HasSameContent(source.round.status) {
 			continue
-		}
-		if isPending(rival) && !rival.HasUnwitnessedWrites {
-			return blockOnServer(rival), true
 		}
 		// Damage explains the difference, and is the one loss that a file must survive.
 		mayLackSavedWrite = mayLackSavedWrite || rival.round.status.Length > 0 && !rival.isDamaged() && !source.isDamaged()

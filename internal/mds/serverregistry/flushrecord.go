@@ -18,6 +18,10 @@ import (
 // recordFlushes records the sequence numbers that the flushes of the run behind current wait for, until that connection ends.
 // Concurrent flushes share one record. A rollback of the metadata must not lose it, so it waits as a client's change does.
 func (s *server) recordFlushes(ctx context.Context, current *connection) {
+	defer current.Close() // The flushes would otherwise wait for as long as the probes succeed.
+	if record, _ := s.getRecord(); current.ReportOutage(ctx, control.OutageNotice{Header: current.header, Epoch: record.OutageEpoch}) != nil {
+		return
+	}
 	recorded := control.RunSequence{Boot: current.header.Boot}
 	for {
 		required, err := current.AwaitUnrecordedSequence(ctx, recorded)
@@ -43,6 +47,16 @@ func (s *server) submitSequence(reached control.RunSequence) (isCurrent bool) {
 	s.record.Sequence = max(s.record.Sequence, reached.Sequence)
 	s.submitRecord()
 	return true
+}
+
+// GetSavedSequence implements recovery.Environment.
+func (r *Registry) GetSavedSequence(store object.StoreID) uint64 {
+	if s := r.findServer(store); s != nil {
+		if record, err := s.loadRecord(); err == nil && !record.HasUnrecordedFlushes {
+			return record.Sequence
+		}
+	}
+	return 0
 }
 
 // listConfirmedRuns returns the latest finished runs that have followed r.UnconfirmedBoot.
@@ -71,12 +85,13 @@ type sequenceWitnesses struct {
 	isPreviousBootConfirmed bool
 }
 
-// codeFlushRecord codes UnconfirmedBoot and HasUnrecordedFlushes, or returns what an earlier version has in their place.
+// codeFlushRecord codes the fields from UnconfirmedBoot to OutageEpoch, or returns what an earlier version has in their place.
 func (r *serverRecord) codeFlushRecord(c *xdr.Codec) (earlier sequenceWitnesses) {
 	switch {
 	case c.FormatVersion == 0 || c.FormatVersion >= flushRecordVersion:
 		xdr.Uint64(c, &r.UnconfirmedBoot)
 		xdr.Bool(c, &r.HasUnrecordedFlushes)
+		xdr.Uint64(c, &r.OutageEpoch)
 		return earlier
 	case c.FormatVersion >= unconfirmedBootVersion:
 		xdr.Uint64(c, &r.UnconfirmedBoot)

@@ -11,6 +11,7 @@ func (s *server) recordOutage(cause error) {
 	record := &s.record
 	if s.downTime.IsZero() {
 		s.downTime = time.Now().Add(-record.OfflineDuration)
+		record.OutageEpoch = s.registry.AllocateEpoch()
 		s.registry.config.Logger.Warn("data server is unreachable", "server", record.Name, "error", cause)
 	}
 	duration := time.Since(s.downTime)

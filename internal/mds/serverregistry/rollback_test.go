@@ -80,6 +80,8 @@ func (f *fakeDataServer) DescribeDisk(context.Context, control.Header) (control.
 	return control.Disk{}, nil
 }
 
+func (f *fakeDataServer) ReportOutage(control.OutageNotice) error { return nil }
+
 func (f *fakeDataServer) ConfirmSequence(control.RunSequence) error { return nil }
 
 func (f *fakeDataServer) AwaitUnrecordedSequence(ctx context.Context, recorded control.RunSequence) (control.RunSequence, error) {

@@ -48,6 +48,8 @@ type serverRecord struct {
 	UnconfirmedBoot object.BootID
 	// HasUnrecordedFlushes means that Boot would become that run. The next probe clears it. See flushrecord.go.
 	HasUnrecordedFlushes bool
+	// OutageEpoch is when the server last became unreachable. Only a writer from before it can have missed a fence there.
+	OutageEpoch object.Epoch
 	// NeedsDomainScan means that a file without evidence may have another mirror in FailureDomain.
 	NeedsDomainScan bool
 	// OfflineDuration is about how long all leaders together have found the server unreachable, up to just above Config.DeadTimeout.

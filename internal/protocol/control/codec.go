@@ -146,6 +146,11 @@ func (v *FenceRequest) CodeXDR(c *xdr.Codec) {
 	if c.HasMoreFields() {
 		for index := range v.Fences {
 			xdr.Bool(c, &v.Fences[index].IsComplete)
+			if undo := v.Fences[index].Undo; undo != nil {
+				xdr.Int64(c, &undo.RevokeTime)
+				xdr.Uint64(c, &undo.SavedSequence)
+				xdr.Uint64(c, &undo.OtherWriterEpoch)
+			}
 		}
 	}
 }
@@ -161,14 +166,14 @@ func (v *FenceRequest) codePreviousFields(c *xdr.Codec) {
 }
 
 func codeBaseline(c *xdr.Codec, v *object.Fence) {
-	hasBaseline := v.Baseline != nil
+	hasBaseline := v.Undo != nil
 	if xdr.Bool(c, &hasBaseline); !hasBaseline {
 		return
 	}
 	if c.IsDecoding() {
-		v.Baseline = new(object.Status)
+		v.Undo = new(object.Undo)
 	}
-	codeStatus(c, v.Baseline)
+	codeStatus(c, &v.Undo.Baseline)
 }
 
 // CodeXDR implements xdr.Value.

@@ -32,6 +32,31 @@ func (c *Client) AwaitUnrecordedSequence(ctx context.Context, recorded RunSequen
 	return callProcedure[RunSequence](ctx, c, procedureAwaitUnrecordedSequence, &recorded, nil)
 }
 
+// OutageNotice tells a DS that the MDS has found it unreachable after the grants with an epoch below Epoch.
+// Their writers may have been revoked without a fence.
+type OutageNotice struct {
+	Header Header
+	Epoch  object.Epoch
+}
+
+// CodeXDR implements xdr.Value.
+func (v *OutageNotice) CodeXDR(c *xdr.Codec) {
+	v.Header.CodeXDR(c)
+	xdr.Uint64(c, &v.Epoch)
+}
+
+// ReportOutage must precede the AwaitUnrecordedSequence calls of an admission. A DS of the previous release ignores it.
+func (c *Client) ReportOutage(ctx context.Context, notice OutageNotice) error {
+	return ignoreUnavailable(c.sendCall(ctx, procedureReportOutage, &notice, nil, nil))
+}
+
+func ignoreUnavailable(err error) error {
+	if errors.Is(err, rpc.ErrProcedureUnavailable) {
+		return nil
+	}
+	return err
+}
+
 // WithdrawSequenceWitnesses makes a DS of the previous release record its flushes only on the MDS, and no longer
 // on other data servers. epoch must exceed that of their assignment. A later DS has nothing to withdraw.
 func (c *Client) WithdrawSequenceWitnesses(ctx context.Context, header Header, epoch object.Epoch) error {
@@ -47,8 +72,5 @@ func (c *Client) WithdrawSequenceWitnesses(ctx context.Context, header Header, e
 		xdr.Uint64(c, &sequence)
 		xdr.Bool(c, &isStalled)
 	})
-	if err := c.sendCall(ctx, procedureAssignWitnesses, emptyAssignment, reply, nil); !errors.Is(err, rpc.ErrProcedureUnavailable) {
-		return err
-	}
-	return nil
+	return ignoreUnavailable(c.sendCall(ctx, procedureAssignWitnesses, emptyAssignment, reply, nil))
 }

@@ -45,12 +45,13 @@ const (
 	procedureSavePosition
 	procedureConfirmSequence
 	procedureAwaitUnrecordedSequence
+	procedureReportOutage
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// maxRequestSize holds MaxFenceCount fences.
-	maxRequestSize = 256 << 10
+	// maxRequestSize holds MaxFenceCount fences that each have an object.Undo.
+	maxRequestSize = 1 << 20
 )
 
 // Service is the DS side of the Client methods with the same names. Calls are
@@ -71,6 +72,7 @@ type Service interface {
 	MergeWitnessRecord(context.Context, WitnessRequest) (witness.Record, error)
 	ConfirmSequence(RunSequence) error
 	AwaitUnrecordedSequence(context.Context, RunSequence) (RunSequence, error)
+	ReportOutage(OutageNotice) error
 	TakeUsage(context.Context, Header) (usage.Report, error)
 	DescribeDisk(context.Context, Header) (Disk, error)
 
@@ -154,6 +156,11 @@ func dispatchCall(ctx context.Context, service Service, call *rpc.Request) {
 		}
 	case procedureAwaitUnrecordedSequence:
 		serveCall(ctx, call, service.AwaitUnrecordedSequence)
+	case procedureReportOutage:
+		var notice OutageNotice
+		if call.Decode(&notice) {
+			call.Reply(newEnvelope(nil, service.ReportOutage(notice)))
+		}
 	case procedureTakeUsage:
 		serveCall(ctx, call, service.TakeUsage)
 	case procedureDescribeDisk:

@@ -29,14 +29,45 @@ type Fence struct {
 	// IsComplete states that the object holds all saved data once it is truncated. Under the
 	// same condition as the truncate, its CurrentPrefix becomes whole at Epoch.
 	IsComplete bool
-	// Baseline, unless it is nil, is the content with which the file continued while a revoked writer could reach
-	// the object. Before any truncate, the DS undoes client writes if that gives exactly this length and digest.
-	Baseline *Status
+	// Undo is nil unless a revoked writer could reach the object. It precedes any truncate.
+	Undo *Undo
 }
 
-// BaselineWriteTime is the Status.WriteTime of an object that a fence has brought to its
-// Baseline, or found there. It lasts until the next client write.
-const BaselineWriteTime = -1
+// Undo removes the writes of a revoked writer from an object.
+type Undo struct {
+	// Baseline is the content with which the file continued. The DS undoes
+	// the latest client writes if that gives exactly this length and digest.
+	Baseline Status
+	// RevokeTime is by the clock of the DS, in Unix nanoseconds.
+	RevokeTime int64
+	// If no such undo exists and IsNeededFor is true, the DS undoes the writes that follow SavedSequence
+	// in its log and have an epoch above OtherWriterEpoch, unless SavedSequence is zero.
+	SavedSequence    uint64
+	OtherWriterEpoch Epoch
+}
+
+// IsNeededFor reports whether an object with status may have a write that the baseline lacks.
+// The count misses one if the object also lacks a write of the baseline. The time covers that case.
+func (u *Undo) IsNeededFor(status Status) bool {
+	hasMoreWrites := status.GetLastWrite().Compare(u.Baseline.GetLastWrite()) > 0
+	// A write with a lower epoch than the baseline's is from before the revoked grant.
+	hasLaterWrite := status.WriteEpoch == u.Baseline.WriteEpoch && status.WriteTime > u.RevokeTime
+	return status.WriteTime != BaselineWriteTime && !status.HasSameContent(u.Baseline) && (hasMoreWrites || hasLaterWrite)
+}
+
+// These values of Status.WriteTime mean that an object has no write from after the
+// revocation that an Undo was for. They last until the next client write.
+const (
+	// BaselineWriteTime means that the object has the content of the baseline, or that it had no write to undo.
+	BaselineWriteTime = -1
+	// UndoneWriteTime means that it has lost its writes after SavedSequence, some of which the baseline may have.
+	UndoneWriteTime = -2
+)
+
+// IsUndoTime reports whether writeTime is BaselineWriteTime or UndoneWriteTime.
+func IsUndoTime(writeTime int64) bool {
+	return writeTime == BaselineWriteTime || writeTime == UndoneWriteTime
+}
 
 // CopyMode selects the bytes that a copy transfers.
 type CopyMode uint32

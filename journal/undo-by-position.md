@@ -1,0 +1,52 @@
+# Undo by log position
+
+## Problem
+
+A revoked writer can still write to a mirror B that the MDS could not fence. If the fenced mirror A is then lost, B must give the saved bytes back.
+The [first undo](undo-log-drops-needed-entries.md) searched for a subset of B's writes without which it has A's digest. No subset exists if A had a write of its own,
+and finding one is subset-sum. A [full store](concurrent-overwrites-give-enospc.md) also dropped the blocks that an undo needed. Three expected failures showed these
+cases: the file waited for `accept-unsaved`, which keeps the revoked writes.
+
+## Design
+
+Since [the MDS records every flush](flush-records.md), its sequence number for B at the revocation covers every saved write, and no later one.
+So B needs nothing of A: it goes back to that position of its own log. It still prefers an earlier state with A's digest, which one pass finds.
+
+Three things can outrun that number, and each has a rule.
+
+| Race | Rule |
+|---|---|
+| B returns, the MDS records a pending Linux flush, and B acknowledges it just before its fence. | The MDS tells B the epoch of its last outage. For an older grant, B asks about the file before it replies. |
+| B returns and frees overwritten blocks. | B has its number recorded first, and then asks about the file. |
+| A Go writer commits after its revocation what every mirror had acknowledged. | Its receipt raises the number, or is refused once a fence has carried it. If B replaces A, the next writer must repeat its uncommitted writes once. |
+
+The second rule also ends the deadlock of two full mirrors without a loss: the record alone frees the blocks, whatever the other mirror has.
+The disk space for rewriting the pinned blocks is taken from the free space as they are pinned.
+
+## What was tried
+
+| Attempt | Result |
+|---|---|
+| Only the position, as the design first read | The simulation lost a saved byte in 1 of 4,000 schedules. With the first rule above, none of 30,000 did. |
+| Fail the revoked writer's late commit by making the next grant non-consecutive | 2 of 30,000 schedules discarded the writes of a connected client. A client has a new key after its lease, so the MDS cannot tell who was revoked. A refused commit costs a connected client only a repetition. |
+| Refuse by the receipt alone | Dropped on paper. A client keeps one receipt for each server, so a later write hides the old one. |
+| Undo by position on every unfenced mirror | 1 of 30,000 schedules lost an overwrite that both mirrors had and a reader had seen, although B had merely crashed. B now stays as it is if its write count and time rule out a revoked write, as before. |
+| Take the length from the baseline, so that appends need no entry | Dropped on paper. A revoked append below A's length replaces saved zeros of a sparse file. |
+
+`BenchmarkStableAppend` with 64 writers of 4 KiB, on tmpfs, in CPU µs for each write. Three alternating runs at a load average above 100:
+
+| Before | An index entry for each append | Up to 65 appends in one entry (kept) |
+|---|---|---|
+| 12.4, 14.3, 15.2 | 21.0, 23.1, 21.5 | 16.8, 17.3, 15.3 |
+
+## Limits
+
+- Unsaved writes from before the revocation can differ between A and the undone B. A reader may have seen one on A, even one that B had too.
+- No position is known for a client that is not Linux and commits without receipts, after a restore of the metadata, or on a data server of the third release.
+  An overwritten block can also be damaged. Such a file still waits for `accept-unsaved`, unless a prefix of B's log has A's digest.
+
+## Tests
+
+`TestSavedDataSurvivesDifferentOverwritesOnBothMirrors` and `TestSavedDataSurvivesArbitraryWriteOrder` run on real processes, with a Linux writer and another.
+`TestUndoSurvivesStoreFullOfUnconfirmedWrites` and `TestFenceUndoesWritesAfterTheSavedSequence` cover the store, with crashes and partial mirrors.
+The position also frees the intact mirror of [`mds/damaged-baseline-quarantines-intact-mirror`](damaged-baseline-quarantines-intact-mirror.md).

@@ -1,0 +1,117 @@
+package scenarios
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/marrick-sequencing/mirrorfs/internal/admin"
+	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
+	"github.com/marrick-sequencing/mirrorfs/test/harness"
+)
+
+const (
+	unsavedWriteCount = 64
+	savedFileSize     = mebibyte
+)
+
+// divergentWrites describes unsavedWriteCount adjacent writes from offset on, which precede the revocation of their writer.
+type divergentWrites struct {
+	offset, writeSize        int
+	isOnFenced, isOnUnfenced func(index int) bool
+}
+
+// openWithRecordedContent returns "file" with a write layout. The MDS has sequence numbers that cover content.
+func (c *cluster) openWithRecordedContent(isLinux bool, content []byte) (file *harness.ScriptedFile, writerName string) {
+	if isLinux {
+		file, _ = c.createLinuxFile()
+		c.flushAsLinux(file.Mirrors, string(content))
+		require.NoError(c.t, file.TryCommitLayout(c.newContext(), uint64(len(content))))
+		return file, "Linux NFSv4.2 writer"
+	}
+	// A scripted client sends no receipts, so a verification stands for them.
+	file = c.NewScriptedClient("writer").CreateFile("file", content)
+	file.ReturnLayout()
+	c.WaitUntilVerified()
+	file.GetLayout()
+	return file, "writer"
+}
+
+// requireUndoByPosition revokes a writer while the server of one mirror is paused. The writer then overwrites
+// and extends that mirror, and the other is lost. The file must return without an operator, and without those writes.
+func (c *cluster) requireUndoByPosition(isLinux bool, writes divergentWrites) {
+	saved, unsaved := generateData(1, savedFileSize), generateData(2, unsavedWriteCount*writes.writeSize)
+	file, writerName := c.openWithRecordedContent(isLinux, saved)
+	fenced, unfenced := file.Mirrors[:1], file.Mirrors[1:]
+	fencedServer, unfencedServer := c.FindDataServer(fenced[0].Address).Name, c.FindDataServer(unfenced[0].Address).Name
+	for index := range unsavedWriteCount {
+		offset, data := uint64(writes.offset+index*writes.writeSize), unsaved[index*writes.writeSize:][:writes.writeSize]
+		if writes.isOnFenced(index) {
+			c.WriteMirrors(fenced, offset, data)
+		}
+		if writes.isOnUnfenced(index) {
+			c.WriteMirrors(unfenced, offset, data)
+		}
+	}
+	c.applyToNodes(c.PauseNode, unfencedServer)
+	harness.WaitUntil(c.t, "the paused server is offline", func() bool { return !c.getServerStatus(unfencedServer).IsOnline })
+	require.NoError(c.t, c.Admin().EvictClient(c.newContext(), writerName))
+	harness.WaitUntil(c.t, "the repair has a source", func() bool {
+		return slices.ContainsFunc(c.ExplainFile("file").History, func(event admin.HistoryEvent) bool { return event.Kind == "source" })
+	})
+	c.applyToNodes(c.KillNode, fencedServer)
+	c.applyToNodes(c.PauseNode, "mds0")
+	c.applyToNodes(c.ResumeNode, unfencedServer)
+	for _, offset := range []uint64{0, savedFileSize - 100} {
+		c.WriteMirrors(unfenced, offset, generateData(3, savedFileSize/2))
+	}
+	c.applyToNodes(c.ResumeNode, "mds0")
+	c.setServerState(fencedServer, admin.ServerDead)
+	c.addDataServer()
+
+	actual, err := c.client.ReadFile(c.newContext(), "file")
+	require.NoError(c.t, err)
+	require.GreaterOrEqual(c.t, len(actual), savedFileSize)
+	// Each write from before the revocation may take effect, as a whole.
+	expected := slices.Concat(saved, make([]byte, len(unsaved)))
+	for index := range unsavedWriteCount {
+		offset, data := writes.offset+index*writes.writeSize, unsaved[index*writes.writeSize:][:writes.writeSize]
+		if bytes.HasPrefix(actual[min(offset, len(actual)):], data) {
+			copy(expected[offset:], data)
+		}
+	}
+	require.LessOrEqual(c.t, len(actual), max(savedFileSize, writes.offset+len(unsaved)))
+	c.requireIntact(contentByPath{"file": expected[:len(actual)]})
+}
+
+func testUndoByPosition(t *testing.T, writesByName map[string]divergentWrites) {
+	t.Parallel()
+	for name, writes := range writesByName {
+		for writerName, isLinux := range map[string]bool{"Linux": true, "another client": false} {
+			t.Run(name+" of "+writerName, func(t *testing.T) {
+				t.Parallel()
+				startCluster(t, clustertest.Options{DataServerCount: 2, DeclaresLinuxSync: true}).requireUndoByPosition(isLinux, writes)
+			})
+		}
+	}
+}
+
+func selectAllWrites(int) bool { return true }
+
+func TestSavedDataSurvivesDifferentOverwritesOnBothMirrors(t *testing.T) {
+	testUndoByPosition(t, map[string]divergentWrites{
+		"overwrites": {0, 4 * kibibyte, func(index int) bool { return index == 60 }, func(index int) bool { return index == 0 }},
+	})
+}
+
+func TestSavedDataSurvivesArbitraryWriteOrder(t *testing.T) {
+	testUndoByPosition(t, map[string]divergentWrites{
+		"late overwrite":       {0, 4 * kibibyte, func(index int) bool { return index != 2 && index < 50 }, selectAllWrites},
+		"early overwrite":      {0, 4 * kibibyte, func(index int) bool { return index < 5 || index == 60 }, selectAllWrites},
+		"scattered overwrites": {0, 4 * kibibyte, func(index int) bool { return index%2 == 0 }, selectAllWrites},
+		"late appends":         {savedFileSize, 8 * kibibyte, func(index int) bool { return index < 5 || index == 60 }, selectAllWrites},
+		"unaligned append":     {savedFileSize, 5000, func(index int) bool { return index != 2 }, selectAllWrites},
+	})
+}
