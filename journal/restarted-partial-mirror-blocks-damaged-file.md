@@ -12,5 +12,6 @@
 - **Cost:** the writer waits for one whole copy after such a restart.
 - **Not examined:** a restarted complete mirror that is damaged in the same block as the source, with no spare server.
 - **Tests:** `TestRestartedPartialMirrorRejoinsAfterCopyFromDamagedSource`, `mds/restarted-partial-mirror-blocks-damaged-file`.
-- **Still open:** the independent test of this fix found the same hang with four servers, after a second partial mirror restarts (`mds/second-partial-mirror-blocks-damaged-file`).
-  By reading, `planRepair` counts the replaced, exhausted mirror as identical. No fix was attempted. One of its five load runs with three servers hung too, for an unknown cause.
+- **A second fix:** the independent test of this fix found the same hang with four servers, after a second partial mirror restarts (`mds/second-partial-mirror-blocks-damaged-file`).
+  `planRepair` counted the replaced, exhausted mirror as identical, and stalled before it copied to the current one. It now finishes that copy first.
+- **Unexplained:** one of that test's five load runs with three servers hung too, for an unknown cause.

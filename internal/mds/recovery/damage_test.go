@@ -155,3 +155,17 @@ func TestRestartedPartialMirrorRejoinsAfterCopyFromDamagedSource(t *testing.T) {
 		require.True(t, grant.Mirrors[1].IsPartial)
 	}
 }
+
+func TestRestartedPartialMirrorRejoinsBesideReplacedOne(t *testing.T) {
+	f := newFileWithPartialMirror(t)
+	f.setState(storeB, ServerDead)
+	f.statuses[storeA].DamagedBlockCount = 1
+	f.setState(storeC, ServerDown)
+	require.Equal(t, []object.StoreID{storeA, storeD}, listStores(f.resumeWriterAfterRemoval().Mirrors))
+	f.ReturnIntent(writer)
+	f.setState(storeC, ServerUp)
+	f.restartServer(storeD)
+	f.AddWaiter(writer)
+	require.Equal(t, BlockedByDamage, f.runToEnd(true).Blocker.Cause)
+	require.Equal(t, []object.StoreID{storeA, storeD}, listStores(f.requireGrant(writer).Mirrors))
+}

@@ -77,6 +77,10 @@ func (p *repairPlanner) planRepair() Action {
 	peers := slices.Concat(identical, targets)
 	switch count := int(p.MirrorCount); {
 	case len(identical) >= count && source.isDamaged():
+		// identical may count a replaced mirror, which no layout can list. Writers need the current one.
+		if suspects := p.selectMirrors(p.canConfirmByCopy); len(suspects) > 0 {
+			return p.planTargetCopy(source, suspects)
+		}
 		return p.stall(Blocker{Cause: BlockedByDamage})
 	case len(identical) >= count && p.grants.hasWaitingWriter() && p.placer.canOmitFullMirrors(identical[:count]):
 		// The writer can continue without the full mirror only during a repair.
@@ -98,11 +102,21 @@ func (p *repairPlanner) planRepair() Action {
 	// once two mirrors are complete. A partial mirror is therefore finished even if it must leave.
 	if p.trust.CountAvailableCopies() < MinimumMirrorCount && !slices.ContainsFunc(targets, (*Mirror).canJoinLayout) {
 		targets = append(targets, p.selectMirrors(func(mirror *Mirror) bool {
-			return mirror.Coverage == CoveragePartial && mirror.canJoinLayout() && mirror.isFenced() &&
-				!mirror.round.isExhausted && !mirror.isSuspended() && p.getServer(mirror).isWritable()
+			return p.isUnfinishedPartialMirror(mirror) && mirror.canJoinLayout()
 		})...)
 	}
 	return p.planTargetCopy(source, targets)
+}
+
+// isUnfinishedPartialMirror reports whether mirror is partial, was in the latest layout, and can take another copy.
+func (p *repairPlanner) isUnfinishedPartialMirror(mirror *Mirror) bool {
+	canTakeCopy := mirror.isFenced() && !mirror.round.isExhausted && !mirror.isSuspended() && p.getServer(mirror).isWritable()
+	return mirror.Coverage == CoveragePartial && mirror.ReceivesWrites() && canTakeCopy
+}
+
+// canConfirmByCopy reports whether a finished copy would let confirmPartialMirror accept mirror.
+func (p *repairPlanner) canConfirmByCopy(mirror *Mirror) bool {
+	return p.isUnfinishedPartialMirror(mirror) && mirror.IsSuspect && mirror.canSupplyData()
 }
 
 // addTarget adds a copy target outside the failure domains of peers, unless too many have failed.
