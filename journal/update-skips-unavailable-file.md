@@ -8,6 +8,7 @@
 
 **Failed attempt.** [Keeping those attributes out of the cache](listed-unavailable-file-has-size-of-backup.md) does not change the listing itself.
 
-**Open.** The update needs a GETATTR for each file that it skips, or a mark on provisional entries. Neither was tried. Repeat it after the servers have returned.
+**Fix.** A private attribute marks the entries of files with unfinished writes, and the copy repeats their lookup, which waits. A lookup of every skipped
+file would have cost a round trip for each. The mark is computed just after the entry is read, so an adoption between those two steps is still missed.
 
-**Test.** `operator/update-skips-unavailable-file` is marked as intermittent, because a copy that starts late sees the adopted mirror.
+**Test.** `operator/update-skips-unavailable-file`.

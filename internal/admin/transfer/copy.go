@@ -148,6 +148,10 @@ func (c *copier) copyEntry(ctx context.Context, source entry, target Location, p
 	c.workers.Go(func() error {
 		defer c.release(ctx, parent)
 		existing, err := c.inspectTarget(ctx, source, target, parent)
+		if err == nil && hasProvisionalAttributes(source) {
+			// Those would make an update skip a changed file, and give a copy an old mtime.
+			source.info, err = source.FileSystem.Lstat(ctx, source.Path)
+		}
 		if err == nil && !c.postponeUpdate(ctx, source, existing, parent) {
 			err = c.copyOrLinkFile(ctx, source, existing)
 		}

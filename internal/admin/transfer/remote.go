@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/client"
+	"github.com/marrick-sequencing/mirrorfs/internal/clientcore/fsclient"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/acl"
 )
 
@@ -47,6 +48,11 @@ func (r remote) ListDirectory(ctx context.Context, name string) iter.Seq2[fs.Fil
 			}
 		}
 	}
+}
+
+func hasProvisionalAttributes(listed entry) bool {
+	attributes, isRemote := listed.info.Sys().(*client.Attributes)
+	return isRemote && fsclient.IsProvisional(attributes)
 }
 
 func (r remote) Open(ctx context.Context, name string, flag int, mode fs.FileMode) (File, error) {

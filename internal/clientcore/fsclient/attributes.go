@@ -33,7 +33,8 @@ type Attributes struct {
 	Change                             uint64
 	AccessTime, ModifyTime, ChangeTime time.Time
 
-	acls acl.Extension
+	acls                acl.Extension
+	hasUnfinishedWrites bool
 }
 
 // AttributeUpdate lists attributes to change. A nil field stays unchanged.
@@ -158,6 +159,8 @@ func decodeAttributes(wire *nfs4.Attributes) Attributes {
 		ModifyTime:  decodeTime(wire.TimeModify),
 		ChangeTime:  decodeTime(wire.TimeMetadata),
 		acls:        wire.ACLExtension,
+
+		hasUnfinishedWrites: wire.HasUnfinishedWrites,
 	}
 }
 

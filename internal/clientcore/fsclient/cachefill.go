@@ -122,7 +122,7 @@ func (m *metadataCache) putDirectory(directory *cachedDirectory) {
 }
 
 func (f *cacheFill) addListing(handle Handle, args *nfs4.ReadDirArgs, listing *nfs4.ReadDirResult) {
-	hasAttributes := args.Mask == getAttributesArgs.Mask
+	hasAttributes := args.Mask == getListingMask()
 	var access uint32 = nfs4.AccessRead
 	if hasAttributes {
 		access |= nfs4.AccessLookup

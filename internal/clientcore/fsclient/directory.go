@@ -219,7 +219,7 @@ func (c *Client) ReadDirPage(ctx context.Context, directory Handle, cookie uint6
 	releaseClock := c.files.getReleaseClock()
 	entries, isEnd, isCached := c.cache.findPage(directory, cookie, c.getCredential(ctx))
 	if !isCached {
-		if entries, isEnd, err = c.readDirPage(ctx, directory, cookie, getAttributesArgs.Mask); err != nil {
+		if entries, isEnd, err = c.readDirPage(ctx, directory, cookie, getListingMask()); err != nil {
 			return nil, false, err
 		}
 	}

@@ -23,3 +23,13 @@ func selectAttributesArgs(ctx context.Context) *nfs4.GetAttrArgs {
 	args.Mask.Set(nfs4.AttrProvisionalSize)
 	return &args
 }
+
+// getListingMask returns the attributes of a directory entry.
+func getListingMask() nfs4.Bitmap {
+	mask := getAttributesArgs.Mask
+	mask.Set(nfs4.AttrHasUnfinishedWrites)
+	return mask
+}
+
+// IsProvisional reports whether the size and the mtime of a directory entry may be outdated, because a listing waits for no data server.
+func IsProvisional(listed *Attributes) bool { return listed.hasUnfinishedWrites }

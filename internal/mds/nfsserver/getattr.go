@@ -67,7 +67,7 @@ func (c *compound) initializeAttributes(attributes *nfs4.Attributes, requested n
 	*attributes = constantAttributes
 	supported := c.getSupportedAttributes()
 	attributes.Mask = requested.Intersect(supported)
-	attributes.SupportedAttributes = supported.Subtract(privateACLAttributes)
+	attributes.SupportedAttributes = supported.Subtract(privateACLAttributes).Subtract(nfs4.NewBitmap(nfs4.AttrHasUnfinishedWrites))
 	attributes.SupportedExclusiveCreate = writableAttributes.Intersect(attributes.SupportedAttributes)
 	if requested.Has(nfs4.AttrSupportedAttributes) && c.profile.Has(clientstate.UsesKernelLayoutDriver) {
 		attributes.SupportedAttributes.Set(attrMDSThreshold)

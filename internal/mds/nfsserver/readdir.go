@@ -54,6 +54,8 @@ func (c *compound) executeReadDir(args *nfs4.ReadDirArgs) (*nfs4.DirectoryPage, 
 	for i := range entries {
 		encoded.Attributes.Mask = c.selectEntryAttributes(mask, &entries[i].Inode)
 		encoded.Cookie, encoded.Name = entries[i].Cookie, entries[i].Name
+		encoded.Attributes.HasUnfinishedWrites = mask.Has(nfs4.AttrHasUnfinishedWrites) &&
+			entries[i].Inode.Type == namespace.TypeRegular && c.layouts.HasUnfinishedWrites(entries[i].ID)
 		c.revealed.addFile(entries[i].ID)
 		err := c.fillFileAttributes(&encoded.Attributes, &entries[i].Inode)
 		if err == nil && !page.AddEntry(&encoded) {

@@ -63,6 +63,8 @@ const (
 	AttrACLExtension = 120
 	AttrAccessACL    = 121
 	AttrDefaultACL   = 122
+	// AttrHasUnfinishedWrites is private. It is true in a READDIR entry whose size and mtime may lack writes for which a GETATTR would wait.
+	AttrHasUnfinishedWrites = 125
 	// AttrProvisionalSize is private, and has no value. In a GETATTR it accepts a size without a Linux host's unfinished writes.
 	AttrProvisionalSize = 126
 )
@@ -83,7 +85,7 @@ var KnownAttributes = NewBitmap(
 	AttrTimeAccessSet, AttrTimeDelta, AttrTimeMetadata, AttrTimeModify,
 	AttrTimeModifySet, AttrMountedOnFileID, AttrFSLayoutTypes, AttrLayoutBlockSize,
 	AttrSupportedExclusiveCreate, AttrChangeAttributeType, AttrXattrSupport,
-	AttrACL, AttrModeUmask, AttrACLExtension, AttrAccessACL, AttrDefaultACL,
+	AttrACL, AttrModeUmask, AttrACLExtension, AttrAccessACL, AttrDefaultACL, AttrHasUnfinishedWrites,
 )
 
 // WriteOnlyAttributes is the set of attributes that can be set but not read.
@@ -166,6 +168,7 @@ type Attributes struct {
 	ChangeAttributeType      uint32
 	ModeUmask                ModeUmask
 	XattrSupport             bool
+	HasUnfinishedWrites      bool
 	ACLExtension             acl.Extension
 	// AccessACL and DefaultACL are results of acl.ACL.EncodeXattr.
 	AccessACL, DefaultACL string
@@ -298,6 +301,8 @@ func (v *Attributes) codeAttribute(c *xdr.Codec, number uint32) {
 	case AttrModeUmask:
 		xdr.Uint32(c, &v.ModeUmask.Mode)
 		xdr.Uint32(c, &v.ModeUmask.Umask)
+	case AttrHasUnfinishedWrites:
+		xdr.Bool(c, &v.HasUnfinishedWrites)
 	case AttrACLExtension:
 		v.ACLExtension.CodeXDR(c)
 	case AttrAccessACL:
