@@ -47,3 +47,6 @@ In `linux/exit-during-size-refresh-keeps-stores`, another host then read the old
 
 That wait is not durable; a reclaim delays other hosts' changes instead. It does not cover stores without a lock to a file that is otherwise used with locks or by several writers,
 or an exiting thread that is preempted between its flush and its LOCKU for the rest of the refresh.
+
+**A wrong guess.** The first version took a LOCKU for such an exit only if it arrived before the refreshed lock was granted. The script then failed 1 of 10 runs, probably because the
+repeated LOCK overtook it. A queued request has its session slot before that LOCK is sent, so the first request on each slot up to the LOCK's `sa_highest_slotid` now counts too.

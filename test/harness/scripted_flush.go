@@ -82,3 +82,6 @@ func (c *ScriptedClient) TryCreateExclusively(name string, verifier nfs4.Verifie
 	args.Name, args.Create, args.CreateMode, args.Verifier = name, true, nfs4.CreateExclusive41, verifier
 	return c.Call(NewContext(c.cluster.t), newOperation(&nfs4.PutRootFHArgs{}, nil), newOperation(args, new(nfs4.OpenResult)))
 }
+
+// Reconnect replaces the connection of the file's client, which a change of its export rule closes.
+func (f *ScriptedFile) Reconnect() { f.client.ReconnectLostSession() }

@@ -101,3 +101,11 @@ func (f *ScriptedFile) ReturnLayoutWithStatistics(requestedBytes, completedBytes
 	}
 	f.mustCall(operation)
 }
+
+// DowngradeToWriteOnly leaves the open of a program that cannot map the file.
+func (f *ScriptedFile) DowngradeToWriteOnly() {
+	f.cluster.t.Helper()
+	var result nfs4.OpenDowngradeResult
+	f.mustCall(newOperation(&nfs4.OpenDowngradeArgs{StateID: f.openStateID, ShareAccess: nfs4.ShareAccessWrite}, &result))
+	f.openStateID = result.StateID
+}

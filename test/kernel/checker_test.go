@@ -92,9 +92,6 @@ func runCheckerWithJobs(t *testing.T, guests []*guest) {
 			if err != nil {
 				return nil, err
 			}
-			if !*checkerBuffersJobs && !g.version.isRelayed {
-				flag |= syscall.O_DSYNC
-			}
 			reply, err := process.call("Open", Request{Path: path, Flags: flag})
 			return jobFile{guestFile{guest: process, descriptor: reply.Descriptor}, exit}, err
 		}}
@@ -111,6 +108,15 @@ func runChecker(t *testing.T, guests []*guest, newMount func(*guest) load.Mount)
 		directory := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[index], defaultMountOptions).directory
 		mount := newMount(g)
 		mount.Directory, mount.IsNFS = directory, true
+		if openFile := mount.OpenFile; !g.version.isRelayed && !*checkerBuffersJobs {
+			// The writes through O_RDWR stay buffered, as stores to a mapping do with the option sync.
+			mount.OpenFile = func(path string, flag int) (load.Descriptor, error) {
+				if flag&os.O_WRONLY != 0 {
+					flag |= syscall.O_DSYNC
+				}
+				return openFile(path, flag)
+			}
+		}
 		mounts = append(mounts, mount)
 	}
 	report, err := checker.Run(t.Context(), checker.Config{

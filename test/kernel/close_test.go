@@ -124,22 +124,23 @@ func TestCopyWithoutSpaceFailsOrIsComplete(t *testing.T) {
 		for name in "${copied[@]}"; do cmp /run/source "$name"; done
 		cat /run/error`
 	runOnVersions(t, addRelayedVersions(toolVersions), func(t *testing.T, g *guest) {
-		dataServerError := "Input/output error|"
+		dataServerError, options := "Input/output error|", "sync"
 		if g.version.isRelayed {
-			dataServerError = ""
+			dataServerError, options = "", defaultMountOptions
 		}
 		g.runSubtest(t, "full_cluster", func(t *testing.T, g *guest) {
 			m := g.mountWithoutOptions(t, clustertest.Options{DataServerCount: 2, DataServerCapacityBytes: 64 * mebibyte})
 			require.Regexp(t, dataServerError+"No space left", m.runScript(fmt.Sprintf(copyScript, 3)))
 		})
 		g.runSubtest(t, "quota", func(t *testing.T, g *guest) {
-			m := g.mountWithoutOptions(t, clustertest.Options{})
+			cluster := g.startCluster(t, clustertest.Options{})
+			m := g.mountWithOptions(t, cluster, cluster.MDSAddresses()[0], options)
 			for index := range 6 {
 				directory := fmt.Sprint("project", index)
 				m.runScript("mkdir " + directory)
 				_, err := m.cluster.RunCommand("quota", "set", "/"+directory, "--bytes", "1MiB")
 				require.NoError(t, err)
-				require.Regexp(t, dataServerError+"quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
+				require.Regexp(t, "quota exceeded", m.runScript("cd "+directory+";"+fmt.Sprintf(copyScript, 12)))
 			}
 		})
 	})
@@ -191,7 +192,7 @@ func (m *mount) requireContentOnOtherHost(name string, expected []byte) {
 func checkCloseDuringDrain(t *testing.T, g *guest) {
 	m := g.mountWithoutOptions(t, clustertest.Options{})
 	content := generateBytes(1, 24*mebibyte)
-	file := m.openFile(outputName, unix.O_WRONLY|unix.O_CREAT)
+	file := m.openFile(outputName, unix.O_RDWR|unix.O_CREAT)
 	require.NoError(t, file.Write(0, content))
 	closed := startCall(file.Close)
 	m.waitForWrite()
@@ -238,7 +239,7 @@ func checkCloseBesideSecondWriter(t *testing.T, g *guest) {
 	var expected []byte
 	for round := range byte(4) {
 		expected = overwriteBytes(content, 0, generateBytes(round+1, size))
-		file := m.openFile(name, unix.O_WRONLY)
+		file := m.openFile(name, unix.O_RDWR)
 		g.clearTrace(t)
 		require.NoError(t, errors.Join(file.Write(0, expected[:size]), file.Close()))
 		m.requireContentOnOtherHost(name, expected)

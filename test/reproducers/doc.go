@@ -15,6 +15,9 @@
 //	# Limit of the Linux client.     (also knfsd, the control on Linux's own server; see knfsd/README.md)
 //	export LINUX_MODE=MODE           (that mode only, for a script in any directory)
 //
+// With layouts, a script that needs dirty pages mounts without sync and opens the file with O_RDWR.
+// The servers cannot tell its writes from stores to a shared mapping, which sync does not cover.
+//
 // A script for a known issue has one of the lines
 //
 //	# Expected failure: REGEXP

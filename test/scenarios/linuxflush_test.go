@@ -143,6 +143,7 @@ func TestLostLinuxFlushIsListedUntilTheFileIsRewritten(t *testing.T) {
 
 func TestQuotaFailsLinuxWritesWithCountZero(t *testing.T) {
 	c, writer, _ := startLinuxFlush(t)
+	withdrawLinuxSync(t, c, writer)
 	_, err := c.RunCommand("quota", "set", "/", "--bytes", "1KiB")
 	require.NoError(t, err)
 	harness.WaitUntil(t, "a WRITE gets a count of 0", func() bool {
@@ -155,6 +156,7 @@ func TestQuotaFailsLinuxWritesWithCountZero(t *testing.T) {
 
 func TestQuotaAdmitsRepetitionOfInterruptedLinuxFlush(t *testing.T) {
 	c, writer, _ := startLinuxFlush(t)
+	withdrawLinuxSync(t, c, writer)
 	require.NoError(t, writer.TryCommitLayout(harness.NewContext(t), flushBytes))
 	writer.ReturnLayoutWithStatistics(2*flushBytes, flushBytes)
 	_, err := c.RunCommand("quota", "set", "/", "--bytes", "1KiB")
@@ -165,9 +167,8 @@ func TestQuotaAdmitsRepetitionOfInterruptedLinuxFlush(t *testing.T) {
 		size++
 		return nfs4.ToStatus(unmarked.TrySetSize(size)) == nfs4.ErrDQuot
 	})
-	writer.GetLayout()
-	writer.SaveData(flushBytes, generateData(2, flushBytes))
-	require.EqualValues(t, 1, c.WriteAsLinux(writer.Mirrors[0], 0, []byte("x")).Count)
+	require.NoError(t, writer.TryWriteThroughMDS(flushBytes, generateData(2, flushBytes)))
+	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
 }
 
 // If the mark delayed the writer's reserved grant, the Linux host would get the file first,

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs3"
+	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
 	"github.com/marrick-sequencing/mirrorfs/internal/testing/localcluster/clustertest"
 	"github.com/marrick-sequencing/mirrorfs/test/harness"
 )
@@ -18,6 +19,8 @@ func TestFlushesThatCompeteForAQuotaRevealNoHoles(t *testing.T) {
 	linuxHost, otherHost := c.NewScriptedLinuxClient("writer"), c.NewScriptedClient("other")
 	first, _ := openBesideLinuxWriter(c, linuxHost, otherHost, "first")
 	second, follower := openBesideLinuxWriter(c, linuxHost, otherHost, "second")
+	withdrawLinuxSync(t, c, first)
+	follower.Reconnect()
 	writeByte := func(file *harness.ScriptedFile, offset uint64) (result nfs3.WriteResult) {
 		for _, mirror := range file.Mirrors {
 			harness.WaitUntil(t, "the WRITE has a result", func() bool {
@@ -34,4 +37,38 @@ func TestFlushesThatCompeteForAQuotaRevealNoHoles(t *testing.T) {
 	size, _ := follower.GetContentAttributes()
 	require.Zero(t, size, "the second flush has no COMMIT")
 	require.EqualValues(t, 1, writeByte(second, 5<<20).Count)
+}
+
+// withdrawLinuxSync makes the host of file one that has layouts, but may lack the option sync.
+func withdrawLinuxSync(t *testing.T, c *harness.Cluster, file *harness.ScriptedFile) {
+	_, err := c.RunCommand("export", "add", "127.0.0.0/8,no-root-squash,insecure")
+	require.NoError(t, err)
+	file.Reconnect()
+	harness.WaitUntil(t, "the host is relayed", func() bool { return file.TryGetSize() == nil && len(c.GetStatus().RelayedHosts) == 1 })
+}
+
+func TestQuotaRecallsLayoutOfSyncHostAndRefusesOnlyGrowth(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, clustertest.Options{})
+	_, err := c.RunCommand("quota", "set", "/", "--bytes", "4KiB")
+	require.NoError(t, err)
+	writer := c.NewScriptedLinuxClient("writer").CreateFile("output", generateData(1, flushBytes))
+	require.Equal(t, nfs3.ErrJukebox, c.WriteAsLinuxInQuota(writer.Mirrors[0], flushBytes, []byte("x")).Status)
+	require.True(t, writer.IsLayoutRecalled())
+	writer.ReturnLayoutWithStatistics(flushBytes+1, flushBytes)
+	require.ErrorIs(t, writer.TryWriteThroughMDS(flushBytes, []byte("x")), nfs4.ErrDQuot)
+	harness.WaitUntil(t, "the mark ends", func() bool { return c.GetStatus().InterruptedFlushCount == 0 })
+	require.Zero(t, c.GetStatus().LostFlushCount)
+	require.NoError(t, writer.TryWriteThroughMDS(0, []byte("x")))
+}
+
+func TestMarkOfWriteOnlyFileEndsWhenTheFlushIsRepeated(t *testing.T) {
+	_, writer, other := startLinuxFlush(t)
+	writer.DowngradeToWriteOnly()
+	writer.ReturnLayoutWithStatistics(flushBytes, 0)
+	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay, "a killed process leaves its pages dirty")
+	writer.WriteThroughMDS(generateData(1, flushBytes/2))
+	require.ErrorIs(t, other.TryGetSize(), nfs4.ErrDelay, "half of the flush is missing")
+	writer.WriteThroughMDS(generateData(1, flushBytes))
+	harness.WaitUntil(t, "the mark ends before its timer", func() bool { return other.TryGetSize() == nil })
 }

@@ -38,10 +38,7 @@ func (m *Manager) loadIntents(intents map[clientstate.Key][]object.FileID) {
 
 // ReclaimOpen records that client has reclaimed an open for writing.
 func (m *Manager) ReclaimOpen(client clientstate.Key, file object.FileID) {
-	m.notifyFile(file, func(entry *filestate.Entry) {
-		entry.File.ReclaimOpen(client)
-		m.delayChangesAfterReclaim(entry, client)
-	})
+	m.notifyFile(file, func(entry *filestate.Entry) { entry.File.ReclaimOpen(client) })
 }
 
 // ReclaimLayout restores the state of a read-write layout from before the restart, and reports whether it did.

@@ -27,6 +27,7 @@ const (
 // beginLinuxGrant returns the record of a grant to a Linux host, and states its policy in body.
 func (m *Manager) beginLinuxGrant(entry *filestate.Entry, client clientstate.Key, granted recovery.Grant, isForFlush bool, body *nfs4.FlexFilesLayout) *flushbarrier.Grant {
 	grant := &flushbarrier.Grant{Epoch: granted.Epoch, Locations: granted.Mirrors}
+	grant.InheritedSizeLimit, _ = m.Namespace.GetReservedSize(entry.File.ID)
 	if layout := entry.Layouts[client]; layout != nil && layout.LinuxGrant != nil && layout.LinuxGrant.Epoch == granted.Epoch {
 		grant = layout.LinuxGrant
 	}

@@ -67,6 +67,8 @@ func (m *Manager) ExecuteIndirectCall(ctx context.Context, call object.IndirectC
 	case grant.Context.Err() != nil:
 	case errors.Is(err, nfs4.ErrDelay):
 		result.Outcome = object.IndirectDelayed
+	case errors.Is(err, syscall.EDQUOT) && m.hasSyncMounts(client):
+		result.Outcome = m.recallForQuota(entry, client, call.ID.Offset+uint64(len(call.Data)))
 	case call.Procedure == object.IndirectWrite && isFinalWriteError(err):
 		result.Outcome = object.IndirectFailed
 		grant.Policy = object.FailAllWrites

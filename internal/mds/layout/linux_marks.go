@@ -28,6 +28,8 @@ const (
 type Opens interface {
 	HasWriteOpen(clientstate.Key, object.FileID) bool
 	HasOtherWriteOpen(clientstate.Key, object.FileID) bool
+	HasMappableOpen(clientstate.Key, object.FileID) bool
+	HasHandedOverLocks(client clientstate.Key, file object.FileID, endTime time.Time) bool
 	HasExpiredOpen(object.FileID) bool
 	HasOutdatedSize(clientstate.Key, object.FileID) bool
 }
@@ -171,12 +173,16 @@ func (m *Manager) markPossibleInterruption(entry *filestate.Entry, client client
 
 func (m *Manager) addMark(entry *filestate.Entry, client clientstate.Key, suspect *flushbarrier.Grant) {
 	mark, isNew := entry.Barrier.AddMark(time.Now(), client, suspect)
+	entry.Barrier.HasUncommittedFlush = true
 	m.applyMark(entry, client, mark, isNew)
 }
 
 func (m *Manager) applyMark(entry *filestate.Entry, client clientstate.Key, mark *flushbarrier.Mark, isNew bool) {
 	m.storeMark(time.Now(), entry.File.ID, client, mark)
 	if isNew {
+		if layout := entry.Layouts[client]; layout != nil && layout.Returned != nil {
+			mark.CauseTime = layout.RecallTime
+		}
 		m.watchMark(entry, client, mark)
 	}
 }
@@ -270,6 +276,10 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 		// The host has not reclaimed its opens.
 		return
 	}
+	if m.hasSyncedAllPages(entry, client, mark) {
+		m.finishMark(entry, client)
+		return
+	}
 	isPending := mark.IsDue(now) && m.isWriteBackPending(entry, mark)
 	hasTimedOut := isPending && mark.DirtyRange.HasTimedOut(now)
 	isDue := mark.IsDue(now) && !isPending
@@ -293,14 +303,18 @@ func (m *Manager) reviewMark(entry *filestate.Entry, client clientstate.Key, mar
 		// A host that resumes needs time to start its write-back.
 		entry.Barrier.PostponeMark(time.Now(), client)
 	case isRunning && mark.IsExpired(time.Now(), mirrors), isPollingLock && mark.IsFlushedByLockAttempts(time.Now(), mirrors):
-		// The host has no write to finish, so a grant reserved for it would only delay the waiters.
-		if layout := entry.Layouts[client]; layout == nil || !layout.HasWrite {
-			entry.File.AbandonIntent(client)
-		}
-		entry.File.ReleaseReservation(client)
-		m.Scheduler.Schedule(entry)
-		m.removeMark(entry, client)
+		m.finishMark(entry, client)
 	}
+}
+
+// finishMark removes the mark of a host that has no write to finish. A grant that is reserved for it would only delay the waiters.
+func (m *Manager) finishMark(entry *filestate.Entry, client clientstate.Key) {
+	if layout := entry.Layouts[client]; layout == nil || !layout.HasWrite {
+		entry.File.AbandonIntent(client)
+	}
+	entry.File.ReleaseReservation(client)
+	m.Scheduler.Schedule(entry)
+	m.removeMark(entry, client)
 }
 
 // RecordLockAttempt implements nfsserver.Layouts.

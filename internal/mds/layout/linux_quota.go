@@ -40,6 +40,8 @@ func (m *Manager) reserveForMirror(ctx context.Context, entry *filestate.Entry, 
 			file.SetSizeLimit(sizeLimit)
 			entry.ReservationCount++
 			return object.IndirectResult{Outcome: object.IndirectDone, Size: cmp.Or(sizeLimit, max(call.EndOffset, object.MaxLength))}
+		case errors.Is(err, syscall.EDQUOT) && m.hasSyncMounts(file.Intent.Client):
+			return object.IndirectResult{Outcome: m.recallForQuota(entry, file.Intent.Client, call.EndOffset)}
 		case errors.Is(err, syscall.EDQUOT):
 			m.recordQuotaRefusal(entry, call.EndOffset)
 			return object.IndirectResult{Outcome: object.IndirectFailed}
@@ -70,12 +72,16 @@ func (m *Manager) reserveBeyondQuota(entry *filestate.Entry, client clientstate.
 	return m.Namespace.ReserveQuota(entry.File.ID, size, size, getGrantedSize(entry, client))
 }
 
-// recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
-func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
+func (m *Manager) setRefusedSize(entry *filestate.Entry, size uint64) {
 	if entry.RefusedSize == 0 {
 		m.scheduleTask(entry, quotaRefusalTimeout, func() { entry.RefusedSize = 0 })
 	}
 	entry.RefusedSize = size
+}
+
+// recordQuotaRefusal ends the holder's layout after a refused write, because a data server can only give EIO.
+func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
+	m.setRefusedSize(entry, size)
 	if grant := findLayoutGrant(entry, entry.File.Intent.Client); grant != nil {
 		grant.Policy = object.FailAllWrites
 		m.deferRecall(entry)
@@ -84,6 +90,12 @@ func (m *Manager) recordQuotaRefusal(entry *filestate.Entry, size uint64) {
 
 // checkLayoutQuota is checkWriteQuota for a layout. It also returns EDQUOT while a refused write would still not fit.
 func (m *Manager) checkLayoutQuota(entry *filestate.Entry, client clientstate.Key) error {
+	if m.hasSyncMounts(client) {
+		if entry.RefusedSize != 0 && findLayoutGrant(entry, client) == nil {
+			return syscall.EDQUOT // The metadata server's own WRITE has the exact answer.
+		}
+		return m.Namespace.CheckWriteQuota(entry.File.ID)
+	}
 	if entry.RefusedSize != 0 && !entry.File.IsHeldBy(client) && m.Sessions.GetProfile(client).Has(clientstate.FlushesPageCache) {
 		inode, err := m.Namespace.GetInode(entry.File.ID)
 		if err == nil && m.Namespace.CheckQuotaGrowth(&inode, entry.RefusedSize) != nil && !m.isExemptFromQuota(entry, client, 0) {
@@ -118,7 +130,7 @@ func (m *Manager) shrinkReservation(entry *filestate.Entry, grant *flushbarrier.
 	}
 	grant.NeedsReservation = true
 	if file.Intent.SavesWithoutCommit && file.GrantEpoch == grant.Epoch && entry.ReservationCount == reservationCount {
-		var sizeLimit uint64
+		sizeLimit := grant.InheritedSizeLimit
 		for _, mirror := range mirrors {
 			sizeLimit = max(sizeLimit, mirror.AdmittedLength)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/object"
 )
 
-// checkWriteQuota returns EDQUOT if the file's quota is reached, unless client must repeat an interrupted flush.
+// checkWriteQuota returns EDQUOT if the file's quota is reached, unless client is exempt.
 func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key) error {
 	if err := m.Namespace.CheckWriteQuota(entry.File.ID); err != nil && !m.isExemptFromQuota(entry, client, 0) {
 		return err
@@ -22,8 +22,13 @@ func (m *Manager) checkWriteQuota(entry *filestate.Entry, client clientstate.Key
 	return nil
 }
 
-// isExemptFromQuota reports whether client must repeat an interrupted flush, and may write up to size for that.
+// isExemptFromQuota reports whether client may write up to size although the quota is reached. An overwrite needs no bytes.
+// Only a host that uses layouts without sync may grow the file, to repeat an interrupted flush whose error no program would get.
 func (m *Manager) isExemptFromQuota(entry *filestate.Entry, client clientstate.Key, size uint64) bool {
+	if m.hasSyncMounts(client) || m.Sessions.GetDataPath(client) == clientstate.PathRelayed {
+		inode, err := m.Namespace.GetInode(entry.File.ID)
+		return err == nil && size <= inode.Size
+	}
 	mark := entry.Barrier.Marks[client]
 	if mark == nil || mark.IsUnconfirmed() {
 		return false
@@ -54,7 +59,7 @@ func (m *Manager) recordWriteResult(entry *filestate.Entry, client clientstate.K
 		mark.DirtyRange = nil
 		m.recordWriteBack(entry, client)
 	}
-	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) {
+	if errors.Is(err, recovery.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) && !m.hasSyncMounts(client) {
 		m.recordDiscardedPages(entry, client)
 	}
 }

@@ -135,7 +135,7 @@ func (m *Manager) chargeGrowth(file object.FileID) (hasGrown bool, err error) {
 // The data is stored, so the growth stands. The quota refuses the writer's next layout.
 // The Go client stays within its layout, so it is recalled only to give it a size limit.
 //
-// A recall could interrupt the last flush of a Linux host, whose close would then succeed.
+// A recall could interrupt the last flush of a Linux host without sync, whose close would then succeed.
 // So its mirrors first fail its writes, and the recall follows an error or an idle period.
 func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	writer := entry.File.Intent.Client
@@ -143,6 +143,10 @@ func (m *Manager) enforceQuota(entry *filestate.Entry) {
 	switch {
 	case m.needsSizeLimit(entry):
 		m.startRecall(entry, writer, layout)
+	case layout != nil && layout.HasWrite && m.hasSyncMounts(writer):
+		if grant := layout.LinuxGrant; m.Namespace.CheckWriteQuota(entry.File.ID) != nil {
+			m.startTask(entry, func() { m.shrinkReservation(entry, grant) }) // Any further growth is then refused.
+		}
 	case layout == nil || entry.File.Intent.UsesWriteBack || m.checkWriteQuota(entry, writer) == nil:
 	case layout.LinuxGrant != nil && layout.HasWrite:
 		layout.LinuxGrant.Policy = object.FailAllWrites

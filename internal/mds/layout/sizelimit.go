@@ -57,9 +57,10 @@ func (m *Manager) restoreReservation(entry *filestate.Entry) {
 }
 
 // releaseEndedReservation ends the reservation of a file without a size limit. Linux commits no flush
-// that the quota has refused, so that reservation lasts until the size is recovered from the mirrors.
+// that was interrupted or refused, so that reservation lasts until the size is recovered from the mirrors.
 func (m *Manager) releaseEndedReservation(entry *filestate.Entry) {
-	hasUnchargedWrites := entry.RefusedSize != 0 && !entry.IsDeleted() && entry.File.MayHaveUncommittedWrites()
+	hasUnchargedWrites := (entry.RefusedSize != 0 || entry.Barrier.HasUncommittedFlush) && !entry.IsDeleted() && entry.File.MayHaveUncommittedWrites()
+	entry.Barrier.HasUncommittedFlush = entry.Barrier.HasUncommittedFlush && hasUnchargedWrites
 	switch revokedLimit, successorLimit := m.pruneRevokedReservations(entry); {
 	case entry.File.GetSizeLimit() != namespace.NoSizeLimit || hasUnchargedWrites:
 	case revokedLimit != namespace.NoSizeLimit:

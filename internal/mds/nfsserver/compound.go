@@ -70,6 +70,8 @@ type compound struct {
 	isReplyHeld bool
 	// barrierFiles lists the files on which a Linux host sets an attribute barrier after the reply.
 	barrierFiles []object.FileID
+	// mayFollowSkippedFlush means that the request may have waited for a size refresh, during which an exit skips its flush.
+	mayFollowSkippedFlush bool
 
 	view            namespace.View
 	current, saved  fileCursor
@@ -238,6 +240,7 @@ func (c *compound) executeSequence() {
 	c.hasRequest = true
 	c.setClient(c.request.GetClient())
 	c.applyDataPath()
+	c.mayFollowSkippedFlush = c.skipsFlushInRecovery() && c.sizeRefreshes.RecordRequest(c.startTime, c.client, c.sequence.SlotID)
 	c.credentials.HasUnknownGroups = c.credentials.HasUnknownGroups && !c.profile.Has(clientstate.ChecksPermissions)
 	c.beginUsage()
 	c.replyLimit, c.overflowStatus = c.request.GetReplyLimit()

@@ -59,7 +59,7 @@ type Layouts interface {
 	HoldsLayout(client clientstate.Key, file object.FileID) bool
 	// ReclaimOpen reports that a CLAIM_PREVIOUS open with write access succeeded.
 	ReclaimOpen(client clientstate.Key, file object.FileID)
-	// RecordReconnect reports that a Linux host with file open for writing has restored a lost connection.
+	// RecordReconnect reports that a Linux host with file open for writing has restored a lost connection, or has reclaimed that open.
 	RecordReconnect(client clientstate.Key, file object.FileID)
 	// RecordStateRecovery reports that a Linux host with file open for writing is about to recover another open.
 	RecordStateRecovery(client clientstate.Key, file object.FileID)

@@ -1,6 +1,8 @@
 package nfsserver
 
 import (
+	"time"
+
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/session"
 	"github.com/marrick-sequencing/mirrorfs/internal/protocol/nfs4"
@@ -10,6 +12,16 @@ import (
 // HasOtherWriteOpen reports whether a client other than client has file open for writing.
 func (s *Server) HasOtherWriteOpen(client clientstate.Key, file object.FileID) bool {
 	return len(s.opens.ListOtherWriters(client, file)) > 0
+}
+
+// HasMappableOpen reports whether client may have a shared, writable mapping of file.
+func (s *Server) HasMappableOpen(client clientstate.Key, file object.FileID) bool {
+	return s.opens.HasMappableOpen(client, file)
+}
+
+// HasHandedOverLocks reports whether client has released its locks of file before endTime, and another client holds one now.
+func (s *Server) HasHandedOverLocks(client clientstate.Key, file object.FileID, endTime time.Time) bool {
+	return s.opens.HasHandedOverLocks(client, file, endTime)
 }
 
 // HasOutdatedSize reports whether client may have cached a larger size of file from before a truncate.
@@ -22,9 +34,16 @@ func (s *Server) HasOutdatedSize(client clientstate.Key, file object.FileID) boo
 func (c *compound) recordStateRecovery(client clientstate.Key, recordFile func(clientstate.Key, object.FileID)) {
 	if c.sessions.GetProfile(client).Has(clientstate.FlushesPageCache) && c.sessions.GetDataPath(client) != clientstate.PathRelayed {
 		for _, file := range c.opens.ListWriteOpens(client) {
-			recordFile(client, file)
+			if c.mayKeepDirtyPages(client, file) {
+				recordFile(client, file)
+			}
 		}
 	}
+}
+
+// mayKeepDirtyPages reports whether a Linux host that has file open for writing can have dirty pages of it between two calls.
+func (c *compound) mayKeepDirtyPages(client clientstate.Key, file object.FileID) bool {
+	return c.sessions.GetDataPath(client) != clientstate.PathDirect || c.opens.HasMappableOpen(client, file)
 }
 
 // recordLostFlush reports whether a compound that is rejected with NFS4ERR_BADSESSION is one that

@@ -41,7 +41,7 @@ func (c *compound) acquireLock(inode *namespace.Inode, request openstate.LockReq
 func (c *compound) confirmSize(request openstate.LockRequest, refresh *sizerefresh.Refresh) (version sizerefresh.Version, err error) {
 	file := request.File
 	if version, isFound := refresh.FindAcceptedVersion(request.Barriers); isFound {
-		c.sizeRefreshes.EndRecovery(time.Now(), c.client, file)
+		c.sizeRefreshes.EndRecovery(time.Now(), c.client, file, c.sequence.HighestSlotID)
 		return version, nil
 	}
 	if version, err = c.awaitCurrentSize(file); err != nil {
@@ -56,7 +56,7 @@ func (c *compound) confirmSize(request openstate.LockRequest, refresh *sizerefre
 	case !c.sizeRefreshes.AdmitRecovery(time.Now(), c.client, file):
 		return version, errRetryAtOnce
 	case c.skipsFlushInRecovery():
-		c.opens.DelayAccessAfterRecovery(c.client, time.Now().Add(flushbarrier.WriteBackTimeout))
+		c.protectDirtyPages(file)
 	}
 	c.opens.RequestReopen(c.client, file, request.StateID)
 	return version, nfs4.ErrBadStateID
@@ -99,10 +99,23 @@ func (c *compound) skipsFlushInRecovery() bool {
 	return c.profile.Has(clientstate.UsesKernelLayoutDriver) && !c.isRelayed()
 }
 
+// protectDirtyPages precedes the recovery for a LOCK, before which the host has flushed lockedFile.
+func (c *compound) protectDirtyPages(lockedFile object.FileID) {
+	if c.sessions.GetDataPath(c.client) == clientstate.PathDirect {
+		c.opens.DelayAccessAfterRecovery(c.client, time.Now().Add(flushbarrier.WriteBackTimeout))
+		return
+	}
+	c.recordStateRecovery(c.client, func(client clientstate.Key, file object.FileID) {
+		if file != lockedFile {
+			c.layouts.RecordStateRecovery(client, file)
+		}
+	})
+}
+
 // examineUnlock precedes a LOCKU. An exit releases its locks with one for the whole file, even if it has skipped its flush.
 func (c *compound) examineUnlock(file object.FileID, stateID nfs4.StateID, byteRange rangelock.Range) {
 	isWholeFile := byteRange.First == 0 && byteRange.GetLength() == nfs4.LengthToEOF
-	if isWholeFile && c.skipsFlushInRecovery() && c.sizeRefreshes.WasRecovering(c.startTime, c.client) {
+	if isWholeFile && c.mayFollowSkippedFlush {
 		c.opens.DelayAccessAfterUnlock(c.client, file, stateID, time.Now().Add(flushbarrier.WriteBackTimeout))
 	}
 }

@@ -151,6 +151,9 @@ func (o *opening) openByHandle(file object.FileID) error {
 	}
 	if err == nil && o.request.IsReclaim && o.request.Access&openstate.ShareWrite != 0 {
 		o.layouts.ReclaimOpen(o.client, file)
+		if o.skipsFlushInRecovery() && o.mayKeepDirtyPages(o.client, file) {
+			o.layouts.RecordReconnect(o.client, file)
+		}
 	}
 	return err
 }

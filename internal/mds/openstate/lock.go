@@ -3,6 +3,7 @@ package openstate
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/clientstate"
 	"github.com/marrick-sequencing/mirrorfs/internal/mds/linux/sizerefresh"
@@ -203,7 +204,7 @@ func (t *Table) Unlock(client clientstate.Key, id object.FileID, stateID nfs4.St
 	if t.exceedsLockLimit(h, owner, locks) {
 		return nfs4.StateID{}, nfs4.ErrNoSpc
 	}
-	owner.locks = locks
+	owner.locks, h.unlockTime = locks, time.Now()
 	t.saveRecord(f, h)
 	return advanceSequence(&owner.stateID), nil
 }

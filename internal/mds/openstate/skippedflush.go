@@ -76,3 +76,12 @@ func (t *Table) HasMappableOpen(client clientstate.Key, id object.FileID) (isMap
 	t.visitHolder(client, id, func(_ *file, h *holder) { isMappable = h.isMappable() })
 	return isMappable
 }
+
+// HasHandedOverLocks reports whether client has released all its locks of a file before endTime, and another client holds one now.
+func (t *Table) HasHandedOverLocks(client clientstate.Key, id object.FileID, endTime time.Time) (hasHandedOver bool) {
+	t.visitHolder(client, id, func(f *file, h *holder) {
+		hasUnlocked := h.usesLocks && h.countedLocks == 0 && !h.unlockTime.IsZero() && h.unlockTime.Before(endTime)
+		hasHandedOver = hasUnlocked && slices.ContainsFunc(f.recorded, func(other *holder) bool { return other.countedLocks > 0 })
+	})
+	return hasHandedOver
+}

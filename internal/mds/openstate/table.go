@@ -147,6 +147,8 @@ type holder struct {
 	writerCount int
 	// usesLocks means that the client has asked for a lock since the latest OPEN of a system call that can map the file.
 	usesLocks bool
+	// unlockTime is that of the latest Unlock.
+	unlockTime time.Time
 }
 
 // New loads the durable locks and denials. It must precede the first file

@@ -30,6 +30,8 @@ type Mark struct {
 	IsWriterLost bool
 	// DirtyRange is nil unless the offsets of dirty pages are known. It is not durable.
 	DirtyRange *DirtyRange
+	// CauseTime precedes every interruption that the server itself can have caused, as by a recall.
+	CauseTime time.Time
 	// inheritedGrant is the indirect grant of an earlier term, which the host uses until its reclaim.
 	inheritedGrant *IndirectGrant
 	// startTime orders the marks of a file.
@@ -73,6 +75,10 @@ type Barrier struct {
 	// IndirectGrants has the grant of each host with an indirect layout.
 	IndirectGrants map[clientstate.Key]*IndirectGrant
 	LastExtension  Extension
+	// QuotaRecallTime is when a layout was last recalled for a write beyond the quota.
+	QuotaRecallTime time.Time
+	// HasUncommittedFlush means that the mirrors may hold growth from an interrupted flush, which the size does not cover yet.
+	HasUncommittedFlush bool
 	// reclaimers holds the time of each host's latest reclaim that still delays changes.
 	reclaimers         map[clientstate.Key]time.Time
 	changeRefusalTimes map[clientstate.Key]time.Time
@@ -124,7 +130,7 @@ func (b *Barrier) createMark(client clientstate.Key, startTime time.Time) *Mark 
 	if b.Marks == nil {
 		b.Marks = map[clientstate.Key]*Mark{}
 	}
-	b.Marks[client] = &Mark{startTime: startTime}
+	b.Marks[client] = &Mark{startTime: startTime, CauseTime: startTime}
 	return b.Marks[client]
 }
 

@@ -27,6 +27,9 @@ func (m *Mark) RecordWriteBack(now time.Time) {
 	m.dirtyTime = time.Time{}
 }
 
+// HasDirtyPages reports whether RecordDirtyPages applies.
+func (m *Mark) HasDirtyPages() bool { return !m.dirtyTime.IsZero() }
+
 func (m *Mark) allowSecondPass(now, evidenceTime time.Time) {
 	m.extendDeadline(now.Add(now.Sub(evidenceTime) + writeBackPeriod))
 }

@@ -54,6 +54,14 @@ func (r *DirtyRange) RecordServerWrite(written object.Range) {
 	last.serverWrites = last.serverWrites.AddRange(written).GetSuperset()
 }
 
+// FindUnrepeatedGrant returns the last interrupted grant, or nil if the host has got another or has written since.
+func (r *DirtyRange) FindUnrepeatedGrant() *Grant {
+	if last := r.steps[len(r.steps)-1]; last.isInterruption && len(last.serverWrites) == 0 {
+		return last.grant
+	}
+	return nil
+}
+
 // ListGrants returns the grants about which ReviewDirtyRange needs answers.
 func (r *DirtyRange) ListGrants() (grants []*Grant) {
 	for _, step := range r.steps {

@@ -30,6 +30,8 @@ type Grant struct {
 	IsRepeated bool
 	// NeedsReservation means that the mirrors store no growth that the file's quota has not admitted.
 	NeedsReservation bool
+	// InheritedSizeLimit is the part of the file's reservation that covers the uncommitted writes of earlier grants.
+	InheritedSizeLimit uint64
 	// SettledSize is a size below which the mirrors have no pending hole.
 	SettledSize uint64
 	// failureTime is when a mirror was first seen to have failed a write.

@@ -28,6 +28,10 @@ type recovery struct {
 	file object.FileID
 	// stepTime is that of the latest refused LOCK, reopen or grant.
 	stepTime time.Time
+	// usedSlots is the set of the session slots on which a request has arrived since the latest reopen.
+	usedSlots map[uint32]bool
+	// slotCount exceeds each slot that was in use when the host sent the LOCK that it got.
+	slotCount uint32
 }
 
 func (r recovery) isRunning(now time.Time) bool {
@@ -84,32 +88,39 @@ func (h *Hosts) AdmitRecovery(now time.Time, client clientstate.Key, file object
 	if current := h.recoveryByClient[client]; current.isRunning(now) && current.file != file {
 		return false
 	}
-	h.recoveryByClient[client] = recovery{file, now}
+	h.recoveryByClient[client] = recovery{file: file, stepTime: now}
 	return true
 }
 
 // RecordReopen records that client has opened file again.
 func (h *Hosts) RecordReopen(now time.Time, client clientstate.Key, file object.FileID) {
-	h.advanceRecovery(client, file, recovery{file, now})
-}
-
-// EndRecovery records that client needs no further reopen of file.
-func (h *Hosts) EndRecovery(now time.Time, client clientstate.Key, file object.FileID) {
-	h.advanceRecovery(client, file, recovery{stepTime: now})
-}
-
-func (h *Hosts) advanceRecovery(client clientstate.Key, file object.FileID, next recovery) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.recoveryByClient[client].file == file {
-		h.recoveryByClient[client] = next
+		h.recoveryByClient[client] = recovery{file: file, stepTime: now, usedSlots: map[uint32]bool{}}
 	}
 }
 
-// WasRecovering reports whether a request of client that arrived at arrivalTime may have waited for a recovery.
-func (h *Hosts) WasRecovering(arrivalTime time.Time, client clientstate.Key) bool {
-	current := h.getRecovery(client)
-	return current.isRunning(arrivalTime) || arrivalTime.Before(current.stepTime)
+// EndRecovery records that client needs no further reopen of file. highestSlot is the sa_highest_slotid of its LOCK.
+func (h *Hosts) EndRecovery(now time.Time, client clientstate.Key, file object.FileID, highestSlot uint32) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if current := h.recoveryByClient[client]; current.file == file {
+		h.recoveryByClient[client] = recovery{stepTime: now, usedSlots: current.usedSlots, slotCount: highestSlot + 1}
+	}
+}
+
+// RecordRequest reports whether a request of client that has arrived on slot may have waited for a recovery.
+// Such a request gets its slot when the recovery ends, before the LOCK is repeated, but can arrive after that.
+func (h *Hosts) RecordRequest(arrivalTime time.Time, client clientstate.Key, slot uint32) (mayHaveWaited bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := h.recoveryByClient[client]
+	if current.usedSlots != nil && !current.usedSlots[slot] {
+		current.usedSlots[slot] = true
+		mayHaveWaited = current.file != 0 || slot < current.slotCount
+	}
+	return mayHaveWaited || current.isRunning(arrivalTime) || arrivalTime.Before(current.stepTime)
 }
 
 // RemoveHost follows the last request of client.

@@ -45,7 +45,21 @@ func TestHostRecoversOneFileAtATime(t *testing.T) {
 	require.True(t, hosts.AdmitRecovery(now, otherClient, otherFile))
 	require.False(t, hosts.AdmitBarrierOperation(now, client, file))
 	require.True(t, hosts.AdmitBarrierOperation(now, client, otherFile))
-	hosts.EndRecovery(now, client, file)
+	hosts.EndRecovery(now, client, file, 0)
 	require.True(t, hosts.AdmitRecovery(now, client, otherFile))
 	require.True(t, hosts.AdmitRecovery(now.Add(stepTimeout), client, file), "the process behind the earlier recovery is gone")
+}
+
+func TestRequestThatTheLockHasOvertakenMayHaveWaited(t *testing.T) {
+	hosts, now := NewHosts(), time.Unix(1000, 0)
+	const client, file, queuedSlot, lockSlot, freeSlot = 1, 10, 0, 1, 2
+	hosts.AdmitRecovery(now, client, file)
+	hosts.RecordReopen(now, client, file)
+	require.True(t, hosts.RecordRequest(now, client, lockSlot))
+	hosts.EndRecovery(now, client, file, lockSlot)
+	now = now.Add(time.Minute)
+	require.True(t, hosts.RecordRequest(now, client, queuedSlot))
+	for _, slot := range []uint32{queuedSlot, lockSlot, freeSlot} {
+		require.False(t, hosts.RecordRequest(now, client, slot), "slot %d", slot)
+	}
 }
